@@ -347,6 +347,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 119 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
+| 122 | [A broken connection to a Delta log in S3 was not retried, or panicked the planner](bug-broken-connections-to-a-delta-log.md) |
 | 125 | [Each result that Python kept held a file descriptor](bug-python-result-descriptors.md) |
 | 127 | [`CREATE TABLE IF NOT EXISTS` failed if another client created the table at the same moment](bug-concurrent-create-if-not-exists.md) |
 | 128 | [A wide pivot of mostly zero columns ran out of memory](bug-wide-pivot-of-zeros.md) |
@@ -377,6 +378,15 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The plug-in took whatever files Spark found for a job's whole result](bug-spark-incomplete-result.md) |
 |  | [The plug-in wrote unencrypted temporary files for an application that encrypts its own](bug-spark-io-encryption.md) |
 |  | [The tags and branches of an Iceberg table of format version 1 were not found](bug-references-of-iceberg-version-1.md) |
+|  | [A BINARY partition column that `deltalake` wrote was read as the text of its escapes](bug-escaped-bytes-of-a-delta-partition.md) |
+| 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md) |
+| 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md) |
+|  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |
+|  | [A wildcard silently left out the columns that only unsampled files or rows have](bug-wildcard-omitted-unsampled-columns.md) |
+|  | [A column named "a.b" answered for the field b of the struct a](bug-column-with-a-dot-hid-a-field.md) |
+|  | [A late JSON string was read as a number, and a deep key as NULL](bug-late-json-strings-and-deep-keys.md) |
+|  | [A CSV file with no header could lose its first row](bug-first-row-taken-for-a-header.md) |
+|  | [An explicit list counted a file twice if it spelled its path in two ways](bug-file-listed-by-two-paths.md) |
 |  | [`EXPLAIN ANALYZE` with `--output` wrote nothing for a statement that ends in the client](bug-explain-analyze-without-output.md) |
 |  | [`FROM a, b RIGHT JOIN c` silently differed from Spark](bug-comma-before-an-outer-join.md) |
 |  | [`INTERVAL 24 HOURS` was an hour off Spark's value when the clocks change](bug-hours-of-an-interval.md) |

@@ -13,15 +13,16 @@ use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use tidewater_fileio::{ByteStream, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_memory::MemoryReservation;
-use tidewater_types::ReadOptions;
+use tidewater_parquet::ambiguous_name;
+use tidewater_types::{AllowedColumns, ReadOptions};
 
 use super::rows::{TextRows, unless_too_large};
 use super::sniff;
 use super::stream::{SMALL_READ_BYTES, TextStream};
 use super::types::TypeEvidence;
 
-/// Objects that are nested more deeply are only text.
-const MAX_DEPTH: usize = 8;
+/// Objects are visited by recursion, so those that are nested more deeply are only text.
+const MAX_DEPTH: usize = 64;
 /// An object that is used as a map has no end of keys, so only this many nested ones in a file become columns.
 const MAX_NESTED_COLUMNS: usize = 256;
 
@@ -47,10 +48,11 @@ pub(super) fn infer_columns(
                 columns.push((name.into(), TypeEvidence::default()));
             }
             let Some(&position) = positions.get(name) else { return Ok(false) };
+            columns[position].1.observe_depth(depth);
             if let Some(text) = text_of(value)? {
                 observe(text.as_bytes(), is_string(value), &mut columns[position].1);
             }
-            Ok(true)
+            Ok(depth < MAX_DEPTH)
         })?;
     }
     Ok(columns)
@@ -85,8 +87,9 @@ pub(super) struct JsonRows {
     bytes: Vec<u8>,
     /// For each wanted column, its value's range in `bytes`, and whether it is a string.
     values: Vec<Option<(Range<usize>, bool)>>,
-    /// For each wanted column, whether the current row has its key.
-    has_key: Vec<bool>,
+    /// For each wanted column, the depth of its key, if the current row has it.
+    key_depths: Vec<Option<usize>>,
+    allowed: Option<AllowedColumns>,
 }
 
 #[derive(Default)]
@@ -124,8 +127,25 @@ impl JsonRows {
             keys,
             bytes: Vec::new(),
             values: vec![None; columns.len()],
-            has_key: vec![false; columns.len()],
+            key_depths: vec![None; columns.len()],
+            allowed: options.allowed_columns(),
         })
+    }
+
+    /// Refuses a row with a value that no column holds. A nested key is part of the text of its object.
+    fn check_keys(&self, allowed: &AllowedColumns) -> Result<()> {
+        let mut names = Vec::new();
+        self.lines.visit(&mut |name, _, value| {
+            if value.get() != "null" || allowed.has_exactly(name) {
+                names.push(name.to_owned());
+            }
+            Ok(false)
+        })?;
+        let Some(name) = allowed.find_other(names.iter().map(String::as_str)) else { return Ok(()) };
+        Err(self.lines.invalid(format!(
+            "it has a column \"{name}\" that the rows which the schema was taken from lack, so the result would \
+             leave it out. State its type, as in PATH#types={name}:VARCHAR, or name the columns that you need"
+        )))
     }
 }
 
@@ -136,23 +156,40 @@ impl TextRows for JsonRows {
         }
         self.bytes.clear();
         self.values.fill(None);
-        self.has_key.fill(false);
-        self.lines.visit(&mut |name, _, value| {
+        self.key_depths.fill(None);
+        let mut problem = None;
+        let mut has_other_key = false;
+        self.lines.visit(&mut |name, depth, value| {
+            has_other_key |= depth == 0 && self.allowed.as_ref().is_some_and(|it| !it.has_exactly(name));
             let Some(key) = self.keys.get(&*fold_case(name)) else { return Ok(false) };
             for wanted in &key.columns {
                 let column = wanted.position;
+                let earlier_depth = self.key_depths[column];
+                if earlier_depth.is_some_and(|earlier| earlier != depth) {
+                    problem = Some(ambiguous_name(name));
+                }
                 // If a line has several spellings, the exact one wins, and otherwise the first.
-                if wanted.name != name && (!wanted.ignores_case || self.has_key[column]) {
+                if wanted.name != name && (!wanted.ignores_case || earlier_depth.is_some()) {
                     continue;
                 }
-                self.has_key[column] = true;
+                self.key_depths[column] = Some(depth);
                 self.values[column] = text_of(value)?.map(|text| {
                     self.bytes.extend_from_slice(text.as_bytes());
                     (self.bytes.len() - text.len()..self.bytes.len(), is_string(value))
                 });
             }
-            Ok(key.has_wanted_fields)
+            if key.has_wanted_fields && depth == MAX_DEPTH {
+                problem =
+                    Some(format!("a key that is nested more than {MAX_DEPTH} levels deep cannot be read"));
+            }
+            Ok(key.has_wanted_fields && depth < MAX_DEPTH)
         })?;
+        if let Some(message) = problem {
+            return Err(self.lines.invalid(message));
+        }
+        if let Some(allowed) = self.allowed.as_ref().filter(|_| has_other_key) {
+            self.check_keys(allowed)?;
+        }
         Ok(true)
     }
 
@@ -161,7 +198,11 @@ impl TextRows for JsonRows {
     }
 
     fn has_column(&self, column: usize) -> bool {
-        self.has_key[column]
+        self.key_depths[column].is_some()
+    }
+
+    fn is_string(&self, column: usize) -> bool {
+        matches!(self.values[column], Some((_, true)))
     }
 
     fn observe(&self, column: usize, evidence: &mut TypeEvidence) {
@@ -264,7 +305,11 @@ impl LineReader {
             }),
             Err(_) => Err("it is not text in UTF-8".into()),
         };
-        visited.map_err(|message| self.stream.with_line_number(self.start, ScanError::InvalidData(message)))
+        visited.map_err(|message| self.invalid(message))
+    }
+
+    fn invalid(&self, message: String) -> ScanError {
+        self.stream.with_line_number(self.start, ScanError::InvalidData(message))
     }
 }
 
@@ -302,7 +347,7 @@ impl<'de> Visitor<'de> for ObjectVisitor<'_, '_> {
             self.prefix.truncate(prefix_length);
             self.prefix.push_str(&name);
             let descends = (self.visit)(self.prefix, self.depth, value).map_err(serde::de::Error::custom)?;
-            if descends && self.depth < MAX_DEPTH && value.get().starts_with('{') {
+            if descends && value.get().starts_with('{') {
                 self.prefix.push('.');
                 visit_object(value.get(), self.prefix, self.depth + 1, self.visit)
                     .map_err(serde::de::Error::custom)?;

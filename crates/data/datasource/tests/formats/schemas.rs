@@ -167,6 +167,22 @@ fn an_explicit_list_gives_the_files_and_their_partition_values() {
 }
 
 #[test]
+fn an_explicit_list_may_not_reach_a_file_by_two_paths() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write(&at("day/a.parquet"), &[("n", numbers(1..2))]);
+    std::os::unix::fs::symlink("day", at("latest")).unwrap();
+    let check = |paths: [String; 2]| {
+        let list = json!({"files": paths.map(|path| json!({"path": path}))});
+        fs::write(at("list.json"), list.to_string()).unwrap();
+        check_invalid(Path::new(&format!("@{}", at("list.json").display())), &["a.parquet", "count twice"]);
+    };
+    for other in ["day/./a.parquet", "day//a.parquet", "day/../day/a.parquet", "latest/a.parquet"] {
+        check(["day/a.parquet", other].map(|name| at(name).display().to_string()));
+    }
+}
+
+#[test]
 fn a_folder_gives_its_value_to_a_file_that_lacks_the_column() {
     let folder = tempfile::tempdir().unwrap();
     let at = |name: &str| folder.path().join(name);
@@ -245,6 +261,42 @@ fn a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file() {
     }
     write(&at("a.parquet"), &[("s", numbers(0..1)), ("s.x", numbers(0..1))]);
     assert_eq!([read_field(""), read_field("#schema_files=1")], [Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_column_with_a_dot_in_its_name_is_not_taken_for_a_field() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    let read = |path: &str, name: &str| {
+        let mut table = resolve_table(at(path).to_str().unwrap()).unwrap();
+        table.schema = Arc::new(table.schema.project(&[table.schema.index_of(name).unwrap()]).unwrap());
+        table.check_columns(&table.schema, &PathOpener).map_err(|failure| failure.message)?;
+        let scan = |file: &InputFile| scan_file(&table, file.clone(), MEMORY, Arc::new(PathOpener));
+        table.files.iter().flat_map(scan).try_for_each(|batch| batch.map(drop).map_err(|it| it.to_string()))
+    };
+    let check = |path: &str| {
+        let message = read(path, "s.x").unwrap_err();
+        assert!(message.contains("both a field") && message.contains("s.x"), "{path}: {message}");
+        assert_eq!(read(path, "s.y"), Ok(()), "{path}");
+    };
+    let fields: ArrayRef =
+        Arc::new(StructArray::try_from(vec![("x", numbers(0..1)), ("y", numbers(0..1))]).unwrap());
+    write(&at("a.parquet"), &[("s", fields.clone())]);
+    for column in ["s.x", "S.x"] {
+        write(&at("b.parquet"), &[(column, numbers(1..2)), ("s", fields.clone())]);
+        check("*.parquet");
+        check("*.parquet#schema_files=1");
+    }
+    check("b.parquet");
+    write(&at("a.parquet"), &[("n", numbers(0..1)), ("s", fields)]);
+    write(&at("b.parquet"), &[("n", numbers(0..1)), ("s.x", numbers(1..2))]);
+    check("*.parquet");
+
+    fs::write(at("a.json"), r#"{"s": {"x": 0, "y": 0}}"#).unwrap();
+    fs::write(at("b.json"), r#"{"s.x": 1}"#).unwrap();
+    check("*.json");
+    fs::write(at("b.json"), r#"{"s": {"x": 0}, "s.x": 1}"#).unwrap();
+    check("*.json#schema_files=1");
 }
 
 #[test]
