@@ -12,6 +12,8 @@ it.
 subquery with anything but filters, projections, DISTINCT and a constant LIMIT or OFFSET above such a tested aggregate is refused. The same rewrite
 answers IN of such an aggregate, and one that is combined with an outer column, which failed with an internal message.
 
+The limit was at first recognized only as a literal, so `LIMIT NULL` and `LIMIT 1 + 1` were refused. It is now evaluated as any other limit is.
+
 **Test.** `subqueries` in `crates/programs/cli/tests/slt`.
 
 **Cost.** The subquery's input is read once for each use of an aggregate. A join above a tested aggregate is refused.

@@ -7,13 +7,12 @@
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion_common::{Result, not_impl_err};
 use datafusion_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
-use datafusion_expr::{
-    Distinct, Expr, FetchType, Limit, LogicalPlan, Projection, SkipType, Subquery, binary_expr, lit, when,
-};
+use datafusion_expr::{Distinct, Expr, LogicalPlan, Projection, Subquery, binary_expr, lit, when};
 
 use super::Columns;
+use crate::context::Context;
 use crate::lower::check_size;
-use crate::pushdown::GroupingKeys;
+use crate::pushdown::{GroupingKeys, RowRange};
 use crate::query_plan::has_outer_reference;
 
 /// The row that a subquery has if it passes its conditions. All expressions are over the enclosing query's columns.
@@ -23,7 +22,7 @@ struct OptionalRow {
 }
 
 /// Returns an equivalent of `node` that DataFusion answers correctly, or `None` if it needs none.
-pub(super) fn rewrite(node: &Expr, enclosing: &Columns) -> Result<Option<Expr>> {
+pub(super) fn rewrite(context: &Context, node: &Expr, enclosing: &Columns) -> Result<Option<Expr>> {
     let (Expr::ScalarSubquery(subquery)
     | Expr::Exists(Exists { subquery, .. })
     | Expr::InSubquery(InSubquery { subquery, .. })
@@ -35,7 +34,8 @@ pub(super) fn rewrite(node: &Expr, enclosing: &Columns) -> Result<Option<Expr>> 
     if !has_tested_aggregate(&subquery.subquery, is_compared)? {
         return Ok(None);
     }
-    let OptionalRow { mut columns, conditions } = optional_row(&subquery.subquery, subquery, enclosing)?;
+    let OptionalRow { mut columns, conditions } =
+        optional_row(context, &subquery.subquery, subquery, enclosing)?;
     let exists = conditions.into_iter().reduce(Expr::and).unwrap_or(lit(true));
     let value = columns.remove(0);
     Ok(Some(match node {
@@ -77,29 +77,24 @@ fn has_no_keys(plan: &LogicalPlan) -> Result<bool> {
     Ok(GroupingKeys::of(aggregate)?.sets == [Vec::<usize>::new()])
 }
 
-fn keeps_first_row(limit: &Limit) -> Result<bool> {
-    Ok(matches!(limit.get_skip_type()?, SkipType::Literal(0))
-        && matches!(limit.get_fetch_type()?, FetchType::Literal(None | Some(1..))))
-}
-
-fn drops_first_row(limit: &Limit) -> Result<bool> {
-    Ok(matches!(limit.get_skip_type()?, SkipType::Literal(1..))
-        || matches!(limit.get_fetch_type()?, FetchType::Literal(Some(0))))
-}
-
-fn optional_row(plan: &LogicalPlan, whole: &Subquery, enclosing: &Columns) -> Result<OptionalRow> {
+fn optional_row(
+    context: &Context,
+    plan: &LogicalPlan,
+    whole: &Subquery,
+    enclosing: &Columns,
+) -> Result<OptionalRow> {
     let unsupported = || not_impl_err!("this form of condition on a correlated aggregate without GROUP BY");
     let input = match plan {
         // None of these changes a single row.
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) | LogicalPlan::Distinct(Distinct::All(_)) => {
-            return optional_row(plan.inputs()[0], whole, enclosing);
+            return optional_row(context, plan.inputs()[0], whole, enclosing);
         }
-        LogicalPlan::Limit(limit) if keeps_first_row(limit)? => {
-            return optional_row(&limit.input, whole, enclosing);
-        }
-        LogicalPlan::Limit(limit) if drops_first_row(limit)? => {
-            let mut row = optional_row(&limit.input, whole, enclosing)?;
-            row.conditions.push(lit(false));
+        LogicalPlan::Limit(limit) => {
+            let range = RowRange::of(context, limit)?;
+            let mut row = optional_row(context, &limit.input, whole, enclosing)?;
+            if range.offset > 0 || range.limit == Some(0) {
+                row.conditions.push(lit(false));
+            }
             return Ok(row);
         }
         LogicalPlan::Projection(Projection { input, .. }) => input,
@@ -114,7 +109,7 @@ fn optional_row(plan: &LogicalPlan, whole: &Subquery, enclosing: &Columns) -> Re
         }
         _ => return unsupported(),
     };
-    let mut row = optional_row(input, whole, enclosing)?;
+    let mut row = optional_row(context, input, whole, enclosing)?;
     let inline = |expr: Expr| {
         let inlined = expr.unalias().transform_up(|node| match &node {
             Expr::Column(column) => {

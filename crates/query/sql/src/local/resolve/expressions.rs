@@ -110,7 +110,7 @@ impl Resolver<'_> {
     }
 
     fn operand(&mut self, node: &Expr, columns: &Columns) -> Result<Option<Value>> {
-        if let Some(rewritten) = correlated::rewrite(node, columns)? {
+        if let Some(rewritten) = correlated::rewrite(self.context, node, columns)? {
             return self.value(&rewritten, columns).map(Some);
         }
         let test = |expr, name: &str| Value {
