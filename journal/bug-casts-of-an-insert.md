@@ -11,7 +11,8 @@ timestamp without a zone for a TIMESTAMP_NTZ.
 **Fix.** Each value of a VALUES list is cast by itself. A table does not record which of the two timestamp types was declared, so a string for which
 they differ fails the insert.
 
-That holds below LIMIT and ORDER BY too. A sorted list keeps a second copy of each value as it was written, for the sort to compare.
+That holds below LIMIT and ORDER BY too. There the rows are numbered, and a CASE above the limit casts the values of each row that remains. Casting
+within the list failed for a row that the limit would have dropped. Such a list counts towards the limit on the size of expressions.
 
 **Test.** `tables` in `crates/programs/cli/tests/slt`.
 

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
-use datafusion_common::{Column, DFSchema, Result, ScalarValue, plan_err};
-use datafusion_expr::{Cast, Expr, LogicalPlan, Operator, Projection, Values, lit};
+use datafusion_common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion_expr::{Case, Cast, Expr, LogicalPlan, Operator, Projection, Values, lit};
 use tidewater_expr::Operation;
 
 use crate::coerce::{self, OnFailure};
+use crate::names::column;
 use crate::time_zone;
 use crate::typed::TypedExpr;
 
 /// This field name marks a cast to the type of a table's column.
 pub const TO_COLUMN: &str = "to column";
+
+const ROW_NUMBER: &str = "row of VALUES";
 
 const AMBIGUOUS_OFFSET: &str = " has an offset from UTC, but its column has no zone: CAST it to TIMESTAMP to apply the \
                                 offset, or to TIMESTAMP_NTZ to drop it";
@@ -24,17 +27,19 @@ pub fn conform(mut query: LogicalPlan, table: &SchemaRef, named: &[String]) -> R
     if named.is_empty() {
         targets.extend(0..table.fields().len());
     }
-    let mut sources = query.schema().columns();
+    let mut sources = Vec::from_iter(query.schema().columns().into_iter().map(Expr::Column));
     if sources.len() != targets.len() {
         return plan_err!("INSERT needs {} columns, but its query has {}", targets.len(), sources.len());
     }
-    if let Some((list, is_sorted)) = list_of_values(&mut query) {
-        let columns = Vec::from_iter(targets.iter().map(|&target| table.field(target)));
-        sources = cast_each_value(list, &columns, is_sorted)?;
+    let columns = Vec::from_iter(targets.iter().map(|&target| table.field(target)));
+    if let LogicalPlan::Values(list) = &mut query {
+        list.values = cast_each_value(std::mem::take(&mut list.values), &columns);
+    } else if let Some((list, is_sorted)) = list_of_values(&mut query) {
+        sources = cast_remaining_values(list, &columns, is_sorted)?;
     }
     let mut values = vec![None; table.fields().len()];
     for (target, source) in targets.into_iter().zip(sources) {
-        if values[target].replace(Expr::Column(source)).is_some() {
+        if values[target].replace(source).is_some() {
             return plan_err!("INSERT names the column \"{}\" twice", table.field(target).name());
         }
     }
@@ -56,20 +61,29 @@ fn list_of_values(plan: &mut LogicalPlan) -> Option<(&mut Values, bool)> {
     }
 }
 
-/// Casts each value by itself, since the common type of the rows may not hold all of them, and returns the columns of
-/// the results. A sort must still compare the values as they were written, so a sorted list keeps those too.
-fn cast_each_value(list: &mut Values, columns: &[&Field], is_sorted: bool) -> Result<Vec<Column>> {
-    for row in &mut list.values {
-        let values = if is_sorted { row.clone() } else { std::mem::take(row) };
-        row.extend(values.into_iter().zip(columns).map(|(value, column)| cast_to_column(value, column)));
+/// Casts each value by itself, since the common type of the rows may not hold all of them.
+fn cast_each_value(rows: Vec<Vec<Expr>>, columns: &[&Field]) -> Vec<Vec<Expr>> {
+    let cast = |(value, column): (Expr, &&Field)| cast_to_column(value, column);
+    rows.into_iter().map(|row| row.into_iter().zip(columns).map(cast).collect()).collect()
+}
+
+/// Numbers the rows of a list, and returns for each column an expression that casts the value of the row with that
+/// number. So a row that a limit drops is not cast. Only a sort needs the values in the list, as they were written.
+fn cast_remaining_values(list: &mut Values, columns: &[&Field], is_sorted: bool) -> Result<Vec<Expr>> {
+    let number = Field::new(ROW_NUMBER, DataType::Int64, false);
+    list.schema = list.schema.join(&DFSchema::try_from(Schema::new(vec![number]))?)?.into();
+    let mut branches = vec![Vec::new(); columns.len()];
+    let cast_rows = cast_each_value(list.values.clone(), columns);
+    for (number, (row, cast_row)) in (0_i64..).zip(list.values.iter_mut().zip(cast_rows)) {
+        if !is_sorted {
+            row.fill(lit(ScalarValue::Null));
+        }
+        row.push(lit(number));
+        for (branches, value) in branches.iter_mut().zip(cast_row) {
+            branches.push((column(ROW_NUMBER).eq(lit(number)).into(), value.into()));
+        }
     }
-    if !is_sorted {
-        return Ok(list.schema.columns());
-    }
-    let field = |position| Field::new(format!("inserted{position}"), DataType::Null, true);
-    let added = DFSchema::try_from(Schema::new(Vec::from_iter((0..columns.len()).map(field))))?;
-    list.schema = list.schema.join(&added)?.into();
-    Ok(added.columns())
+    Ok(branches.into_iter().map(|branches| Expr::Case(Case::new(None, branches, None))).collect())
 }
 
 fn cast_to_column(value: Expr, column: &Field) -> Expr {
