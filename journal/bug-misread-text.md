@@ -11,6 +11,8 @@ by their expressions.
 **Fix.** The tokenizer treats every comment as one, and the two types are mapped. An interval without a unit, a number that runs into a name, two
 strings in a row and such a pair of keys are refused. The pair is accepted if each set has both or neither.
 
+`0x10` was one byte, and the last number of `INTERVAL '1 day 2'` counted seconds. Both are refused too.
+
 **Test.** `literals` in `crates/programs/cli/tests/slt`.
 
 **Cost.** Those forms are refused with exit code 2, including `1.5D`, whose letter used to be an alias, and `INTERVAL '30'`.

@@ -89,10 +89,19 @@ fn check_interval(expr: &ast::Expr) -> Result<()> {
         ast::Expr::Value(value) => value.value.clone().into_string(),
         _ => None,
     };
-    if interval.leading_field.is_none() && !text.is_some_and(|text| text.contains(char::is_alphabetic)) {
+    if interval.leading_field.is_none() && !text.is_some_and(|text| has_units(&text)) {
         return plan_err!("{interval} needs a unit: YEAR, MONTH, WEEK, DAY, HOUR, MINUTE or SECOND");
     }
     Ok(())
+}
+
+/// Whether the text of an interval has a unit after each of its numbers.
+fn has_units(text: &str) -> bool {
+    let words = Vec::from_iter(text.split_whitespace());
+    let lacks_unit = |pair: &[&str]| {
+        pair[0].ends_with(|it: char| it.is_ascii_digit()) && !pair[1].starts_with(char::is_alphabetic)
+    };
+    text.trim_end().ends_with(char::is_alphabetic) && !words.windows(2).any(lacks_unit)
 }
 
 fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Query>)> {

@@ -67,6 +67,12 @@ pub fn check_literals(tokens: &[TokenWithSpan]) -> Result<(), ParserError> {
                 Some(Token::SingleQuotedString(_)) => "two strings need || or a comma between them".into(),
                 _ => continue,
             },
+            // Only its width tells `0x10`, which looks like a number, from the bytes `x'10'`.
+            Token::HexStringLiteral(digits)
+                if first.span.start.column + ("0x".len() + digits.len()) as u64 == first.span.end.column =>
+            {
+                format!("0x{digits} is not a number, and bytes are written as x'{digits}'")
+            }
             _ => continue,
         };
         return Err(ParserError::ParserError(format!("{problem}{}", first.span.start)));
