@@ -12,6 +12,8 @@ key. The client took an aggregate's nominal type before it had coerced the argum
 
 A constant with a suffix, such as `3L`, is treated in the same way.
 
+`min`, `max` and the other aggregates that pick a value also made an INT of a bare NULL, in both places. They now give a bare NULL.
+
 **Test.** `subqueries` in `crates/programs/cli/tests/slt`.
 
 **Cost.** A decimal quotient by a constant column of a subquery now has Spark's scale on the workers too, which changes the type of such a result.

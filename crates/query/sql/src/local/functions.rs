@@ -16,7 +16,7 @@ use super::scalar::{Operands, Value};
 use super::{exact, percentile};
 use crate::coerce;
 use crate::context::{GROUPING, PERCENTILE_CONT};
-use crate::pushdown::{check_interpolated, fraction_of};
+use crate::pushdown::{check_interpolated, fraction_of, returns_its_argument};
 use crate::typed::TypedExpr;
 
 /// The arguments of a call, and the types to which its result must be cast.
@@ -79,8 +79,12 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
         false => crate::rules::nominal_type(to),
     };
     let nominal_arguments = Vec::from_iter(arguments.iter().zip(&coerced).map(nominal_of));
-    let nominal =
-        function.nominal_type(&nominal_arguments).unwrap_or_else(|| crate::rules::nominal_type(&storage));
+    let nominal = match returns_its_argument(name) && given[0].is_null() {
+        true => DataType::Null,
+        false => {
+            function.nominal_type(&nominal_arguments).unwrap_or_else(|| crate::rules::nominal_type(&storage))
+        }
+    };
     let (implementation, input_type) = match (name, coerced.first().and_then(exact_scale)) {
         // DataFusion's sums wrap. In 256 bits they cannot, and the cast of the result reports an overflow.
         ("sum", Some(scale)) => (sum::sum_udaf(), Some(decimals::wide(scale))),

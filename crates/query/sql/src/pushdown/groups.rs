@@ -96,6 +96,11 @@ pub fn as_aggregate(call: Expr) -> Result<AggregateFunction> {
     }
 }
 
+/// Whether an aggregate function picks one of the values of its first argument.
+pub fn returns_its_argument(name: &str) -> bool {
+    matches!(name, "min" | "max" | "any_value" | "arg_min" | "arg_max" | "min_by" | "max_by")
+}
+
 impl Groups {
     pub(super) fn new(input: Rows, keys: Vec<Expr>, sets: Vec<Vec<usize>>) -> Self {
         let aggregation = AggregationBuilder::new(keys.clone(), sets);
@@ -145,7 +150,10 @@ impl Groups {
         let written = as_aggregate(call.clone())?;
         match AggregateFunctionRef::named(written.func.name()) {
             Some(function) => {
-                self.aggregation.add_aggregate(rows, function, &as_aggregate(inline(call)?)?.params)
+                let params = as_aggregate(inline(call)?)?.params;
+                let column = self.aggregation.add_aggregate(rows, function, &params)?;
+                let is_null = returns_its_argument(function.name()) && is_untyped_null(&params.args[0]);
+                Ok(if is_null { lit(ScalarValue::Null) } else { column })
             }
             None => Ok(self.aggregation.add_grouping(grouping.positions(&written)?)),
         }

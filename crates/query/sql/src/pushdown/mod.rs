@@ -23,7 +23,7 @@ use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{Distinct, Expr, Join, LogicalPlan};
 use tidewater_expr::JobQuery;
 
-pub use self::groups::{GroupingKeys, RowRange, as_aggregate};
+pub use self::groups::{GroupingKeys, RowRange, as_aggregate, returns_its_argument};
 use self::groups::{Groups, is_within_limits};
 pub use self::percentiles::{check_interpolated, fraction_of};
 use self::rows::Rows;

@@ -461,10 +461,11 @@ fn call_value(expr: Expr, function: &str, arguments: &[Value], typed: TypedCall)
 
 /// Casts the results of DataFusion's functions to the types that they have here.
 fn cast_results(results: Vec<Value>, plan: &LogicalPlan) -> Result<Vec<Value>> {
-    results
-        .into_iter()
-        .map(|result| Ok(Value { expr: result.expr.cast_to(&result.storage, plan.schema())?, ..result }))
-        .collect()
+    let cast = |result: Value| match result.nominal {
+        DataType::Null => Ok(Value { name: result.name, ..null_value() }),
+        _ => Ok(Value { expr: result.expr.cast_to(&result.storage, plan.schema())?, ..result }),
+    };
+    results.into_iter().map(cast).collect()
 }
 
 /// Casts the values in each column of some rows to their common type.
