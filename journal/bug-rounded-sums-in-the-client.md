@@ -16,7 +16,7 @@ aggregation of millions of groups reached the process's limit and failed. With s
 runs on one.
 
 **Test.** `windows` in `crates/programs/cli/tests/slt`, and `exact_averages_that_do_not_fit_spill` in
-`crates/programs/cli/tests/commands/client_memory.rs`.
+`crates/programs/cli/tests/commands/client_memory.rs`. `exact_sums_by_group_use_one_thread` in `crates/query/sql/src/local/mod.rs` checks the number of threads.
 
 **Cost.** Grouped averages, variances and sums of floats in the client are slower, and take a few hundred bytes for each group. In single runs over 2.5
 million groups of one row, an average of integers took 2.0 s in place of 0.3 s, and a sum of floats with a deviation 13 s in place of 0.4 s. With

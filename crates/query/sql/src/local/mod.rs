@@ -186,3 +186,53 @@ fn execution_failure(error: &DataFusionError, memory: ByteCount) -> Failure {
         _ => Failure::data(root_cause(error)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::datatypes::{DataType, Field, Schema};
+    use tidewater_expr::PruningPredicate;
+
+    use super::*;
+    use crate::{PLANNING_STACK_BYTES, PlanningCatalog, QueryPlan, TableInfo};
+
+    const PLENTY: ByteCount = ByteCount::mib(1 << 20);
+
+    struct LargeInputs;
+
+    impl LocalInputs for LargeInputs {
+        fn size(&self, input: InputId) -> Option<ByteCount> {
+            matches!(input, InputId::Table(_)).then_some(PLENTY)
+        }
+
+        fn scan(
+            &self,
+            _: InputId,
+            _: SchemaRef,
+            _: Option<PruningPredicate>,
+            _: usize,
+        ) -> Result<Vec<Batches>, Failure> {
+            unreachable!("the plan is not run")
+        }
+    }
+
+    fn threads_for(aggregate: &str) -> usize {
+        // The LIMIT leaves the aggregation to the client.
+        let sql = format!("SELECT i, {aggregate} FROM (SELECT i FROM t LIMIT 1000000) GROUP BY i");
+        let threads = move || {
+            let schema = Schema::new(vec![Field::new("i", DataType::Int64, true)]).into();
+            let tables = vec![TableInfo { name: "t".into(), schema, size: PLENTY }];
+            let plan =
+                QueryPlan::new(&sql, PlanningCatalog { tables, ..PlanningCatalog::default() }).unwrap();
+            plan.phases()[0].local.as_ref().unwrap().threads(&LargeInputs, PLENTY)
+        };
+        std::thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn(threads).unwrap().join().unwrap()
+    }
+
+    #[test]
+    fn exact_sums_by_group_use_one_thread() {
+        assert_eq!(threads_for("sum(i)"), available_parallelism().unwrap().get());
+        for aggregate in ["avg(i)", "avg(i * 0.5)", "sum(i * 1e0)", "stddev(i)", "corr(i, i)"] {
+            assert_eq!(threads_for(aggregate), 1, "{aggregate}");
+        }
+    }
+}
