@@ -325,6 +325,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 100 | [A change of one worker's release or memory voided the restart markers](bug-new-details-voided-restart-markers.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
+| 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |

@@ -242,6 +242,12 @@ impl<'a> JobBuilder<'a> {
         }
         for (input, definition) in payload.iter().zip(&definitions) {
             let mut value = build_lowerer.typed(definition)?;
+            if let Some(stored) = definition.try_as_col()
+                && let Some(position) = build.inputs.iter().position(|it| it.name == stored.name)
+            {
+                // Lowering moves an instant to the session's zone. Whatever reads the payload will do that.
+                value = TypedExpr::column(position, &build.inputs[position].storage);
+            }
             if value.storage != input.storage {
                 value = storable(value, &input.name)?;
             }
