@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_datasource::{FileOpener, ReadAt};
 use tidewater_sql::PLANNING_STACK_BYTES;
-use tidewater_sys::{DirectFile, child, process};
+use tidewater_sys::{DirectFile, child};
 use tidewater_types::{ByteCount, Failure, InputFile, TaskError};
 
 use super::protocol::{PlannerStep, ToChild, ToParent};
-use super::session::{PlannerSession, describe_path, out_of_order};
+use super::session::{PlannerSession, describe_path, limit_memory, out_of_order};
 
 /// Runs steps until the parent closes the socket.
 pub fn main() -> ExitCode {
@@ -37,9 +37,7 @@ fn serve(mut socket: UnixStream) -> io::Result<()> {
     thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn(move || {
         let mut session = None;
         for (step, memory) in pending_steps {
-            // This thread's stack is mostly untouched, but all of it counts against the limit.
-            let limit = memory.0.saturating_add(PLANNING_STACK_BYTES as u64);
-            process::limit_private_memory(limit).expect("a process may change its own soft limit");
+            limit_memory(memory, session.as_ref().and_then(PlannerSession::rows));
             step_parent.send(&ToParent::Finished(run_step(&mut session, step, memory, &step_parent)));
         }
     })?;

@@ -12,8 +12,10 @@ use tidewater_expr::{PruningPredicate, TableRead};
 use tidewater_lake::open_table;
 use tidewater_planner::{CostEstimate, PlanRequest, PlannedJob};
 use tidewater_sql::{
-    Batches, InputId, LocalInputs, LocalRows, PlanningCatalog, QueryPhase, QueryPlan, TableInfo, WorkerQuery,
+    Batches, InputId, LocalInputs, LocalRows, PLANNING_STACK_BYTES, PlanningCatalog, QueryPhase, QueryPlan,
+    TableInfo, WorkerQuery,
 };
+use tidewater_sys::process;
 use tidewater_types::{
     ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
 };
@@ -29,6 +31,13 @@ use crate::snapshot;
 /// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
 /// DataFusion does not count.
 const OPERATOR_MEMORY_DIVISOR: u64 = 2;
+
+/// Limits the process's memory. The threads' stacks are mostly untouched, but all of each counts against the limit.
+pub fn limit_memory(memory: ByteCount, rows: Option<&LocalRows>) {
+    let stacks = PLANNING_STACK_BYTES + rows.map_or(0, LocalRows::stack_bytes);
+    process::limit_private_memory(memory.0.saturating_add(stacks as u64))
+        .expect("a process may change its own soft limit");
+}
 
 /// A table, and what reads its files.
 #[derive(Clone)]
@@ -191,6 +200,7 @@ impl PlannerSession {
             let local = phase.local.as_ref().ok_or_else(out_of_order)?;
             let rows = local
                 .execute(Arc::new(self.inputs.clone()), ByteCount(memory.0 / OPERATOR_MEMORY_DIVISOR))?;
+            limit_memory(memory, Some(&rows));
             if self.plan.phases().len() == 1 {
                 self.rows = Some(rows);
                 return Ok(PlannerProgress::Rows { schema: encode_schema(&local.schema()) });
@@ -204,6 +214,10 @@ impl PlannerSession {
     pub fn add_result(&mut self, result: &StoredTable) -> Result<(), Failure> {
         self.inputs.results.push(open_stored(result, &self.stored_files)?);
         Ok(())
+    }
+
+    pub fn rows(&self) -> Option<&LocalRows> {
+        self.rows.as_ref()
     }
 
     pub fn next_rows(&mut self) -> Result<Option<Bytes>, Failure> {

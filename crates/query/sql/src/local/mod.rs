@@ -53,6 +53,9 @@ const MERGE_SHARE_DIVISOR: usize = 3;
 const MIN_MEMORY_PER_THREAD: ByteCount = ByteCount::mib(256);
 /// Operators call each other recursively, and so do the nodes of an expression.
 const THREAD_STACK_BYTES: usize = 64 << 20;
+/// Spilled runs are read on further threads, which get stacks of that size too. Without a bound, a merge would start a
+/// thread for each run.
+const THREADS_PER_SPILL_READER: usize = 4;
 /// A long list of columns is cut off at this length in EXPLAIN.
 const MAX_EXPLAIN_LINE_CHARS: usize = 300;
 
@@ -71,6 +74,16 @@ pub struct LocalRows {
     runtime: Runtime,
     schema: SchemaRef,
     memory: ByteCount,
+}
+
+impl LocalRows {
+    /// The size of the stacks of the threads that it may start.
+    pub fn stack_bytes(&self) -> usize {
+        match self.runtime.metrics().num_workers() {
+            1 => 0,
+            threads => (threads + threads.div_ceil(THREADS_PER_SPILL_READER)) * THREAD_STACK_BYTES,
+        }
+    }
 }
 
 impl LocalPlan {
@@ -137,6 +150,7 @@ impl LocalPlan {
             1 => Builder::new_current_thread().build()?,
             _ => Builder::new_multi_thread()
                 .worker_threads(threads)
+                .max_blocking_threads(threads.div_ceil(THREADS_PER_SPILL_READER))
                 .thread_stack_size(THREAD_STACK_BYTES)
                 .build()?,
         };
