@@ -330,6 +330,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
 | 123 | [A sort in the client failed with more memory and threads](bug-sort-on-several-threads.md) |
+| 124 | [The client's part of a query ignored its container's limit, and was killed](bug-client-in-a-container.md) |
 | 125 | [Each result that Python kept held a file descriptor](bug-python-result-descriptors.md) |
 | 127 | [`CREATE TABLE IF NOT EXISTS` failed if another client created the table at the same moment](bug-concurrent-create-if-not-exists.md) |
 | 132 | [Large rows that came together made a Flight message that clients refused](bug-flight-large-rows.md) |

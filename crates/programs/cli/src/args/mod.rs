@@ -347,7 +347,7 @@ pub struct PlanningArgs {
     #[arg(long, value_name = "TIME", env = "TIDEWATER_PLANNING_TIMEOUT", default_value = "5m")]
     #[arg(value_parser = humantime::parse_duration)]
     planning_timeout: Duration,
-    /// The memory limit for planning one query [default: 512MiB in a gateway, and otherwise 8GiB]
+    /// The memory limit for planning one query [default: 512MiB in a gateway, and otherwise half of what is available, up to 8GiB]
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_PLANNING_MEMORY", value_parser = planning_memory)]
     planning_memory: Option<ByteCount>,
     /// The zone in which SQL reads and writes timestamps, such as Europe/Oslo or +02:00 [default: UTC]
@@ -358,9 +358,17 @@ pub struct PlanningArgs {
 impl PlanningArgs {
     /// A gateway plans many queries at once, so each gets less than in a client.
     pub const GATEWAY_MEMORY: ByteCount = ByteCount::mib(512);
-    pub const CLIENT_MEMORY: ByteCount = ByteCount::mib(8 << 10);
+    const CLIENT_MEMORY: ByteCount = ByteCount::mib(8 << 10);
+    /// The limit also counts pages that are never touched, so a small container still needs this much.
+    const MIN_CLIENT_MEMORY: ByteCount = ByteCount::mib(256);
     /// The stacks of the planner's threads take most of this.
     const MIN_MEMORY: ByteCount = ByteCount::mib(128);
+
+    /// A client's default leaves half of what is available to its other processes, and to the page cache.
+    pub fn client_memory() -> ByteCount {
+        let Some(available) = tidewater_sys::available_memory() else { return Self::CLIENT_MEMORY };
+        ByteCount::mib((available / 2) >> 20).clamp(Self::MIN_CLIENT_MEMORY, Self::CLIENT_MEMORY)
+    }
 
     pub fn limits(&self, default_memory: ByteCount) -> PlannerLimits {
         PlannerLimits {

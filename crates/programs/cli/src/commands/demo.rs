@@ -19,8 +19,7 @@ use crate::terminal::report::describe;
 use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print};
 
-const PLANNER_LIMITS: PlannerLimits =
-    PlannerLimits { timeout: Duration::from_secs(300), memory: crate::args::PlanningArgs::CLIENT_MEMORY };
+const PLANNING_TIMEOUT: Duration = Duration::from_secs(300);
 const ROWS_PER_FILE: u64 = 1_000_000;
 const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -72,7 +71,9 @@ async fn run_query(
     let options = JobOptions { destination, overrides: PlanOverrides::default() };
     let planning = async {
         let environment = QueryEnvironment::unrestricted(tables);
-        let mut query = CheckedQuery::check(sql, environment, Planner::new(PLANNER_LIMITS)).await?;
+        let limits =
+            PlannerLimits { timeout: PLANNING_TIMEOUT, memory: crate::args::PlanningArgs::client_memory() };
+        let mut query = CheckedQuery::check(sql, environment, Planner::new(limits)).await?;
         query.advance(client, &options).await
     };
     let QueryStep::FinalJob(prepared) = interrupts.guard(planning).await? else {

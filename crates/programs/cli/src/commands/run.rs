@@ -439,7 +439,7 @@ impl QueryRun<'_> {
     }
 
     fn planner(&self) -> Planner {
-        Planner::new(self.args.planning.limits(crate::args::PlanningArgs::CLIENT_MEMORY))
+        Planner::new(self.args.planning.limits(crate::args::PlanningArgs::client_memory()))
     }
 
     fn options(&self) -> JobOptions {
