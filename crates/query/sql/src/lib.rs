@@ -16,6 +16,7 @@ mod coerce;
 mod context;
 mod deferred;
 mod dialect;
+mod guards;
 mod insert;
 mod local;
 mod lower;

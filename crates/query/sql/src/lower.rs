@@ -23,7 +23,7 @@ use crate::parse::MAX_EXPRESSION_DEPTH;
 use crate::rules::TIMESTAMP;
 use crate::time_zone::{self, instant};
 use crate::typed::{MAX_NODES, TypedExpr};
-use crate::{dialect, insert};
+use crate::{dialect, guards, insert};
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::types;
 use tidewater_expr::{ColumnDef, NamedExpr};
@@ -53,6 +53,13 @@ impl<'a> ExprLowerer<'a> {
 
     pub fn typed(&self, expr: &Expr) -> Result<TypedExpr> {
         self.lower(expr).map_err(|error| within(&display_name(expr), &error))
+    }
+
+    /// Whether an expression fails for some rows. One that cannot be lowered is refused elsewhere.
+    pub fn can_fail(&self, expr: &Expr) -> bool {
+        // The nodes of an expression that is only examined do not count towards the limit.
+        let lowerer = Self::new(self.context, self.input.clone()).with_nominal_types(self.nominal.clone());
+        lowerer.lower(expr).map_or(true, |value| guards::can_fail(&value.scalar, &self.input))
     }
 
     /// Returns the storage type of an expression.

@@ -81,6 +81,11 @@ fn grouping_sets() {
 }
 
 #[test]
+fn guards() {
+    check("guards.slt");
+}
+
+#[test]
 fn tables() {
     check("tables.slt");
 }

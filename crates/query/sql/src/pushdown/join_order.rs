@@ -1,7 +1,8 @@
 //! Chooses the order of the joins, finds their keys, and places each filter as early as possible.
 //!
 //! Joins keep the order in which they were written, except that one with equal keys goes before one that would pair
-//! every row with every other. A condition on a dimension alone filters that dimension before it is loaded.
+//! every row with every other. A condition on a dimension alone filters that dimension before it is loaded. A
+//! condition that can fail is not moved ahead of those that were written before it.
 
 use std::collections::{HashMap, HashSet};
 
@@ -11,9 +12,26 @@ use datafusion_expr::{BinaryExpr, Expr, Operator};
 use tidewater_expr::JoinKind;
 
 use super::rows::{Input, JoinedRows, Rows, define};
+use crate::guards::{guarded, select_guards};
+use crate::lower::ExprLowerer;
 
-/// One term of an AND, with the position of the filter that it came from.
-pub type Conjunct = (usize, Expr);
+/// One term of an AND.
+pub struct Conjunct {
+    /// The position of the filter that it came from.
+    filter: usize,
+    term: Expr,
+    can_fail: bool,
+}
+
+impl Conjunct {
+    /// Whether this must be tested before a conjunct that was written after it. The keys in a join's ON do not guard
+    /// the filters above that join.
+    fn guards(&self, later: &Self) -> bool {
+        let is_key = as_equality(&self.term)
+            .is_some_and(|(left, right)| left.any_column_refs() && right.any_column_refs());
+        later.can_fail && (self.filter == later.filter || !is_key)
+    }
+}
 
 pub struct JoinStep {
     pub kind: JoinKind,
@@ -30,21 +48,32 @@ pub struct JoinStep {
 
 type Names = HashSet<String>;
 
-pub fn conjuncts(filters: Vec<Expr>) -> Vec<Conjunct> {
-    let split =
-        |(position, filter)| split_conjunction_owned(filter).into_iter().map(move |term| (position, term));
+pub fn conjuncts(filters: Vec<Expr>, lowerer: &ExprLowerer) -> Vec<Conjunct> {
+    let split = |(filter, condition)| {
+        let conjunct = move |term| Conjunct { filter, can_fail: lowerer.can_fail(&term), term };
+        split_conjunction_owned(condition).into_iter().map(conjunct)
+    };
     filters.into_iter().enumerate().flat_map(split).collect()
 }
 
-/// Removes the conjuncts that `is_wanted` selects. Those that came from one filter are joined again.
+/// Removes the conjuncts that `is_wanted` selects, unless one that stays guards them. Those that came from one filter
+/// are joined again.
 pub fn take_filters(conjuncts: &mut Vec<Conjunct>, is_wanted: impl Fn(&Expr) -> bool) -> Vec<Expr> {
-    let taken = Vec::from_iter(conjuncts.extract_if(.., |(_, term)| is_wanted(term)));
-    let filters = taken.chunk_by(|a, b| a.0 == b.0);
-    filters.filter_map(|terms| terms.iter().map(|(_, term)| term.clone()).reduce(Expr::and)).collect()
+    let mut taken = Vec::new();
+    for conjunct in std::mem::take(conjuncts) {
+        if is_wanted(&conjunct.term) && !conjuncts.iter().any(|earlier| earlier.guards(&conjunct)) {
+            taken.push(conjunct);
+        } else {
+            conjuncts.push(conjunct);
+        }
+    }
+    let filters = taken.chunk_by(|a, b| a.filter == b.filter);
+    filters.filter_map(|terms| terms.iter().map(|it| it.term.clone()).reduce(Expr::and)).collect()
 }
 
 /// Returns the filters that read only the source's `inputs`, and the joins in their order.
 pub fn order_joins(
+    lowerer: &ExprLowerer,
     inputs: &[Input],
     mut joins: Vec<JoinedRows>,
     filters: Vec<Expr>,
@@ -52,14 +81,14 @@ pub fn order_joins(
     if joins.is_empty() {
         return Ok((filters, Vec::new()));
     }
-    let mut pending = conjuncts(filters);
+    let mut pending = conjuncts(filters, lowerer);
     let mut available = names_of(inputs);
     let source_filters = take_filters(&mut pending, |term| reads_only(term, &available));
     let mut steps = Vec::new();
     while !joins.is_empty() {
         // The first join reads only inputs that came before it, so it is always possible.
         let next = joins.iter().position(|join| is_ready(join, &pending, &available)).unwrap_or(0);
-        let mut step = into_step(joins.remove(next), &mut pending, &available)?;
+        let mut step = into_step(lowerer, joins.remove(next), &mut pending, &available)?;
         available.extend(step.inputs.iter().chain(&step.mark).map(|input| input.name.clone()));
         step.filters = take_filters(&mut pending, |term| reads_only(term, &available));
         steps.push(step);
@@ -71,7 +100,7 @@ pub fn order_joins(
 fn is_ready(join: &JoinedRows, pending: &[Conjunct], available: &Names) -> bool {
     let own = names_of(&join.inputs);
     match join.kind {
-        JoinKind::Inner => pending.iter().any(|(_, term)| as_key(term, available, &own).is_some()),
+        JoinKind::Inner => pending.iter().any(|it| as_key(&it.term, available, &own).is_some()),
         _ => join
             .conditions
             .iter()
@@ -80,20 +109,19 @@ fn is_ready(join: &JoinedRows, pending: &[Conjunct], available: &Names) -> bool 
     }
 }
 
-fn into_step(join: JoinedRows, pending: &mut Vec<Conjunct>, available: &Names) -> Result<JoinStep> {
+fn into_step(
+    lowerer: &ExprLowerer,
+    join: JoinedRows,
+    pending: &mut Vec<Conjunct>,
+    available: &Names,
+) -> Result<JoinStep> {
     let JoinedRows { kind, mut dimension, inputs, conditions, mark } = join;
     let own = names_of(&inputs);
-    let mut own_conditions = Vec::from_iter(conditions.into_iter().map(|term| (0, term)));
+    let mut own_conditions = conjuncts(Vec::from_iter(conditions.into_iter().reduce(Expr::and)), lowerer);
     // What an inner join does not use as a key or to filter its dimension stays a filter, and is tested after it.
     let terms = if kind == JoinKind::Inner { pending } else { &mut own_conditions };
-    let mut keys = Vec::new();
-    terms.retain(|(_, term)| {
-        // The value that IN looks for is its key even if it is a constant.
-        let key = if kind == JoinKind::In { as_equality(term) } else { as_key(term, available, &own) };
-        keys.extend(key.map(|(probe, build)| (probe.clone(), build.clone())));
-        key.is_none()
-    });
-    let filters = take_filters(terms, |term| reads_only(term, &own));
+    let filters = take_filters(terms, |term| kind != JoinKind::In && reads_only(term, &own));
+    let keys = take_keys(lowerer, terms, kind, [available, &own])?;
 
     let definitions: HashMap<_, _> =
         inputs.iter().map(|input| input.name.as_str()).zip(dimension.columns.clone()).collect();
@@ -104,8 +132,44 @@ fn into_step(join: JoinedRows, pending: &mut Vec<Conjunct>, available: &Names) -
         .into_iter()
         .map(|(probe, build)| Ok((probe, define(build, &definitions)?)))
         .collect::<Result<_>>()?;
-    let condition = own_conditions.into_iter().map(|(_, term)| term).reduce(Expr::and);
+    let condition = own_conditions.into_iter().map(|it| it.term).reduce(Expr::and);
     Ok(JoinStep { kind, dimension, inputs, mark, keys, condition, filters: Vec::new() })
+}
+
+/// Removes the equalities that become the keys of a join. `sides` has the probe's inputs, and then the dimension's.
+///
+/// A key is computed for every row. So one that can fail is tested after the join if it has guards, unless the join would
+/// then pair every row with every other. In that case, each side of it gets the guards that read only that side.
+fn take_keys(
+    lowerer: &ExprLowerer,
+    terms: &mut Vec<Conjunct>,
+    kind: JoinKind,
+    sides: [&Names; 2],
+) -> Result<Vec<(Expr, Expr)>> {
+    let mut keys = Vec::new();
+    let mut key_terms = Vec::new();
+    for conjunct in std::mem::take(terms) {
+        // The value that IN looks for is its key even if it is a constant.
+        let key = match kind {
+            JoinKind::In => as_equality(&conjunct.term),
+            _ => as_key(&conjunct.term, sides[0], sides[1]),
+        };
+        let is_guarded = terms.iter().chain(&key_terms).any(|earlier| earlier.guards(&conjunct));
+        let Some((probe, build)) = key.filter(|_| keys.is_empty() || !is_guarded) else {
+            terms.push(conjunct);
+            continue;
+        };
+        let guard_side = |value: &Expr, side| {
+            let guards = terms.iter().filter(|it| it.guards(&conjunct)).map(|it| &it.term);
+            guarded(
+                select_guards(guards, |it| reads_only(it, side), |it| lowerer.can_fail(it)),
+                value.clone(),
+            )
+        };
+        keys.push((guard_side(probe, sides[0])?, guard_side(build, sides[1])?));
+        key_terms.push(conjunct);
+    }
+    Ok(keys)
 }
 
 fn as_equality(term: &Expr) -> Option<(&Expr, &Expr)> {

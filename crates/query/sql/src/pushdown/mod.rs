@@ -29,6 +29,7 @@ pub use self::percentiles::{check_interpolated, fraction_of};
 use self::rows::Rows;
 use self::subquery::{SubqueryTest, join_subquery};
 use crate::context::Context;
+use crate::guards::SubqueryGuards;
 use crate::lower::{as_column, check_size};
 
 /// A subplan that the workers run as one job.
@@ -194,6 +195,7 @@ fn extend_rows(
     input: &DFSchema,
 ) -> Result<Option<Folded>> {
     let columns = rows.columns.clone();
+    let plan = &guard_subqueries(context, &rows, plan, input)?;
     let Some(tests) = join_subqueries(context, &mut rows, plan, input)? else { return Ok(None) };
     let inline = |expr: &Expr| substitute(expr, input, &columns, &tests);
     match plan {
@@ -214,6 +216,35 @@ fn extend_rows(
         _ => return Ok(None),
     }
     Ok(Some(Folded::Rows(rows.into())))
+}
+
+fn guard_subqueries(
+    context: &Context,
+    rows: &Rows,
+    plan: &LogicalPlan,
+    input: &DFSchema,
+) -> Result<LogicalPlan> {
+    let lowerer = rows.lowerer(context);
+    let can_fail = |value: &Expr| {
+        substitute(value, input, &rows.columns, &HashMap::new()).is_ok_and(|value| lowerer.can_fail(&value))
+    };
+    let guards = SubqueryGuards { input, can_fail: &can_fail };
+    let guard_all = |exprs: &mut [Expr]| {
+        exprs
+            .iter_mut()
+            .try_for_each(|expr| guards.apply(std::mem::take(expr)).map(|guarded| *expr = guarded))
+    };
+    let mut plan = plan.clone();
+    match &mut plan {
+        LogicalPlan::Projection(projection) => guard_all(&mut projection.expr)?,
+        LogicalPlan::Filter(filter) => guard_all(std::slice::from_mut(&mut filter.predicate))?,
+        LogicalPlan::Aggregate(aggregate) => {
+            guard_all(&mut aggregate.group_expr)?;
+            guard_all(&mut aggregate.aggr_expr)?;
+        }
+        _ => {}
+    }
+    Ok(plan)
 }
 
 /// Joins each subquery of a node's IN and EXISTS to `rows`, and returns what each of those tests has become.
@@ -264,7 +295,11 @@ fn has_subquery(node: &Expr) -> bool {
 
 /// Whether an expression has a subquery, or refers to an enclosing query.
 pub fn reads_other_plans(expr: &Expr) -> bool {
-    expr.contains_outer() || expr.exists(|node| Ok(has_subquery(node))).expect("the test cannot fail")
+    expr.contains_outer() || contains_subquery(expr)
+}
+
+pub fn contains_subquery(expr: &Expr) -> bool {
+    expr.exists(|node| Ok(has_subquery(node))).expect("the test cannot fail")
 }
 
 /// Replaces each column of `schema` in an expression by its definition, and each test of a subquery by its outcome.

@@ -61,7 +61,8 @@ impl<'a> JobBuilder<'a> {
         role: Role,
         wanted: impl IntoIterator<Item = &'e Expr>,
     ) -> Result<OpenPipelines> {
-        let (filters, steps) = order_joins(&rows.inputs, rows.joins, rows.filters)?;
+        let lowerer = rows.lowerer(self.context);
+        let (filters, steps) = order_joins(&lowerer, &rows.inputs, rows.joins, rows.filters)?;
         // Working backwards gives the inputs that are still needed after each join.
         let mut needed = names_in(wanted);
         let mut needed_after = Vec::new();
@@ -196,7 +197,7 @@ impl<'a> JobBuilder<'a> {
                 }
             }
         }
-        let mut pending = conjuncts(filters);
+        let mut pending = conjuncts(filters, &lowerer_over(self.context, inputs.iter()));
         let movable = take_filters(&mut pending, |term| reads_only(term, &unconverted));
         for branch in branches {
             let definitions: HashMap<_, _> =

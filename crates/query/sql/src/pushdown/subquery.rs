@@ -40,9 +40,15 @@ pub fn join_subquery(
             subquery.filters.push(filter);
             continue;
         }
-        let (conditions, own): (Vec<_>, Vec<_>) =
-            split_conjunction_owned(filter).into_iter().partition(Expr::contains_outer);
-        correlated.extend(conditions);
+        let mut own = Vec::new();
+        for term in split_conjunction_owned(filter) {
+            // A term that can fail stays behind the conditions that guard it.
+            if term.contains_outer() || !correlated.is_empty() && subquery.lowerer(context).can_fail(&term) {
+                correlated.push(term);
+            } else {
+                own.push(term);
+            }
+        }
         subquery.filters.extend(own.into_iter().reduce(Expr::and));
     }
     let (kind, value) = match test {

@@ -4,15 +4,14 @@ use arrow::datatypes::{DataType, Field};
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion_common::{Result, internal_err, not_impl_err};
 use datafusion_expr::expr::{Exists, InSubquery, SetComparison, Sort};
-use datafusion_expr::utils::{conjunction, split_conjunction};
-use datafusion_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Subquery, binary_expr};
+use datafusion_expr::{Expr, LogicalPlan, Subquery};
 
 use super::{Columns, Resolved, Resolver, correlated};
+use crate::guards::{SubqueryGuards, guarded};
 use crate::local::scalar::{Operands, Value};
 use crate::names::{display_name, without_id};
-use crate::pushdown::reads_other_plans;
+use crate::time_zone;
 use crate::typed::TypedExpr;
-use crate::{coerce, time_zone};
 
 impl Resolver<'_> {
     pub(super) fn call_filter(
@@ -29,6 +28,23 @@ impl Resolver<'_> {
         columns: &Columns,
     ) -> Result<Vec<Value>> {
         exprs.into_iter().map(|expr| self.value(expr, columns)).collect()
+    }
+
+    /// Resolves the arguments of a call, so that none fails for a row that its FILTER drops.
+    pub(super) fn arguments(
+        &mut self,
+        arguments: &[Expr],
+        filter: Option<&Expr>,
+        columns: &Columns,
+    ) -> Result<Vec<Value>> {
+        let resolve = |argument: &Expr| {
+            if filter.is_none() || !self.can_fail(argument, columns) {
+                return self.value(argument, columns);
+            }
+            let value = self.value(&guarded(filter.cloned(), argument.clone())?, columns)?;
+            Ok(Value { name: display_name(argument), ..value })
+        };
+        arguments.iter().map(resolve).collect()
     }
 
     /// Resolves expressions that are compared for equality or order.
@@ -54,10 +70,16 @@ impl Resolver<'_> {
     }
 
     pub(super) fn value(&mut self, expr: &Expr, columns: &Columns) -> Result<Value> {
+        self.guarded_value(&self.guard_subqueries(expr, columns)?, columns)
+    }
+
+    /// Resolves an expression whose subqueries have their guards.
+    pub(super) fn guarded_value(&mut self, expr: &Expr, columns: &Columns) -> Result<Value> {
         match expr {
-            Expr::Alias(alias) => {
-                Ok(Value { name: without_id(&alias.name).into(), ..self.value(&alias.expr, columns)? })
-            }
+            Expr::Alias(alias) => Ok(Value {
+                name: without_id(&alias.name).into(),
+                ..self.guarded_value(&alias.expr, columns)?
+            }),
             // A bare column may have any type, as long as nothing computes with it.
             Expr::Column(column)
                 if let Some(value) = columns.get(column)
@@ -73,29 +95,26 @@ impl Resolver<'_> {
         }
     }
 
-    /// Resolves a condition. The optimizer must see the conjuncts that it can turn into joins: subqueries,
-    /// references to an enclosing query, and equalities if `is_join`. The others stay together in one function, in
-    /// which an earlier one guards a later one.
-    pub(super) fn condition(&mut self, condition: &Expr, columns: &Columns, is_join: bool) -> Result<Expr> {
-        let is_join_key = |it: &Expr| {
-            matches!(it, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::IsNotDistinctFrom, right })
-                if (left.any_column_refs() || left.contains_outer()) && (right.any_column_refs() || right.contains_outer()))
-        };
-        let (visible, opaque): (Vec<_>, Vec<_>) = split_conjunction(condition)
-            .into_iter()
-            .partition(|it| reads_other_plans(it) || is_join && is_join_key(it));
-        let mut conjuncts = Vec::new();
-        for conjunct in conjunction(opaque.into_iter().cloned()).iter().chain(visible) {
-            conjuncts.push(match conjunct {
-                Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_join_key(conjunct) => {
-                    let [left, right] =
-                        Value::compared(self.value(left, columns)?, self.value(right, columns)?)?;
-                    binary_expr(left.expr, *op, right.expr)
+    /// Whether an expression fails for some rows. One with a subquery is assumed to.
+    pub(super) fn can_fail(&self, expr: &Expr, columns: &Columns) -> bool {
+        let mut operands = Operands::default();
+        let over_operands = expr.clone().transform_up(|node| {
+            let value = match &node {
+                Expr::Column(column) => columns.get(column),
+                Expr::OuterReferenceColumn(_, column) => {
+                    self.outer.iter().rev().find_map(|it| it.get(column))
                 }
-                _ => self.value(conjunct, columns)?.map(coerce::condition)?.expr,
-            });
-        }
-        Ok(conjunction(conjuncts).expect("a condition has a conjunct"))
+                _ => None,
+            };
+            Ok(value
+                .map_or(Transformed::no(node), |value| Transformed::yes(operands.column_for(value.clone()))))
+        });
+        over_operands.is_ok_and(|expr| operands.lowerer(self.context).can_fail(&expr.data))
+    }
+
+    pub(super) fn guard_subqueries(&self, expr: &Expr, columns: &Columns) -> Result<Expr> {
+        let can_fail = |value: &Expr| self.can_fail(value, columns);
+        SubqueryGuards { input: &columns.schema, can_fail: &can_fail }.apply(expr.clone())
     }
 
     /// Replaces the columns and subqueries in an expression by columns of `operands`.
@@ -156,7 +175,9 @@ impl Resolver<'_> {
 
     fn subquery(&mut self, subquery: &Subquery, columns: &Columns) -> Result<Resolved> {
         self.outer.push(columns.clone());
+        let is_below_aggregation = std::mem::take(&mut self.is_below_aggregation);
         let Resolved { plan, values } = self.node(&subquery.subquery)?;
+        self.is_below_aggregation = is_below_aggregation;
         self.outer.pop();
         self.project(plan, values)
     }
@@ -168,7 +189,7 @@ impl Resolver<'_> {
         columns: &Columns,
     ) -> Result<(Box<Expr>, Subquery)> {
         let Resolved { plan, mut values } = self.subquery(subquery, columns)?;
-        let [left, right] = Value::compared(self.value(left, columns)?, values.remove(0))?;
+        let [left, right] = Value::compared(self.guarded_value(left, columns)?, values.remove(0))?;
         Ok((left.expr.into(), as_subquery(self.project(plan, vec![right])?.plan)))
     }
 }

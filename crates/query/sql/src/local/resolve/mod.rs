@@ -4,6 +4,7 @@
 //! result is a leaf. Every node above the leaves is built again with real types. Its columns correspond to those
 //! of the untyped node by position, and have names that are unique in the whole plan.
 
+mod conditions;
 mod correlated;
 mod expressions;
 
@@ -52,6 +53,8 @@ pub struct Resolver<'a> {
     keeps_order: bool,
     /// Whether a window function without an ORDER BY depends on that order.
     feeds_window: bool,
+    /// Whether an aggregation or a window of the current subquery lies above the current node.
+    is_below_aggregation: bool,
 }
 
 /// A rebuilt node.
@@ -94,6 +97,7 @@ impl<'a> Resolver<'a> {
             outer: Vec::new(),
             keeps_order: true,
             feeds_window: false,
+            is_below_aggregation: false,
         };
         let Resolved { plan, mut values } = resolver.node(plan)?;
         for (value, name) in values.iter_mut().zip(result_names.unwrap_or_default()) {
@@ -118,7 +122,11 @@ impl<'a> Resolver<'a> {
             self.keeps_order = is_needed;
             self.feeds_window = is_needed && matches!(plan, LogicalPlan::Window(_));
         }
+        let is_below_aggregation = self.is_below_aggregation;
+        self.is_below_aggregation |=
+            !self.outer.is_empty() && matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
         let mut resolved = self.operator(plan)?;
+        self.is_below_aggregation = is_below_aggregation;
         self.keeps_order = keeps_order;
         self.feeds_window = feeds_window;
         if feeds_window && let LogicalPlan::Sort(sort) = &mut resolved.plan {
@@ -372,7 +380,7 @@ impl<'a> Resolver<'a> {
                 crate::context::GROUPING => {
                     Vec::from_iter(grouping.positions(&call)?.iter().map(|&at| keys[at].clone()))
                 }
-                _ => self.values(&call.params.args, &columns)?,
+                _ => self.arguments(&call.params.args, call.params.filter.as_deref(), &columns)?,
             };
             let (function, typed) = functions::aggregate(call.func.name(), &arguments)?;
             let filter = self.call_filter(call.params.filter.as_deref(), &columns)?;
@@ -409,7 +417,7 @@ impl<'a> Resolver<'a> {
                 return internal_err!("{call} is not a window function");
             };
             let WindowFunction { fun, mut params } = *call;
-            let arguments = self.values(&params.args, &columns)?;
+            let arguments = self.arguments(&params.args, params.filter.as_deref(), &columns)?;
             params.distinct = params.distinct && functions::removes_duplicates(fun.name(), &arguments)?;
             let (function, typed) = match &fun {
                 WindowFunctionDefinition::WindowUDF(function) => {

@@ -1,0 +1,91 @@
+//! Resolves the conditions of filters and joins.
+//!
+//! The optimizer must see the conjuncts that it can turn into joins: tests of subqueries, references to an enclosing
+//! query, and a join's equalities. The others stay together in one function, in which an earlier one guards a later one.
+//! The optimizer tests the separate conjuncts in any order, so one that can fail repeats its guards.
+
+use std::collections::HashSet;
+
+use datafusion_common::Result;
+use datafusion_expr::expr_rewriter::strip_outer_reference;
+use datafusion_expr::utils::{conjunction, split_conjunction};
+use datafusion_expr::{BinaryExpr, Expr, Operator, binary_expr};
+
+use super::{Columns, Resolver};
+use crate::coerce;
+use crate::guards::{guarded, select_guards};
+use crate::local::scalar::Value;
+use crate::pushdown::contains_subquery;
+
+impl Resolver<'_> {
+    pub(super) fn condition(&mut self, condition: &Expr, columns: &Columns, is_join: bool) -> Result<Expr> {
+        let condition = self.guard_subqueries(condition, columns)?;
+        let mut together = Vec::new();
+        let mut separate = Vec::new();
+        // The separate conjuncts so far that a later one can repeat, and all that it can.
+        let mut joined: Vec<Expr> = Vec::new();
+        let mut guards: Vec<Expr> = Vec::new();
+        let mut has_key = false;
+        for term in split_conjunction(&condition) {
+            let is_correlated = term.contains_outer();
+            let can_fail = !guards.is_empty() && self.can_fail(term, columns);
+            let after = |guards: &[Expr]| match can_fail {
+                true => guards.iter().cloned().rfold(term.clone(), |later, guard| guard.and(later)),
+                false => term.clone(),
+            };
+            // Below an aggregation, only an equality can refer to the enclosing query.
+            let may_move = !self.is_below_aggregation && !contains_subquery(term);
+            let count = separate.len();
+            if let Some(key) = as_key(term)
+                && (is_join || is_correlated)
+                && !(can_fail && has_key && may_move)
+            {
+                has_key = true;
+                separate.push(self.key(key, if can_fail { &guards } else { &[] }, columns)?);
+            } else if matches!(term, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)) {
+                separate.push(self.truth_value(term, columns)?);
+            } else if is_correlated || can_fail && may_move && joined.iter().any(Expr::contains_outer) {
+                separate.push(self.truth_value(&after(&guards), columns)?);
+            } else {
+                let local = Vec::from_iter(joined.iter().filter(|it| !it.contains_outer()).cloned());
+                together.push(after(&local));
+            }
+            if !contains_subquery(term) {
+                guards.push(term.clone());
+                joined.extend((separate.len() > count).then(|| term.clone()));
+            }
+        }
+        let together = conjunction(together).map(|it| self.truth_value(&it, columns)).transpose()?;
+        Ok(conjunction(together.into_iter().chain(separate)).expect("a condition has a conjunct"))
+    }
+
+    fn truth_value(&mut self, term: &Expr, columns: &Columns) -> Result<Expr> {
+        Ok(self.guarded_value(term, columns)?.map(coerce::condition)?.expr)
+    }
+
+    /// Each side gets the guards that read no other relations than it does.
+    fn key(&mut self, key: &BinaryExpr, guards: &[Expr], columns: &Columns) -> Result<Expr> {
+        let mut side = |value: &Expr| {
+            let relations = relations_of(value);
+            let is_own = |guard: &Expr| relations_of(guard).is_subset(&relations);
+            let value =
+                guarded(select_guards(guards, is_own, |it| self.can_fail(it, columns)), value.clone())?;
+            self.guarded_value(&value, columns)
+        };
+        let [left, right] = Value::compared(side(&key.left)?, side(&key.right)?)?;
+        Ok(binary_expr(left.expr, key.op, right.expr))
+    }
+}
+
+fn as_key(term: &Expr) -> Option<&BinaryExpr> {
+    let Expr::BinaryExpr(key @ BinaryExpr { op: Operator::Eq | Operator::IsNotDistinctFrom, .. }) = term
+    else {
+        return None;
+    };
+    [&key.left, &key.right].iter().all(|side| side.any_column_refs() || side.contains_outer()).then_some(key)
+}
+
+fn relations_of(expr: &Expr) -> HashSet<Option<String>> {
+    let expr = strip_outer_reference(expr.clone());
+    expr.column_refs().iter().map(|column| column.relation.as_ref().map(ToString::to_string)).collect()
+}
