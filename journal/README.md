@@ -332,12 +332,14 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 123 | [A sort in the client failed with more memory and threads](bug-sort-on-several-threads.md) |
 | 124 | [The client's part of a query ignored its container's limit, and was killed](bug-client-in-a-container.md) |
 | 125 | [Each result that Python kept held a file descriptor](bug-python-result-descriptors.md) |
+| 126 | [Valid statements failed with DataFusion's internal messages](bug-statements-that-datafusion-rejected.md) |
 | 127 | [`CREATE TABLE IF NOT EXISTS` failed if another client created the table at the same moment](bug-concurrent-create-if-not-exists.md) |
 | 132 | [Large rows that came together made a Flight message that clients refused](bug-flight-large-rows.md) |
 | 133 | [AND, CASE and FILTER did not guard across joins, subqueries and windows](bug-guards-across-joins.md) |
 | 134 | [`recover` exited with 1 long after a damaged log had healed](bug-recover-after-a-healed-log.md) |
 | 135 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
 | 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
+| 161 | [Some subqueries that Spark answers are refused](bug-subqueries-without-a-join.md) |
 | 162 | [A guard does not protect a join's only key from the other side](bug-guards-of-a-sole-key.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 |  | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |

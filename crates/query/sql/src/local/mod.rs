@@ -29,7 +29,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::prelude::SessionConfig;
-use datafusion_common::{DataFusionError, Result};
+use datafusion_common::{DataFusionError, Result, SchemaError};
 use datafusion_expr::LogicalPlan;
 use futures::StreamExt;
 use tidewater_expr::compile::root_cause;
@@ -58,6 +58,8 @@ const THREAD_STACK_BYTES: usize = 64 << 20;
 const THREADS_PER_SPILL_READER: usize = 4;
 /// A long list of columns is cut off at this length in EXPLAIN.
 const MAX_EXPLAIN_LINE_CHARS: usize = 300;
+const UNSUPPORTED_SUBQUERY: &str = "this form of subquery, which cannot be turned into a join. Write the join, or let the \
+                                    subquery refer only to the query directly around it, and only in its outermost WHERE";
 
 #[derive(Clone, Debug)]
 pub struct LocalPlan {
@@ -154,11 +156,25 @@ impl LocalPlan {
                 .thread_stack_size(THREAD_STACK_BYTES)
                 .build()?,
         };
-        let plan = runtime.block_on(state.create_physical_plan(&self.plan))?;
+        let plan = runtime.block_on(state.create_physical_plan(&self.plan)).map_err(name_subquery)?;
         state.config_mut().options_mut().execution.sort_spill_reservation_bytes =
             memory.0 as usize / MERGE_SHARE_DIVISOR / sorters(&*plan).max(1);
         Ok((runtime, state, plan))
     }
+}
+
+/// DataFusion runs a subquery as a join. If it finds none, it complains about the subquery that is left, or about a
+/// column of the enclosing query.
+fn name_subquery(error: DataFusionError) -> DataFusionError {
+    let is_subquery = match error.find_root() {
+        DataFusionError::NotImplemented(what) => what.contains("<subquery>"),
+        DataFusionError::Plan(what) => {
+            what.contains("correlated subquery") || what.contains("outer reference")
+        }
+        DataFusionError::SchemaError(error, _) => matches!(**error, SchemaError::FieldNotFound { .. }),
+        _ => false,
+    };
+    if is_subquery { DataFusionError::NotImplemented(UNSUPPORTED_SUBQUERY.into()) } else { error }
 }
 
 /// Counts the partitions that are sorted. One sort has a partition for each thread, or for each input of a UNION ALL.

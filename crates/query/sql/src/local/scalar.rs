@@ -1,7 +1,7 @@
 //! Scalar expressions in a local plan. Each is lowered as it would be for a worker, and then wrapped as one
 //! DataFusion function of the columns and subqueries that it reads.
 
-use std::hash::{Hash, Hasher};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -133,6 +133,14 @@ struct LoweredFunction {
 impl ScalarUDFImpl for LoweredFunction {
     fn name(&self) -> &str {
         &self.expr.column.name
+    }
+
+    /// DataFusion takes two expressions of one name for the same, such as two casts of a column.
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        let mut hasher = DefaultHasher::new();
+        format!("{:?}", self.expr).hash(&mut hasher);
+        let arguments = Vec::from_iter(arguments.iter().map(|it| it.schema_name().to_string()));
+        Ok(format!("{}#{:x}({})", self.name(), hasher.finish(), arguments.join(", ")))
     }
 
     fn signature(&self) -> &Signature {

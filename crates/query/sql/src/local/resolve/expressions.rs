@@ -198,7 +198,7 @@ fn as_subquery(plan: LogicalPlan) -> Subquery {
     Subquery { outer_ref_columns: plan.all_out_ref_exprs(), subquery: plan.into(), spans: Default::default() }
 }
 
-fn outer_reference(value: &Value) -> Value {
+pub(super) fn outer_reference(value: &Value) -> Value {
     let Expr::Column(column) = &value.expr else { return value.clone() };
     let field = Field::new(&column.name, value.storage.clone(), true);
     Value { expr: Expr::OuterReferenceColumn(field.into(), column.clone()), ..value.clone() }

@@ -7,11 +7,13 @@
 mod conditions;
 mod correlated;
 mod expressions;
+mod outer_references;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::datasource::provider_as_source;
+use datafusion_common::tree_node::TreeNode;
 use datafusion_common::{
     DFSchema, DFSchemaRef, JoinConstraint, JoinType, Result, ScalarValue, internal_err, not_impl_err,
     plan_err,
@@ -20,7 +22,7 @@ use datafusion_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion_expr::utils::{conjunction, split_conjunction};
 use datafusion_expr::{
     Aggregate, Distinct, DistinctOn, Expr, ExprSchemable, Filter, GroupingSet, Join, LogicalPlan,
-    LogicalPlanBuilder, Union, Values, Window, WindowFunctionDefinition, lit,
+    LogicalPlanBuilder, Sort, Union, Values, Window, WindowFunctionDefinition, lit,
 };
 use tidewater_expr::ScalarExpr;
 
@@ -69,11 +71,17 @@ struct Resolved {
 struct Columns {
     schema: DFSchemaRef,
     values: Vec<Value>,
+    /// The plan that `values` are read from, if there is just one.
+    rows: Option<LogicalPlan>,
 }
 
 impl Columns {
     fn of(untyped: &LogicalPlan, resolved: &Resolved) -> Self {
-        Self { schema: untyped.schema().clone(), values: resolved.values.clone() }
+        Self {
+            schema: untyped.schema().clone(),
+            values: resolved.values.clone(),
+            rows: Some(resolved.plan.clone()),
+        }
     }
 
     fn get(&self, column: &datafusion_common::Column) -> Option<&Value> {
@@ -147,12 +155,7 @@ impl<'a> Resolver<'a> {
                 self.project(input.plan, values)
             }
             LogicalPlan::Filter(filter) => self.filter(filter),
-            LogicalPlan::Sort(sort) => {
-                let (input, columns) = self.input(&sort.input)?;
-                let keys = self.sort_keys_without_ties(&sort.expr, &columns)?;
-                let sort = datafusion_expr::Sort { expr: keys, input: input.plan.into(), fetch: None };
-                Ok(Resolved { plan: LogicalPlan::Sort(sort), values: input.values })
-            }
+            LogicalPlan::Sort(sort) => self.sort(sort),
             LogicalPlan::Limit(limit) => {
                 let RowRange { offset, limit: fetch } = RowRange::of(self.context, limit)?;
                 let input = self.node(&limit.input)?;
@@ -259,7 +262,7 @@ impl<'a> Resolver<'a> {
     }
 
     fn literal_rows(&mut self, untyped: &Values) -> Result<Resolved> {
-        let no_columns = Columns { schema: DFSchema::empty().into(), values: Vec::new() };
+        let no_columns = Columns { schema: DFSchema::empty().into(), values: Vec::new(), rows: None };
         let rows = untyped.values.iter().map(|row| self.values(row, &no_columns)).collect::<Result<_>>()?;
         let rows = unify_columns(rows)?;
         let mut fields = Vec::new();
@@ -287,12 +290,32 @@ impl<'a> Resolver<'a> {
             other => self.node(other)?,
         };
         let is_over_join = matches!(*filter.input, LogicalPlan::Join(_));
-        let predicate =
-            self.condition(&filter.predicate, &Columns::of(&filter.input, &input), is_over_join)?;
+        let columns = Columns::of(&filter.input, &input);
+        if self.is_below_aggregation && filter.predicate.contains_outer() {
+            let plan = self.correlated_filter(input.plan, &filter.predicate, &columns, is_over_join)?;
+            return Ok(Resolved { plan, values: input.values });
+        }
+        let predicate = self.condition(&filter.predicate, &columns, is_over_join)?;
         Ok(Resolved {
             plan: LogicalPlan::Filter(Filter::try_new(predicate, input.plan.into())?),
             values: input.values,
         })
+    }
+
+    fn sort(&mut self, sort: &Sort) -> Result<Resolved> {
+        let (Resolved { mut plan, values }, columns) = self.input(&sort.input)?;
+        let mut keys = self.sort_keys_without_ties(&sort.expr, &columns)?;
+        // DataFusion sorts each branch of a union by itself, and then rejects its own plan if a computed key is constant
+        // in one of them. It cannot move the sort below a projection that computes the key.
+        if plan.exists(|node| Ok(matches!(node, LogicalPlan::Union(_))))? {
+            let mut outputs = Vec::from_iter(plan.schema().columns().into_iter().map(Expr::Column));
+            for key in keys.iter_mut().filter(|key| key.expr.try_as_col().is_none()) {
+                let name = self.names.claim("key");
+                outputs.push(std::mem::replace(&mut key.expr, column(&name)).alias(name));
+            }
+            plan = LogicalPlanBuilder::new(plan).project(outputs)?.build()?;
+        }
+        Ok(Resolved { plan: LogicalPlan::Sort(Sort { expr: keys, input: plan.into(), fetch: None }), values })
     }
 
     fn distinct_on(&mut self, distinct: &DistinctOn) -> Result<Resolved> {
@@ -335,7 +358,11 @@ impl<'a> Resolver<'a> {
         let mut filter = None;
         if let Some(condition) = &join.filter {
             let schema = join.left.schema().join(join.right.schema())?.into();
-            filter = Some(self.condition(condition, &Columns { schema, values: both.clone() }, true)?);
+            filter = Some(self.condition(
+                condition,
+                &Columns { schema, values: both.clone(), rows: None },
+                true,
+            )?);
         }
         let values = match join.join_type {
             JoinType::LeftSemi | JoinType::LeftAnti => left.values,
