@@ -15,6 +15,7 @@ mod input;
 mod percentile;
 mod resolve;
 mod scalar;
+mod sort_pool;
 
 use std::sync::Arc;
 use std::thread::available_parallelism;
@@ -39,6 +40,7 @@ use tokio::runtime::{Builder, Runtime};
 pub use self::input::{Batches, InputId, LocalInputs};
 use self::input::{InputsExtension, MIN_INPUT_PER_THREAD};
 pub(crate) use self::resolve::Resolver;
+use self::sort_pool::SortPool;
 
 /// These rules evaluate an expression for rows that a filter or a CASE would have kept from it, where it may fail.
 const UNSAFE_RULES: [&str; 4] =
@@ -157,8 +159,13 @@ impl LocalPlan {
                 .build()?,
         };
         let plan = runtime.block_on(state.create_physical_plan(&self.plan)).map_err(name_subquery)?;
-        state.config_mut().options_mut().execution.sort_spill_reservation_bytes =
-            memory.0 as usize / MERGE_SHARE_DIVISOR / sorters(&*plan).max(1);
+        let merge_bytes = memory.0 as usize / MERGE_SHARE_DIVISOR / sorters(&*plan).max(1);
+        state.config_mut().options_mut().execution.sort_spill_reservation_bytes = merge_bytes;
+        if threads > 1 {
+            let pool = Arc::new(SortPool::new(memory.0 as usize, threads, merge_bytes));
+            let environment = RuntimeEnvBuilder::new().with_memory_pool(pool).build_arc()?;
+            state = SessionStateBuilder::new_from_existing(state).with_runtime_env(environment).build();
+        }
         Ok((runtime, state, plan))
     }
 }
