@@ -342,25 +342,32 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 113 | [A wrong estimate of disk space refused a job that fits](bug-refused-for-a-wrong-estimate.md) |
 | 114 | [One worker with more cores failed jobs that the others could run](bug-worker-with-more-cores.md) |
 | 111 | [The code that only the worker runs was not counted, and took it over its cap](bug-unshared-code-exceeded-the-cap.md) |
+| 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |
 | 119 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
 | 122 | [A broken connection to a Delta log in S3 was not retried, or panicked the planner](bug-broken-connections-to-a-delta-log.md) |
+| 123 | [A sort in the client failed with more memory and threads](bug-sort-on-several-threads.md) |
+| 124 | [The client's part of a query ignored its container's limit, and was killed](bug-client-in-a-container.md) |
 | 125 | [Each result that Python kept held a file descriptor](bug-python-result-descriptors.md) |
+| 126 | [Valid statements failed with DataFusion's internal messages](bug-statements-that-datafusion-rejected.md) |
 | 127 | [`CREATE TABLE IF NOT EXISTS` failed if another client created the table at the same moment](bug-concurrent-create-if-not-exists.md) |
 | 128 | [A wide pivot of mostly zero columns ran out of memory](bug-wide-pivot-of-zeros.md) |
 | 129 | [Hundreds of percentiles were accepted, and ran out of memory](bug-many-percentiles.md) |
 | 130 | [ORDER BY failed on keys that GROUP BY accepts](bug-order-by-long-keys.md) |
 | 131 | [The planner's own dictionaries got a job refused](bug-dictionaries-made-a-plan-too-large.md) |
 | 132 | [Large rows that came together made a Flight message that clients refused](bug-flight-large-rows.md) |
+| 133 | [AND, CASE and FILTER did not guard across joins, subqueries and windows](bug-guards-across-joins.md) |
 | 134 | [`recover` exited with 1 long after a damaged log had healed](bug-recover-after-a-healed-log.md) |
 | 135 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
 | 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
 | 169 | [A worker died of SIGXFSZ at its limit on the size of a file](bug-file-size-limit.md) |
 | 170 | [A worker panicked at its limit on processes](bug-process-limit.md) |
 | 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
+| 161 | [Some subqueries that Spark answers are refused](bug-subqueries-without-a-join.md) |
+| 162 | [A guard does not protect a join's only key from the other side](bug-guards-of-a-sole-key.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 |  | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |

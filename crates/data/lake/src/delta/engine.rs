@@ -14,8 +14,8 @@ use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::{Failure, FailureKind};
 use url::Url;
 
-use super::restricted_store::RestrictedStore;
 use super::escaped_listing::EscapingEngine;
+use super::restricted_store::RestrictedStore;
 use crate::storage;
 
 #[derive(Clone)]

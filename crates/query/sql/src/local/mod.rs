@@ -15,6 +15,7 @@ mod input;
 mod percentile;
 mod resolve;
 mod scalar;
+mod sort_pool;
 
 use std::sync::Arc;
 use std::thread::available_parallelism;
@@ -29,7 +30,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::prelude::SessionConfig;
-use datafusion_common::{DataFusionError, Result};
+use datafusion_common::{DataFusionError, Result, SchemaError};
 use datafusion_expr::LogicalPlan;
 use futures::StreamExt;
 use tidewater_expr::compile::root_cause;
@@ -39,6 +40,7 @@ use tokio::runtime::{Builder, Runtime};
 pub use self::input::{Batches, InputId, LocalInputs};
 use self::input::{InputsExtension, MIN_INPUT_PER_THREAD};
 pub(crate) use self::resolve::Resolver;
+use self::sort_pool::SortPool;
 
 /// These rules evaluate an expression for rows that a filter or a CASE would have kept from it, where it may fail.
 const UNSAFE_RULES: [&str; 4] =
@@ -53,8 +55,13 @@ const MERGE_SHARE_DIVISOR: usize = 3;
 const MIN_MEMORY_PER_THREAD: ByteCount = ByteCount::mib(256);
 /// Operators call each other recursively, and so do the nodes of an expression.
 const THREAD_STACK_BYTES: usize = 64 << 20;
+/// Spilled runs are read on further threads, which get stacks of that size too. Without a bound, a merge would start a
+/// thread for each run.
+const THREADS_PER_SPILL_READER: usize = 4;
 /// A long list of columns is cut off at this length in EXPLAIN.
 const MAX_EXPLAIN_LINE_CHARS: usize = 300;
+const UNSUPPORTED_SUBQUERY: &str = "this form of subquery, which cannot be turned into a join. Write the join, or let the \
+                                    subquery refer only to the query directly around it, and only in its outermost WHERE";
 
 #[derive(Clone, Debug)]
 pub struct LocalPlan {
@@ -71,6 +78,16 @@ pub struct LocalRows {
     runtime: Runtime,
     schema: SchemaRef,
     memory: ByteCount,
+}
+
+impl LocalRows {
+    /// The size of the stacks of the threads that it may start.
+    pub fn stack_bytes(&self) -> usize {
+        match self.runtime.metrics().num_workers() {
+            1 => 0,
+            threads => (threads + threads.div_ceil(THREADS_PER_SPILL_READER)) * THREAD_STACK_BYTES,
+        }
+    }
 }
 
 impl LocalPlan {
@@ -137,14 +154,34 @@ impl LocalPlan {
             1 => Builder::new_current_thread().build()?,
             _ => Builder::new_multi_thread()
                 .worker_threads(threads)
+                .max_blocking_threads(threads.div_ceil(THREADS_PER_SPILL_READER))
                 .thread_stack_size(THREAD_STACK_BYTES)
                 .build()?,
         };
-        let plan = runtime.block_on(state.create_physical_plan(&self.plan))?;
-        state.config_mut().options_mut().execution.sort_spill_reservation_bytes =
-            memory.0 as usize / MERGE_SHARE_DIVISOR / sorters(&*plan).max(1);
+        let plan = runtime.block_on(state.create_physical_plan(&self.plan)).map_err(name_subquery)?;
+        let merge_bytes = memory.0 as usize / MERGE_SHARE_DIVISOR / sorters(&*plan).max(1);
+        state.config_mut().options_mut().execution.sort_spill_reservation_bytes = merge_bytes;
+        if threads > 1 {
+            let pool = Arc::new(SortPool::new(memory.0 as usize, threads, merge_bytes));
+            let environment = RuntimeEnvBuilder::new().with_memory_pool(pool).build_arc()?;
+            state = SessionStateBuilder::new_from_existing(state).with_runtime_env(environment).build();
+        }
         Ok((runtime, state, plan))
     }
+}
+
+/// DataFusion runs a subquery as a join. If it finds none, it complains about the subquery that is left, or about a
+/// column of the enclosing query.
+fn name_subquery(error: DataFusionError) -> DataFusionError {
+    let is_subquery = match error.find_root() {
+        DataFusionError::NotImplemented(what) => what.contains("<subquery>"),
+        DataFusionError::Plan(what) => {
+            what.contains("correlated subquery") || what.contains("outer reference")
+        }
+        DataFusionError::SchemaError(error, _) => matches!(**error, SchemaError::FieldNotFound { .. }),
+        _ => false,
+    };
+    if is_subquery { DataFusionError::NotImplemented(UNSUPPORTED_SUBQUERY.into()) } else { error }
 }
 
 /// Counts the partitions that are sorted. One sort has a partition for each thread, or for each input of a UNION ALL.
@@ -184,5 +221,55 @@ fn execution_failure(error: &DataFusionError, memory: ByteCount) -> Failure {
             Failure::new(FailureKind::Refused, message)
         }
         _ => Failure::data(root_cause(error)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::datatypes::{DataType, Field, Schema};
+    use tidewater_expr::PruningPredicate;
+
+    use super::*;
+    use crate::{PLANNING_STACK_BYTES, PlanningCatalog, QueryPlan, TableInfo};
+
+    const PLENTY: ByteCount = ByteCount::mib(1 << 20);
+
+    struct LargeInputs;
+
+    impl LocalInputs for LargeInputs {
+        fn size(&self, input: InputId) -> Option<ByteCount> {
+            matches!(input, InputId::Table(_)).then_some(PLENTY)
+        }
+
+        fn scan(
+            &self,
+            _: InputId,
+            _: SchemaRef,
+            _: Option<PruningPredicate>,
+            _: usize,
+        ) -> Result<Vec<Batches>, Failure> {
+            unreachable!("the plan is not run")
+        }
+    }
+
+    fn threads_for(aggregate: &str) -> usize {
+        // The LIMIT leaves the aggregation to the client.
+        let sql = format!("SELECT i, {aggregate} FROM (SELECT i FROM t LIMIT 1000000) GROUP BY i");
+        let threads = move || {
+            let schema = Schema::new(vec![Field::new("i", DataType::Int64, true)]).into();
+            let tables = vec![TableInfo { name: "t".into(), schema, size: PLENTY }];
+            let plan =
+                QueryPlan::new(&sql, PlanningCatalog { tables, ..PlanningCatalog::default() }).unwrap();
+            plan.phases()[0].local.as_ref().unwrap().threads(&LargeInputs, PLENTY)
+        };
+        std::thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn(threads).unwrap().join().unwrap()
+    }
+
+    #[test]
+    fn exact_sums_by_group_use_one_thread() {
+        assert_eq!(threads_for("sum(i)"), available_parallelism().unwrap().get());
+        for aggregate in ["avg(i)", "avg(i * 0.5)", "sum(i * 1e0)", "stddev(i)", "corr(i, i)"] {
+            assert_eq!(threads_for(aggregate), 1, "{aggregate}");
+        }
     }
 }

@@ -61,7 +61,8 @@ impl<'a> JobBuilder<'a> {
         role: Role,
         wanted: impl IntoIterator<Item = &'e Expr>,
     ) -> Result<OpenPipelines> {
-        let (filters, steps) = order_joins(&rows.inputs, rows.joins, rows.filters)?;
+        let lowerer = rows.lowerer(self.context);
+        let (filters, steps) = order_joins(&lowerer, &rows.inputs, rows.joins, rows.filters)?;
         // Working backwards gives the inputs that are still needed after each join.
         let mut needed = names_in(wanted);
         let mut needed_after = Vec::new();
@@ -196,7 +197,7 @@ impl<'a> JobBuilder<'a> {
                 }
             }
         }
-        let mut pending = conjuncts(filters);
+        let mut pending = conjuncts(filters, &lowerer_over(self.context, inputs.iter()));
         let movable = take_filters(&mut pending, |term| reads_only(term, &unconverted));
         for branch in branches {
             let definitions: HashMap<_, _> =
@@ -242,6 +243,12 @@ impl<'a> JobBuilder<'a> {
         }
         for (input, definition) in payload.iter().zip(&definitions) {
             let mut value = build_lowerer.typed(definition)?;
+            if let Some(stored) = definition.try_as_col()
+                && let Some(position) = build.inputs.iter().position(|it| it.name == stored.name)
+            {
+                // Lowering moves an instant to the session's zone. Whatever reads the payload will do that.
+                value = TypedExpr::column(position, &build.inputs[position].storage);
+            }
             if value.storage != input.storage {
                 value = storable(value, &input.name)?;
             }
