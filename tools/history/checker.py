@@ -11,6 +11,9 @@ from lab import CALM_LIMIT_S, GRACE_S
 from nemesis import LASTING
 from workload import REPLACED_UNDER_INSERTS, TABLES
 
+# This allows for three queries, and only one runs while it is measured.
+GATEWAY_MIB = 150
+
 
 def load(path):
     return [json.loads(line) for line in Path(path).read_text().splitlines(keepends=True) if line.endswith("\n")]
@@ -53,6 +56,8 @@ class Checker:
             self.check_recoveries,
             self.check_processes,
             self.check_scenarios,
+            self.check_reruns,
+            self.check_privacy,
         ):
             check()
 
@@ -324,7 +329,7 @@ class Checker:
             return "the gateway had a fault"
         if impaired > self.minority:
             return "no majority"
-        if impaired >= 3 and call["exit"] == 1:
+        if impaired >= 3 and call["exit"] == 1 and not call.get("needs_no_replica"):
             return "three workers were away, and may have held every replica of a file"
         is_upload = call["exit"] in (1, 4) and call.get("table") in TABLES and "upload" in call.get("message", "")
         if is_upload and (impaired >= 2 or self.during(start, call["end"], "partial")):
@@ -340,6 +345,14 @@ class Checker:
             self.judge("B4 4.3 13.5", call["end"] - call["start"] < 15 * 60, lambda: f"{brief(call)}: it took over 15 minutes")
             if call.get("accepted") and call["exit"] == 2:
                 self.judge("10.1", False, lambda: f"{brief(call)}: the job had been accepted")
+            if "within" in call:
+                is_on_time = call["end"] - call["start"] < call["within"] + self.stalled(call["start"], call["end"])
+                self.judge(call["promises"], is_on_time, lambda: f"{brief(call)}: it was not over in {call['within']} s")
+            if "exits" in call:
+                # The script gave this call a reason to fail, and says how it may.
+                holds = call["exit"] in call["exits"] or "disturbed" in call
+                self.judge(call["promises"], holds, lambda: f"{brief(call)}: the exit code must be one of {call['exits']}")
+                continue
             for outage in self.during(call["start"], call["start"], "outage"):
                 if call.get("impatient") and "disturbed" not in call and outage["silent"] < call["start"] < outage["healed"] - 9:
                     holds = call["exit"] == 4 and call["end"] - call["start"] < 2 + 2 + 3 + self.stalled(
@@ -479,7 +492,9 @@ class Checker:
     def check_processes(self):
         for event in self.events["memory"]:
             self.judge(
-                "B3 3.1", event["mib"] <= self.cap, f"{event['at']:.1f} s: worker {event['worker']} holds {event['mib']} MiB"
+                "B3 3.1",
+                event["mib"] <= event.get("cap", self.cap),
+                f"{event['at']:.1f} s: worker {event['worker']} holds {event['mib']} MiB",
             )
         for event in self.events["sigterm"]:
             took = event["end"] - event["start"]
@@ -528,6 +543,51 @@ class Checker:
             )
         for event in self.events["finalized"]:
             self.judge("11.2", event["exit"] == 0, lambda: f"{brief(event)}: every member ran the new release")
+        for event in self.events["moved-cluster"]:
+            holds = event["exit"] == 0 or all(code in (1, 2) for code in event["workers"])
+            self.judge("2.5 4.1", holds, lambda: f"after every worker had moved: {brief(event)}")
+        for event in self.events["full-catalog"]:
+            self.judge(
+                "5.3 7.1",
+                event["listed"] == event["confirmed"],
+                f"{event['at']:.1f} s: a full catalog lists {event['listed'][-3:]}, and not {event['confirmed'][-3:]}",
+            )
+        for event in self.events["start"]:
+            self.judge(
+                "2.5 4.2",
+                event["is_ready"],
+                f"{event['at']:.1f} s: worker {event['worker']} did not start while an allowed mount hung",
+            )
+
+    def check_reruns(self):
+        """No request may put its rows over those of a later one, and the exit code must say what it did."""
+        for event in self.events["rerun"]:
+            own = sorted([part, digest, [event["tag"]]] for part, digest in self.expected(event["query"]).items())
+            before, after = event["before"], event["after"]
+            is_outdated = any(tag > event["tag"] for _, tag in pairs(before))
+            if is_outdated or event["outcome"] == "nothing":
+                allowed = [before]
+            else:
+                allowed = [own] if event["exit"] == 0 and event["is_first"] else [own, before]
+            self.judge(
+                "2.4 5.1 9.2",
+                after in allowed,
+                lambda: f"{brief(event)}: request {event['tag']} took its folder from {show(pairs(before))} to {show(pairs(after))}",
+            )
+
+    def check_privacy(self):
+        for event in self.events["secrets"]:
+            self.judge("12.4", not event["found"], f"{event['at']:.1f} s: {event['found']} can be read in {event['place']}")
+        for event in self.events["mode"]:
+            self.judge(
+                "6.1",
+                event["after"] & ~event["before"] == 0,
+                f"{event['at']:.1f} s: an export changed its folder's mode from {event['before']:o} to {event['after']:o}",
+            )
+        for event in self.events["hostile"]:
+            where = f"{event['at']:.1f} s: after {event['request']}, the gateway"
+            self.judge("4.10 12.5", event["exit"] is None, f"{where} ended with {event['exit']}")
+            self.judge("4.11 10.4", event["mib"] < GATEWAY_MIB, f"{where} had held {event['mib']} MiB")
 
     def report(self):
         outcomes = collections.Counter(call["outcome"] for call in self.calls)
@@ -550,8 +610,9 @@ class Checker:
                 f"Finalized at {event['at']:.0f} s, from format version {event['before']} to {event['after']}. "
                 f"Calls by release: {dict(collections.Counter(call['release'] for call in self.calls if 'release' in call))}."
             )
+        peaks = [event["mib"] for event in self.events["memory"] if event.get("cap", self.cap) == self.cap]
         print(
-            f"Peak memory: {max((event['mib'] for event in self.events['memory']), default=0)} of {self.cap} MiB. "
+            f"Peak memory: {max(peaks, default=0)} of {self.cap} MiB. "
             f"Longest call: {max(call['end'] - call['start'] for call in self.calls):.0f} s. This machine stalled for {self.stalled(0, math.inf):.0f} s, "
             f"and its load was up to {max((event['load'] for event in self.events['calm']), default=0):.0f}. Excused failures: {dict(self.excused)}.\n"
         )

@@ -303,6 +303,13 @@ class Client:
             seen = []
         self.lab.record("call", client=self.name, reads=table, start=start, end=self.lab.now(), exit=0, outcome="ok", seen=seen)
 
+    def gateway_settings(self):
+        settings = {"adbc.flight.sql.authorization_header": "Bearer " + (self.lab.folder / "token").read_text()}
+        if not self.lab.args.tls:
+            return "grpc://127.0.0.1:7441", settings
+        settings["adbc.flight.sql.client_option.tls_root_certs"] = (self.lab.folder / "keys" / "ca.pem").read_text()
+        return "grpc+tls://localhost:7441", settings
+
     def flight(self):
         import adbc_driver_flightsql
         import adbc_driver_manager as adbc
@@ -324,10 +331,7 @@ class Client:
         if action == "write":
             fields.update(table=table, effect="insert" if table == "ledger" else "replace")
             sql = f"INSERT INTO ledger {sql}" if table == "ledger" else f"CREATE OR REPLACE TABLE {table} AS {sql}"
-        settings = {"adbc.flight.sql.authorization_header": "Bearer " + (self.lab.folder / "token").read_text()}
-        address = "grpc+tls://localhost:7441" if self.lab.args.tls else "grpc://127.0.0.1:7441"
-        if self.lab.args.tls:
-            settings["adbc.flight.sql.client_option.tls_root_certs"] = (self.lab.folder / "keys" / "ca.pem").read_text()
+        address, settings = self.gateway_settings()
         result, rows = {"words": [sql], "flight": True, "start": self.lab.now()}, None
         self.lab.running[self] = result
         handles = []

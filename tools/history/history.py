@@ -18,6 +18,9 @@ import threading
 import time
 from pathlib import Path
 
+import hostile
+import limits
+import mounts
 import scenarios
 from checker import Checker, load
 from client import Client
@@ -39,7 +42,8 @@ EPISODES = [
     "bare-restart",
     "bare-reboot",
 ]
-EPISODES += scenarios.EPISODES
+SCRIPTS = scenarios.EPISODES | limits.EPISODES | mounts.EPISODES | hostile.EPISODES
+EPISODES += SCRIPTS
 
 
 def record(args):
@@ -49,7 +53,7 @@ def record(args):
             [args.binary, "credentials", "new", args.keep / "keys", "--host", "localhost"], check=True, capture_output=True
         )
         os.environ["TIDEWATER_CREDENTIALS"] = str(args.keep / "keys")
-    flags = ["--memory", f"{args.memory_mib}MiB", "--cores", args.cores, "--grace", f"{GRACE_S}s", "--allow-path", args.keep]
+    flags = ["--grace", f"{GRACE_S}s", "--allow-path", args.keep]
     cluster = Cluster(
         args.keep, [f"machine{n % args.machines}" for n in range(args.workers)], flags + ["--open"] * (not args.tls)
     )
@@ -112,7 +116,7 @@ def record(args):
         episodes = episodes or nemesis.random.sample(args.episodes, len(args.episodes))
         time.sleep(2)
         name = episodes.pop()
-        is_usable = scenarios.run(nemesis, name) if name in scenarios.EPISODES else nemesis.episode(name)
+        is_usable = scenarios.run(nemesis, name, SCRIPTS[name]) if name in SCRIPTS else nemesis.episode(name)
         episodes_run += 1
     must_end.set()
     if not until(lambda: not any(client.is_alive() for client in clients), CALM_LIMIT_S):
@@ -123,6 +127,7 @@ def record(args):
     lab.is_over.set()
     for name in [f"n{n}" for n in range(args.workers)] + ["gateway"] * bool(lab.gateway):
         lines = (args.keep / f"{name}.log").read_text(errors="replace").splitlines()
+        lab.look_for_secrets(f"{name}.log", "\n".join(lines))
         lab.record("log", name=name, crashes=[line[:500] for line in lines if re.search(r"panicked|\bcrashed\b", line)][:5])
     lab.record("end")
     os._exit(0)  # The other processes end with this one's namespace.
@@ -226,6 +231,8 @@ def main():
             parser.error(f"this needs root, and {args.binary}")
         if args.old and not args.next.exists():
             parser.error(f"there is no {args.next}")
+        if set(args.episodes) & set(mounts.EPISODES) and not shutil.which("bindfs"):
+            parser.error(f"the episodes {' and '.join(mounts.EPISODES)} need bindfs")
         if "upgrade" in args.episodes and not args.next.exists():
             print(f"There is no {args.next.name}, so nothing is upgraded. `cargo xtask next-release` builds it.")
         folder = args.keep.resolve() if is_kept else Path(tempfile.mkdtemp(prefix="history-"))

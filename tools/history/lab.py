@@ -18,6 +18,8 @@ from pathlib import Path
 GRACE_S = 6
 CALM_LIMIT_S = 180
 CLIENTS_ADDRESS = "10.9.0.254"
+# Every token, key and password contains this, and nothing that Tidewater prints or logs may.
+SECRET = "must-stay-secret"
 
 
 def sh(command):
@@ -88,13 +90,15 @@ class Lab:
         self.fixed_clients = [args.next] if args.old else None
         self.has_fixes = not args.old
         self.extra_flags = []
+        # A worker's cap in MiB and its cores, if they are not the usual ones, and the cap of each running process.
+        self.unusual_sizes, self.caps = {}, [args.memory_mib] * self.size
         self.machines = [list(range(first, self.size, args.machines)) for first in range(args.machines)]
         self.wanted, self.running, self.peaks = set(), {}, [0] * self.size
         self.leader, self.gateway, self.is_over = 0, None, threading.Event()
         for name in ("out", "scratch", "tmp", "markers"):
             (self.folder / name).mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", self.folder / "markers"], check=True)
-        (self.folder / "token").write_text(f"history-{args.seed}-0123456789abcdef")
+        (self.folder / "token").write_text(f"history-{args.seed}-{SECRET}")
         (self.folder / "token").chmod(0o600)
 
     def now(self):
@@ -120,9 +124,11 @@ class Lab:
     def start(self, n):
         with self.lock:
             (markers := self.folder / "markers" / str(n)).mkdir(exist_ok=True)
-            self.cluster.start(
-                n, self.binaries[n], ["--runtime-dir", markers, "--health", f"10.9.0.{n + 1}:9001", *self.extra_flags]
-            )
+            cap, cores = self.unusual_sizes.get(n, (self.args.memory_mib, self.args.cores))
+            if cap != self.caps[n]:
+                self.caps[n], self.peaks[n] = cap, 0
+            flags = ["--memory", f"{cap}MiB", "--cores", cores, "--runtime-dir", markers, "--health", f"10.9.0.{n + 1}:9001"]
+            self.cluster.start(n, self.binaries[n], flags + self.extra_flags)
             self.wanted.add(n)
 
     def stop(self, n, how=signal.SIGKILL):
@@ -162,7 +168,7 @@ class Lab:
         with open(self.folder / "gateway.log", "a") as log:
             self.gateway = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
 
-    def call(self, *words, binary=None, disturb=None, watch=None, output=None, offline=False, broken_output=None):
+    def call(self, *words, binary=None, disturb=None, watch=None, output=None, offline=False, broken_output=None, variables=None):
         """Runs a command to its end. `disturb` is a signal, its delay, and for SIGSTOP the length of the pause.
 
         `broken_output` is "closed pipe" or "full disk", which the command then meets on its standard output.
@@ -172,7 +178,10 @@ class Lab:
         with tempfile.TemporaryFile() as errors, open(output, "w+b") if output else tempfile.TemporaryFile() as out:
             stdout = open_broken_output(broken_output) if broken_output else out
             binary = binary or self.client_binaries[0]
-            child = subprocess.Popen([binary, *words], stdin=subprocess.DEVNULL, stdout=stdout, stderr=errors, process_group=0)
+            environment = variables and {**os.environ, **variables}
+            child = subprocess.Popen(
+                [binary, *words], stdin=subprocess.DEVNULL, stdout=stdout, stderr=errors, process_group=0, env=environment
+            )
             if broken_output:
                 os.close(stdout)
                 result["disturbed"] = broken_output
@@ -199,8 +208,13 @@ class Lab:
                 result["job"] = job[-1]
             if result["exit"] != 0:
                 result["message"] = message[-700:]
+            if variables:
+                self.look_for_secrets(f"the errors of `{' '.join(words[:2])}`", message)
             out.seek(0)
             return result, None if output else out.read()
+
+    def look_for_secrets(self, place, text):
+        self.record("secrets", place=place, found=re.findall(rf"[\w-]*{SECRET}", text)[:3])
 
     def ask(self, *words, timeout="3s"):
         result, out = self.call(*words, "--json", "--leader-timeout", timeout)
@@ -210,7 +224,8 @@ class Lab:
         result, status = self.ask("cluster", "status")
         if not status:
             return []
-        workers = [{**worker, "n": self.cluster.addresses.index(worker["address"])} for worker in status["workers"]]
+        hosts = [address.split(":")[0] for address in self.cluster.addresses]
+        workers = [{**worker, "n": hosts.index(worker["address"].split(":")[0])} for worker in status["workers"]]
         self.leader = next((worker["n"] for worker in workers if worker["leader"]), self.leader)
         self.record(
             "status",
@@ -231,7 +246,7 @@ class Lab:
         while not self.is_over.wait(0.03):
             for n in range(self.size):
                 with self.lock:
-                    process = self.cluster.processes.get(n)
+                    process, cap = self.cluster.processes.get(n), self.caps[n]
                     if n in self.wanted and process.poll() is not None:
                         self.record(
                             "died", worker=n, exit=process.returncode, log=(self.folder / f"n{n}.log").read_text()[-1500:]
@@ -240,8 +255,11 @@ class Lab:
                         time.sleep(0.2)
                 if process and process.returncode is None and (mib := memory_mib(process.pid)) > self.peaks[n]:
                     # The parts of a sample are not read at one instant, so an excess must show twice.
-                    self.peaks[n] = max(self.peaks[n], mib if mib <= self.args.memory_mib else min(mib, memory_mib(process.pid)))
-                    self.record("memory", worker=n, mib=self.peaks[n])
+                    peak = max(self.peaks[n], mib if mib <= cap else min(mib, memory_mib(process.pid)))
+                    self.record("memory", worker=n, mib=peak, cap=cap)
+                    with self.lock:
+                        if cap == self.caps[n]:
+                            self.peaks[n] = peak
 
     def watch_host(self):
         """Records the times at which this machine stalled, because those excuse a missed time bound."""

@@ -102,6 +102,25 @@ def plant(history):
     def replicas_share_a_domain(events):
         events.append({"type": "moved-domain", "at": 1, "domains": 1})
 
+    def retry_brings_old_rows_back(events):
+        old, new = ([[part, digest, [tag]] for part, digest in sorted(before.digests["days-23"].items())] for tag in (1, 2))
+        call = {"at": 1, "start": 1, "end": 1, "exit": 0, "outcome": "ok", "tag": 1, "query": "days-23"}
+        events.append({"type": "rerun", **call, "is_first": False, "before": new, "after": old})
+
+    def refused_table_is_listed(events):
+        events.append({"type": "full-catalog", "at": 1, "confirmed": ["a"], "listed": ["a", "b"]})
+
+    def hung_mount_holds_up_a_call(events):
+        last(events, lambda call: "words" in call and not before.stalled(call["start"], call["end"])).update(
+            within=0, promises="4.19"
+        )
+
+    def secret_is_shown(events):
+        events.append({"type": "secrets", "at": 1, "place": "a log", "found": ["a key"]})
+
+    def gateway_ends(events):
+        events.append({"type": "hostile", "at": 1, "request": "a planted request", "exit": -6, "mib": 0})
+
     is_every_error_found = True
     for error, promise in [
         (wrong_answer, "B1"),
@@ -125,6 +144,11 @@ def plant(history):
         (crash_loop_stalls_a_job, "4.14"),
         (second_cluster, "2.3"),
         (replicas_share_a_domain, "11.5"),
+        (retry_brings_old_rows_back, "5.1"),
+        (refused_table_is_listed, "7.1"),
+        (hung_mount_holds_up_a_call, "4.19"),
+        (secret_is_shown, "12.4"),
+        (gateway_ends, "4.10"),
     ]:
         error(events := copy.deepcopy(history))
         new = [detail for detail in Checker(events).violations[promise] if detail not in before.violations[promise]]

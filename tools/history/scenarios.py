@@ -4,11 +4,12 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import time
 
 from client import Client
 from lab import CALM_LIMIT_S, listing, until
-from workload import QUERIES, sql_of
+from workload import ENTRY_BY_PERCENTILE, QUERIES, sql_of
 
 READERS = 24
 REJOIN_LIMIT_S = 60
@@ -16,11 +17,11 @@ REJOIN_LIMIT_S = 60
 STALL_MARGIN_S = 10
 
 
-def run(nemesis, name):
+def run(nemesis, name, script):
     """Runs an episode, and returns whether the cluster is usable afterwards."""
     nemesis.limit = nemesis.minority
     client = Client(nemesis.lab, nemesis.reference, f"{name}-{next(nemesis.lab.serials)}", is_rough=False)
-    EPISODES[name](nemesis, client)
+    script(nemesis, client)
     return nemesis.calm(name)
 
 
@@ -73,6 +74,16 @@ def erase(nemesis, workers):
     nemesis.damaged = workers, nemesis.lab.now()
     for n in workers:
         shutil.rmtree(nemesis.lab.cluster.data(n))
+
+
+def holders_of(nemesis, job):
+    """Returns the workers that hold each of a job's files."""
+    files = {}
+    for n in nemesis.everyone:
+        for name in listing(nemesis.lab.cluster.data(n) / "files"):
+            if job in name:
+                files.setdefault(name, []).append(n)
+    return list(files.values())
 
 
 def readers(nemesis, client):
@@ -167,12 +178,7 @@ def moved_domain(nemesis, client):
     saved = client.call(fields, "run", *words, "--save", table, "--replicas", 2)
 
     def holders():
-        files = {}
-        for n in nemesis.everyone:
-            for name in listing(lab.cluster.data(n) / "files"):
-                if saved["job"] in name:
-                    files.setdefault(name, []).append(n)
-        return list(files.values())
+        return holders_of(nemesis, saved["job"])
 
     def fewest_domains():
         return min((len({lab.cluster.domains[n] for n in workers}) for workers in holders()), default=0)
@@ -229,12 +235,129 @@ def ancient_disk(nemesis, client):
             heal_split()
 
 
+def between_jobs(nemesis, client):
+    """The holders of the result of a percentile's first job are lost before its second, as far as they are a minority."""
+    lab = nemesis.lab
+
+    def jobs():
+        return {job["id"]: job["state"] for job in lab.ask("job", "list")[1] or []}
+
+    def lose_holders(fields, sql, *flags, **more):
+        known = jobs()
+        words = ["run", sql, "--table", f"files={lab.folder / 'scans'}", *flags]
+        call = lab.thread(lambda: client.call({**fields, "needs_no_replica": True, "needs_fix": True}, *words, **more))
+        new = until(lambda: jobs().keys() - known.keys(), REJOIN_LIMIT_S, 0)
+        children = [child for child, running in lab.running.copy().items() if sql in running["words"]]
+        if new and children:
+            first = min(new)
+            os.killpg(children[0].pid, signal.SIGSTOP)
+            until(lambda: jobs().get(first) == "succeeded", 10)
+            holders = max(holders_of(nemesis, first), key=len, default=[])
+            # If the client was stopped too late, its last job's result may be on the same workers.
+            is_between = len(jobs().keys() - known.keys()) == 1
+            with stopped(nemesis, "between-jobs", holders[: nemesis.minority if is_between else min(2, nemesis.minority)]):
+                os.killpg(children[0].pid, signal.SIGCONT)
+                call.join(CALM_LIMIT_S)
+        call.join(CALM_LIMIT_S)
+
+    pause_clients(nemesis)
+    tag = next(lab.tags)
+    lose_holders({"tag": tag, "query": "percentile"}, sql_of(QUERIES["percentile"], tag, scans="files"), printed=True)
+    for has_id in (False, True):
+        tag = next(lab.tags)
+        fields = {"tag": tag, "query": "entry", "table": "ledger", "effect": "insert"}
+        flags = ["--request-id", fields.setdefault("request", f"request-{tag}")] if has_id else []
+        lose_holders(fields, f"INSERT INTO ledger {sql_of(ENTRY_BY_PERCENTILE, tag, scans='files')}", *flags)
+    client.read("ledger", "rows")
+
+
+def emptied_folder(nemesis, client):
+    """Requests write one folder, which is often emptied by hand, and are repeated in any order. Later ones have higher tags."""
+    lab, rng = nemesis.lab, client.random
+    folder, requests = lab.folder / "out" / client.name, []
+
+    def send(fields, words, is_first):
+        before = nemesis.reference.digest_folder(folder)
+        # A plain export is refused if the folder has rows, and so is a request whose receipt was removed.
+        result = client.call({**fields, "exits": [0] if is_first else [0, 1, 2], "promises": "4.1"}, "run", *words)
+        after = nemesis.reference.digest_folder(folder)
+        lab.record("rerun", **fields, **result, is_first=is_first, before=before, after=after)
+
+    def send_new(may_be_plain):
+        fields, words = client.new(["days-23"], needs_fix=True)
+        words += ["--output", folder, "--partition-by", "day", "--request-id", f"request-{fields['tag']}"]
+        requests.append((fields, words + ["--replace-partitions"] * (not may_be_plain or rng.random() < 0.6)))
+        send(*requests[-1], True)
+
+    def empty():
+        for partition in folder.glob("day=*"):
+            shutil.rmtree(partition)
+
+    for _ in range(2):
+        send_new(False)
+    empty()
+    for request in reversed(requests):
+        send(*request, False)
+    for _ in range(8):
+        empty()
+        send_new(True) if rng.random() < 0.5 else send(*rng.choice(requests[-2:]), False)
+        if rng.random() < 0.5:
+            send_new(False)
+        for request in rng.sample(requests, min(2, len(requests))):
+            send(*request, False)
+
+
+def retry_below_input(nemesis, client):
+    """A request writes below the folder that it reads, and is repeated. Each run that takes effect adds one to the tag."""
+    lab = nemesis.lab
+    lake = lab.folder / "out" / client.name
+    fields, words = client.new(["days-23"], needs_fix=True)
+    output = ["--output", lake / "region=north", "--partition-by", "day", "--replace-partitions"]
+    if client.call(fields, "run", *words, *output)["exit"] != 0:
+        return
+    sql = "SELECT tag + 1 AS tag, day, k, max(n) AS n FROM lake GROUP BY tag, day, k"
+    for _ in range(2):
+        before = nemesis.reference.digest_folder(lake)
+        result = client.call({"needs_fix": True}, "run", sql, f"--table=lake={lake}", *output, "--request-id", client.name)
+        after = nemesis.reference.digest_folder(lake)
+        lab.record("rerun", tag=fields["tag"] + 1, query="days-23", **result, is_first=True, before=before, after=after)
+
+
+def moved_cluster(nemesis, client):
+    """Every worker comes back at a new address, and then at its old one. Workers that cannot follow may exit with an error."""
+    lab = nemesis.lab
+
+    def move(addresses):
+        for n in nemesis.everyone:
+            lab.stop(n)
+        with lab.lock:
+            lab.cluster.addresses[:] = addresses
+            for n in nemesis.everyone:
+                lab.start(n)
+                lab.wanted.discard(n)
+
+    pause_clients(nemesis)
+    home = list(lab.cluster.addresses)
+    with nemesis.fault("moved-cluster", nemesis.everyone):
+        move([address.replace(":9000", ":9002") for address in home])
+        result, _ = lab.call("run", "SELECT count(*) FROM ledger", "--leader-timeout", "40s")
+        lab.record("moved-cluster", **result, workers=[lab.cluster.processes[n].poll() for n in nemesis.everyone])
+        if result["exit"] == 0:
+            client.write("ledger", "insert")
+        move(home)
+        lab.wanted.update(nemesis.everyone)
+
+
 EPISODES = {
     "readers": readers,
     "crash-loop": crash_loop,
     "founders": founders,
     "moved-domain": moved_domain,
     "ancient-disk": ancient_disk,
+    "between-jobs": between_jobs,
+    "emptied-folder": emptied_folder,
+    "retry-below-input": retry_below_input,
+    "moved-cluster": moved_cluster,
 }
 
 

@@ -38,6 +38,16 @@ QUERIES = {
     "days-012": DAYS.replace("{days}", "(0, 1, 2)").replace("{keys}", "1000"),
     "days-23": DAYS.replace("{days}", "(2, 3)").replace("{keys}", "1000"),
 }
+WIDE_SUMS = 900
+WIDE = f"""SELECT {{tag}} AS tag, depot, {", ".join(f"sum(CAST(weight_g AS DOUBLE) + {n}) AS s{n}" for n in range(WIDE_SUMS))}
+    FROM {{scans}} WHERE weight_g % 8 = 0 GROUP BY depot"""
+# This has the rows of "entry", and takes two jobs.
+ENTRY_BY_PERCENTILE = """SELECT {tag} AS tag, CAST(weight_g % 5 AS BIGINT) AS k, count(*) AS n FROM {scans} GROUP BY 2
+    HAVING quantile_disc(scanned_at, 0.5) > TIMESTAMP '2020-01-01'"""
+# This has them too. The dimension fits a slot of 128 MiB, and not one of 52 MiB.
+DIMENSION_ROWS = 800_000
+ENTRY_BY_JOIN = f"""SELECT {{tag}} AS tag, CAST(weight_g % 5 AS BIGINT) AS k, count(*) AS n FROM {{scans}}
+    JOIN dimension ON shipment_id % {DIMENSION_ROWS} = id GROUP BY 2 HAVING max(a) >= min(b) AND max(c) > 0"""
 ENTRIES, DAILY = ["entry", "entry-values"], ["days-all", "days-012", "days-23"]
 ENDS_IN_CLIENT = {"window", "running-min"}
 WRONG_IN_0_2_0 = {"running-min", "busiest"}
@@ -146,6 +156,9 @@ class Reference:
         self.copies = copies
         sums = ", ".join(f"{name} * {copies} AS {name}" for name in ("scans", "weight_g", "charge"))
         self.add("rollup-of-copies", f"SELECT * REPLACE ({sums}) FROM rollup")
+        sums = ", ".join(f"(total + {n} * n)::DOUBLE AS s{n}" for n in range(WIDE_SUMS))
+        totals = "SELECT depot, sum(weight_g) AS total, count(*) AS n FROM scans WHERE weight_g % 8 = 0 GROUP BY depot"
+        self.add("wide", f"SELECT 0 AS tag, depot, {sums} FROM ({totals})")
         for table, queries in TABLES.items():
             for (view, text), name in itertools.product(VIEWS[table].items(), queries):
                 self.add(f"{view}/{name}", sql_of(text, table=f'"{name}"'))
@@ -199,6 +212,10 @@ class Reference:
                     live[action["add"]["path"]] = action["add"]["partitionValues"].get("day")
                 elif "remove" in action:
                     live.pop(action["remove"]["path"], None)
+
+    def write_dimension(self, path):
+        with self.db.cursor() as cursor:
+            cursor.execute(f"COPY (SELECT i AS id, i AS a, -i AS b, i + 1 AS c FROM range({DIMENSION_ROWS}) t(i)) TO '{path}'")
 
     def write(self, query, tag, folder):
         """Writes the query's rows as two Parquet files, for `table put`."""
