@@ -14,3 +14,7 @@ as down until it reports. It does not tell jobs or workers so before its own sec
 `a_worker_that_was_only_late_for_the_last_leader_is_not_declared_dead` in `crates/control/control/tests/scenarios/members.rs`.
 
 **Cost.** One more broadcast for each silence, in format version 11. It takes effect only after `cluster finalize`.
+
+**What remains (bug 141).** Found while checking the fixes for 0.2.1. A leader announces only the silence of workers that have reported to it, or that its
+predecessor had announced. While each leader lasts less than a second, a silent worker therefore stays `joining`: for 9.6 s in a storm on 15 workers, and for all 15 s of
+`a_silent_worker_is_shown_as_down_although_no_leader_lasts` in `tools/reproductions/history_cases.py`. No fix has been tried yet.

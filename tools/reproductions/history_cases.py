@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
-from harness import Cluster, case, expect, main, ok, options
+from harness import Cluster, case, expect, main, ok, options, tidewater
 from scans import ROLLUP, write_file
 
 
@@ -145,6 +145,38 @@ def sixty_rollups_are_not_refused_on_large_workers(folder):
             if done.returncode is None:
                 break  # It waits for room.
             ok(done)
+
+
+@case
+def a_silent_worker_is_shown_as_down_although_no_leader_lasts(folder):
+    """A paused worker is shown as down within 5 s, also if each leader is lost soon after its election.
+
+    It breaks promise 4.4. The worker is shown as `joining` for as long as the leaders keep changing, although each has a majority.
+
+    Cause: `Sessions` (crates/control/control/src/leader/sessions/mod.rs) announces as silent only the workers that have a session,
+    and those that the last leader had announced. A worker that has not reported to this leader is neither, so if it fell silent less
+    than 1 s before a change of leader, each later leader starts its timing again.
+
+    Fix: announce the awaited members too, as soon as the leader has a session with most of the others.
+    """
+    with Cluster(folder, 7) as cluster:
+        cluster.start()
+        cluster.ready()
+        leader = cluster.leader()
+        victim = (leader + 1) % 7
+        cluster.signal(signal.SIGSTOP, victim)
+        began, states = time.monotonic(), []
+        while "down" not in states and time.monotonic() - began < 15:
+            previous = leader
+            cluster.signal(signal.SIGSTOP, previous)
+            others = ",".join(address for n, address in enumerate(cluster.addresses) if n not in (victim, previous))
+            workers = json.loads(ok(tidewater("cluster", "status", "--json", "--cluster", others)).stdout)["workers"]
+            cluster.signal(signal.SIGCONT, previous)
+            workers = {cluster.addresses.index(worker["address"]): worker for worker in workers}
+            leader = next(n for n, worker in workers.items() if worker["leader"])
+            states.append(workers[victim]["state"])
+            time.sleep(0.3)
+    expect("down" in states, f"for 15 s, {len(states)} leaders in a row showed a paused worker as {' or '.join(set(states))}")
 
 
 if __name__ == "__main__":
