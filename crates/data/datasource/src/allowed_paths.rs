@@ -99,7 +99,8 @@ impl AllowedPaths {
     /// Looks up the real path of each allowed folder, on a thread of its own. A server calls this when it starts, so
     /// that its child processes are given those paths.
     pub fn resolve_in_background(&self) {
-        for folder in self.folders().cloned() {
+        for folder in self.folders() {
+            let folder = folder.clone();
             // Without the thread, each child process looks the path up for itself.
             let _ = thread::Builder::new().name("allow-path".into()).spawn(move || _ = folder.resolve());
         }

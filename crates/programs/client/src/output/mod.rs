@@ -60,7 +60,7 @@ pub struct OutputLocation {
 #[derive(Clone)]
 enum Storage {
     Files(FileOutput),
-    Delta(DeltaTable),
+    Delta(Box<DeltaTable>),
 }
 
 impl OutputLocation {
@@ -77,7 +77,7 @@ impl OutputLocation {
                     .as_ref()
                     .is_err_and(|it| matches!(it, Error::Failed(it) if it.kind == FailureKind::Invalid));
             let storage = if is_delta || may_be_table && delta::is_table(&path)? {
-                Storage::Delta(DeltaTable::check(&path, owner, replace_partitions)?)
+                Storage::Delta(Box::new(DeltaTable::check(&path, owner, replace_partitions)?))
             } else if replace_partitions && partition_by.is_empty() {
                 return Err(Failure::invalid(
                     "--replace-partitions needs --partition-by, except for a Delta table",

@@ -29,7 +29,7 @@ pub(super) struct Crowding {
 }
 
 /// Returns the worker that jobs are planned for.
-pub(super) fn typical_worker<'a>(cx: &'a ControlContext) -> Option<&'a Member> {
+pub(super) fn typical_worker(cx: &ControlContext) -> Option<&Member> {
     let mut members = Vec::from_iter(cx.catalog.members.iter());
     members.sort_by_cached_key(|member| memory_rank(member));
     members.get(members.len() / 2).copied()
