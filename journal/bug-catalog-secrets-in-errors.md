@@ -13,6 +13,7 @@ the environment. Errors that repeat a table's path leave out the user and the pa
 refused by name, as it is without a catalog.
 
 **Test.** `a_catalogs_secrets_appear_in_no_error` in `tools/reproductions/operations.py`, and `a_password_in_a_url_appears_in_no_error` in
-`tools/reproductions/security.py`.
+`tools/reproductions/security.py`. At first the status was lost if an OAuth2 server described its refusal, which
+`iceberg_tables_from_spark_give_the_answers_of_spark` shows.
 
 **Cost.** The catalog's own explanation of a refused request is no longer shown, but only its status.

@@ -134,7 +134,10 @@ fn load_from_rest(
 /// message, the HTTP status and the cause of a failed connection are kept.
 fn describe(error: &iceberg::Error) -> String {
     let mut text = error.message().to_owned();
-    let context = ["status", "code"].into_iter().find_map(|key| first_context(error, key));
+    // In an error that the catalog itself described, the status follows its type.
+    let after_type = || Some(first_context(error, "type")?.split_once(", code: ")?.1.to_owned());
+    let context =
+        ["status", "code"].into_iter().find_map(|key| first_context(error, key)).or_else(after_type);
     if let Some(status) = context.as_ref().and_then(|context| context.split([',', '}']).next()) {
         text += &format!(" ({})", status.trim());
     }
