@@ -24,11 +24,15 @@ columns run out of memory once before it succeeded. The case now peaks at 59 to 
 added to the code and to the worker's heap, it came to at most 65.3 MiB, where it had come to over 70. That sum counts the result's buffer
 twice, and pages that are never touched.
 
+**A flood.** The code is paid for partly by the budget for frames, which is seldom used. A flood of connections uses it, and took an
+encrypted leader of 64 MiB to 66.8 MiB. Under a cap of 2 GiB, the tasks of an encrypted worker now plan their buffers with 6 MiB less
+between them. Their limits stay the same. `a_flooded_leader_finishes_its_jobs_within_its_cap` shows it.
+
 **Test.** `the_pages_of_a_worker_and_its_executor_together_fit_the_cap` in `tools/reproductions/engine.py`, and
 `the_code_of_many_different_functions_stays_within_the_smallest_cap` in `crates/programs/cli/tests/hostile/main.rs`, whose four cases all
 failed with the new measure and the old budgets.
 
-**Cost.** At 64 MiB, a task's buffers are about 8% smaller. That can change a plan: with a smaller combiner, the rollup's sums often travel
+**Cost.** At 64 MiB, a task's buffers are about 8% smaller, and 27% with TLS. That can change a plan: with a smaller combiner, the rollup's sums often travel
 with its rows, and it is expected to send about 20% more over the network and to need as much more disk. The planner expects it to take no
 longer, and the time was not measured. The rollup is still planned for 800 and 1,000 workers of 64 MiB, and its plans for 16 GB are
 unchanged. Reading the page tables can delay a task's report by some milliseconds. A busy worker reports about 6 MiB more than it did.

@@ -36,6 +36,8 @@ pub struct WorkerBudget {
     /// Whether `process` is too small for all the code that the worker and its executors may ever have run, so that they
     /// must unmap code from time to time.
     pub must_unmap_code: bool,
+    /// The part of `task` that a task does not plan its buffers with. It stays free unless the task cannot do without it.
+    task_headroom: ByteCount,
 }
 
 /// The division of [`WorkerBudget::store`].
@@ -188,7 +190,12 @@ impl WorkerBudget {
     /// Moves the memory for TLS out of the tasks' budgets, if it is in use. It covers the code and each
     /// connection's state.
     pub fn reserve_for_tls(self, is_encrypted: bool) -> Self {
-        self.take_from_tasks(if is_encrypted { Self::TLS_BYTES + self.tls_buffers.0 } else { 0 })
+        /// Strangers can reach such a worker, and fill its frames and its connections at once. On a small worker, the
+        /// program's code has taken the memory that those seldom use.
+        const FLOOD_BYTES: u64 = 6 << 20;
+        let headroom = if is_encrypted && self.must_unmap_code { FLOOD_BYTES } else { 0 };
+        Self { task_headroom: ByteCount(headroom / u64::from(self.slots)), ..self }
+            .take_from_tasks(if is_encrypted { Self::TLS_BYTES + self.tls_buffers.0 } else { 0 })
     }
 
     /// Moves the memory for relocated tables out of the tasks' budgets. The worker and each executor have their own.
@@ -203,6 +210,11 @@ impl WorkerBudget {
     pub fn reserve_for_worker_code(self) -> Self {
         const WORKER_CODE_BYTES: u64 = 3 << 20;
         self.take_from_tasks(if self.must_unmap_code { WORKER_CODE_BYTES } else { 0 })
+    }
+
+    /// Returns the budget for the first try of a task. It is never less than [`Self::reduced_task`].
+    pub fn usual_task(&self) -> ByteCount {
+        ByteCount(self.task.0 - self.task_headroom.0.min(self.task.0 / 3))
     }
 
     /// Returns the budget for the retry of a task that ran out of memory.
@@ -273,6 +285,7 @@ impl WorkerBudget {
             slots: slots as u32,
             task: ByteCount(task),
             must_unmap_code,
+            task_headroom: ByteCount(0),
             tls_buffers: ByteCount((cap / 64).min(Self::MAX_TLS_BUFFERS)),
         }
     }

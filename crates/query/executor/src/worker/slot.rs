@@ -83,7 +83,7 @@ impl TaskSlot {
         let TaskDescription { job, attempt, .. } = task;
         self.acquire_own_share(&handle.cancel)?;
         let mut limit = memory.task;
-        let mut outcome = self.launch(plan, task, memory.task, limit, handle);
+        let mut outcome = self.launch(plan, task, memory.usual_task(), limit, handle);
         if let Err(ExecutorLoss::OutOfMemory) = outcome {
             // The planner's estimates were too low, or an earlier task left something in the executor.
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
