@@ -24,6 +24,10 @@ columns run out of memory once before it succeeded. The case now peaks at 59 to 
 added to the code and to the worker's heap, it came to at most 65.3 MiB, where it had come to over 70. That sum counts the result's buffer
 twice, and pages that are never touched.
 
+**The widest scans.** The lower limit made the last 7% of the widths that the planner accepts run out of memory, such as 320 string columns
+at 64 MiB. A scan needs its windows whatever the budget, so the retry did not help. The retry of such a scan now reads batches of an eighth
+of the size. "wide: nearly as many string keys as are accepted" in `crates/programs/cli/tests/hostile/known.py` shows it.
+
 **A flood.** The code is paid for partly by the budget for frames, which is seldom used. A flood of connections uses it, and took an
 encrypted leader of 64 MiB to 66.8 MiB. Under a cap of 2 GiB, the tasks of an encrypted worker now plan their buffers with 6 MiB less
 between them. Their limits stay the same. `a_flooded_leader_finishes_its_jobs_within_its_cap` shows it.

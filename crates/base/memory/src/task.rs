@@ -185,6 +185,11 @@ impl TaskBudget {
         Self::from_bytes(self.full).percent(80)
     }
 
+    /// Whether a scan with this budget takes the working memory too. That happens only if the task's budget was lowered.
+    pub fn is_exhausted_by(self, input: usize) -> bool {
+        input > self.usable()
+    }
+
     /// Returns what remains for the operators after the working memory.
     fn usable(self) -> usize {
         let task = self.available.as_usize();

@@ -77,6 +77,13 @@ impl SplitScan {
         self
     }
 
+    /// Returns far smaller batches, which is slower. It leaves most of the memory for batches unused, and so do the
+    /// operators that copy them.
+    pub fn with_small_batches(mut self) -> Self {
+        self.slices.budget.batch /= 8;
+        self
+    }
+
     /// Skips the row groups that `pruning` rules out. It receives the bounds of the scan's columns.
     pub fn with_pruning(mut self, pruning: Box<PruningFn<'static>>) -> Self {
         self.slices.pruning = Some(pruning);

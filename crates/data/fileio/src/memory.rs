@@ -63,7 +63,7 @@ impl ScanMemory {
     pub fn add_dictionary_memory(&mut self, bytes: usize, columns: usize) {
         self.decode_ahead = ScanBudget::decode_ahead(bytes, columns);
         let bytes = bytes - self.decode_ahead * columns;
-        self.all = MemoryPool::new(self.limits.total - self.batch + bytes);
+        self.all = MemoryPool::new(self.limits.total - self.limits.batch() + bytes);
         self.spillable = MemoryPool::new(self.limits.spillable() + bytes);
     }
 

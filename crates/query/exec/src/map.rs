@@ -25,6 +25,9 @@ pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
     let read = rows.scans[input].read(Some(&physical.query));
     let scan = open_scan(&plan.inputs[input], slices, read, budget.input, attempt.services.input_files());
     let mut scan = scan.with_spill_dir(attempt.temp_dir).with_dictionary_memory(budget.dictionaries);
+    if physical.budget.is_exhausted_by(budget.input) {
+        scan = scan.with_small_batches();
+    }
     let first_filter = pipeline.first_filter(&evaluator);
     let may_keep_any = |rows, columns: &[_]| first_filter.is_none_or(|it| it.may_keep_any(rows, columns));
     let reads = first_filter.map_or(&[][..], RowEvaluator::filter_columns);

@@ -92,6 +92,13 @@ CASES = [
         string_columns(300),
         f"SELECT i, {listed(300, lambda at: f'max(s{at})')} FROM t GROUP BY i",
     ),
+    succeeds(
+        "wide: nearly as many string keys as are accepted",
+        string_columns(200),
+        "SELECT DISTINCT * FROM t",
+        cap_mib=48,
+        may_retry=True,
+    ),
     Case("wide: 600 string keys", string_columns(600), "SELECT DISTINCT * FROM t", code=2, words="--memory"),
     succeeds(
         "wide: 300 computed strings",
