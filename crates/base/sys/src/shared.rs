@@ -83,7 +83,7 @@ impl SharedMemory {
     ///
     /// # Safety
     ///
-    /// No slice of those pages may exist, in any process.
+    /// No slice of those pages may be in use, in any process.
     pub unsafe fn release_from(&self, offset: usize) {
         assert!(offset.is_multiple_of(ALIGN) && offset <= self.size());
         // SAFETY: the range is within the mapping, and the caller says that nothing refers to it.

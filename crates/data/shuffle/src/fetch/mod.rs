@@ -132,9 +132,14 @@ impl ShuffleFetcher {
         }
     }
 
+    /// Whether the last span has ended. No buffer is then in use.
+    pub fn is_finished(&self) -> bool {
+        self.current_span >= self.spans.len()
+    }
+
     /// Returns the coverage that the runs themselves report. It fails if the task has not read all of them.
     pub fn coverage(&self) -> Result<&Coverage, TaskError> {
-        let coverage = self.sources.checked_coverage().filter(|_| self.current_span >= self.spans.len());
+        let coverage = self.sources.checked_coverage().filter(|_| self.is_finished());
         coverage.ok_or_else(|| Failure::internal("a task did not read all of its input").into())
     }
 
