@@ -217,7 +217,9 @@ async fn a_slow_sender_loses_its_memory_to_a_waiting_one() {
         }
     });
     let mut slow = caller.connect(SERVER, Service::Client).await.unwrap();
-    slow.send_some(&90_000u32.to_le_bytes(), Duration::from_secs(10)).await.unwrap();
+    // This is the header of a frame of 90,000 bytes: its length, and the checksum that the length includes.
+    let header = [90_004u32.to_le_bytes(), [0; 4]].concat();
+    slow.send_some(&header, Duration::from_secs(10)).await.unwrap();
     while MEMORY.available_permits() > 10_000 {
         tokio::task::yield_now().await;
     }
