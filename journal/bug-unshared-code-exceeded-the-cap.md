@@ -30,7 +30,9 @@ of the size. "wide: nearly as many string keys as are accepted" in `crates/progr
 
 **A flood.** The code is paid for partly by the budget for frames, which is seldom used. A flood of connections uses it, and took an
 encrypted leader of 64 MiB to 66.8 MiB. Under a cap of 2 GiB, the tasks of an encrypted worker now plan their buffers with 6 MiB less
-between them. Their limits stay the same. `a_flooded_leader_finishes_its_jobs_within_its_cap` shows it.
+between them. Their limits stay the same. `a_flooded_leader_finishes_its_jobs_within_its_cap` shows it. On such a worker the 3 MiB for
+code also come only from the buffers. Taken from the limit, they made joins and wide scans that 48 MiB accepts run out of memory, which
+`the_smallest_encrypted_worker_runs_a_scan_that_it_accepts` in `tools/reproductions/engine.py` shows.
 
 **Test.** `the_pages_of_a_worker_and_its_executor_together_fit_the_cap` in `tools/reproductions/engine.py`, and
 `the_code_of_many_different_functions_stays_within_the_smallest_cap` in `crates/programs/cli/tests/hostile/main.rs`, whose four cases all

@@ -209,6 +209,12 @@ impl WorkerBudget {
     /// it. Tasks then have smaller buffers. The limits on a query are derived from the budget without this.
     pub fn reserve_for_worker_code(self) -> Self {
         const WORKER_CODE_BYTES: u64 = 3 << 20;
+        if self.task_headroom.0 > 0 {
+            // An encrypted worker has set aside enough for a flood, which otherwise pays for this code. Its tasks are
+            // too small to lose more of their limit.
+            let headroom = self.task_headroom.0 + WORKER_CODE_BYTES / u64::from(self.slots);
+            return Self { task_headroom: ByteCount(headroom), ..self };
+        }
         self.take_from_tasks(if self.must_unmap_code { WORKER_CODE_BYTES } else { 0 })
     }
 
