@@ -91,12 +91,22 @@ impl S3Url {
     }
 }
 
+/// Whether requests are sent without a signature, as to a public bucket.
+pub(crate) fn is_anonymous() -> bool {
+    let setting = AmazonS3Builder::from_env().get_config_value(&AmazonS3ConfigKey::SkipSignature);
+    setting.is_some_and(|it| ["1", "true", "on", "yes", "y"].contains(&it.to_ascii_lowercase().as_str()))
+}
+
 fn connect(
     bucket: &str,
     direction: TransferDirection,
     runtime: Option<Handle>,
 ) -> object_store::Result<AmazonS3> {
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    if is_anonymous() {
+        // No request uses these. The library gives out a URL only with a signature, which the caller then removes.
+        builder = builder.with_access_key_id("anonymous").with_secret_access_key("anonymous");
+    }
     let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
     let endpoint = endpoints.iter().find_map(|key| builder.get_config_value(key));
     if endpoint.as_ref().is_some_and(|it| !it.starts_with("http://") && !it.starts_with("https://")) {

@@ -8,7 +8,7 @@ use object_store::client::{HttpConnector, HttpRequest, HttpRequestBody, ReqwestC
 use object_store::path::Path;
 use object_store::signer::{Method, SignedUrlOptions, Signer};
 
-use crate::bucket::TransferDirection;
+use crate::bucket::{TransferDirection, is_anonymous};
 use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::read::retry_unavailable;
 use crate::url::S3Url;
@@ -50,8 +50,13 @@ impl S3Url {
 
     fn uploads_page(&self, options: &SignedUrlOptions) -> Result<String> {
         let get = async |store: AmazonS3| {
-            let url =
+            let mut url =
                 store.signed_url_opts(Method::GET, &Path::default(), SIGNATURE_LIFETIME, options).await?;
+            if is_anonymous() {
+                let pairs = url.query().unwrap_or_default().split('&');
+                let unsigned = Vec::from_iter(pairs.filter(|pair| !pair.starts_with("X-Amz-"))).join("&");
+                url.set_query(Some(&unsigned));
+            }
             let client = ReqwestConnector::default().connect(&client_options(url.scheme() == "http"))?;
             let mut request = HttpRequest::new(HttpRequestBody::empty());
             // The URL has the session token, so no error that may quote it is kept.
