@@ -12,3 +12,8 @@ end in the client. The first to succeed is accepted. A worker that is overtaken 
 **Test.** `one_worker_whose_mount_hangs_does_not_hold_up_an_export` in `tools/reproductions/operations.py`.
 
 **Cost.** A slow part may be written more than once. The next export waits 20 s for the same worker again.
+
+**Speculative attempts then cost an export its healthy workers.** They went to workers whose slots the export itself was filling, failed there after 10 s, and counted
+against those workers. With three workers whose first parts took 45 s, the client wrote 49 of 63 MiB. An attempt now goes only to a worker that has a slot which
+the export is not using. If there is none, a speculative attempt runs in the client, and any other waits. So the slots of a worker that has failed no
+longer overfill the others either. The test is `no_attempt_goes_to_a_worker_whose_slots_the_export_fills` in `crates/programs/client/src/output/dispatch.rs`.

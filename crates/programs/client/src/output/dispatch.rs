@@ -5,7 +5,10 @@
 //! and only the client's error is ever reported.
 //!
 //! A worker whose mount or disk hangs still answers pings. So an attempt that takes far longer than the others gets a
-//! speculative attempt beside it, in the same order, and the first to succeed is accepted.
+//! speculative attempt beside it, and the first to succeed is accepted.
+//!
+//! An attempt goes only to a worker that has a slot which this export is not using. It would otherwise wait there, fail,
+//! and cost the export a healthy worker. If all are busy, a task waits for one, and a speculative attempt runs in the client.
 
 use std::collections::BTreeMap;
 use std::env::temp_dir;
@@ -22,7 +25,7 @@ use tidewater_rpc::{Dialer, NetError, Service};
 use tidewater_sys::CancellationToken;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileLocation, TaskError, WorkerId};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use crate::upload::{CancelOnDrop, READER_MEMORY_PER_COLUMN};
@@ -61,8 +64,8 @@ pub(super) struct ExportDispatcher<'a> {
     snapshot: Option<&'a TableSnapshot>,
     opener: Arc<dyn FileOpener>,
     workers: Mutex<ExportWorkers>,
-    /// One permit for each attempt that may be running on the workers.
-    worker_slots: Semaphore,
+    /// Signalled when a worker has got a slot back, or has been given up.
+    workers_changed: Notify,
     speculative_tasks: Semaphore,
     local_memory: Semaphore,
     summary: Mutex<ExportSummary>,
@@ -71,8 +74,8 @@ pub(super) struct ExportDispatcher<'a> {
 /// The workers that may be given tasks.
 #[derive(Default)]
 struct ExportWorkers {
-    /// The number of further attempts that each can run at once. It may be negative.
-    free_slots: BTreeMap<WorkerId, i64>,
+    /// The number of further attempts that each can run at once.
+    free_slots: BTreeMap<WorkerId, u32>,
     /// Those of release 0.2.0.
     old: Vec<WorkerId>,
     failures: usize,
@@ -80,17 +83,30 @@ struct ExportWorkers {
     slowest_success: Duration,
 }
 
+/// Where a task's next attempt can run.
+#[derive(Debug, PartialEq, Eq)]
+enum Placement {
+    Worker(WorkerId),
+    /// The workers that it has not tried have no free slot.
+    Busy,
+    Client,
+}
+
 impl ExportWorkers {
-    fn choose(&mut self, holders: &[WorkerId], tried: &[WorkerId]) -> Option<WorkerId> {
+    fn choose(&mut self, holders: &[WorkerId], tried: &[WorkerId]) -> Placement {
         // Probably no worker can reach the output, so the remaining tasks do not try.
         if self.failures >= MAX_WORKER_ATTEMPTS && !self.has_succeeded || tried.len() == MAX_WORKER_ATTEMPTS {
-            return None;
+            return Placement::Client;
         }
         let untried = self.free_slots.iter_mut().filter(|(worker, _)| !tried.contains(worker));
-        let (worker, free) =
-            untried.max_by_key(|(worker, free)| (**free > 0 && holders.contains(worker), **free))?;
-        *free -= 1;
-        Some(*worker)
+        match untried.max_by_key(|(worker, free)| (**free > 0 && holders.contains(worker), **free)) {
+            None => Placement::Client,
+            Some((_, 0)) => Placement::Busy,
+            Some((worker, free)) => {
+                *free -= 1;
+                Placement::Worker(*worker)
+            }
+        }
     }
 
     fn release(&mut self, worker: WorkerId) {
@@ -123,7 +139,7 @@ impl<'a> ExportDispatcher<'a> {
             snapshot: None,
             opener,
             workers: Mutex::default(),
-            worker_slots: Semaphore::new(1),
+            workers_changed: Notify::new(),
             speculative_tasks: Semaphore::new(MAX_SPECULATIVE_TASKS),
             local_memory: Semaphore::new(LOCAL_MEMORY_MIB as usize),
             summary: Mutex::default(),
@@ -139,11 +155,8 @@ impl<'a> ExportDispatcher<'a> {
             let usable = workers
                 .into_iter()
                 .filter(|it| it.state != WorkerLiveness::Down && !it.draining && it.slowness.is_none());
-
-            let free_slots: BTreeMap<_, _> =
-                usable.map(|it| (it.member.id, i64::from(tidewater_memory::slots(&it.member)))).collect();
-            dispatcher.worker_slots = Semaphore::new(free_slots.values().sum::<i64>().max(1) as usize);
-            dispatcher.workers.get_mut().free_slots = free_slots;
+            dispatcher.workers.get_mut().free_slots =
+                usable.map(|it| (it.member.id, tidewater_memory::slots(&it.member))).collect();
         }
         Ok(dispatcher)
     }
@@ -181,37 +194,43 @@ impl<'a> ExportDispatcher<'a> {
     }
 
     async fn run_task(&self, task: ExportTask, progress: &dyn Fn(ByteCount)) -> Result<Vec<StagedFile>> {
-        let holders = match (self.snapshot, task.files.first().map(|file| &file.location)) {
-            (Some(_), Some(FileLocation::Stored { holders, .. })) => Some(holders),
+        let holders = match task.files.first().map(|file| &file.location) {
+            Some(FileLocation::Stored { holders, .. }) => Some(&holders[..]),
             _ => None,
         };
-        let mut slot = Some(self.worker_slots.acquire().await);
         let mut speculation = None;
         let mut attempts = FuturesUnordered::new();
         let mut tried = Vec::new();
         let mut running = Vec::new();
+        // The client's own attempt is the last.
+        let mut has_tried_locally = false;
         let mut local_error = None;
         loop {
-            // The client's own attempt is the last, and needs no slot.
-            if slot.is_some() {
-                let worker = holders.and_then(|holders| self.workers.lock().choose(holders, &tried));
-                slot = slot.filter(|_| worker.is_some());
-                tried.extend(worker);
-                running.extend(worker);
-                attempts.push(self.attempt(worker, &task));
-            }
-            let straggling = async {
-                self.wait_until_straggling().await;
-                if speculation.is_none() {
-                    speculation = Some(self.speculative_tasks.acquire().await);
+            let is_speculative = !running.is_empty();
+            let next_worker = async {
+                if is_speculative {
+                    self.wait_until_straggling().await;
+                    if speculation.is_none() {
+                        speculation = Some(self.speculative_tasks.acquire().await);
+                    }
                 }
+                self.take_slot(holders?, &tried, is_speculative).await
             };
             let ended = tokio::select! {
-                ended = attempts.next() => ended,
-                () = straggling, if slot.is_some() => continue,
+                biased;
+                Some(ended) = attempts.next() => ended,
+                worker = next_worker, if !has_tried_locally => {
+                    has_tried_locally = worker.is_none();
+                    tried.extend(worker);
+                    running.extend(worker);
+                    attempts.push(self.attempt(worker, &task));
+                    continue;
+                }
+                else => return Err(local_error.expect("the client has made an attempt")),
             };
+            self.workers_changed.notify_waiters();
             match ended {
-                Some((winner, Ok(files))) => {
+                (winner, Ok(files)) => {
                     self.workers.lock().end_losers(&running, winner);
                     if winner.is_none() {
                         self.summary.lock().bytes_by_client += task.size();
@@ -219,9 +238,27 @@ impl<'a> ExportDispatcher<'a> {
                     progress(task.size());
                     return Ok(files);
                 }
-                Some((Some(worker), Err(_))) => running.retain(|&it| it != worker),
-                Some((None, Err(error))) => local_error = Some(error),
-                None => return Err(local_error.expect("the client has made an attempt")),
+                (Some(worker), Err(_)) => running.retain(|&it| it != worker),
+                (None, Err(error)) => local_error = Some(error),
+            }
+        }
+    }
+
+    /// Returns the worker for a task's next attempt, or `None` for the client.
+    async fn take_slot(
+        &self,
+        holders: &[WorkerId],
+        tried: &[WorkerId],
+        is_speculative: bool,
+    ) -> Option<WorkerId> {
+        loop {
+            let changed = self.workers_changed.notified();
+            let placement = self.workers.lock().choose(holders, tried);
+            match placement {
+                Placement::Worker(worker) => return Some(worker),
+                // The busy workers may all hang too.
+                Placement::Busy if !is_speculative => changed.await,
+                Placement::Busy | Placement::Client => return None,
             }
         }
     }
@@ -318,4 +355,29 @@ async fn call(dialer: &Dialer, worker: WorkerId, task: &ExportTask) -> Result<Ex
     let outcome = connection.receive_message(MAX_OUTCOME_BYTES).await?;
     dialer.release(connection);
     Ok(outcome)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tidewater_datasource::PathOpener;
+
+    use super::*;
+
+    #[test]
+    fn no_attempt_goes_to_a_worker_whose_slots_the_export_fills() {
+        let dispatcher = ExportDispatcher::local(Arc::new(PathOpener));
+        let [one, two] = [1, 2].map(WorkerId);
+        dispatcher.workers.lock().free_slots = [(one, 1), (two, 1)].into();
+        let take = |tried: &[WorkerId], is_speculative| {
+            dispatcher.take_slot(&[one], tried, is_speculative).now_or_never()
+        };
+        assert_eq!([take(&[], false), take(&[], false)], [Some(Some(one)), Some(Some(two))]);
+        assert_eq!(take(&[one], true), Some(None), "a speculative attempt runs in the client");
+
+        dispatcher.workers.lock().record(one, false);
+        assert_eq!(take(&[one], false), None, "the slot of a failed worker is no slot on another");
+        dispatcher.workers.lock().record(two, true);
+        assert_eq!(take(&[one], false), Some(Some(two)));
+    }
 }
