@@ -16,3 +16,7 @@ and `test_a_local_application_keeps_its_staged_result_private` in `spark/tests/t
 
 **Cost.** Workers of another user, who may not write in an existing output folder, can no longer stage its files, so the client writes them.
 Replacing a partition takes a few more system calls.
+
+**A private partition of a public table was open while it was staged.** The staging folder had the table's mode, and both the new files and the replaced ones pass
+through it. Only those who may write in the staging folder of an existing output may now enter it. The test is
+`those_who_may_only_read_an_output_cannot_enter_its_staging_folder` in `crates/programs/client/src/output/folder.rs`.

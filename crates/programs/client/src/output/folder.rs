@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{self, Component, Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, SystemTime};
@@ -111,14 +111,13 @@ impl LocalFolder {
         remove_abandoned(&parent);
         let stage = || {
             fs::create_dir_all(&parent)?;
-            // The umask narrows this, as for any new folder.
-            let permissions = fs::Permissions::from_mode(0o777);
-            let folder = tempfile::Builder::new()
-                .prefix(STAGING_PREFIX)
-                .suffix(CHECKSUMMED_SUFFIX)
-                .permissions(permissions)
-                .tempdir_in(&parent)?;
-            access::copy_rights(&self.path, folder.path())?;
+            let folder = access::create_staging(&self.path, |permissions| {
+                tempfile::Builder::new()
+                    .prefix(STAGING_PREFIX)
+                    .suffix(CHECKSUMMED_SUFFIX)
+                    .permissions(permissions)
+                    .tempdir_in(&parent)
+            })?;
             let lock = File::open(folder.path())?;
             // If the file system does not support locks, no other client can lock the folder to remove it either.
             let _ = lock.try_lock();
@@ -284,6 +283,8 @@ fn remove_abandoned(parent: &Path) {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use tidewater_types::ByteCount;
 
     use super::*;
@@ -319,6 +320,20 @@ mod tests {
         assert_eq!(names(root.path()), ["out"]);
         assert_eq!(names(&root.path().join("out")), ["accepted"]);
         assert!(check(&root).unwrap_err().message.contains("is not empty"));
+    }
+
+    #[test]
+    fn those_who_may_only_read_an_output_cannot_enter_its_staging_folder() {
+        for (of_output, of_staging) in [(0o755, 0o744), (0o775, 0o774), (0o750, 0o740), (0o777, 0o777)] {
+            let root = tempfile::tempdir().unwrap();
+            let output = root.path().join("out");
+            fs::create_dir(&output).unwrap();
+            fs::set_permissions(&output, fs::Permissions::from_mode(of_output)).unwrap();
+            let staging = stage(&root);
+            assert_eq!(staging.path().metadata().unwrap().mode() & 0o777, of_staging);
+            staging.commit(&[], &[]).unwrap();
+            assert_eq!(output.metadata().unwrap().mode() & 0o777, of_output);
+        }
     }
 
     #[test]
