@@ -200,11 +200,32 @@ fn create_new(folder: &File, name: &str) -> io::Result<File> {
 /// Lets those read a file who may read its staging folder. The client's umask shaped that, and the worker's may be narrower.
 fn share_like(file: &File, folder: &File) -> io::Result<()> {
     const READ_BITS: u32 = 0o444;
+    const OWNER_READ_BIT: u32 = 0o400;
     let folder = folder.metadata()?;
     let _ = fchown(file, None, Some(folder.gid()));
-    file.set_permissions(Permissions::from_mode(file.metadata()?.mode() | folder.mode() & READ_BITS))
+    let mode = file.metadata()?.mode() | folder.mode() & READ_BITS;
+    file.set_permissions(Permissions::from_mode(mode))?;
+    // Only the client's own user and root can write in a private folder, and root can give the file away.
+    if mode & READ_BITS == OWNER_READ_BIT { fchown(file, Some(folder.uid()), None) } else { Ok(()) }
 }
 
 fn write_error(error: io::Error) -> TaskError {
     TaskError::Local(format!("cannot write in the output folder: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_private_file_in_a_private_folder_goes_to_the_folders_owner() {
+        let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir().unwrap();
+        let file = tempfile::NamedTempFile::new_in(folder.path()).unwrap();
+        let folder = File::open(folder.path()).unwrap();
+        // Only root can give the folder to another user.
+        let _ = fchown(&folder, Some(1234), None);
+        share_like(file.as_file(), &folder).unwrap();
+        let file = file.as_file().metadata().unwrap();
+        assert_eq!((file.uid(), file.mode() & 0o777), (folder.metadata().unwrap().uid(), 0o600));
+    }
 }
