@@ -20,3 +20,6 @@ have 4.
 
 **`job wait` was missed at first.** It left at the first Ctrl-C, with exit code 4, even between the swaps of two partitions. Its delivery now handles
 Ctrl-C as that of `run` does. The test is `ctrl_c_in_job_wait_also_waits_for_a_commit_that_has_been_sent`.
+
+**Undone swaps were not synced.** If a swap of `--replace-partitions` failed, those before it were undone and the exit code was 1, but a power cut could still keep
+a swap and lose its reversal. The folders are now synced first. The test is `a_failed_replacement_is_undone_durably` in `tools/reproductions/output.py`.

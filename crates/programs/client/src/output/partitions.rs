@@ -262,6 +262,10 @@ fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {
         if let Err(error) = rename(&swap.from, &swap.to, swap.flags) {
             let undo = |swap: &Swap| rename(&swap.to, &swap.from, swap.flags);
             swaps[..done].iter().rev().try_for_each(undo).map_err(unknown)?;
+            // A power cut must not keep a swap and lose its reversal.
+            if done > 0 {
+                parents.iter().try_for_each(|parent| sync_folder(parent)).map_err(unknown)?;
+            }
             return Err(failed(error));
         }
     }
