@@ -13,6 +13,10 @@ if its final job was never submitted or has failed, and nothing has been printed
 
 **Cost.** A statement that starts again repeats all of its work, and its final job may get another id.
 
+**A statement that ends in the client printed its header first** (bug 157), and could then not start again. Its first batch is now computed before anything is delivered, in
+the gateway too. A loss after that is like the loss of any result during its download. The test is
+`a_statement_that_ends_in_the_client_starts_again_until_it_has_printed_a_row` in `tools/reproductions/output.py`.
+
 **What is left** (bug 157). A request id keeps the outcome of its job, so a final job that has failed under one is not run again, and the audit reports
 that. A second job under a derived id was considered, but every retry, `job wait` and each output's record would have to follow the chain, and a client of
 0.2.0 would not. The leader could recompute the result if it kept the earlier job's plan, which changes the log's format. The expected failure is

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use parking_lot::Mutex;
 use tidewater_control::protocol::{
     CatalogVersion, InputFingerprint, ReadTarget, RequestFingerprint, WorkerLiveness,
 };
@@ -85,11 +86,17 @@ pub enum QueryStep {
 pub struct LocalResult {
     pub schema: SchemaRef,
     planner: Planner,
+    /// The answer to the first call of [`Self::next`], if it has been computed ahead.
+    read_ahead: Mutex<Option<Option<RecordBatch>>>,
 }
 
 impl LocalResult {
     pub async fn next(&self) -> Result<Option<RecordBatch>> {
-        self.planner.next_rows().await
+        let read_ahead = self.read_ahead.lock().take();
+        match read_ahead {
+            Some(first) => Ok(first),
+            None => self.planner.next_rows().await,
+        }
     }
 
     /// Computes the rows and discards them. Returns the line that EXPLAIN ANALYZE prints for them.
@@ -373,7 +380,13 @@ impl CheckedQuery {
         Ok(match progress {
             PlannerProgress::Rows { schema } => {
                 match (self.local_result(&schema)?, self.destination(options)) {
-                    (rows, OutputDestination { table: None, .. }) => QueryStep::Rows(rows),
+                    (mut rows, OutputDestination { table: None, .. }) => {
+                        // Until a row has been delivered, the loss of an intermediate result can restart the statement.
+                        if !self.results.is_empty() && self.explain_mode() == ExplainMode::No {
+                            rows.read_ahead = Mutex::new(Some(self.guard(rows.next()).await?));
+                        }
+                        QueryStep::Rows(rows)
+                    }
                     (rows, destination) => {
                         let declared = &self.summary.declared_timestamps;
                         let (manifest, risk) =
@@ -503,7 +516,8 @@ impl CheckedQuery {
     }
 
     fn local_result(&self, schema: &[u8]) -> Result<LocalResult> {
-        Ok(LocalResult { schema: decode_schema(schema)?, planner: self.planner.clone() })
+        let schema = decode_schema(schema)?;
+        Ok(LocalResult { schema, planner: self.planner.clone(), read_ahead: Mutex::default() })
     }
 
     fn request(&self, target: PlanningTarget, options: &JobOptions) -> Result<JobRequest> {
