@@ -17,7 +17,10 @@ if its final job was never submitted or has failed, and nothing has been printed
 the gateway too. A loss after that is like the loss of any result during its download. The test is
 `a_statement_that_ends_in_the_client_starts_again_until_it_has_printed_a_row` in `tools/reproductions/output.py`.
 
-**What is left** (bug 157). A request id keeps the outcome of its job, so a final job that has failed under one is not run again, and the audit reports
-that. A second job under a derived id was considered, but every retry, `job wait` and each output's record would have to follow the chain, and a client of
-0.2.0 would not. The leader could recompute the result if it kept the earlier job's plan, which changes the log's format. The expected failure is
-`a_percentile_with_a_request_id_survives_the_loss_of_a_minority_in_its_second_job`.
+**A final job cannot start again under a request id or `--detach`** (bug 157). So an intermediate result now has one more replica than the largest minority has workers, up to the
+four that a file can have. From seven workers on, that writes a third more for it. The test is `a_percentile_with_a_request_id_survives_the_loss_of_a_minority_in_its_second_job`.
+
+**What is left** of bug 157 needs nine workers or more, or fewer failure domains than those replicas. A request id keeps the outcome of its job, and the audit reports such a
+failure. A second job under a derived id was considered, but every retry, `job wait` and each output's record would have to follow the chain, and a client of
+0.2.0 would not: it would exit with 1 for a request that has published. The leader could recompute the result if it kept the earlier job's plan, which changes the log's format. The expected failure is
+`a_percentile_with_a_request_id_survives_the_loss_of_four_workers_of_nine`.

@@ -10,11 +10,11 @@ use tidewater_control::protocol::{CatalogVersion, ReadTarget};
 use tidewater_datasource::{encode_list, encode_schema};
 use tidewater_types::{ByteCount, JobInput, JobPlan, SaveMode, StoredList, TableManifest};
 
-use crate::open_upload::OpenUpload;
+use crate::open_upload::{MAX_REPLICAS, OpenUpload};
 use crate::{Client, Result, TableSnapshot, run_blocking};
 
 /// A job fails if it loses its list, so the list gets the most replicas that a file can have.
-const REPLICAS: u8 = 4;
+const REPLICAS: u8 = MAX_REPLICAS;
 
 /// Stores each list of external files that the plan has no room for, and adds its version to `reads`. The
 /// snapshots keep the lists until the job has been submitted.

@@ -13,6 +13,8 @@ use crate::lease::Lease;
 use crate::target::mode_to_send;
 use crate::{Client, Result, unexpected_reply};
 
+/// The most replicas that the cluster lets a file have.
+pub(crate) const MAX_REPLICAS: u8 = 4;
 /// The attempts together last longer than it takes to declare a worker dead, after which it is not offered
 /// again.
 const MAX_ATTEMPTS: u32 = 12;

@@ -27,6 +27,7 @@ use super::protocol::{
 };
 use crate::InputFingerprint;
 use crate::fingerprint::{digest_files, fingerprint_outside};
+use crate::open_upload::MAX_REPLICAS;
 use crate::snapshot;
 
 /// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
@@ -280,7 +281,9 @@ impl PlannerSession {
             stored: self.stored_files.clone(),
             external: openers.map(|input| input.opener.clone()).next(),
         };
-        let intermediate = || OutputDestination { table: None, ..request.destination.clone() };
+        let replicas =
+            request.destination.replicas.max(replicas_to_outlast_a_minority(request.workers.len()));
+        let intermediate = || OutputDestination { table: None, replicas, ..request.destination.clone() };
         tidewater_planner::plan(PlanRequest {
             sql: &self.sql,
             query: job.query.clone(),
@@ -293,6 +296,12 @@ impl PlannerSession {
             overrides: request.overrides,
         })
     }
+}
+
+/// An intermediate result has no lineage, and a final job that fails under a request id is not run again. So some replica
+/// must outlast any minority of the workers, as far as a file can have that many.
+fn replicas_to_outlast_a_minority(workers: usize) -> u8 {
+    workers.div_ceil(2).min(MAX_REPLICAS.into()) as u8
 }
 
 /// Opens the files of a job that may read both cluster tables and paths.
