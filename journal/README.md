@@ -365,6 +365,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
 | 169 | [A worker died of SIGXFSZ at its limit on the size of a file](bug-file-size-limit.md) |
 | 170 | [A worker panicked at its limit on processes](bug-process-limit.md) |
+| 158 | [Local times were written to a Delta table as if they were in UTC](bug-delta-local-times-as-utc.md) |
 | 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
 | 161 | [Some subqueries that Spark answers are refused](bug-subqueries-without-a-join.md) |
 | 162 | [A guard does not protect a join's only key from the other side](bug-guards-of-a-sole-key.md) |

@@ -15,6 +15,7 @@
 //! those rows.
 
 mod length;
+mod local_time;
 mod partition;
 mod rewrite;
 mod staging;
@@ -29,6 +30,7 @@ use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::format;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ensure_valid};
 
+pub use crate::local_time::with_time_zone;
 pub use crate::partition::{PartitionValues, check_partition_columns, with_offset_in_names};
 use crate::staging::Stager;
 pub use crate::staging::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, StagedData, StagingArea};

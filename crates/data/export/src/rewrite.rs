@@ -14,7 +14,7 @@ use tidewater_types::{Failure, InputFile, InputFormat, TaskError, ensure_valid};
 use crate::length::fit_to_length;
 use crate::partition::{PartitionValues, folder_name, format_value};
 use crate::staging::{StagedWriter, Stager};
-use crate::{ExportContext, ExportOutcome, ExportTask, Rewrite, StagedFile};
+use crate::{ExportContext, ExportOutcome, ExportTask, Rewrite, StagedFile, local_time};
 
 /// The reader, the sorter and the writer each get the memory divided by this. The rest is for batches in flight, and
 /// for the part of an upload or the dirty pages of a file.
@@ -101,6 +101,7 @@ fn cast_exactly(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, 
 
 /// A cast may round silently, so its result is cast back and compared.
 fn cast_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef, String> {
+    let column = &local_time::convert(column, field).map_err(|error| error.to_string())?;
     if !field.is_nullable() && column.logical_null_count() > 0 {
         return Err("it has a NULL, and the table's column is NOT NULL".into());
     } else if column.data_type() == field.data_type() {

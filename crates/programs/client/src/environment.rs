@@ -2,9 +2,30 @@
 
 use arrow::datatypes::SchemaRef;
 use tidewater_datasource::AllowedPaths;
+use tidewater_types::JobReport;
 
 use crate::table_names::find_path;
 use crate::{Client, Planner, Result, TableSnapshot};
+
+/// The default time zone.
+pub const UTC: &str = "UTC";
+const SET_TIME_ZONE: &str = "SET TIME ZONE '";
+
+/// The text that a statement's jobs show. Outside UTC it starts by setting the zone, which [`time_zone_of`] reads back.
+pub(crate) fn job_text(sql: String, time_zone: Option<&str>) -> String {
+    match time_zone.filter(|zone| !zone.eq_ignore_ascii_case(UTC)) {
+        Some(zone) => format!("{SET_TIME_ZONE}{zone}'; {sql}"),
+        None => sql,
+    }
+}
+
+/// Returns the zone that a job which has ended was planned in, unless the cluster has forgotten the job's text.
+pub fn time_zone_of(job: &JobReport) -> Option<&str> {
+    match job.sql.strip_prefix(SET_TIME_ZONE) {
+        Some(rest) => Some(rest.split_once('\'')?.0),
+        None => (!job.sql.is_empty()).then_some(UTC),
+    }
+}
 
 /// What a statement may refer to, apart from the cluster's tables.
 #[derive(Clone)]

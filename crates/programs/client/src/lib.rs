@@ -33,7 +33,7 @@ mod target;
 mod upload;
 
 pub use client::Client;
-pub use environment::QueryEnvironment;
+pub use environment::{QueryEnvironment, UTC, time_zone_of};
 pub use error::{Error, Result, run_blocking};
 pub use options::JobOptions;
 pub use output::{ExportSummary, OutputLocation, OutputOptions, OutputRequest};

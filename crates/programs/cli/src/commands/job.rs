@@ -1,7 +1,7 @@
 //! `tidewater job`.
 
 use serde_json::json;
-use tidewater_client::{JobIdentity, JobSummary};
+use tidewater_client::{JobIdentity, JobSummary, time_zone_of};
 use tidewater_types::{JobId, JobReport};
 
 use super::connect;
@@ -50,7 +50,10 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
             Some(_) => {}
             None => monitor.expect_possible_save(),
         }
-        monitor.watch(&client).await.map(|()| client)
+        monitor.watch(&client).await?;
+        let zone = time_zone_of(monitor.report()).map(String::from);
+        monitor.set_time_zone(zone.as_deref());
+        Ok::<_, Error>(client)
     };
     let followed = tokio::select! {
         biased;

@@ -93,6 +93,13 @@ impl JobMonitor {
         Ok(self.output.as_ref().map_or(Ok(()), |output| output.check_schema(schema))?)
     }
 
+    /// See [`OutputLocation::set_time_zone`].
+    pub fn set_time_zone(&mut self, zone: Option<&str>) {
+        if let Some(output) = &mut self.output {
+            output.set_time_zone(zone);
+        }
+    }
+
     /// See [`OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?)

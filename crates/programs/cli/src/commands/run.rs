@@ -5,7 +5,7 @@ use std::time::Instant;
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
     OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
-    QueryStep, StatementKind, check_table_names, split_script,
+    QueryStep, StatementKind, UTC, check_table_names, split_script,
 };
 use tidewater_types::{
     ByteCount, Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest,
@@ -128,6 +128,7 @@ impl QueryRun<'_> {
             self.monitor.succeed_locally(None);
             return Ok(());
         }
+        self.tell_monitor_the_time_zone();
         let Some(cluster) = &self.args.cluster else {
             return self.run_without_cluster(query?, interrupts).await;
         };
@@ -230,6 +231,7 @@ impl QueryRun<'_> {
             if has_failed_job {
                 self.name = JobIdentity::new(None);
                 interrupts.guard(self.monitor.restart(self.name.id)).await?;
+                self.tell_monitor_the_time_zone();
             }
             self.save = save.clone();
             interrupts.guard(with_spinner(PLANNING, query.restart(client))).await?;
@@ -303,6 +305,10 @@ impl QueryRun<'_> {
             }
         }
         self.run_final_job(client, None, is_analyzing, interrupts).await
+    }
+
+    fn tell_monitor_the_time_zone(&mut self) {
+        self.monitor.set_time_zone(Some(self.time_zone.as_deref().unwrap_or(UTC)));
     }
 
     fn skip_published_request(&mut self) -> Result<()> {

@@ -623,6 +623,31 @@ fn the_lengths_of_a_delta_tables_strings_are_enforced() {
 }
 
 #[test]
+fn a_delta_tables_timestamps_are_converted_in_the_sessions_zone() {
+    let cluster = Cluster::start(1);
+    // The clocks skip the second time, and repeat the third.
+    let times = "at\n2027-01-01 00:00:00\n2027-03-14 02:30:00\n2027-11-07 01:30:00\n";
+    fs::write(cluster.path("t.csv"), times).unwrap();
+    let output = cluster.path("delta");
+    let run = |input: &str, sql: &str, flags: &[&str]| {
+        let table = format!("t={input}");
+        let arguments = ["run", sql, "--table", &table, "--time-zone", "America/Los_Angeles"];
+        cluster.run(&[&arguments, flags].concat()).succeeded().stdout
+    };
+    let write = |columns: &str, flags: &[&str]| {
+        run(&cluster.path("t.csv"), &format!("SELECT {columns}, count(*) AS n FROM t GROUP BY t.at"), flags)
+    };
+    let cast = "t.at::TIMESTAMPTZ AS instant, t.at::TIMESTAMPTZ::TIMESTAMP_NTZ AS wall";
+    write(cast, &["--output", &output, "--output-format", "delta"]);
+    let not_cast = "t.at AS instant, t.at::TIMESTAMPTZ AS wall";
+    write(not_cast, &["--output", &output]);
+    let job = write(not_cast, &["--detach"]);
+    cluster.run(&["job", "wait", job.trim(), "--output", &output]).succeeded();
+    let copies = run(&output, "SELECT sum(n) AS copies FROM t GROUP BY instant, wall", &["--format", "csv"]);
+    assert_eq!(copies, "copies\n3\n3\n3\n");
+}
+
+#[test]
 fn the_umask_of_the_workers_does_not_hide_an_export() {
     let root = scratch();
     let path = |name: &str| root.path().join(name).to_str().unwrap().to_owned();

@@ -25,7 +25,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::PathOpener;
-use tidewater_export::{check_partition_columns, with_offset_in_names};
+use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use self::delta::DeltaTable;
@@ -35,6 +35,7 @@ use self::files::FileOutput;
 pub use self::owner::OutputRequest;
 use self::owner::Owner;
 use self::tasks::{ExportSources, OutputLayout};
+use crate::environment::UTC;
 use crate::{Error, PublicationRecord, Result, TableSnapshot, run_blocking};
 
 #[derive(Clone, Debug, Default)]
@@ -54,6 +55,8 @@ pub struct OutputOptions {
 pub struct OutputLocation {
     storage: Storage,
     partition_by: Vec<String>,
+    /// The zone of the result's local times. It is `None` if that is not known.
+    time_zone: Option<String>,
     record: PublicationRecord,
 }
 
@@ -86,7 +89,7 @@ impl OutputLocation {
             } else {
                 Storage::Files(files?)
             };
-            Ok(Self { storage, partition_by, record })
+            Ok(Self { storage, partition_by, time_zone: Some(UTC.into()), record })
         })
         .await
     }
@@ -94,7 +97,12 @@ impl OutputLocation {
     /// Like [`Self::check`], for a new folder. It refuses a Delta table, as it does any folder that is not empty.
     pub async fn check_new_folder(path: PathBuf, owner: String, record: PublicationRecord) -> Result<Self> {
         let files = run_blocking(move || FileOutput::check(&path, Owner::new(owner), false)).await?;
-        Ok(Self { storage: Storage::Files(files), partition_by: Vec::new(), record })
+        Ok(Self { storage: Storage::Files(files), partition_by: Vec::new(), time_zone: None, record })
+    }
+
+    /// Sets the zone in which the result was computed, or that it is not known. The default is UTC.
+    pub fn set_time_zone(&mut self, zone: Option<&str>) {
+        self.time_zone = zone.map(String::from);
     }
 
     /// Checks that a result with these columns can be written here.
@@ -153,13 +161,14 @@ impl OutputLocation {
             return Ok(());
         }
         let layout = self.layout(&result.schema)?;
-        if layout.has_column_options() {
+        let task_layout = self.with_time_zones(&layout, &result.schema)?;
+        if task_layout.has_column_options() {
             dispatcher.exclude_old_workers();
         }
         let record = self.record.clone();
         match self.storage.clone() {
             Storage::Files(output) => {
-                output.write(result, &layout, dispatcher, progress, record).await.map(drop)
+                output.write(result, &task_layout, dispatcher, progress, record).await.map(drop)
             }
             Storage::Delta(table) => {
                 let folder = table.new_data_folder();
@@ -170,7 +179,7 @@ impl OutputLocation {
                 .await?;
                 // No reader sees the data folder before the commit, so writing it publishes nothing.
                 let written =
-                    output.write(result, &layout, dispatcher, progress, PublicationRecord::default());
+                    output.write(result, &task_layout, dispatcher, progress, PublicationRecord::default());
                 let files = written.await.map_err(|error| match error {
                     Error::OutputUnknown(cause) => Failure::new(FailureKind::Faults, cause).into(),
                     other => other,
@@ -178,6 +187,30 @@ impl OutputLocation {
                 run_blocking(move || record.publish(|| table.commit(&folder, &layout, &files))).await
             }
         }
+    }
+
+    /// Names the result's zone in each column that converts local times to instants, or the reverse.
+    fn with_time_zones(&self, layout: &OutputLayout, result: &Schema) -> Result<OutputLayout, Failure> {
+        let mut fields = Vec::new();
+        for (from, to) in result.fields().iter().zip(layout.schema.fields()) {
+            let zone = match (from.data_type(), to.data_type()) {
+                (DataType::Timestamp(_, Some(zone)), DataType::Timestamp(_, None)) => zone,
+                (DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => {
+                    self.time_zone.as_deref().ok_or_else(|| {
+                        Failure::invalid(format!(
+                            "the output has \"{}\" as an instant, and the cluster has forgotten the time zone of the \
+                             job's local times: repeat the original command",
+                            to.name()
+                        ))
+                    })?
+                }
+                _ => UTC,
+            };
+            let field = to.as_ref().clone();
+            fields.push(if zone.eq_ignore_ascii_case(UTC) { field } else { with_time_zone(field, zone) });
+        }
+        let schema = Schema::new_with_metadata(fields, layout.schema.metadata().clone());
+        Ok(OutputLayout { schema, partition_columns: layout.partition_columns.clone() })
     }
 
     fn layout(&self, schema: &Schema) -> Result<OutputLayout, Failure> {

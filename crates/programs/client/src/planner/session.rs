@@ -26,6 +26,7 @@ use super::protocol::{
     encode_batch, should_be_split,
 };
 use crate::InputFingerprint;
+use crate::environment::job_text;
 use crate::fingerprint::{digest_files, fingerprint_outside};
 use crate::open_upload::MAX_REPLICAS;
 use crate::snapshot;
@@ -59,7 +60,7 @@ struct PhaseInputs {
 }
 
 pub struct PlannerSession {
-    sql: String,
+    job_text: String,
     plan: QueryPlan,
     inputs: PhaseInputs,
     stored_files: Arc<dyn FileOpener>,
@@ -80,6 +81,7 @@ impl PlannerSession {
     ) -> Result<(Self, BoundStatement), Failure> {
         let BindRequest { sql, tables, allowed, listing, time_zone } = request;
         let mut inputs = Vec::new();
+        let job_text = job_text(sql.clone(), time_zone.as_deref());
         let mut catalog = PlanningCatalog { tables: Vec::new(), listing, time_zone };
         for (name, source) in tables {
             let mut input = match source {
@@ -100,7 +102,7 @@ impl PlannerSession {
         let wildcard_exclusions = tidewater_sql::wildcard_exclusions(&sql)?;
         let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new(), wildcard_exclusions };
         let session = Self {
-            sql,
+            job_text,
             plan,
             inputs,
             stored_files,
@@ -285,7 +287,7 @@ impl PlannerSession {
             request.destination.replicas.max(replicas_to_outlast_a_minority(request.workers.len()));
         let intermediate = || OutputDestination { table: None, replicas, ..request.destination.clone() };
         tidewater_planner::plan(PlanRequest {
-            sql: &self.sql,
+            sql: &self.job_text,
             query: job.query.clone(),
             tables: &Vec::from_iter(reads.iter().map(pruned)),
             open: Arc::new(opener),

@@ -1,0 +1,49 @@
+//! Converts between local times and instants in the session's zone, as a cast in the query would.
+
+use arrow::array::timezone::Tz;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Int64Type, TimeUnit};
+use arrow::error::ArrowError;
+use chrono::{DateTime, Offset, TimeDelta, TimeZone};
+
+/// A key in a column's metadata. Without it, local times are in UTC.
+const TIME_ZONE: &str = "tidewater.time_zone";
+
+/// Names the zone for a column of the output whose values are instants and the result's are not, or the reverse.
+pub fn with_time_zone(column: Field, zone: &str) -> Field {
+    column.with_metadata([(TIME_ZONE, zone)])
+}
+
+/// If the field names a zone, converts the times to the field's kind of timestamp. They keep their unit.
+pub(crate) fn convert(times: &ArrayRef, field: &Field) -> Result<ArrayRef, ArrowError> {
+    let (Some(zone), DataType::Timestamp(unit, _), DataType::Timestamp(_, wanted_zone)) =
+        (field.metadata().get(TIME_ZONE), times.data_type(), field.data_type())
+    else {
+        return Ok(times.clone());
+    };
+    let zone: Tz = zone.parse()?;
+    let per_second: i64 = match unit {
+        TimeUnit::Second => 1,
+        TimeUnit::Millisecond => 1_000,
+        TimeUnit::Microsecond => 1_000_000,
+        TimeUnit::Nanosecond => 1_000_000_000,
+    };
+    let shift = |ticks: i64| {
+        let time = DateTime::from_timestamp(ticks.div_euclid(per_second), 0)?.naive_utc();
+        let seconds = if wanted_zone.is_some() {
+            // As in Java, a time that the clocks repeat or skip has the offset from before they changed.
+            let at = |local| zone.offset_from_local_datetime(&local).earliest();
+            -at(time).or_else(|| at(time.checked_sub_signed(TimeDelta::days(1))?))?.fix().local_minus_utc()
+        } else {
+            zone.offset_from_utc_datetime(&time).fix().local_minus_utc()
+        };
+        ticks.checked_add(i64::from(seconds) * per_second)
+    };
+    let out_of_range = || ArrowError::CastError("a time is out of range".into());
+    let ticks = cast(times, &DataType::Int64)?;
+    let shifted = ticks
+        .as_primitive::<Int64Type>()
+        .try_unary::<_, Int64Type, _>(|it| shift(it).ok_or_else(out_of_range))?;
+    cast(&shifted, &DataType::Timestamp(*unit, wanted_zone.clone()))
+}
