@@ -26,7 +26,9 @@ use super::protocol::{
     encode_batch, should_be_split,
 };
 use crate::InputFingerprint;
+use crate::environment::job_text;
 use crate::fingerprint::{digest_files, fingerprint_outside};
+use crate::open_upload::MAX_REPLICAS;
 use crate::snapshot;
 
 /// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
@@ -58,7 +60,7 @@ struct PhaseInputs {
 }
 
 pub struct PlannerSession {
-    sql: String,
+    job_text: String,
     plan: QueryPlan,
     inputs: PhaseInputs,
     stored_files: Arc<dyn FileOpener>,
@@ -79,6 +81,7 @@ impl PlannerSession {
     ) -> Result<(Self, BoundStatement), Failure> {
         let BindRequest { sql, tables, allowed, listing, time_zone } = request;
         let mut inputs = Vec::new();
+        let job_text = job_text(sql.clone(), time_zone.as_deref());
         let mut catalog = PlanningCatalog { tables: Vec::new(), listing, time_zone };
         for (name, source) in tables {
             let mut input = match source {
@@ -99,7 +102,7 @@ impl PlannerSession {
         let wildcard_exclusions = tidewater_sql::wildcard_exclusions(&sql)?;
         let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new(), wildcard_exclusions };
         let session = Self {
-            sql,
+            job_text,
             plan,
             inputs,
             stored_files,
@@ -280,9 +283,11 @@ impl PlannerSession {
             stored: self.stored_files.clone(),
             external: openers.map(|input| input.opener.clone()).next(),
         };
-        let intermediate = || OutputDestination { table: None, ..request.destination.clone() };
+        let replicas =
+            request.destination.replicas.max(replicas_to_outlast_a_minority(request.workers.len()));
+        let intermediate = || OutputDestination { table: None, replicas, ..request.destination.clone() };
         tidewater_planner::plan(PlanRequest {
-            sql: &self.sql,
+            sql: &self.job_text,
             query: job.query.clone(),
             tables: &Vec::from_iter(reads.iter().map(pruned)),
             open: Arc::new(opener),
@@ -293,6 +298,12 @@ impl PlannerSession {
             overrides: request.overrides,
         })
     }
+}
+
+/// An intermediate result has no lineage, and a final job that fails under a request id is not run again. So some replica
+/// must outlast any minority of the workers, as far as a file can have that many.
+fn replicas_to_outlast_a_minority(workers: usize) -> u8 {
+    workers.div_ceil(2).min(MAX_REPLICAS.into()) as u8
 }
 
 /// Opens the files of a job that may read both cluster tables and paths.
