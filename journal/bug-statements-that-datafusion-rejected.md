@@ -10,7 +10,7 @@ column into a join. Two casts of one column had one name.
 
 **Fix.** Computed keys of such a sort or subquery are projected below it. For any other condition, the subquery's rows are first joined to the distinct
 values of the outer columns. A function's name in a schema has a hash of its body. [A subquery that still cannot become a join](bug-subqueries-without-a-join.md),
-such as one that refers two levels up, is refused with a message that says so.
+such as one that refers two levels up, runs as a nested loop.
 
 **Test.** `subqueries` in `crates/programs/cli/tests/slt`.
 

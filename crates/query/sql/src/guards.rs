@@ -124,6 +124,8 @@ pub struct SubqueryGuards<'a> {
     pub input: &'a DFSchema,
     /// It is given expressions over `input` that have no subqueries.
     pub can_fail: &'a dyn Fn(&Expr) -> bool,
+    /// Whether a subquery runs only for the rows that a CASE directly around it selects.
+    pub is_lazy: &'a dyn Fn(&Subquery) -> bool,
 }
 
 impl SubqueryGuards<'_> {
@@ -164,6 +166,15 @@ impl SubqueryGuards<'_> {
             _ => {
                 expr = expr.map_children(|child| self.rewrite(child, guards).map(Transformed::yes)).data()?
             }
+        }
+        if subquery_of(&expr).is_some_and(self.is_lazy) {
+            let guards = select_guards(guards, |guard| !contains_subquery(guard), self.can_fail);
+            if let Expr::InSubquery(InSubquery { expr: value, .. })
+            | Expr::SetComparison(SetComparison { expr: value, .. }) = &mut expr
+            {
+                **value = guarded(guards.clone(), *value.clone())?;
+            }
+            return guarded(guards, expr);
         }
         if let Expr::InSubquery(InSubquery { expr: value, .. })
         | Expr::SetComparison(SetComparison { expr: value, .. }) = &mut expr
@@ -237,6 +248,16 @@ impl SubqueryGuards<'_> {
         });
         subquery.subquery = plan.data()?.into();
         Ok(())
+    }
+}
+
+pub fn subquery_of(node: &Expr) -> Option<&Subquery> {
+    match node {
+        Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::SetComparison(SetComparison { subquery, .. }) => Some(subquery),
+        _ => None,
     }
 }
 

@@ -50,6 +50,25 @@ pub trait LocalInputs: Send + Sync {
     ) -> Result<Vec<Batches>, Failure>;
 }
 
+/// The inputs of a plan that is only checked.
+pub struct UnknownInputs;
+
+impl LocalInputs for UnknownInputs {
+    fn size(&self, _: InputId) -> Option<ByteCount> {
+        None
+    }
+
+    fn scan(
+        &self,
+        _: InputId,
+        _: SchemaRef,
+        _: Option<PruningPredicate>,
+        _: usize,
+    ) -> Result<Vec<Batches>, Failure> {
+        Err(Failure::internal("a plan that is only checked was run"))
+    }
+}
+
 /// Carries the inputs through DataFusion's session to the leaves.
 pub struct InputsExtension(pub Arc<dyn LocalInputs>);
 

@@ -12,6 +12,7 @@ mod exact;
 mod frames;
 mod functions;
 mod input;
+mod nested_loop;
 mod percentile;
 mod resolve;
 mod scalar;
@@ -30,7 +31,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::prelude::SessionConfig;
-use datafusion_common::{DataFusionError, Result, SchemaError};
+use datafusion_common::{DataFusionError, Result};
 use datafusion_expr::LogicalPlan;
 use futures::StreamExt;
 use tidewater_expr::compile::root_cause;
@@ -38,7 +39,7 @@ use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::input::{Batches, InputId, LocalInputs};
-use self::input::{InputsExtension, MIN_INPUT_PER_THREAD};
+use self::input::{InputsExtension, MIN_INPUT_PER_THREAD, UnknownInputs};
 pub(crate) use self::resolve::Resolver;
 use self::sort_pool::SortPool;
 
@@ -60,8 +61,6 @@ const THREAD_STACK_BYTES: usize = 64 << 20;
 const THREADS_PER_SPILL_READER: usize = 4;
 /// A long list of columns is cut off at this length in EXPLAIN.
 const MAX_EXPLAIN_LINE_CHARS: usize = 300;
-const UNSUPPORTED_SUBQUERY: &str = "this form of subquery, which cannot be turned into a join. Write the join, or let the \
-                                    subquery refer only to the query directly around it, and only in its outermost WHERE";
 
 #[derive(Clone, Debug)]
 pub struct LocalPlan {
@@ -69,6 +68,8 @@ pub struct LocalPlan {
     pub(crate) schema: SchemaRef,
     /// The tables that it scans itself, as positions in [`crate::PlanningCatalog::tables`].
     pub tables: Vec<usize>,
+    /// How deeply its nested loops are nested. Each level takes a thread.
+    loop_depth: usize,
 }
 
 /// A running [`LocalPlan`]. It does its work while it is iterated, and blocks.
@@ -78,13 +79,14 @@ pub struct LocalRows {
     runtime: Runtime,
     schema: SchemaRef,
     memory: ByteCount,
+    loop_depth: usize,
 }
 
 impl LocalRows {
     /// The size of the stacks of the threads that it may start.
     pub fn stack_bytes(&self) -> usize {
         match self.runtime.metrics().num_workers() {
-            1 => 0,
+            1 => self.loop_depth * THREAD_STACK_BYTES,
             threads => (threads + threads.div_ceil(THREADS_PER_SPILL_READER)) * THREAD_STACK_BYTES,
         }
     }
@@ -100,7 +102,7 @@ impl LocalPlan {
         let (runtime, state, plan) = self.prepare(inputs, memory).map_err(planning_failure)?;
         let stream = runtime.block_on(async { execute_stream(plan, state.task_ctx()) });
         let stream = stream.map_err(|error| execution_failure(&error, memory))?;
-        Ok(LocalRows { stream, runtime, schema: self.schema(), memory })
+        Ok(LocalRows { stream, runtime, schema: self.schema(), memory, loop_depth: self.loop_depth })
     }
 
     /// Describes the operators, one to a line. It fails if DataFusion cannot run the plan.
@@ -114,9 +116,15 @@ impl LocalPlan {
         Ok(text.lines().map(line).collect())
     }
 
+    /// Whether DataFusion finds a join for each of its subqueries.
+    fn can_be_planned(&self) -> Result<bool> {
+        let session = session(Arc::new(UnknownInputs), ByteCount(0), 1)?;
+        Ok(futures::executor::block_on(session.create_physical_plan(&self.plan)).is_ok())
+    }
+
     fn threads(&self, inputs: &dyn LocalInputs, memory: ByteCount) -> usize {
         // With several threads, millions of small allocations take the process past its limit although the operators spill.
-        if functions::has_exact_sums_by_group(&self.plan) {
+        if functions::has_exact_sums_by_group(&self.plan) || self.loop_depth > 0 {
             return 1;
         }
         let tables = self.tables.iter().filter_map(|&table| inputs.size(InputId::Table(table)));
@@ -132,24 +140,7 @@ impl LocalPlan {
         memory: ByteCount,
     ) -> Result<(Runtime, SessionState, Arc<dyn ExecutionPlan>)> {
         let threads = self.threads(&*inputs, memory);
-        let config = SessionConfig::new()
-            .with_target_partitions(threads)
-            // Rows that are only filtered and projected stay in the order of their table.
-            .with_round_robin_repartition(false)
-            .with_sort_in_place_threshold_bytes(SORT_IN_PLACE_BYTES)
-            .with_extension(Arc::new(InputsExtension(inputs)));
-        let pool = Arc::new(FairSpillPool::new(memory.0 as usize));
-        let mut rules = Optimizer::new().rules;
-        rules.retain(|rule| !UNSAFE_RULES.contains(&rule.name()));
-        let mut physical_rules = PhysicalOptimizer::new().rules;
-        physical_rules.retain(|rule| !UNSAFE_RULES.contains(&rule.name()));
-        let mut state = SessionStateBuilder::new()
-            .with_config(config)
-            .with_runtime_env(RuntimeEnvBuilder::new().with_memory_pool(pool).build_arc()?)
-            .with_optimizer_rules(rules)
-            .with_physical_optimizer_rules(physical_rules)
-            .with_aggregate_functions(datafusion::functions_aggregate::all_default_aggregate_functions())
-            .build();
+        let mut state = session(inputs, memory, threads)?;
         let runtime = match threads {
             1 => Builder::new_current_thread().build()?,
             _ => Builder::new_multi_thread()
@@ -158,7 +149,11 @@ impl LocalPlan {
                 .thread_stack_size(THREAD_STACK_BYTES)
                 .build()?,
         };
-        let plan = runtime.block_on(state.create_physical_plan(&self.plan)).map_err(name_subquery)?;
+        let plan = match self.loop_depth {
+            0 => self.plan.clone(),
+            _ => nested_loop::bind(self.plan.clone(), &Arc::new(state.clone()))?,
+        };
+        let plan = runtime.block_on(state.create_physical_plan(&plan))?;
         let merge_bytes = memory.0 as usize / MERGE_SHARE_DIVISOR / sorters(&*plan).max(1);
         state.config_mut().options_mut().execution.sort_spill_reservation_bytes = merge_bytes;
         if threads > 1 {
@@ -170,18 +165,25 @@ impl LocalPlan {
     }
 }
 
-/// DataFusion runs a subquery as a join. If it finds none, it complains about the subquery that is left, or about a
-/// column of the enclosing query.
-fn name_subquery(error: DataFusionError) -> DataFusionError {
-    let is_subquery = match error.find_root() {
-        DataFusionError::NotImplemented(what) => what.contains("<subquery>"),
-        DataFusionError::Plan(what) => {
-            what.contains("correlated subquery") || what.contains("outer reference")
-        }
-        DataFusionError::SchemaError(error, _) => matches!(**error, SchemaError::FieldNotFound { .. }),
-        _ => false,
-    };
-    if is_subquery { DataFusionError::NotImplemented(UNSUPPORTED_SUBQUERY.into()) } else { error }
+fn session(inputs: Arc<dyn LocalInputs>, memory: ByteCount, threads: usize) -> Result<SessionState> {
+    let config = SessionConfig::new()
+        .with_target_partitions(threads)
+        // Rows that are only filtered and projected stay in the order of their table.
+        .with_round_robin_repartition(false)
+        .with_sort_in_place_threshold_bytes(SORT_IN_PLACE_BYTES)
+        .with_extension(Arc::new(InputsExtension(inputs)));
+    let pool = Arc::new(FairSpillPool::new(memory.0 as usize));
+    let mut rules = Optimizer::new().rules;
+    rules.retain(|rule| !UNSAFE_RULES.contains(&rule.name()));
+    let mut physical_rules = PhysicalOptimizer::new().rules;
+    physical_rules.retain(|rule| !UNSAFE_RULES.contains(&rule.name()));
+    Ok(SessionStateBuilder::new()
+        .with_config(config)
+        .with_runtime_env(RuntimeEnvBuilder::new().with_memory_pool(pool).build_arc()?)
+        .with_optimizer_rules(rules)
+        .with_physical_optimizer_rules(physical_rules)
+        .with_aggregate_functions(datafusion::functions_aggregate::all_default_aggregate_functions())
+        .build())
 }
 
 /// Counts the partitions that are sorted. One sort has a partition for each thread, or for each input of a UNION ALL.

@@ -228,7 +228,7 @@ fn guard_subqueries(
     let can_fail = |value: &Expr| {
         substitute(value, input, &rows.columns, &HashMap::new()).is_ok_and(|value| lowerer.can_fail(&value))
     };
-    let guards = SubqueryGuards { input, can_fail: &can_fail };
+    let guards = SubqueryGuards { input, can_fail: &can_fail, is_lazy: &|_| false };
     let guard_all = |exprs: &mut [Expr]| {
         exprs
             .iter_mut()

@@ -27,7 +27,8 @@ impl Resolver<'_> {
         let mut guards: Vec<Expr> = Vec::new();
         let mut has_key = false;
         for term in split_conjunction(&condition) {
-            let is_correlated = term.contains_outer();
+            // In a nested loop, a reference to an enclosing query is a constant.
+            let is_correlated = term.contains_outer() && self.loop_depth == 0;
             let can_fail = !guards.is_empty() && self.can_fail(term, columns);
             let after = |guards: &[Expr]| match can_fail {
                 true => guards.iter().cloned().rfold(term.clone(), |later, guard| guard.and(later)),
@@ -37,7 +38,7 @@ impl Resolver<'_> {
             let may_move = !self.is_below_aggregation && !contains_subquery(term);
             let count = separate.len();
             if let Some(key) = as_key(term)
-                && (is_join || is_correlated)
+                && (is_join && !term.contains_outer() || is_correlated)
                 && !(can_fail && has_key && may_move)
             {
                 has_key = true;

@@ -114,7 +114,8 @@ impl Resolver<'_> {
 
     pub(super) fn guard_subqueries(&self, expr: &Expr, columns: &Columns) -> Result<Expr> {
         let can_fail = |value: &Expr| self.can_fail(value, columns);
-        SubqueryGuards { input: &columns.schema, can_fail: &can_fail }.apply(expr.clone())
+        let is_lazy = |subquery: &Subquery| self.is_loop(subquery);
+        SubqueryGuards { input: &columns.schema, can_fail: &can_fail, is_lazy: &is_lazy }.apply(expr.clone())
     }
 
     /// Replaces the columns and subqueries in an expression by columns of `operands`.
@@ -129,6 +130,9 @@ impl Resolver<'_> {
     }
 
     fn operand(&mut self, node: &Expr, columns: &Columns) -> Result<Option<Value>> {
+        if let Some(value) = self.nested_loop(node, columns)? {
+            return Ok(Some(value));
+        }
         if let Some(rewritten) = correlated::rewrite(self.context, node, columns)? {
             return self.value(&rewritten, columns).map(Some);
         }
@@ -173,7 +177,7 @@ impl Resolver<'_> {
         }))
     }
 
-    fn subquery(&mut self, subquery: &Subquery, columns: &Columns) -> Result<Resolved> {
+    pub(super) fn subquery(&mut self, subquery: &Subquery, columns: &Columns) -> Result<Resolved> {
         self.outer.push(columns.clone());
         let is_below_aggregation = std::mem::take(&mut self.is_below_aggregation);
         let Resolved { plan, values } = self.node(&subquery.subquery)?;

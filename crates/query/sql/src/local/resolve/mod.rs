@@ -7,6 +7,7 @@
 mod conditions;
 mod correlated;
 mod expressions;
+mod loops;
 mod outer_references;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use datafusion_expr::{
 use tidewater_expr::ScalarExpr;
 
 use self::expressions::comparable;
+use self::loops::{Loops, has_subqueries, input_with_references, reject_aggregate_of_outer_columns};
 use super::LocalPlan;
 use super::functions::{self, TypedCall};
 use super::input::{InputId, InputProvider};
@@ -57,6 +59,10 @@ pub struct Resolver<'a> {
     feeds_window: bool,
     /// Whether an aggregation or a window of the current subquery lies above the current node.
     is_below_aggregation: bool,
+    loops: Loops,
+    /// The number of nested loops around the current node.
+    loop_depth: usize,
+    max_loop_depth: usize,
 }
 
 /// A rebuilt node.
@@ -97,6 +103,25 @@ impl<'a> Resolver<'a> {
         plan: &LogicalPlan,
         result_names: Option<&[String]>,
     ) -> Result<(Vec<WorkerQuery>, LocalPlan, Vec<DataType>)> {
+        if !has_subqueries(plan)? {
+            return Self::resolve_with(context, plan, result_names, Loops::None);
+        }
+        for loops in [Loops::None, Loops::Correlated] {
+            if let Ok(resolved) = Self::resolve_with(context, plan, result_names, loops)
+                && resolved.1.can_be_planned()?
+            {
+                return Ok(resolved);
+            }
+        }
+        Self::resolve_with(context, plan, result_names, Loops::All)
+    }
+
+    fn resolve_with(
+        context: &'a Context,
+        plan: &LogicalPlan,
+        result_names: Option<&[String]>,
+        loops: Loops,
+    ) -> Result<(Vec<WorkerQuery>, LocalPlan, Vec<DataType>)> {
         let mut resolver = Self {
             context,
             jobs: Vec::new(),
@@ -106,6 +131,9 @@ impl<'a> Resolver<'a> {
             keeps_order: true,
             feeds_window: false,
             is_below_aggregation: false,
+            loops,
+            loop_depth: 0,
+            max_loop_depth: 0,
         };
         let Resolved { plan, mut values } = resolver.node(plan)?;
         for (value, name) in values.iter_mut().zip(result_names.unwrap_or_default()) {
@@ -117,7 +145,8 @@ impl<'a> Resolver<'a> {
         let schema = schema_of(&values);
         let nominal_types = values.iter().map(|value| value.nominal.clone()).collect();
         let plan = resolver.project(plan, values)?.plan;
-        Ok((resolver.jobs, LocalPlan { plan, schema, tables: resolver.tables }, nominal_types))
+        let plan = LocalPlan { plan, schema, tables: resolver.tables, loop_depth: resolver.max_loop_depth };
+        Ok((resolver.jobs, plan, nominal_types))
     }
 
     fn node(&mut self, plan: &LogicalPlan) -> Result<Resolved> {
@@ -131,8 +160,9 @@ impl<'a> Resolver<'a> {
             self.feeds_window = is_needed && matches!(plan, LogicalPlan::Window(_));
         }
         let is_below_aggregation = self.is_below_aggregation;
-        self.is_below_aggregation |=
-            !self.outer.is_empty() && matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
+        self.is_below_aggregation |= self.loops == Loops::None
+            && !self.outer.is_empty()
+            && matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
         let mut resolved = self.operator(plan)?;
         self.is_below_aggregation = is_below_aggregation;
         self.keeps_order = keeps_order;
@@ -303,7 +333,8 @@ impl<'a> Resolver<'a> {
     }
 
     fn sort(&mut self, sort: &Sort) -> Result<Resolved> {
-        let (Resolved { mut plan, values }, columns) = self.input(&sort.input)?;
+        let (Resolved { mut plan, mut values }, columns) = self.input(&input_with_references(sort)?)?;
+        values.truncate(sort.input.schema().fields().len());
         let mut keys = self.sort_keys_without_ties(&sort.expr, &columns)?;
         // DataFusion sorts each branch of a union by itself, and then rejects its own plan if a computed key is constant
         // in one of them. It cannot move the sort below a projection that computes the key.
@@ -402,6 +433,7 @@ impl<'a> Resolver<'a> {
         let (key_exprs, keys) = self.new_columns(keys);
         let mut calls = Vec::new();
         for call in &aggregate.aggr_expr {
+            reject_aggregate_of_outer_columns(call)?;
             let call = as_aggregate(call.clone())?;
             let arguments = match call.func.name() {
                 crate::context::GROUPING => {
