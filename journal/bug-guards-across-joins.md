@@ -13,6 +13,6 @@ enclosing query, and an argument with a FILTER. [Some cases remain](bug-guards-o
 
 **Test.** `guards` in `crates/programs/cli/tests/slt`.
 
-**Cost.** A condition that can fail, such as a division or a cast of a string, no longer prunes files or shrinks a dimension if it is written after one
-that needs the join. That dimension may then be refused as too large. A later equality that can fail no longer narrows the hash lookup. Writing such a
+**Cost.** A condition that waits is [evaluated up to three times](bug-guards-kept-a-dimension-large.md).
+A later equality that can fail no longer narrows the hash lookup. Writing such a
 condition first restores the old plan.

@@ -18,6 +18,7 @@ has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021)
 | Frames without TLS | A CRC-32 after the length | Between programs of this release | [Corrupted messages](bug-messages-without-checksums.md) |
 | Heartbeats | `source_hash` | Between workers of this release | [Builds](bug-builds-of-one-release-mixed.md) |
 | The effect of a membership change | One that only updates details keeps the membership's version | After finalization | [Restart markers](bug-new-details-voided-restart-markers.md) |
+| Physical plans | The function `fails` | After finalization. Until then, the client replaces it by false | [Guards](bug-guards-kept-a-dimension-large.md) |
 | Commands to workers | `Silent` | After finalization | [Deaths](bug-silence-forgotten-with-the-leader.md) |
 
 Some existing entries have a new effect. All depend on the cluster version at the entry's position in the log, which is the same on every worker, and no

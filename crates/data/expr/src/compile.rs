@@ -15,6 +15,7 @@ use datafusion_physical_expr::expressions::{
 use datafusion_physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 
 use crate::budget::{BudgetedExpr, is_string};
+use crate::fails::{FAILS, Fails};
 use crate::like::Like;
 use crate::regex::RegexOperation;
 use crate::scalar::{Operation, ScalarExpr, as_literal};
@@ -152,6 +153,7 @@ fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) ->
         }
         (Operation::Cast(to), [value]) => cast(value.clone(), input, to.0.clone())?,
         (Operation::TryCast(to), [value]) => try_cast(value.clone(), input, to.0.clone())?,
+        (Operation::Call(name), [condition]) if name == FAILS => Arc::new(Fails(condition.clone())),
         (Operation::Call(name), _) => {
             let function = functions::named(name, &OPTIONS);
             call(function.ok_or_else(|| internal_datafusion_err!("no function {name}"))?, operands, input)?

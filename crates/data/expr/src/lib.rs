@@ -18,6 +18,7 @@ pub mod budget;
 mod casts;
 pub mod compile;
 mod evaluate;
+mod fails;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
 mod footprint;
@@ -39,6 +40,7 @@ pub mod types;
 mod validate;
 
 pub use evaluate::{EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator};
+pub use fails::FAILS;
 pub use footprint::ExpressionFootprint;
 pub use job_query::{
     Dimension, JobQuery, Join, JoinKind, MAX_AGGREGATIONS, MAX_DIMENSIONS, MAX_OPERATORS, Pipeline,

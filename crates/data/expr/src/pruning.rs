@@ -127,6 +127,7 @@ impl PredicateBuilder<'_> {
         match (operation, &operands[..]) {
             (Operation::Not, [inner]) => self.build(inner, !wanted),
             (Operation::Binary(symbol), [left, right]) => match symbol.as_str() {
+                "OR" if wanted && left.is_failure_of(right) => self.build(right, wanted),
                 "AND" | "OR" => {
                     let nodes = vec![self.build(left, wanted), self.build(right, wanted)];
                     if (symbol == "AND") == wanted { Node::All(nodes) } else { Node::Any(nodes) }

@@ -3,15 +3,19 @@
 //! Within one expression, the evaluator sees to that. But a join's key and a subquery are computed for all rows before
 //! the expression that they were written in. So the guards are repeated there, in a CASE.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion_common::{DFSchema, Result};
+use datafusion_common::{DFSchema, Result, internal_err};
 use datafusion_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion_expr::expr_rewriter::strip_outer_reference;
 use datafusion_expr::utils::split_binary;
-use datafusion_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, Subquery, lit, when};
+use datafusion_expr::{
+    BinaryExpr, Case, Expr, LogicalPlan, Operator, Subquery, Volatility, create_udf, lit, when,
+};
 use tidewater_expr::compile::compile;
-use tidewater_expr::{Operation, ScalarExpr};
+use tidewater_expr::{FAILS, Operation, ScalarExpr};
 
 use crate::lower::check_size;
 use crate::pushdown::{contains_subquery, reads_other_plans};
@@ -42,6 +46,7 @@ pub fn can_fail(scalar: &ScalarExpr, input: &Schema) -> bool {
             _ => !symbol.contains('~') || matches!(operands[1], ScalarExpr::Literal(_)),
         },
         Operation::Cast(to) => first_type_is(&|from| is_total_cast(from, &to.0)),
+        Operation::Call(name) if name == FAILS => return false,
         Operation::Call(name) => TOTAL_FUNCTIONS.contains(&name.as_str()),
         Operation::Not
         | Operation::IsNull
@@ -100,6 +105,13 @@ pub fn guarded(guards: impl IntoIterator<Item = Expr>, value: Expr) -> Result<Ex
         Some(guard) => check_size(when(guard, value).end()?),
         None => Ok(value),
     }
+}
+
+/// Returns whether a condition fails for a row.
+pub fn fails(condition: Expr) -> Expr {
+    let body = Arc::new(|_: &[_]| internal_err!("{FAILS} is not lowered"));
+    create_udf(FAILS, vec![DataType::Boolean], DataType::Boolean, Volatility::Immutable, body)
+        .call(vec![condition])
 }
 
 /// Selects the guards that can be repeated elsewhere. One that is left out may have guarded the later ones, so those

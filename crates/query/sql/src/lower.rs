@@ -26,7 +26,7 @@ use crate::typed::{MAX_NODES, TypedExpr};
 use crate::{dialect, guards, insert};
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::types;
-use tidewater_expr::{ColumnDef, NamedExpr};
+use tidewater_expr::{ColumnDef, FAILS, NamedExpr};
 use tidewater_expr::{Operation, SerializedType};
 
 const NOMINAL_TYPE_KEY: &str = "nominal_type";
@@ -213,6 +213,7 @@ impl<'a> ExprLowerer<'a> {
             ("now", 0) => now(),
             ("current_date", 0) => now()?.cast(&DataType::Date32),
             ("current_time", 0) => now()?.cast(&TIMESTAMP)?.cast(&DataType::Time64(TimeUnit::Nanosecond)),
+            (FAILS, 1) => TypedExpr::call(FAILS, vec![coerce::condition(self.lower(&args[0])?)?]),
             _ => dialect::call(func, self.lower_all(args)?),
         }
     }

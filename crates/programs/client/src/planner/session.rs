@@ -261,7 +261,11 @@ impl PlannerSession {
         request: &JobRequest,
     ) -> Result<PlannedJob, Failure> {
         let job = &phase.jobs[position];
-        let reads = job.query.table_reads();
+        let mut query = job.query.clone();
+        if request.has_old_workers {
+            query.rows.assume_no_failures();
+        }
+        let reads = query.table_reads();
         let pruned = |read: &TableRead| {
             let input = read
                 .table
@@ -283,7 +287,7 @@ impl PlannerSession {
         let intermediate = || OutputDestination { table: None, ..request.destination.clone() };
         tidewater_planner::plan(PlanRequest {
             sql: &self.sql,
-            query: job.query.clone(),
+            query,
             tables: &Vec::from_iter(reads.iter().map(pruned)),
             open: Arc::new(opener),
             workers: &request.workers,

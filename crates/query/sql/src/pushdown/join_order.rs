@@ -2,7 +2,8 @@
 //!
 //! Joins keep the order in which they were written, except that one with equal keys goes before one that would pair
 //! every row with every other. A condition on a dimension alone filters that dimension before it is loaded. A
-//! condition that can fail is not moved ahead of those that were written before it.
+//! condition that can fail is not moved ahead of those that were written before it. It still drops the rows
+//! for which it is sure to be false early, and is then tested again in its place.
 
 use std::collections::{HashMap, HashSet};
 
@@ -12,7 +13,7 @@ use datafusion_expr::{BinaryExpr, Expr, Operator};
 use tidewater_expr::JoinKind;
 
 use super::rows::{Input, JoinedRows, Rows, define};
-use crate::guards::{guarded, select_guards};
+use crate::guards::{fails, guarded, select_guards};
 use crate::lower::ExprLowerer;
 
 /// One term of an AND.
@@ -71,6 +72,17 @@ pub fn take_filters(conjuncts: &mut Vec<Conjunct>, is_wanted: impl Fn(&Expr) -> 
     filters.filter_map(|terms| terms.iter().map(|it| it.term.clone()).reduce(Expr::and)).collect()
 }
 
+/// Like [`take_filters`], for the conjuncts that read only `inputs`. Those that must stay are copied, in a form that keeps
+/// the rows for which they fail. So they prune files and shrink a dimension all the same.
+fn take_early_filters(conjuncts: &mut Vec<Conjunct>, inputs: &Names) -> Vec<Expr> {
+    let mut filters = take_filters(conjuncts, |term| reads_only(term, inputs));
+    let waiting = conjuncts.iter().filter(|it| it.term.any_column_refs() && reads_only(&it.term, inputs));
+    let copies = waiting.map(|it| fails(it.term.clone()).or(it.term.clone()));
+    let last = filters.pop().into_iter().chain(copies).reduce(Expr::and);
+    filters.extend(last);
+    filters
+}
+
 /// Returns the filters that read only the source's `inputs`, and the joins in their order.
 pub fn order_joins(
     lowerer: &ExprLowerer,
@@ -83,7 +95,7 @@ pub fn order_joins(
     }
     let mut pending = conjuncts(filters, lowerer);
     let mut available = names_of(inputs);
-    let source_filters = take_filters(&mut pending, |term| reads_only(term, &available));
+    let source_filters = take_early_filters(&mut pending, &available);
     let mut steps = Vec::new();
     while !joins.is_empty() {
         // The first join reads only inputs that came before it, so it is always possible.
@@ -120,7 +132,7 @@ fn into_step(
     let mut own_conditions = conjuncts(Vec::from_iter(conditions.into_iter().reduce(Expr::and)), lowerer);
     // What an inner join does not use as a key or to filter its dimension stays a filter, and is tested after it.
     let terms = if kind == JoinKind::Inner { pending } else { &mut own_conditions };
-    let filters = take_filters(terms, |term| kind != JoinKind::In && reads_only(term, &own));
+    let filters = if kind == JoinKind::In { Vec::new() } else { take_early_filters(terms, &own) };
     let keys = take_keys(lowerer, terms, kind, [available, &own])?;
 
     let definitions: HashMap<_, _> =

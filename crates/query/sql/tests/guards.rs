@@ -1,0 +1,48 @@
+//! A condition that can fail waits for its guards, but must still shrink a dimension, prune files and be a join's key.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
+use arrow::datatypes::{DataType, Field, Schema};
+use tidewater_expr::{FAILS, JobQuery};
+use tidewater_sql::{PLANNING_STACK_BYTES, PlanningCatalog, QueryPhase, QueryPlan, TableInfo};
+use tidewater_types::ByteCount;
+
+fn inspect<T: Send + 'static>(sql: &'static str, read: fn(&QueryPhase) -> T) -> T {
+    let plan = move || {
+        let fields = ["k", "v"].map(|name| Field::new(name, DataType::Int64, true));
+        let schema = Schema::new(fields.to_vec()).into();
+        let tables = vec![TableInfo { name: "t".into(), schema, size: ByteCount(0) }];
+        read(
+            &QueryPlan::new(sql, PlanningCatalog { tables, ..PlanningCatalog::default() }).unwrap().phases()
+                [0],
+        )
+    };
+    std::thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn(plan).unwrap().join().unwrap()
+}
+
+fn job(sql: &'static str) -> JobQuery {
+    inspect(sql, |phase| phase.jobs[0].query.clone())
+}
+
+#[test]
+fn a_waiting_condition_prunes_both_sides() {
+    let job = job(
+        "SELECT count(*) FROM t a, t b WHERE a.k = b.k AND CAST(a.v AS INT) > 5 AND CAST(b.v AS INT) > 5",
+    );
+    for read in job.table_reads() {
+        let pruning = read.pruning.expect("each side has a filter");
+        let bounds = |greatest| [None, Some(Arc::new(Int64Array::from(vec![0, greatest])) as ArrayRef)];
+        assert!(!pruning.may_match(&bounds(5)));
+        assert!(pruning.may_match(&bounds(6)));
+    }
+}
+
+#[test]
+fn a_plan_for_old_workers_lacks_the_new_function() {
+    let mut job = job("SELECT count(*) FROM t a JOIN t b ON a.k = b.k AND 7 / b.v > 1 AND a.v + 1 = b.v * 2");
+    let calls_it = |job: &JobQuery| format!("{job:?}").contains(&format!("Call({FAILS:?})"));
+    assert!(calls_it(&job));
+    job.rows.assume_no_failures();
+    assert!(!calls_it(&job));
+}
