@@ -14,5 +14,4 @@ enclosing query, and an argument with a FILTER. [Some cases remain](bug-guards-o
 **Test.** `guards` in `crates/programs/cli/tests/slt`.
 
 **Cost.** A condition that waits is [evaluated up to three times](bug-guards-kept-a-dimension-large.md).
-A later equality that can fail no longer narrows the hash lookup. Writing such a
-condition first restores the old plan.
+An equality that can fail has since [become a key again](bug-guards-made-a-join-quadratic.md).

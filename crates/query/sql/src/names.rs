@@ -25,7 +25,7 @@ pub fn without_id(name: &str) -> &str {
 
 /// Names that differ from each other in more than case. Parquet readers cannot tell columns apart by position,
 /// and some ignore case.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct UniqueNames(HashSet<String>);
 
 impl UniqueNames {

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
-use arrow::datatypes::{DataType, Field, Schema};
-use tidewater_expr::{FAILS, JobQuery};
-use tidewater_sql::{PLANNING_STACK_BYTES, PlanningCatalog, QueryPhase, QueryPlan, TableInfo};
-use tidewater_types::ByteCount;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use tidewater_expr::{FAILS, JobQuery, JoinKind, PruningPredicate};
+use tidewater_sql::{
+    Batches, InputId, LocalInputs, PLANNING_STACK_BYTES, PlanningCatalog, QueryPhase, QueryPlan, TableInfo,
+};
+use tidewater_types::{ByteCount, Failure};
 
 fn inspect<T: Send + 'static>(sql: &'static str, read: fn(&QueryPhase) -> T) -> T {
     let plan = move || {
@@ -45,4 +47,37 @@ fn a_plan_for_old_workers_lacks_the_new_function() {
     assert!(calls_it(&job));
     job.rows.assume_no_failures();
     assert!(!calls_it(&job));
+}
+
+#[test]
+fn a_later_equality_that_can_fail_is_a_key_on_the_workers() {
+    let job = job("SELECT count(*) FROM t a JOIN t b ON a.k = b.k AND a.v + 1 = b.v");
+    let join = job.rows.scans[0].pipeline.joins().find(|join| join.kind == JoinKind::Inner);
+    assert_eq!(join.unwrap().keys.len(), 2);
+}
+
+#[test]
+fn a_later_equality_that_can_fail_is_a_key_in_the_client() {
+    let text = inspect("SELECT a.k FROM t a JOIN t b ON a.k = b.k AND a.v + 1 = b.v", |phase| {
+        phase.local.as_ref().unwrap().explain(Arc::new(NoInputs)).unwrap()
+    });
+    assert!(text.contains("HashJoinExec") && !text.contains("filter="), "{text}");
+}
+
+struct NoInputs;
+
+impl LocalInputs for NoInputs {
+    fn size(&self, _: InputId) -> Option<ByteCount> {
+        None
+    }
+
+    fn scan(
+        &self,
+        _: InputId,
+        _: SchemaRef,
+        _: Option<PruningPredicate>,
+        _: usize,
+    ) -> Result<Vec<Batches>, Failure> {
+        unreachable!("the plan is not run")
+    }
 }

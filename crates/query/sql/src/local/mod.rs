@@ -25,7 +25,7 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder};
+use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext};
 use datafusion::optimizer::Optimizer;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -65,6 +65,9 @@ const MAX_EXPLAIN_LINE_CHARS: usize = 300;
 #[derive(Clone, Debug)]
 pub struct LocalPlan {
     pub(crate) plan: LogicalPlan,
+    /// If `plan` has join keys that can fail for rows which their guards drop, a slower equivalent that tests them after
+    /// the join. Rows cannot be taken back, so a trial run of `plan` decides which of the two gives them.
+    fallback: Option<LogicalPlan>,
     pub(crate) schema: SchemaRef,
     /// The tables that it scans itself, as positions in [`crate::PlanningCatalog::tables`].
     pub tables: Vec<usize>,
@@ -76,13 +79,34 @@ pub struct LocalPlan {
 pub struct LocalRows {
     // The stream may own tasks, so it is dropped before the runtime.
     stream: SendableRecordBatchStream,
+    /// It is present as long as `stream` is a trial run.
+    choice: Option<Choice>,
     runtime: Runtime,
     schema: SchemaRef,
     memory: ByteCount,
     loop_depth: usize,
 }
 
+/// What runs after a trial run.
+struct Choice {
+    on_success: Arc<dyn ExecutionPlan>,
+    on_failure: Arc<dyn ExecutionPlan>,
+    context: Arc<TaskContext>,
+}
+
 impl LocalRows {
+    fn finish_trial(&mut self) -> Result<(), Failure> {
+        let Some(Choice { on_success, on_failure, context }) = self.choice.take() else { return Ok(()) };
+        let plan = match self.find_map(Result::err) {
+            None => on_success,
+            Some(failure) if failure.kind == FailureKind::Data => on_failure,
+            Some(failure) => return Err(failure),
+        };
+        let stream = self.runtime.block_on(async { execute_stream(plan, context) });
+        self.stream = stream.map_err(|error| execution_failure(&error, self.memory))?;
+        Ok(())
+    }
+
     /// The size of the stacks of the threads that it may start.
     pub fn stack_bytes(&self) -> usize {
         match self.runtime.metrics().num_workers() {
@@ -100,9 +124,17 @@ impl LocalPlan {
     /// Starts the plan. Its operators may reserve `memory` together.
     pub fn execute(&self, inputs: Arc<dyn LocalInputs>, memory: ByteCount) -> Result<LocalRows, Failure> {
         let (runtime, state, plan) = self.prepare(inputs, memory).map_err(planning_failure)?;
+        let choice = self.fallback.as_ref().map(|fallback| {
+            Ok(Choice {
+                on_success: self.physical_plan(&self.plan, &runtime, &state)?,
+                on_failure: self.physical_plan(fallback, &runtime, &state)?,
+                context: state.task_ctx(),
+            })
+        });
+        let choice = choice.transpose().map_err(planning_failure)?;
         let stream = runtime.block_on(async { execute_stream(plan, state.task_ctx()) });
         let stream = stream.map_err(|error| execution_failure(&error, memory))?;
-        Ok(LocalRows { stream, runtime, schema: self.schema(), memory, loop_depth: self.loop_depth })
+        Ok(LocalRows { stream, choice, runtime, schema: self.schema(), memory, loop_depth: self.loop_depth })
     }
 
     /// Describes the operators, one to a line. It fails if DataFusion cannot run the plan.
@@ -120,6 +152,19 @@ impl LocalPlan {
     fn can_be_planned(&self) -> Result<bool> {
         let session = session(Arc::new(UnknownInputs), ByteCount(0), 1)?;
         Ok(futures::executor::block_on(session.create_physical_plan(&self.plan)).is_ok())
+    }
+
+    fn physical_plan(
+        &self,
+        plan: &LogicalPlan,
+        runtime: &Runtime,
+        state: &SessionState,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let mut plan = plan.clone();
+        if self.loop_depth > 0 {
+            plan = nested_loop::bind(plan, &Arc::new(state.clone()))?;
+        }
+        runtime.block_on(state.create_physical_plan(&plan))
     }
 
     fn threads(&self, inputs: &dyn LocalInputs, memory: ByteCount) -> usize {
@@ -149,11 +194,7 @@ impl LocalPlan {
                 .thread_stack_size(THREAD_STACK_BYTES)
                 .build()?,
         };
-        let plan = match self.loop_depth {
-            0 => self.plan.clone(),
-            _ => nested_loop::bind(self.plan.clone(), &Arc::new(state.clone()))?,
-        };
-        let plan = runtime.block_on(state.create_physical_plan(&plan))?;
+        let plan = self.physical_plan(&self.plan, &runtime, &state)?;
         let merge_bytes = memory.0 as usize / MERGE_SHARE_DIVISOR / sorters(&*plan).max(1);
         state.config_mut().options_mut().execution.sort_spill_reservation_bytes = merge_bytes;
         if threads > 1 {
@@ -196,6 +237,9 @@ impl Iterator for LocalRows {
     type Item = Result<RecordBatch, Failure>;
 
     fn next(&mut self) -> Option<Self::Item> {
+        if let Err(failure) = self.finish_trial() {
+            return Some(Err(failure));
+        }
         let batch = self.runtime.block_on(self.stream.next())?.and_then(|batch| {
             let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(self.schema.clone(), batch.columns().to_vec(), &options)?)

@@ -7,14 +7,15 @@
 
 use std::collections::{HashMap, HashSet};
 
-use datafusion_common::Result;
+use arrow::datatypes::DataType;
+use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::utils::split_conjunction_owned;
-use datafusion_expr::{BinaryExpr, Expr, Operator};
+use datafusion_expr::{BinaryExpr, Expr, Operator, lit, when};
 use tidewater_expr::JoinKind;
 
 use super::rows::{Input, JoinedRows, Rows, define};
 use crate::guards::{fails, guarded, select_guards};
-use crate::lower::ExprLowerer;
+use crate::lower::{ExprLowerer, typed_literal};
 
 /// One term of an AND.
 pub struct Conjunct {
@@ -47,6 +48,7 @@ pub struct JoinStep {
     pub filters: Vec<Expr>,
 }
 
+type Key = (Expr, Expr);
 type Names = HashSet<String>;
 
 pub fn conjuncts(filters: Vec<Expr>, lowerer: &ExprLowerer) -> Vec<Conjunct> {
@@ -100,10 +102,10 @@ pub fn order_joins(
     while !joins.is_empty() {
         // The first join reads only inputs that came before it, so it is always possible.
         let next = joins.iter().position(|join| is_ready(join, &pending, &available)).unwrap_or(0);
-        let mut step = into_step(lowerer, joins.remove(next), &mut pending, &available)?;
+        let (checks, mut step) = into_steps(lowerer, joins.remove(next), &mut pending, &available)?;
         available.extend(step.inputs.iter().chain(&step.mark).map(|input| input.name.clone()));
         step.filters = take_filters(&mut pending, |term| reads_only(term, &available));
-        steps.push(step);
+        steps.extend(checks.into_iter().chain([step]));
     }
     assert!(pending.is_empty(), "after the last join, every input is available");
     Ok((source_filters, steps))
@@ -121,67 +123,142 @@ fn is_ready(join: &JoinedRows, pending: &[Conjunct], available: &Names) -> bool 
     }
 }
 
-fn into_step(
+/// Returns the joins that run a join's [`KeyCheck`]s, and then the join itself.
+fn into_steps(
     lowerer: &ExprLowerer,
     join: JoinedRows,
     pending: &mut Vec<Conjunct>,
     available: &Names,
-) -> Result<JoinStep> {
+) -> Result<(Vec<JoinStep>, JoinStep)> {
     let JoinedRows { kind, mut dimension, inputs, conditions, mark } = join;
     let own = names_of(&inputs);
     let mut own_conditions = conjuncts(Vec::from_iter(conditions.into_iter().reduce(Expr::and)), lowerer);
     // What an inner join does not use as a key or to filter its dimension stays a filter, and is tested after it.
     let terms = if kind == JoinKind::Inner { pending } else { &mut own_conditions };
     let filters = if kind == JoinKind::In { Vec::new() } else { take_early_filters(terms, &own) };
-    let keys = take_keys(lowerer, terms, kind, [available, &own])?;
+    let (keys, checks) = take_keys(lowerer, terms, kind, [available, &own])?;
 
     let definitions: HashMap<_, _> =
         inputs.iter().map(|input| input.name.as_str()).zip(dimension.columns.clone()).collect();
     for filter in filters {
         dimension.filters.push(define(filter, &definitions)?);
     }
-    let keys = keys
+    let keys: Vec<_> = keys
         .into_iter()
         .map(|(probe, build)| Ok((probe, define(build, &definitions)?)))
         .collect::<Result<_>>()?;
+    let checks = checks.into_iter().map(|check| check.into_step(&dimension, &inputs, &keys, &definitions));
+    let checks = checks.collect::<Result<_>>()?;
     let condition = own_conditions.into_iter().map(|it| it.term).reduce(Expr::and);
-    Ok(JoinStep { kind, dimension, inputs, mark, keys, condition, filters: Vec::new() })
+    Ok((checks, JoinStep { kind, dimension, inputs, mark, keys, condition, filters: Vec::new() }))
+}
+
+/// Fails the job if one side of a key fails for a pair of rows that passes the key's guards.
+///
+/// A key is computed before any pair exists. So if it has guards that read both sides, it is NULL where it fails. The rows
+/// for which that happens, normally none, are paired by a mark join of their own, which computes it again.
+struct KeyCheck {
+    is_probe: bool,
+    /// A condition that computes that side of the key, and is never true.
+    computation: Expr,
+    /// The keys that precede this one guard it.
+    earlier_keys: usize,
+    other_guards: Vec<Expr>,
+}
+
+impl KeyCheck {
+    fn into_step(
+        self,
+        dimension: &Rows,
+        inputs: &[Input],
+        keys: &[Key],
+        definitions: &HashMap<&str, Expr>,
+    ) -> Result<JoinStep> {
+        let mut dimension = dimension.clone();
+        let mut keys = keys[..self.earlier_keys].to_vec();
+        let has_failed = fails(self.computation.clone());
+        if self.is_probe {
+            keys.push((when(has_failed, lit(true)).end()?, lit(true)));
+        } else {
+            dimension.filters.push(define(has_failed, definitions)?);
+        }
+        let condition = guarded(self.other_guards, self.computation)?;
+        let is_read = |input: &Input| condition.column_refs().iter().any(|it| it.name == input.name);
+        let columns = inputs.iter().cloned().zip(std::mem::take(&mut dimension.columns));
+        let (inputs, columns) = columns.filter(|(input, _)| is_read(input)).unzip();
+        dimension.columns = columns;
+        let mark =
+            Input { name: "the check of a join key".into(), storage: DataType::Boolean, nominal: None };
+        Ok(JoinStep {
+            kind: JoinKind::Exists,
+            dimension,
+            inputs,
+            mark: Some(mark),
+            keys,
+            condition: Some(condition),
+            filters: Vec::new(),
+        })
+    }
 }
 
 /// Removes the equalities that become the keys of a join. `sides` has the probe's inputs, and then the dimension's.
 ///
-/// A key is computed for every row. So one that can fail is tested after the join if it has guards, unless the join would
-/// then pair every row with every other. In that case, each side of it gets the guards that read only that side.
+/// A key is computed for every row. So each side of one that can fail gets the guards that read only that side, and a
+/// [`KeyCheck`] if others read both. If a guard needs a later join, the equality waits for it, unless this join would then
+/// pair every row with every other.
 fn take_keys(
     lowerer: &ExprLowerer,
     terms: &mut Vec<Conjunct>,
     kind: JoinKind,
     sides: [&Names; 2],
-) -> Result<Vec<(Expr, Expr)>> {
+) -> Result<(Vec<Key>, Vec<KeyCheck>)> {
+    let both = sides[0] | sides[1];
     let mut keys = Vec::new();
-    let mut key_terms = Vec::new();
+    let mut checks = Vec::new();
+    let mut key_terms: Vec<Conjunct> = Vec::new();
     for conjunct in std::mem::take(terms) {
         // The value that IN looks for is its key even if it is a constant.
         let key = match kind {
             JoinKind::In => as_equality(&conjunct.term),
             _ => as_key(&conjunct.term, sides[0], sides[1]),
         };
-        let is_guarded = terms.iter().chain(&key_terms).any(|earlier| earlier.guards(&conjunct));
-        let Some((probe, build)) = key.filter(|_| keys.is_empty() || !is_guarded) else {
+        let guards = Vec::from_iter(terms.iter().filter(|it| it.guards(&conjunct)).map(|it| &it.term));
+        let needs_later_join = guards.iter().any(|it| !reads_only(it, &both));
+        let Some((probe, build)) = key.filter(|_| keys.is_empty() || !needs_later_join) else {
             terms.push(conjunct);
             continue;
         };
-        let guard_side = |value: &Expr, side| {
-            let guards = terms.iter().filter(|it| it.guards(&conjunct)).map(|it| &it.term);
-            guarded(
-                select_guards(guards, |it| reads_only(it, side), |it| lowerer.can_fail(it)),
-                value.clone(),
-            )
+        let can_fail = |it: &Expr| lowerer.can_fail(it);
+        let pair_guards = select_guards(guards.iter().copied(), |it| reads_only(it, &both), can_fail);
+        let needs_check = key_terms.iter().any(|it| it.guards(&conjunct))
+            || pair_guards.iter().any(|it| sides.iter().all(|side| !reads_only(it, side)));
+        let mut side = |value: &Expr, other: &Expr, is_probe: bool| {
+            let is_own = |it: &Expr| reads_only(it, sides[usize::from(!is_probe)]);
+            let own = guarded(select_guards(guards.iter().copied(), is_own, can_fail), value.clone())?;
+            if !needs_check {
+                return Ok(own);
+            }
+            // The comparison adds the cast to the keys' common type.
+            let other = lowerer.typed(other)?;
+            let null = typed_literal(ScalarValue::try_from(&other.storage)?, &other.nominal);
+            if !can_fail(&value.clone().eq(null.clone())) {
+                return Ok(own);
+            }
+            let computation = own.clone().eq(null);
+            let key = guarded([!fails(computation.clone())], own);
+            checks.push(KeyCheck {
+                is_probe,
+                computation,
+                earlier_keys: keys.len(),
+                other_guards: pair_guards.clone(),
+            });
+            key
         };
-        keys.push((guard_side(probe, sides[0])?, guard_side(build, sides[1])?));
+        let key = (side(probe, build, true)?, side(build, probe, false)?);
+        keys.push(key);
         key_terms.push(conjunct);
     }
-    Ok(keys)
+    Ok((keys, checks))
 }
 
 fn as_equality(term: &Expr) -> Option<(&Expr, &Expr)> {

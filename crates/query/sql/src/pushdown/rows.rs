@@ -23,6 +23,7 @@ use crate::typed::TypedExpr;
 /// A table whose files are no larger than this can be a dimension even of a smaller table.
 const SMALL_TABLE: ByteCount = ByteCount::mib(1);
 
+#[derive(Clone)]
 pub struct Rows {
     pub source: Source,
     /// The source's columns.
@@ -37,6 +38,7 @@ pub struct Rows {
     names: UniqueNames,
 }
 
+#[derive(Clone)]
 pub enum Source {
     /// A position among the statement's tables.
     Table(usize),
@@ -54,6 +56,7 @@ pub struct Input {
     pub nominal: Option<DataType>,
 }
 
+#[derive(Clone)]
 pub struct JoinedRows {
     pub kind: JoinKind,
     /// The build side. Its `columns` correspond to `inputs` by position.

@@ -25,7 +25,6 @@ impl Resolver<'_> {
         // The separate conjuncts so far that a later one can repeat, and all that it can.
         let mut joined: Vec<Expr> = Vec::new();
         let mut guards: Vec<Expr> = Vec::new();
-        let mut has_key = false;
         for term in split_conjunction(&condition) {
             // In a nested loop, a reference to an enclosing query is a constant.
             let is_correlated = term.contains_outer() && self.loop_depth == 0;
@@ -37,11 +36,13 @@ impl Resolver<'_> {
             // Below an aggregation, only an equality can refer to the enclosing query.
             let may_move = !self.is_below_aggregation && !contains_subquery(term);
             let count = separate.len();
+            let is_unguarded =
+                |key| can_fail && may_move && guards.iter().any(|it| reads_both_sides(it, key));
             if let Some(key) = as_key(term)
                 && (is_join && !term.contains_outer() || is_correlated)
-                && !(can_fail && has_key && may_move)
+                && !(self.defers_keys && is_unguarded(key))
             {
-                has_key = true;
+                self.has_unguarded_keys |= is_unguarded(key);
                 separate.push(self.key(key, if can_fail { &guards } else { &[] }, columns)?);
             } else if matches!(term, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)) {
                 separate.push(self.truth_value(term, columns)?);
@@ -84,6 +85,10 @@ fn as_key(term: &Expr) -> Option<&BinaryExpr> {
         return None;
     };
     [&key.left, &key.right].iter().all(|side| side.any_column_refs() || side.contains_outer()).then_some(key)
+}
+
+fn reads_both_sides(guard: &Expr, key: &BinaryExpr) -> bool {
+    [&key.left, &key.right].iter().all(|side| !relations_of(guard).is_subset(&relations_of(side)))
 }
 
 fn relations_of(expr: &Expr) -> HashSet<Option<String>> {

@@ -63,6 +63,17 @@ pub struct Resolver<'a> {
     /// The number of nested loops around the current node.
     loop_depth: usize,
     max_loop_depth: usize,
+    /// Whether an equality that can fail is tested after its join, if it has guards that read both sides.
+    defers_keys: bool,
+    /// Whether such an equality has become a key.
+    has_unguarded_keys: bool,
+}
+
+struct ResolvedQuery {
+    jobs: Vec<WorkerQuery>,
+    local: LocalPlan,
+    nominal_types: Vec<DataType>,
+    has_unguarded_keys: bool,
 }
 
 /// A rebuilt node.
@@ -103,17 +114,37 @@ impl<'a> Resolver<'a> {
         plan: &LogicalPlan,
         result_names: Option<&[String]>,
     ) -> Result<(Vec<WorkerQuery>, LocalPlan, Vec<DataType>)> {
+        let ResolvedQuery { jobs, mut local, nominal_types, has_unguarded_keys } =
+            Self::resolve_subqueries(context, plan, result_names, false)?;
+        if has_unguarded_keys
+            && let Ok(guarded) = Self::resolve_subqueries(context, plan, result_names, true)
+            && guarded.jobs == jobs
+        {
+            local.loop_depth = local.loop_depth.max(guarded.local.loop_depth);
+            local.fallback = Some(guarded.local.plan);
+        }
+        Ok((jobs, local, nominal_types))
+    }
+
+    /// Prefers joins to nested loops.
+    fn resolve_subqueries(
+        context: &'a Context,
+        plan: &LogicalPlan,
+        result_names: Option<&[String]>,
+        defers_keys: bool,
+    ) -> Result<ResolvedQuery> {
+        let resolve = |loops| Self::resolve_with(context, plan, result_names, loops, defers_keys);
         if !has_subqueries(plan)? {
-            return Self::resolve_with(context, plan, result_names, Loops::None);
+            return resolve(Loops::None);
         }
         for loops in [Loops::None, Loops::Correlated] {
-            if let Ok(resolved) = Self::resolve_with(context, plan, result_names, loops)
-                && resolved.1.can_be_planned()?
+            if let Ok(resolved) = resolve(loops)
+                && resolved.local.can_be_planned()?
             {
                 return Ok(resolved);
             }
         }
-        Self::resolve_with(context, plan, result_names, Loops::All)
+        resolve(Loops::All)
     }
 
     fn resolve_with(
@@ -121,7 +152,8 @@ impl<'a> Resolver<'a> {
         plan: &LogicalPlan,
         result_names: Option<&[String]>,
         loops: Loops,
-    ) -> Result<(Vec<WorkerQuery>, LocalPlan, Vec<DataType>)> {
+        defers_keys: bool,
+    ) -> Result<ResolvedQuery> {
         let mut resolver = Self {
             context,
             jobs: Vec::new(),
@@ -134,6 +166,8 @@ impl<'a> Resolver<'a> {
             loops,
             loop_depth: 0,
             max_loop_depth: 0,
+            defers_keys,
+            has_unguarded_keys: false,
         };
         let Resolved { plan, mut values } = resolver.node(plan)?;
         for (value, name) in values.iter_mut().zip(result_names.unwrap_or_default()) {
@@ -145,8 +179,9 @@ impl<'a> Resolver<'a> {
         let schema = schema_of(&values);
         let nominal_types = values.iter().map(|value| value.nominal.clone()).collect();
         let plan = resolver.project(plan, values)?.plan;
-        let plan = LocalPlan { plan, schema, tables: resolver.tables, loop_depth: resolver.max_loop_depth };
-        Ok((resolver.jobs, plan, nominal_types))
+        let Self { jobs, tables, max_loop_depth: loop_depth, has_unguarded_keys, .. } = resolver;
+        let local = LocalPlan { plan, fallback: None, schema, tables, loop_depth };
+        Ok(ResolvedQuery { jobs, local, nominal_types, has_unguarded_keys })
     }
 
     fn node(&mut self, plan: &LogicalPlan) -> Result<Resolved> {
