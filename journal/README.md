@@ -369,7 +369,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 163 | [A guarded condition no longer shrank a dimension](bug-guards-kept-a-dimension-large.md) |
 | 164 | [A guarded equality was no longer a join's key](bug-guards-made-a-join-quadratic.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
-| 162 | [A guard does not protect a join's only key from the other side](bug-guards-of-a-sole-key.md) |
+| 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 |  | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |

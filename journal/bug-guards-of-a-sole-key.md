@@ -1,16 +1,21 @@
-# A guard does not protect a join's only key from the other side
+# Some guards do not protect a join's key or a subquery
 
-Found while checking the fixes for 0.2.1.
+Bug 162, which is what remained of [bug 133](bug-guards-across-joins.md). It is partly fixed. It fails a statement, and never changes an answer.
 
-**How it showed.** `ON t.depot <= d.depot AND 100 / fare = d.depot` fails for a fare of 0 whose trip passes the first condition with no depot.
+**How it showed.** `ON t.depot <= d.depot AND 100 / fare = d.depot` failed for a fare of 0 whose trip passes the first condition with no depot.
+`name = '1' AND name IN (SELECT id ...)` failed for a name that is no number, and `date_trunc` for the year 9999 in a row that matches nothing.
 
-**Cause.** A key is computed before any pair of rows exists. Three smaller gaps remain of [bug 133](bug-guards-across-joins.md) too. The value of IN
-gets its guards before the subquery's type, and so its cast, is known. A guard that has a subquery is not repeated in another one. Arithmetic on times
-counts as unable to fail. Likewise, a job computes a projection above its LIMIT, such as the casts of an INSERT, for the groups that the limit drops.
+**Cause.** A key is computed before any pair of rows exists. The value of IN got its guards before its cast was known. `date_trunc` counted as unable to fail.
 
-**Fix.** None yet. Testing the equality after the join would pair every row with every other, and holding conditions on times back would stop them from
-pruning files. Both need an operation that gives NULL for any failure, which is a change of the plan's format.
+**Fix.** A key that has a guard on both sides [is checked](bug-guards-made-a-join-quadratic.md). A string that meets a subquery always gets its guards, and
+`date_trunc` counts as able to fail. These cases remain:
 
-**Test.** `a_guard_protects_a_sole_key_and_an_implicit_cast` in `tools/reproductions/sql.py`, which is expected to fail.
+- The key's guards leave the other side empty, or need a later join. The check could cover the first, but most joins with a computed key would pay for it.
+- A guard has a subquery of its own, which is not repeated in another one.
+- Arithmetic and casts on times count as unable to fail, although they have a range.
+- A job computes a projection above its LIMIT, such as the casts of an INSERT, for the groups that the limit drops. Leaving it to the client would refuse
+  `--request-id` and `--detach` for those statements.
 
-**Cost.** None.
+**Test.** `guards` in `crates/programs/cli/tests/slt`. `a_guard_protects_a_sole_key_and_an_implicit_cast` in `tools/reproductions/sql.py` is expected to fail.
+
+**Cost.** The guards of such a string are evaluated twice.

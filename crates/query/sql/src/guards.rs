@@ -20,14 +20,14 @@ use tidewater_expr::{FAILS, Operation, ScalarExpr};
 use crate::lower::check_size;
 use crate::pushdown::{contains_subquery, reads_other_plans};
 
-/// These have a value for all arguments. Those of times are here although they have a range of years, because a filter
-/// that waits for a join prunes no files.
+/// These have a value for all arguments. Those of times are here although they have a range, because it spans half a
+/// million years.
 #[rustfmt::skip]
 const TOTAL_FUNCTIONS: &[&str] = &[
     "coalesce", "greatest", "least", "nullif", "nvl", "isnan",
     "btrim", "character_length", "concat", "concat_ws", "contains", "ends_with", "left", "lower", "ltrim", "md5",
     "octet_length", "replace", "reverse", "right", "rtrim", "starts_with", "strpos", "substr", "upper",
-    "date_part", "date_trunc", "timezone", "to_local_time",
+    "date_part", "timezone", "to_local_time",
 ];
 
 /// Whether a lowered expression fails for some rows. In doubt, it does.
@@ -191,7 +191,7 @@ impl SubqueryGuards<'_> {
         if let Expr::InSubquery(InSubquery { expr: value, .. })
         | Expr::SetComparison(SetComparison { expr: value, .. }) = &mut expr
             && !reads_other_plans(value)
-            && (self.can_fail)(value)
+            && self.can_fail_if_compared(value)
         {
             **value = guarded(self.usable(guards), *value.clone())?;
         }
@@ -225,6 +225,13 @@ impl SubqueryGuards<'_> {
         Ok(Expr::Case(case))
     }
 
+    /// The type of what a value is compared with is not known here. A string may be cast to it, and only strings are
+    /// both comparable with a string as they are, and not with a number.
+    fn can_fail_if_compared(&self, value: &Expr) -> bool {
+        let is_safe_beside = |other: Expr| !(self.can_fail)(&value.clone().eq(other));
+        (self.can_fail)(value) || !is_safe_beside(lit(0_i64)) && is_safe_beside(lit(""))
+    }
+
     fn usable(&self, guards: &[Expr]) -> Vec<Expr> {
         select_guards(guards, |guard| !reads_other_plans(guard), self.can_fail)
     }
@@ -245,7 +252,7 @@ impl SubqueryGuards<'_> {
             let value = if !value.any_column_refs()
                 && over_input.column_refs().iter().all(|column| self.input.has_column(column))
             {
-                if (self.can_fail)(&over_input) { guarded(guards.clone(), value)? } else { value }
+                if self.can_fail_if_compared(&over_input) { guarded(guards.clone(), value)? } else { value }
             } else if matches!(&value, Expr::BinaryExpr(it) if it.op.is_numerical_operators()) {
                 // The subquery's own types are not known here. Arithmetic does not fail on a NULL.
                 value.transform_up(guard_reference)?.data
