@@ -3,27 +3,31 @@
 //! Within one expression, the evaluator sees to that. But a join's key and a subquery are computed for all rows before
 //! the expression that they were written in. So the guards are repeated there, in a CASE.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion_common::{DFSchema, Result};
+use datafusion_common::{DFSchema, Result, internal_err};
 use datafusion_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion_expr::expr_rewriter::strip_outer_reference;
 use datafusion_expr::utils::split_binary;
-use datafusion_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, Subquery, lit, when};
+use datafusion_expr::{
+    BinaryExpr, Case, Expr, LogicalPlan, Operator, Subquery, Volatility, create_udf, lit, when,
+};
 use tidewater_expr::compile::compile;
-use tidewater_expr::{Operation, ScalarExpr};
+use tidewater_expr::{FAILS, Operation, ScalarExpr};
 
 use crate::lower::check_size;
 use crate::pushdown::{contains_subquery, reads_other_plans};
 
-/// These have a value for all arguments. Those of times are here although they have a range of years, because a filter
-/// that waits for a join prunes no files.
+/// These have a value for all arguments. Those of times are here although they have a range, because it spans half a
+/// million years.
 #[rustfmt::skip]
 const TOTAL_FUNCTIONS: &[&str] = &[
     "coalesce", "greatest", "least", "nullif", "nvl", "isnan",
     "btrim", "character_length", "concat", "concat_ws", "contains", "ends_with", "left", "lower", "ltrim", "md5",
     "octet_length", "replace", "reverse", "right", "rtrim", "starts_with", "strpos", "substr", "upper",
-    "date_part", "date_trunc", "timezone", "to_local_time",
+    "date_part", "timezone", "to_local_time",
 ];
 
 /// Whether a lowered expression fails for some rows. In doubt, it does.
@@ -42,6 +46,7 @@ pub fn can_fail(scalar: &ScalarExpr, input: &Schema) -> bool {
             _ => !symbol.contains('~') || matches!(operands[1], ScalarExpr::Literal(_)),
         },
         Operation::Cast(to) => first_type_is(&|from| is_total_cast(from, &to.0)),
+        Operation::Call(name) if name == FAILS => return false,
         Operation::Call(name) => TOTAL_FUNCTIONS.contains(&name.as_str()),
         Operation::Not
         | Operation::IsNull
@@ -102,6 +107,13 @@ pub fn guarded(guards: impl IntoIterator<Item = Expr>, value: Expr) -> Result<Ex
     }
 }
 
+/// Returns whether a condition fails for a row.
+pub fn fails(condition: Expr) -> Expr {
+    let body = Arc::new(|_: &[_]| internal_err!("{FAILS} is not lowered"));
+    create_udf(FAILS, vec![DataType::Boolean], DataType::Boolean, Volatility::Immutable, body)
+        .call(vec![condition])
+}
+
 /// Selects the guards that can be repeated elsewhere. One that is left out may have guarded the later ones, so those
 /// are kept only if they cannot fail.
 pub fn select_guards<'a>(
@@ -124,6 +136,8 @@ pub struct SubqueryGuards<'a> {
     pub input: &'a DFSchema,
     /// It is given expressions over `input` that have no subqueries.
     pub can_fail: &'a dyn Fn(&Expr) -> bool,
+    /// Whether a subquery runs only for the rows that a CASE directly around it selects.
+    pub is_lazy: &'a dyn Fn(&Subquery) -> bool,
 }
 
 impl SubqueryGuards<'_> {
@@ -165,10 +179,19 @@ impl SubqueryGuards<'_> {
                 expr = expr.map_children(|child| self.rewrite(child, guards).map(Transformed::yes)).data()?
             }
         }
+        if subquery_of(&expr).is_some_and(self.is_lazy) {
+            let guards = select_guards(guards, |guard| !contains_subquery(guard), self.can_fail);
+            if let Expr::InSubquery(InSubquery { expr: value, .. })
+            | Expr::SetComparison(SetComparison { expr: value, .. }) = &mut expr
+            {
+                **value = guarded(guards.clone(), *value.clone())?;
+            }
+            return guarded(guards, expr);
+        }
         if let Expr::InSubquery(InSubquery { expr: value, .. })
         | Expr::SetComparison(SetComparison { expr: value, .. }) = &mut expr
             && !reads_other_plans(value)
-            && (self.can_fail)(value)
+            && self.can_fail_if_compared(value)
         {
             **value = guarded(self.usable(guards), *value.clone())?;
         }
@@ -202,6 +225,13 @@ impl SubqueryGuards<'_> {
         Ok(Expr::Case(case))
     }
 
+    /// The type of what a value is compared with is not known here. A string may be cast to it, and only strings are
+    /// both comparable with a string as they are, and not with a number.
+    fn can_fail_if_compared(&self, value: &Expr) -> bool {
+        let is_safe_beside = |other: Expr| !(self.can_fail)(&value.clone().eq(other));
+        (self.can_fail)(value) || !is_safe_beside(lit(0_i64)) && is_safe_beside(lit(""))
+    }
+
     fn usable(&self, guards: &[Expr]) -> Vec<Expr> {
         select_guards(guards, |guard| !reads_other_plans(guard), self.can_fail)
     }
@@ -222,7 +252,7 @@ impl SubqueryGuards<'_> {
             let value = if !value.any_column_refs()
                 && over_input.column_refs().iter().all(|column| self.input.has_column(column))
             {
-                if (self.can_fail)(&over_input) { guarded(guards.clone(), value)? } else { value }
+                if self.can_fail_if_compared(&over_input) { guarded(guards.clone(), value)? } else { value }
             } else if matches!(&value, Expr::BinaryExpr(it) if it.op.is_numerical_operators()) {
                 // The subquery's own types are not known here. Arithmetic does not fail on a NULL.
                 value.transform_up(guard_reference)?.data
@@ -237,6 +267,16 @@ impl SubqueryGuards<'_> {
         });
         subquery.subquery = plan.data()?.into();
         Ok(())
+    }
+}
+
+pub fn subquery_of(node: &Expr) -> Option<&Subquery> {
+    match node {
+        Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::SetComparison(SetComparison { subquery, .. }) => Some(subquery),
+        _ => None,
     }
 }
 
