@@ -6,8 +6,10 @@ Found while checking the fixes for 0.2.1.
 
 **Cause.** The list compared the text of its paths, while folders and globs compare canonical paths.
 
-**Fix.** The list compares canonical paths too, and is refused if two are equal.
+**Fix.** The list compares canonical paths too, and is refused if two are equal. Each path is checked against the allowed paths before it is
+resolved. At first it was resolved before, so the error told a restricted caller whether any file exists.
 
-**Test.** `an_explicit_list_may_not_reach_a_file_by_two_paths` in `crates/data/datasource/tests/formats/schemas.rs`.
+**Test.** `an_explicit_list_may_not_reach_a_file_by_two_paths` and `an_explicit_list_does_not_show_whether_a_file_outside_the_allowed_paths_exists` in
+`crates/data/datasource/tests/formats/schemas.rs`.
 
 **Cost.** The client resolves the links in each listed local path.

@@ -68,7 +68,7 @@ pub(super) fn read(path: &str, allowed: &AllowedPaths) -> Result<ExplicitList, F
         columns.iter().map(field).collect::<Result<Vec<_>, _>>().map_err(invalid)
     };
     let partition_columns = fields(&document.partition_columns)?;
-    let identities = parallel_map_with(&document.files, || (), |entry, ()| entry.canonical_path())?;
+    let identities = parallel_map_with(&document.files, || (), |entry, ()| entry.canonical_path(allowed))?;
     let mut paths = HashMap::new();
     for (identity, entry) in identities.into_iter().zip(&document.files) {
         if let Some(earlier) = paths.insert(identity, &entry.path) {
@@ -80,7 +80,6 @@ pub(super) fn read(path: &str, allowed: &AllowedPaths) -> Result<ExplicitList, F
     }
     drop(paths);
     let file = |entry: &FileEntry, (): &mut ()| {
-        allowed.check(&entry.path)?;
         let partition_values = entry.partition_values(&partition_columns).map_err(invalid)?;
         Ok::<_, Failure>(InputFile { partition_values, ..entry.locate(format)? })
     };
@@ -90,8 +89,10 @@ pub(super) fn read(path: &str, allowed: &AllowedPaths) -> Result<ExplicitList, F
 }
 
 impl FileEntry {
-    /// Returns a name that is the same for every path that reaches the file.
-    fn canonical_path(&self) -> Result<OsString, Failure> {
+    /// Returns a name that is the same for every path that reaches the file. One that is not `allowed` is refused
+    /// first, so that no error says whether it exists.
+    fn canonical_path(&self, allowed: &AllowedPaths) -> Result<OsString, Failure> {
+        allowed.check(&self.path)?;
         Ok(match S3Url::parse(&self.path)? {
             Some(url) => url.to_string().into(),
             None => local::canonical(Path::new(&self.path))?.into(),

@@ -183,6 +183,24 @@ fn an_explicit_list_may_not_reach_a_file_by_two_paths() {
 }
 
 #[test]
+fn an_explicit_list_does_not_show_whether_a_file_outside_the_allowed_paths_exists() {
+    use tidewater_datasource::{AllowedPaths, TableSpec, open_files};
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name).display().to_string();
+    fs::create_dir(at("allowed")).unwrap();
+    let allowed = AllowedPaths::only(&[at("allowed")]).unwrap();
+    let list = json!({"files": [{"path": at("secret")}, {"path": at("./secret")}]});
+    fs::write(at("allowed/list.json"), list.to_string()).unwrap();
+    let refusal = || {
+        let spec = TableSpec::parse(&format!("@{}", at("allowed/list.json"))).unwrap();
+        open_files(spec, &allowed, &PathOpener).unwrap_err().message.replace("/./", "/")
+    };
+    let if_absent = refusal();
+    fs::write(at("secret"), "").unwrap();
+    assert_eq!(refusal(), if_absent);
+}
+
+#[test]
 fn a_folder_gives_its_value_to_a_file_that_lacks_the_column() {
     let folder = tempfile::tempdir().unwrap();
     let at = |name: &str| folder.path().join(name);
