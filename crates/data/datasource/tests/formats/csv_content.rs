@@ -91,7 +91,9 @@ fn a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header() {
         "007,x\n10,y\n",
         "1,x\nA2,y\n",
         "x,\ny,1\n",
-        "Oslo,red\nBergen,blue\nOslo,green\n",
+        "Oslo,red\nBergen,red\nOslo,green\n",
+        "N/A,N/A,5.5\n3,1,4.5\n",
+        "N/A,5,6\n3,4,5\n",
     ] {
         check_not_csv(text.as_bytes(), "no header");
     }
@@ -99,6 +101,26 @@ fn a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header() {
     check("id,type\n7,type\n", &["id Int64: 7", "type Utf8: type"]);
     check("id,2027-01-01\nx,5\n", &["id Utf8: x", "2027-01-01 Int64: 5"]);
     check(",name\n0,x\n", &["column0 Int64: 0", "name Utf8: x"]);
+}
+
+#[test]
+fn a_header_that_has_something_of_a_row_is_still_a_header() {
+    for text in [
+        "word\napple\nword\n",
+        "key,value\nname,x\nkey,y\n",
+        "name,city\nname,city\nAl,Oslo\n",
+        "name,note,\nx,y,z\n",
+        ",,name\n1,2,x\n",
+        "depot,01,02,03\nx,5,6,7\n",
+        "id,2025,2024\n1,5,6\n",
+        "id,weight,0.5\n1,2.5,3.5\n",
+        "time,400,410,420\n06:30,1.5,2.5,3.5\n",
+        "id,true,predicted\n1,x,y\n",
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("a.csv"), text).unwrap();
+        assert_eq!(crate::read(folder.path(), 1 << 20).num_rows(), text.lines().count() - 1, "{text}");
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Detects a CSV file's delimiter, and checks that its first line is a header.
 
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
 use tidewater_fileio::{Result, ScanError};
@@ -55,8 +56,9 @@ fn is_delimited_by(delimiter: u8, header: &[u8], rows: &[Vec<u8>]) -> bool {
 
 /// Refuses a file whose first line looks like a row, which would otherwise be lost as the header.
 ///
-/// A first field that could be a value of its column suggests a row. Text above typed values suggests a header, but may
-/// also be a stray value, so it outweighs only weak signs: an empty field, or one that `is_repeated` further down.
+/// A first field that could be a value of its column suggests a row. A *label*, which is text above typed values,
+/// suggests a header. One label may also be a stray value such as `N/A`, so it outweighs only weak signs: an empty field
+/// above typed values, or that the line `is_repeated` further down. Two different labels prove a header.
 pub(super) fn check_header(
     first_line: &[Vec<u8>],
     second_line: &[Vec<u8>],
@@ -66,7 +68,7 @@ pub(super) fn check_header(
 ) -> Result<()> {
     assert_eq!(first_line.len(), rows.len(), "both describe the same columns");
     let mut like_values = Vec::new();
-    let mut has_label = false;
+    let mut labels = HashSet::new();
     let mut has_weak_sign = is_repeated;
     for (column, (name, rest)) in first_line.iter().zip(rows).enumerate() {
         let mut first = TypeEvidence::default();
@@ -76,18 +78,22 @@ pub(super) fn check_header(
         if is_code(name) || (first.is_typed() && (whole_column.is_typed() || !rest.is_typed())) {
             like_values.push(column);
         } else if first.is_empty() {
-            // Pandas and R leave their first column, the index, without a name.
-            has_weak_sign |= column > 0 && !rest.is_empty();
-        } else {
-            has_label |= rest.is_typed();
+            // Pandas and R leave their first columns, the index, without names.
+            has_weak_sign |= rest.is_typed() && first_line[..column].iter().any(|name| !name.is_empty());
+        } else if rest.is_typed() {
+            labels.insert(name);
         }
     }
+    let has_label = !labels.is_empty();
+    // Any text may stand above text.
+    like_values.retain(|&column| !has_label || rows[column].is_typed());
     let is_header = match like_values.is_empty() {
         true => has_label || !has_weak_sign,
         false => {
-            is_pandas_header(first_line)
+            labels.len() > 1
+                || is_pandas_header(first_line)
                 || names_years(&like_values, first_line, second_line, has_label)
-                || (has_label && are_numbered(&like_values, first_line))
+                || are_numbered(&like_values, first_line, rows, has_label)
         }
     };
     if is_header {
@@ -109,11 +115,16 @@ fn number_in(field: &[u8]) -> Option<u32> {
     str::from_utf8(field.trim_ascii()).ok()?.parse().ok()
 }
 
-/// Whether these columns are named by consecutive numbers, as in `depot,1,2,3`.
-fn are_numbered(columns: &[usize], line: &[Vec<u8>]) -> bool {
-    let numbers = columns.iter().map(|&column| number_in(&line[column]));
-    let counts_from = |first: u32| numbers.clone().zip(first..).all(|(number, next)| number == Some(next));
-    columns.len() > 1 && (counts_from(0) || counts_from(1))
+/// Whether these columns are named by numbers in sequence. Beside a label, that is `id,1,2` or `id,10,20,50`. Without
+/// one, it takes `depot,01,02` above plain numbers.
+fn are_numbered(columns: &[usize], line: &[Vec<u8>], rows: &[TypeEvidence], has_label: bool) -> bool {
+    let numbers: Option<Vec<u32>> = columns.iter().map(|&column| number_in(&line[column])).collect();
+    let Some(numbers) = numbers.filter(|numbers| numbers.len() > 1) else { return false };
+    let is_count = numbers[0] <= 1 && numbers.iter().zip(numbers[0]..).all(|(&number, next)| number == next);
+    match has_label {
+        true => is_count || (numbers.len() > 2 && numbers.is_sorted_by(|earlier, later| earlier < later)),
+        false => is_count && is_code(&line[columns[0]]) && rows[columns[0]].is_typed(),
+    }
 }
 
 /// Whether the line is `,0,1`, which pandas writes for an index and columns that have no names.
@@ -124,7 +135,7 @@ fn is_pandas_header(line: &[Vec<u8>]) -> bool {
 }
 
 /// Whether these columns are named by ascending years, as in `depot,2026,2027`, above values that are not all years.
-/// One year is enough if the line `has_label` too.
+/// If the line `has_label` too, any years are enough.
 fn names_years(columns: &[usize], first_line: &[Vec<u8>], second_line: &[Vec<u8>], has_label: bool) -> bool {
     let years = |line: &[Vec<u8>]| -> Option<Vec<u32>> {
         columns
@@ -133,7 +144,7 @@ fn names_years(columns: &[usize], first_line: &[Vec<u8>], second_line: &[Vec<u8>
             .collect()
     };
     let is_series = |years: Vec<u32>| {
-        (has_label || years.len() > 1) && years.is_sorted_by(|earlier, later| earlier < later)
+        has_label || (years.len() > 1 && years.is_sorted_by(|earlier, later| earlier < later))
     };
     years(first_line).is_some_and(is_series) && years(second_line).is_none()
 }

@@ -112,7 +112,7 @@ pub(super) fn infer_columns(
     let mut reader = CsvRows::new(records, names.len(), (0..names.len()).map(Some).collect(), options);
     let mut evidence = vec![TypeEvidence::default(); names.len()];
     let mut second_line = Vec::new();
-    let mut is_repeated = false;
+    let mut recurs = vec![false; names.len()];
     for row in 0..rows {
         if !unless_too_large(reader.advance())? {
             break;
@@ -122,9 +122,14 @@ pub(super) fn infer_columns(
         }
         evidence.iter_mut().enumerate().for_each(|(column, evidence)| reader.observe(column, evidence));
         let repeats =
-            |(column, name): (usize, &Vec<u8>)| !name.is_empty() && reader.field(column) == Some(name);
-        is_repeated |= options.has_header && first_line.iter().enumerate().any(repeats);
+            |column: usize| first_line.get(column).is_some_and(|it| reader.field(column) == Some(it));
+        // Files that were concatenated repeat their whole header.
+        if !(0..names.len()).all(repeats) {
+            recurs.iter_mut().enumerate().for_each(|(column, recurs)| *recurs |= repeats(column));
+        }
     }
+    // One name may well be a value too, as in `key,value` above `key,x`.
+    let is_repeated = recurs.len() > 1 && recurs.iter().all(|&recurs| recurs);
     if options.has_header && !stated.header {
         dialect::check_header(&first_line, &second_line, &evidence, is_repeated, &options.null_value)?;
     }
