@@ -7,12 +7,14 @@ it, with exit code 0.
 
 **Cause.** The schema comes from a sample, and scans ignored any column that they were not asked for.
 
-**Fix.** If a statement has a wildcard or a natural join, and a scan reads all the columns that it stands for, the plan lists the table's columns. A
+**Fix.** A statement with a wildcard is planned a second time, with one more column in each sampled table. If that column is read, or makes the statement
+invalid, or if the statement has a natural join, the plan lists the table's columns. The first fix only counted the columns that a scan read, and so failed
+`SELECT * FROM (SELECT k, sum(n) FROM t GROUP BY k)` if those were all that the sample had. A
 file with another column, or a JSON line with a value under another key, then fails the job, and the message says which option adds the column.
 Reading every footer or line in the client was rejected, because that cannot be done for a large table. A query that names such a column was always
 refused.
 
 **Test.** `a_wildcard_does_not_leave_out_a_column_that_the_schema_lacks` in `crates/programs/cli/tests/storage/refusals.rs`.
 
-**Cost.** Those statements now need `schema_files=all` or `types`, and so does one that has a `*` somewhere and names every sampled column. No format
+**Cost.** Those statements now need `schema_files=all` or `types`, and a statement with `*` over a sampled table is planned twice. No format
 changes: the list is an entry of the plan's column mapping under a reserved name, which workers of 0.2.0 ignore.

@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use tidewater_fileio::{FileOpener, PruningFn};
 use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions};
 
@@ -90,16 +90,16 @@ impl InputTable {
         }
     }
 
-    /// Prepares a scan of the columns `read`, for a statement with a wildcard that leaves out `max_excluded` of them at
-    /// most. If the scan reads all the others, it fails at any column that the table's schema lacks.
-    pub fn expect_wildcard(&mut self, read: &Schema, max_excluded: usize) {
-        if !self.checks.may_lack_columns {
-            return;
-        }
-        let fields = self.schema.fields().iter();
-        let readable = fields.clone().filter(|field| !matches!(field.data_type(), DataType::Struct(_)));
-        if readable.count().saturating_sub(read.fields().len()) <= max_excluded {
-            self.options.refuse_other_columns(fields.map(|field| field.name().clone()).collect());
+    /// Whether the files may have columns that the table lacks, because its schema comes from a sample.
+    pub fn may_lack_columns(&self) -> bool {
+        self.checks.may_lack_columns
+    }
+
+    /// Makes scans fail at any column that the table's schema lacks.
+    pub fn refuse_other_columns(&mut self) {
+        if self.may_lack_columns() {
+            let names = self.schema.fields().iter().map(|field| field.name().clone());
+            self.options.refuse_other_columns(names.collect());
         }
     }
 

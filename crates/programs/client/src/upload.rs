@@ -111,7 +111,7 @@ async fn upload_declared(
         // A struct is stored as its fields, which the schema lists after it.
         let fields = table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
-        table.expect_wildcard(&schema, 0);
+        table.refuse_other_columns();
         table.check_columns(&schema, &PathOpener)?;
         Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, table.has_self_contained_files()))
     })

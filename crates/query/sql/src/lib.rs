@@ -50,7 +50,7 @@ pub use self::statement::{
     DeclaredTimestamp, ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
 pub use self::text::{Placeholders, split_script};
-pub use self::wildcards::wildcard_exclusions;
+pub use self::wildcards::tables_read_whole;
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;

@@ -1,38 +1,84 @@
-//! Finds out whether a statement's meaning depends on columns that it does not name. A table whose schema comes from a
-//! sample may lack some of those.
+//! Finds the tables whose unnamed columns could change a statement's result. A table whose schema comes from a sample
+//! may lack some of those.
+//!
+//! A wildcard alone proves nothing, since it may cover the result of an aggregation, or a subquery of which only some
+//! columns are used. So the statement is planned again with one more column in each such table, to see if that is read.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion_sql::sqlparser::ast::{
-    self, ExcludeSelectItem, JoinConstraint, JoinOperator, SelectItem, TableFactor, Visit, Visitor,
+    self, JoinConstraint, JoinOperator, SelectItem, TableFactor, Visit, Visitor,
 };
 use tidewater_types::Failure;
 
+use crate::local::LocalInputs;
 use crate::parse::parse;
-use crate::query_plan::planning_failure;
+use crate::query_plan::{QueryPlan, planning_failure};
+use crate::statement::PlanningCatalog;
 
-/// Returns `None` if a statement names all the columns that it uses, and otherwise how many columns its wildcards
-/// leave out at most. The calling thread needs a stack of [`crate::PLANNING_STACK_BYTES`].
-pub fn wildcard_exclusions(sql: &str) -> Result<Option<usize>, Failure> {
-    let mut finder = WildcardFinder { exclusions: None };
+const EXTRA_COLUMN: &str = "tidewater_unsampled_column";
+
+/// Returns those of the `sampled` tables of which the statement needs every column, whether the catalog has it or not.
+/// The calling thread must be fit for [`QueryPlan::new`].
+pub fn tables_read_whole(
+    sql: &str,
+    catalog: PlanningCatalog,
+    mut sampled: Vec<usize>,
+    inputs: Arc<dyn LocalInputs>,
+) -> Result<Vec<usize>, Failure> {
+    if sampled.is_empty() {
+        return Ok(sampled);
+    }
+    let mut finder = WildcardFinder::default();
     let _ = parse(sql).map_err(|error| planning_failure(&error))?.query.visit(&mut finder);
-    Ok(finder.exclusions)
+    // A natural join depends on the names of all columns, however few of them it reads.
+    if finder.has_natural_join {
+        return Ok(sampled);
+    }
+    if !finder.has_wildcard {
+        return Ok(Vec::new());
+    }
+    // If another column makes the statement invalid, as in `INSERT INTO u SELECT * FROM t`, it needs them all too.
+    if let Ok(readers) = readers_of_extra_column(sql, catalog, &sampled, inputs) {
+        sampled.retain(|table| readers.contains(table));
+    }
+    Ok(sampled)
 }
 
+fn readers_of_extra_column(
+    sql: &str,
+    mut catalog: PlanningCatalog,
+    sampled: &[usize],
+    inputs: Arc<dyn LocalInputs>,
+) -> Result<Vec<usize>, Failure> {
+    for &table in sampled {
+        let schema = &mut catalog.tables[table].schema;
+        let extra = Arc::new(Field::new(EXTRA_COLUMN, DataType::Utf8, true));
+        *schema = Schema::new(Vec::from_iter(schema.fields().iter().cloned().chain([extra]))).into();
+    }
+    let mut scans = Vec::new();
+    for phase in QueryPlan::new(sql, catalog)?.phases() {
+        let reads = phase.jobs.iter().flat_map(|job| job.query.table_reads());
+        scans.extend(reads.map(|read| (read.table, read.columns.clone())));
+        if let Some(local) = &phase.local {
+            scans.extend(local.table_scans(inputs.clone())?);
+        }
+    }
+    scans.retain(|(_, columns)| columns.fields().find(EXTRA_COLUMN).is_some());
+    Ok(scans.into_iter().map(|(table, _)| table).collect())
+}
+
+#[derive(Default)]
 struct WildcardFinder {
-    exclusions: Option<usize>,
+    has_wildcard: bool,
+    has_natural_join: bool,
 }
 
 impl WildcardFinder {
-    fn add(&mut self, exclusions: usize) {
-        self.exclusions = Some(self.exclusions.unwrap_or(0).saturating_add(exclusions));
-    }
-
-    /// A natural join depends on the names of all columns, however few of them it reads.
     fn add_joins(&mut self, from: &ast::TableWithJoins) {
-        if from.joins.iter().any(is_natural) {
-            self.add(usize::MAX);
-        }
+        self.has_natural_join |= from.joins.iter().any(is_natural);
     }
 }
 
@@ -40,11 +86,9 @@ impl Visitor for WildcardFinder {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-        for item in &select.projection {
-            if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item {
-                self.add(count_exclusions(options));
-            }
-        }
+        let is_wildcard =
+            |item| matches!(item, &SelectItem::Wildcard(_) | &SelectItem::QualifiedWildcard(..));
+        self.has_wildcard |= select.projection.iter().any(is_wildcard);
         select.from.iter().for_each(|from| self.add_joins(from));
         ControlFlow::Continue(())
     }
@@ -55,15 +99,6 @@ impl Visitor for WildcardFinder {
         }
         ControlFlow::Continue(())
     }
-}
-
-fn count_exclusions(options: &ast::WildcardAdditionalOptions) -> usize {
-    let excluded = match &options.opt_exclude {
-        Some(ExcludeSelectItem::Single(_)) => 1,
-        Some(ExcludeSelectItem::Multiple(names)) => names.len(),
-        None => 0,
-    };
-    excluded + options.opt_except.as_ref().map_or(0, |except| 1 + except.additional_elements.len())
 }
 
 fn is_natural(join: &ast::Join) -> bool {

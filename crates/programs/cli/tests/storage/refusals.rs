@@ -137,7 +137,13 @@ put('same/a.json', b'{"n": 1, "m": {"x": 1}}'); put('same/b.json', b'{"N": 1, "m
             cluster.run(&["run", sql, "--table", &table]).ended_with(1, "column \"late\"");
         }
         cluster.run(&["table", "put", "copy", &path]).ended_with(1, "column \"late\"");
-        for sql in ["SELECT max(n * m) FROM t", "SELECT max(n) FROM (SELECT * FROM t)"] {
+        for sql in [
+            "SELECT max(n * m) FROM t",
+            "SELECT max(n) FROM (SELECT * FROM t)",
+            "WITH u AS (SELECT * FROM t) SELECT max(n * m) FROM u",
+            "SELECT * FROM (SELECT max(n) FROM t GROUP BY m)",
+            "SELECT n * m FROM (SELECT * FROM t) ORDER BY 1 LIMIT 1",
+        ] {
             assert_eq!(answer(&cluster, sql, &["--table", &table]).0, ["1"], "{folder}: {sql}");
         }
         assert_eq!(

@@ -53,8 +53,6 @@ struct PhaseInputs {
     tables: Arc<[BoundTable]>,
     /// The results of the phase's jobs so far.
     results: Vec<BoundTable>,
-    /// If the statement has a wildcard, the most columns that it may leave out.
-    wildcard_exclusions: Option<usize>,
 }
 
 pub struct PlannerSession {
@@ -95,9 +93,12 @@ impl PlannerSession {
             });
             inputs.push(input);
         }
-        let plan = QueryPlan::new(&sql, catalog)?;
-        let wildcard_exclusions = tidewater_sql::wildcard_exclusions(&sql)?;
-        let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new(), wildcard_exclusions };
+        let plan = QueryPlan::new(&sql, catalog.clone())?;
+        let sampled = (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
+        let mut inputs = PhaseInputs { tables: inputs.into(), results: Vec::new() };
+        for table in tidewater_sql::tables_read_whole(&sql, catalog, sampled, Arc::new(inputs.clone()))? {
+            Arc::make_mut(&mut inputs.tables)[table].table.refuse_other_columns();
+        }
         let session = Self {
             sql,
             plan,
@@ -271,7 +272,6 @@ impl PlannerSession {
             let empty = || InputTable::new(InputFormat::Parquet, Vec::new(), read.columns.clone());
             let mut table = self.inputs.get(input).map_or_else(empty, |input| input.table.clone());
             prune(&mut table, read);
-            self.inputs.expect_wildcard(&mut table, &read.columns);
             table
         };
         let openers =
@@ -310,12 +310,6 @@ impl FileOpener for JobFiles {
 }
 
 impl PhaseInputs {
-    fn expect_wildcard(&self, table: &mut InputTable, read: &SchemaRef) {
-        if let Some(max_excluded) = self.wildcard_exclusions {
-            table.expect_wildcard(read, max_excluded);
-        }
-    }
-
     fn get(&self, input: InputId) -> Option<&BoundTable> {
         match input {
             InputId::Table(position) => self.tables.get(position),
@@ -340,7 +334,6 @@ impl LocalInputs for PhaseInputs {
         if let Some(pruning) = &pruning {
             table.prune(&columns, &|bounds| pruning.may_match(bounds));
         }
-        self.expect_wildcard(&mut table, &columns);
         table.check_columns(&columns, &*opener)?;
         table.schema = columns;
         match partitions {

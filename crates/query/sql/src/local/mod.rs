@@ -114,6 +114,15 @@ impl LocalPlan {
         Ok(text.lines().map(line).collect())
     }
 
+    /// Returns the position and the columns of the table that each scan reads.
+    pub(crate) fn table_scans(
+        &self,
+        inputs: Arc<dyn LocalInputs>,
+    ) -> Result<Vec<(usize, SchemaRef)>, Failure> {
+        let (_, _, plan) = self.prepare(inputs, ByteCount(0)).map_err(planning_failure)?;
+        Ok(input::table_scans(&*plan))
+    }
+
     fn threads(&self, inputs: &dyn LocalInputs, memory: ByteCount) -> usize {
         // With several threads, millions of small allocations take the process past its limit although the operators spill.
         if functions::has_exact_sums_by_group(&self.plan) {
