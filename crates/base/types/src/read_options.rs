@@ -17,7 +17,7 @@ pub struct ReadOptions {
     pub stated_columns: Vec<String>,
     pub csv: CsvOptions,
     /// How a table's columns are found in its files. A column that is not here is found by its name.
-    /// One entry may stand for no column: see [`Self::refuse_other_columns`].
+    /// Two entries may stand for no column: see [`Self::refuse_other_columns`] and [`Self::set_file_digests`].
     pub column_mapping: Vec<ColumnMapping>,
     /// The version of a lake table that the files belong to, in words.
     pub snapshot: Option<String>,
@@ -65,8 +65,21 @@ impl Default for CsvOptions {
 
 /// The name of the mapping that lists what `*` stands for.
 const WILDCARD: &str = "\0*";
+/// The name of the mapping that holds the digests of files.
+const FILE_DIGESTS: &str = "\0#";
 
 impl ReadOptions {
+    /// Makes a scan fail at a file whose content does not match its digest. A worker of release 0.2.0 ignores this.
+    pub fn set_file_digests(&mut self, encoded: String) {
+        let mapping =
+            ColumnMapping { name: FILE_DIGESTS.into(), field_id: None, physical_names: Some(vec![encoded]) };
+        self.column_mapping.insert(0, mapping);
+    }
+
+    pub fn file_digests(&self) -> Option<&String> {
+        self.column_mapping.first().filter(|it| it.name == FILE_DIGESTS)?.physical_names.as_ref()?.first()
+    }
+
     /// Makes a scan fail at a file that has a column other than these. A worker of release 0.2.0 ignores this.
     pub fn refuse_other_columns(&mut self, columns: Vec<String>) {
         let name = WILDCARD.into();

@@ -15,6 +15,7 @@
 mod allowed_paths;
 
 mod deletes;
+mod file_digests;
 mod listing;
 mod merge;
 mod open;

@@ -12,7 +12,6 @@ use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::{Footer, ambiguous_name};
 use tidewater_types::{ColumnMapping, Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
-use crate::AllowedPaths;
 use crate::listing::{self, Listing};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger};
 use crate::open::PathOpener;
@@ -20,6 +19,7 @@ use crate::read_files::read_each;
 use crate::spec::TableSpec;
 use crate::table::{DeferredChecks, InputTable};
 use crate::text::{self, TextInference};
+use crate::{AllowedPaths, file_digests};
 
 /// The most files that a schema is taken from, unless the option `schema_files` says otherwise.
 const MAX_SCHEMA_FILES: usize = 10_000;
@@ -46,6 +46,8 @@ pub fn open_files(
     let mut stated = stated_types(&mut spec)?;
     stated.extend(declared.iter().flatten().cloned());
     let may_lack_columns = declared.is_none() && (format == InputFormat::Json || sampled.len() < files.len());
+    // A list that declares its columns is promised that no file is read before the job.
+    let digested = even_sample(&sampled, if declared.is_some() { 0 } else { file_digests::MAX_FILES });
     let mut inferred = match (format, declared) {
         (InputFormat::Parquet, declared) => {
             spec.finish("Parquet files")?;
@@ -98,6 +100,7 @@ pub fn open_files(
     table.partition_columns.names = partition_names;
     table.partition_columns.are_listed = are_values_listed;
     table.options = inferred.options;
+    file_digests::record(digested, &mut table.options, open)?;
     table.checks = Arc::new(inferred.checks);
     Ok(table)
 }
@@ -110,8 +113,12 @@ fn sample_files(files: &[InputFile], spec: &mut TableSpec) -> Result<Vec<InputFi
         None if files.iter().any(InputFile::is_object_store) => MAX_SCHEMA_OBJECTS,
         None => MAX_SCHEMA_FILES,
     };
+    Ok(even_sample(files, limit))
+}
+
+fn even_sample(files: &[InputFile], limit: usize) -> Vec<InputFile> {
     let count = limit.min(files.len());
-    Ok((0..count).map(|index| files[index * (files.len() - 1) / (count - 1).max(1)].clone()).collect())
+    (0..count).map(|index| files[index * (files.len() - 1) / (count - 1).max(1)].clone()).collect()
 }
 
 fn stated_types(spec: &mut TableSpec) -> Result<Vec<Field>, Failure> {

@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
-use tidewater_datasource::{PathOpener, build_input, resolve_table, sample, scan};
+use tidewater_datasource::{PathOpener, build_input, resolve_table, sample, scan, scan_file};
 use tidewater_types::{ByteCount, InputSplits};
 
 use crate::{MEMORY, check_refused, read};
@@ -66,6 +66,36 @@ fn a_file_that_changes_during_a_scan_fails_it() {
     File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     assert!(batches.find_map(Result::err).unwrap().to_string().contains("a.parquet changed"));
     assert!(batches.next().is_none());
+}
+
+#[test]
+fn a_file_that_keeps_its_size_and_time_is_told_apart_by_its_content() {
+    let folder = tempfile::tempdir().unwrap();
+    let small_csv = |path: &Path, n: i64| fs::write(path, format!("n\n{n}\n")).unwrap();
+    let large_parquet = |path: &Path, n: i64| {
+        let values = (0..100_000).map(|row| if row == 50_001 { n * 1_000_000 } else { row });
+        write(path, &[("n", Arc::new(Int64Array::from_iter_values(values)))])
+    };
+    for (name, write) in [("a.csv", &small_csv as &dyn Fn(&Path, i64)), ("a.parquet", &large_parquet)] {
+        let (path, other) = (folder.path().join(name), folder.path().join("other"));
+        let write = |path: &Path, n: i64| {
+            write(path, n);
+            File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        };
+        write(&path, 1);
+        let table = resolve_table(path.to_str().unwrap()).unwrap();
+        let failure = || {
+            let mut batches = scan_file(&table, table.files[0].clone(), MEMORY, Arc::new(PathOpener));
+            batches.find_map(Result::err).map(|error| error.to_string())
+        };
+        // A worker on another machine may have a copy, which is newer than the listing.
+        write(&other, 1);
+        fs::rename(&other, &path).unwrap();
+        assert_eq!(failure(), None);
+        write(&path, 2);
+        assert_eq!(fs::metadata(&path).unwrap().len(), table.files[0].size.0);
+        assert!(failure().unwrap().contains(&format!("{name} changed")));
+    }
 }
 
 #[test]
