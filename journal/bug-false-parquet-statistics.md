@@ -6,10 +6,15 @@ Found while checking the fixes for 0.2.1.
 
 **Cause.** A footer has no checksum, and the row group that would show the damage is not read.
 
-**Fix.** None, so this is open as bug 166. Bounds that contradict each other or their type, and those of unlisted writers, already prune nothing. A
-check of the rows against their bounds sees only the row groups that are kept. Nothing short of reading every row group can find a plausible false
-bound, and that is the end of pruning. See [how far a file is trusted](trusting-parquet-files.md).
+**Fix.** In part. Most writers store each bound of a number, a date or a time twice, in the old fields and in the new. If the copies differ, the bounds prune
+nothing, so no single flipped bit in them loses rows. Bounds that contradict each other or their type, and those of unlisted writers, already pruned nothing.
 
-**Test.** `a_damaged_bound_in_a_parquet_footer_loses_no_rows` in `tools/reproductions/input.py`, which is expected to fail.
+The rest is open as bug 166: a bound that has one copy, as those of strings have, a count of NULLs, and two copies that are equally false. Such a footer is, byte for byte,
+the true footer of a file with other values in that row group. So no reader can tell the two apart without reading the row group, and that is the end of
+pruning. A page index or the pages' headers could give one more copy, but they are optional, and cost a read for each pruned chunk. See
+[how far a file is trusted](trusting-parquet-files.md).
+
+**Test.** `a_flipped_bit_in_a_bound_of_numbers_loses_no_rows` in `tools/reproductions/input.py`. `a_damaged_bound_in_a_parquet_footer_loses_no_rows`
+there is expected to fail.
 
 **Cost.** None.

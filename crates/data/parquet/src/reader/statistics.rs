@@ -4,7 +4,8 @@
 //! doubt is treated as unknown:
 //!
 //! - Statistics count only if their writer is known to get them right: see [`CreatedBy`].
-//! - The old `min` and `max` are never read. Writers compared them as signed bytes, whatever the type.
+//! - The old `min` and `max` prune nothing. Writers compared them as signed bytes, whatever the type. But for
+//!   numbers most writers repeat the new bounds there, and copies that differ show that the footer is damaged.
 //! - The new ones count only if the footer names the order that they were taken in.
 //! - Bounds that contradict each other, their type or the count of NULLs prove nothing.
 //! - Bounds are not used for types with no defined sort order, nor for decimals of varying length, which
@@ -42,12 +43,17 @@ pub(super) struct Statistics {
     null_count: Option<i64>,
     nan_count: Option<i64>,
     has_inexact_bound: bool,
+    differs_from_old_bounds: bool,
 }
 
 impl Statistics {
     pub fn read(reader: &mut impl ByteStream) -> Result<Self> {
         let mut read = Self::default();
+        let mut old_max = None;
+        let mut old_min = None;
         reader.fields(|reader, id, kind| match (id, kind) {
+            (1, FieldType::BINARY) => short_bytes(reader).map(|bound| old_max = bound),
+            (2, FieldType::BINARY) => short_bytes(reader).map(|bound| old_min = bound),
             (3, FieldType::I64) => reader.zigzag().map(|count| read.null_count = Some(count)),
             (5, FieldType::BINARY) => short_bytes(reader).map(|bound| read.max_value = bound),
             (6, FieldType::BINARY) => short_bytes(reader).map(|bound| read.min_value = bound),
@@ -58,11 +64,17 @@ impl Statistics {
             (9, FieldType::I64) => reader.zigzag().map(|count| read.nan_count = Some(count)),
             _ => reader.skip_value(kind),
         })?;
+        read.differs_from_old_bounds = (old_max.is_some() && old_max != read.max_value)
+            || (old_min.is_some() && old_min != read.min_value);
         Ok(read)
     }
 
     /// Returns the chunk's bounds in the form that [`PruningFn`](tidewater_fileio::PruningFn) takes.
     pub fn bounds_array(&self, leaf: &LeafColumn, logical: &DataType, rows: u64) -> Option<ArrayRef> {
+        let is_number = matches!(leaf.physical, Type::INT32 | Type::INT64 | Type::FLOAT | Type::DOUBLE);
+        if is_number && self.differs_from_old_bounds {
+            return None;
+        }
         let null = new_null_array(logical, 1);
         let (min_value, max_value) = match (&self.min_value, &self.max_value) {
             (Some(min_value), Some(max_value)) => (min_value, max_value),
