@@ -289,17 +289,18 @@ struct TypeNames;
 impl TypePlanner for TypeNames {
     fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
         use ast::TimezoneInfo::{Tz, WithTimeZone, WithoutTimeZone};
+        let unit_with = |digits: &Option<u64>| match digits {
+            Some(0) => Ok(TimeUnit::Second),
+            Some(3) => Ok(TimeUnit::Millisecond),
+            None | Some(6) => Ok(TimeUnit::Microsecond),
+            Some(9) => Ok(TimeUnit::Nanosecond),
+            _ => not_impl_err!("the type {name}"),
+        };
         let data_type = match name {
-            ast::DataType::Timestamp(None, Tz | WithTimeZone) => instant(TimeUnit::Microsecond),
+            ast::DataType::Timestamp(digits, Tz | WithTimeZone) => instant(unit_with(digits)?),
             ast::DataType::Timestamp(digits, WithoutTimeZone) | ast::DataType::TimestampNtz(digits) => {
-                let unit = match digits {
-                    Some(0) => TimeUnit::Second,
-                    Some(3) => TimeUnit::Millisecond,
-                    None | Some(6) => TimeUnit::Microsecond,
-                    Some(9) => TimeUnit::Nanosecond,
-                    _ => return not_impl_err!("the type {name}"),
-                };
-                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, DataType::Timestamp(unit, None), true))));
+                let local = DataType::Timestamp(unit_with(digits)?, None);
+                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, local, true))));
             }
             ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => {
                 DataType::Timestamp(TimeUnit::Microsecond, None)
