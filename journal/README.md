@@ -416,4 +416,5 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [Python called a script retryable after it had changed a table](bug-python-script-after-a-write.md) |
 |  | [A staging folder that could not be reached failed a Spark query](bug-spark-unreachable-staging.md) |
 |  | [A precision made a TIMESTAMPTZ a local time](bug-precision-of-an-instant.md) |
+| 156 | [A timestamp parameter without a zone became an instant](bug-local-time-parameter.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

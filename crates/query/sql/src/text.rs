@@ -141,10 +141,11 @@ fn literal(value: &dyn Array) -> Result<String, Failure> {
             let instant = arrow::compute::cast(value, &Timestamp(*unit, Some(UTC.into())));
             literal(&instant.map_err(|error| unusable(format!("is not valid: {error}")))?)
         }
-        Timestamp(_, None) if has_nanoseconds(value) => cast("TIMESTAMP(9)"),
         Timestamp(_, Some(_)) if has_nanoseconds(value) => cast("TIMESTAMPTZ(9)"),
-        Timestamp(_, None) => cast("TIMESTAMP"),
         Timestamp(_, Some(_)) => cast("TIMESTAMPTZ"),
+        // A TIMESTAMP is an instant in the session's zone, whose clocks may skip this time.
+        Timestamp(_, None) if has_nanoseconds(value) => cast("TIMESTAMP_NTZ(9)"),
+        Timestamp(_, None) => cast("TIMESTAMP_NTZ"),
         _ => Err(unusable("is not supported".into())),
     }
 }
@@ -190,8 +191,8 @@ mod tests {
     #[test]
     fn nanoseconds_are_kept_or_refused() {
         let at = |nanoseconds: i64| TimestampNanosecondArray::from(vec![nanoseconds]);
-        assert_eq!(literal(&at(1000)).unwrap(), "CAST('1970-01-01T00:00:00.000001' AS TIMESTAMP)");
-        assert_eq!(literal(&at(-1)).unwrap(), "CAST('1969-12-31T23:59:59.999999999' AS TIMESTAMP(9))");
+        assert_eq!(literal(&at(1000)).unwrap(), "CAST('1970-01-01T00:00:00.000001' AS TIMESTAMP_NTZ)");
+        assert_eq!(literal(&at(-1)).unwrap(), "CAST('1969-12-31T23:59:59.999999999' AS TIMESTAMP_NTZ(9))");
         assert_eq!(
             literal(&at(1).with_timezone("+01:00")).unwrap(),
             "CAST('1970-01-01T00:00:00.000000001Z' AS TIMESTAMPTZ(9))"
