@@ -9,6 +9,9 @@ Bug 96 of the audit of `bdc434ae`.
 **Fix.** Each file in that folder, and the gateway's `--token-file`, is denied by its real path and by its device and inode, which covers
 hard links and bind mounts. So is the file that its name leads to now, in case the key has been rotated.
 
-**Test.** `a_job_cannot_read_a_workers_key_through_its_real_path` in `tools/reproductions/security.py`.
+The first fix left out the token of a pod's role in S3. The files that `AWS_WEB_IDENTITY_TOKEN_FILE` and
+`AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE` name are now denied in the same way.
+
+**Test.** `a_job_cannot_read_a_workers_key_through_its_real_path` and `a_job_cannot_read_the_token_of_a_workers_role` in `tools/reproductions/security.py`.
 
 **Cost.** With credentials, opening an input file of up to 64 KiB takes one more lookup for each file in their folder.

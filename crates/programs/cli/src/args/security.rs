@@ -12,6 +12,10 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::Credentials;
 use tidewater_types::Failure;
 
+/// These name the file that proves a pod's role to S3.
+const S3_TOKEN_FILE_VARIABLES: [&str; 2] =
+    ["AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"];
+
 #[derive(Debug, Subcommand)]
 pub enum CredentialsCommand {
     /// Create a cluster's keys and certificates, and a token for its gateway, in a new folder
@@ -69,6 +73,8 @@ impl AccessArgs {
         let is_free = by_default && self.allow_paths.is_empty();
         let allowed =
             if is_free { AllowedPaths::unrestricted() } else { AllowedPaths::only(&self.allow_paths)? };
+        let token_files = S3_TOKEN_FILE_VARIABLES.into_iter().filter_map(std::env::var_os);
+        let allowed = token_files.fold(allowed, |allowed, path| allowed.deny_secret(path.as_ref()));
         Ok(self.keys.credentials.iter().fold(allowed, |allowed, folder| allowed.deny_secrets_in(folder)))
     }
 }
