@@ -10,6 +10,11 @@ for its body.
 
 **Fix.** The web port allows 4 requests at once on a connection. The Flight port allows 8 KiB of headers, as gRPC usually does.
 
-**Test.** `requests_without_a_token_do_not_grow_the_gateway` in `tools/reproductions/security.py`.
+That left two ways. Calls with 200 empty headers each, which take far more memory than bytes, reached 460 MiB while their tasks waited to run.
+And a sign-in whose body came byte by byte kept a receive buffer of 16 KiB for each byte, with no useful limit. The Flight port now drops a
+request without the token as soon as it is decoded, and a sign-in copies its body. The worst flood that is known, 1,000 sign-ins with
+880 headers each, reaches about 160 MiB, which the limits on connections and requests bound.
+
+**Test.** `requests_without_a_token_do_not_grow_the_gateway` and `requests_in_tiny_parts_do_not_grow_the_gateway` in `tools/reproductions/security.py`.
 
 **Cost.** A browser loads the page's files four at a time. A Flight call with over 8 KiB of headers is refused.

@@ -12,6 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
+use axum::response::Response;
+use futures::future::{Either, lazy};
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -26,7 +28,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
-use crate::BearerToken;
+use crate::{BearerToken, flight};
 
 /// The limit for each port. If all connections are authenticated, further ones wait to be accepted. Both
 /// ports together stay within 1,024 open files.
@@ -45,13 +47,15 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) struct ConnectionLimits {
     requests: u32,
     header_bytes: u32,
+    /// The reply to every request without the token, on a port that offers nothing to those.
+    refusal: Option<fn() -> Response>,
 }
 
 impl ConnectionLimits {
     /// A driver runs many queries on one connection. The size is the usual limit of gRPC.
-    pub const FLIGHT: Self = Self { requests: 64, header_bytes: 8 << 10 };
+    pub const FLIGHT: Self = Self { requests: 64, header_bytes: 8 << 10, refusal: Some(flight::refusal) };
     /// A browser sends the cookies of every port of the host, and queues any further requests.
-    pub const WEB: Self = Self { requests: 4, header_bytes: 32 << 10 };
+    pub const WEB: Self = Self { requests: 4, header_bytes: 32 << 10, refusal: None };
 }
 
 pub struct GatewayListener {
@@ -156,8 +160,13 @@ async fn serve_connection(
     let ConnectionState { router, limits, token, is_authenticated, mut stopping } = state;
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |request: hyper::Request<Incoming>| {
-        is_authenticated.fetch_or(token.authenticates(request.headers()), Relaxed);
-        router.call(request)
+        let has_token = token.authenticates(request.headers());
+        is_authenticated.fetch_or(has_token, Relaxed);
+        match limits.refusal {
+            // The router would keep the request until its task runs, and a flood starts thousands of tasks at once.
+            Some(refusal) if !has_token => Either::Left(lazy(move |_| Ok(refusal()))),
+            _ => Either::Right(router.call(request)),
+        }
     });
     let mut builder = Builder::new(TokioExecutor::new());
     builder

@@ -68,15 +68,24 @@ pub fn router(gateway: Arc<Gateway>, queries: Arc<QueryRegistry>) -> Router {
     let token = gateway.token.clone();
     let guard = move |request: Request<()>| match token.authenticates(request.metadata().as_ref()) {
         true => Ok(request),
-        false => Err(Status::unauthenticated(
-            "give the gateway's token, as the header `authorization: Bearer TOKEN` or as the password",
-        )),
+        false => Err(unauthenticated()),
     };
     let budget = RequestBudget::new(gateway.max_queries);
     let server = FlightServiceServer::new(FlightSql { gateway, queries });
     Routes::new(InterceptedService::new(server.max_decoding_message_size(MAX_REQUEST_BYTES), guard))
         .into_axum_router()
         .layer(middleware::from_fn_with_state(budget, budget::reserve))
+}
+
+/// The reply to a call without the token.
+pub fn refusal() -> axum::response::Response {
+    unauthenticated().into_http()
+}
+
+fn unauthenticated() -> Status {
+    Status::unauthenticated(
+        "give the gateway's token, as the header `authorization: Bearer TOKEN` or as the password",
+    )
 }
 
 #[tonic::async_trait]

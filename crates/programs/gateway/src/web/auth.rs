@@ -16,6 +16,7 @@ use axum::http::{HeaderMap, HeaderName, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Redirect, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::TryStreamExt;
 use subtle::ConstantTimeEq;
 use tidewater_client::unix_ms;
 
@@ -65,7 +66,7 @@ pub async fn sign_out() -> impl IntoResponse {
 async fn sign_in(token: &BearerToken, request: Request) -> Response {
     // The browser knows whether it speaks TLS, even to a proxy in front of the gateway.
     let secure = if header_contains(request.headers(), ORIGIN, "https://") { "; Secure" } else { "" };
-    let offer = Form::<SignIn>::from_request(request, &()).await;
+    let offer = Form::<SignIn>::from_request(with_copied_body(request).await, &()).await;
     if !offer.is_ok_and(|offer| token.matches(offer.token.trim().as_bytes())) {
         tracing::warn!("refused a sign-in with the wrong token");
         return form("That is not this gateway’s token.");
@@ -76,6 +77,17 @@ async fn sign_in(token: &BearerToken, request: Request) -> Response {
         SESSION_LIFETIME.as_secs()
     );
     ([(SET_COOKIE, cookie)], Redirect::to("/")).into_response()
+}
+
+/// A chunk of even one byte keeps the whole buffer that it was received in, so none is held while the next is awaited.
+/// A body that fails or is too long counts as empty.
+async fn with_copied_body(request: Request) -> Request {
+    let (head, body) = request.into_parts();
+    let copy = body.into_data_stream().try_fold(Vec::new(), async |mut copy, chunk| {
+        copy.extend_from_slice(&chunk);
+        Ok(copy)
+    });
+    Request::from_parts(head, copy.await.unwrap_or_default().into())
 }
 
 fn form(error_message: &'static str) -> Response {
