@@ -14,7 +14,10 @@ honour.
 The first list of allowed widenings lacked those from an integer to a decimal, which Delta makes. Such a table fell back, or failed with the
 fallback off. `test_integers_that_delta_has_widened_to_decimals_need_no_fallback` in `spark/tests/test_table_formats.py` covers them.
 
-**Test.** `test_a_file_that_contradicts_the_schema_is_read_as_spark_reads_it` in `spark/tests/test_answers.py`.
+It also had two widenings whose result depends on Spark's settings. An unsigned INT under a decimal is refused by the vectorized reader, and
+may be negative in the other. A DATE under a TIMESTAMP_NTZ is rebased in the `LEGACY` mode. Both are now left to Spark.
+
+**Test.** `test_a_file_that_contradicts_the_schema_is_read_as_spark_reads_it` and `test_a_widening_that_depends_on_a_setting_is_left_to_spark` in `spark/tests/test_answers.py`.
 
 **Cost.** A job on Parquet or Delta is preceded by a Spark job that reads every footer. For 100 local files that was lost in the noise of a
 query of about a second. It grows with the number of files for each of Spark's cores, and was not measured for many files or in S3. A file

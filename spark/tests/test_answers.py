@@ -170,6 +170,16 @@ def test_a_file_that_contradicts_the_schema_is_read_as_spark_reads_it(spark, tmp
         check(spark, lambda: spark.read.schema(schema).parquet(str(tmp_path)).distinct())
 
 
+def test_a_widening_that_depends_on_a_setting_is_left_to_spark(spark, tmp_path):
+    columns = {"unsigned": pa.array([4_000_000_000], pa.uint32()), "day": pa.array([-200_000], pa.date32())}
+    pq.write_table(pa.table(columns), tmp_path / "a.parquet")
+    table = spark.read.schema("unsigned decimal(22, 2), day timestamp_ntz").parquet(str(tmp_path))
+    with configured(spark, {"spark.tidewater.fallback": "true", "spark.sql.parquet.enableVectorizedReader": "false"}):
+        check(spark, lambda: table.select("unsigned").distinct())
+    with configured(spark, {"spark.sql.parquet.datetimeRebaseModeInRead": "LEGACY"}):
+        check(spark, lambda: table.select("day").distinct(), declined="rebase mode")
+
+
 def test_what_tidewater_cannot_read_falls_back(spark, tmp_path):
     pq.write_table(pa.table({"s": [b"\xff", b"\xfe", b"a"]}), tmp_path / "invalid-utf-8.parquet")
     table = spark.read.schema("s string").parquet(str(tmp_path))

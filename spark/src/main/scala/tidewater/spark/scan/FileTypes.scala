@@ -14,6 +14,7 @@ import org.apache.parquet.hadoop.ParquetFileReader
 import org.apache.parquet.hadoop.metadata.FileMetaData
 import org.apache.parquet.hadoop.util.HadoopInputFile
 import org.apache.parquet.schema.{MessageType, Type}
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.execution.datasources.DataSourceUtils
 import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter
@@ -59,6 +60,8 @@ private object FileTypes {
     val stored = new ParquetToSparkSchemaConverter().convert(new MessageType("file", field)).head.dataType
     (stored, wanted) match {
       case _ if stored == wanted => true
+      // Spark refuses these, or reads a large value as a negative one.
+      case (_, _: DecimalType) if isUnsigned(field) => false
       case (ByteType | ShortType | IntegerType, ByteType | ShortType | IntegerType | LongType | DoubleType) => true
       case (FloatType, DoubleType) | (BinaryType, StringType) | (StringType, BinaryType) => true
       case (ByteType | ShortType | IntegerType, to: DecimalType) => to.precision - to.scale >= IntDigits
@@ -69,6 +72,11 @@ private object FileTypes {
         !hasLegacyCalendar(footer)
       case _ => false
     }
+  }
+
+  private def isUnsigned(field: Type): Boolean = field.getLogicalTypeAnnotation match {
+    case integer: IntLogicalTypeAnnotation => !integer.isSigned
+    case _ => false
   }
 
   private def hasLegacyCalendar(footer: FileMetaData): Boolean = {

@@ -7,7 +7,7 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, FileSourceMetadataA
 import org.apache.spark.sql.catalyst.util.ResolveDefaultColumns
 import org.apache.spark.sql.execution.FileSourceScanExec
 import org.apache.spark.sql.execution.datasources.parquet.{ParquetFileFormat, ParquetOptions}
-import org.apache.spark.sql.types.{DateType, Decimal, DecimalType, StructField, TimestampType}
+import org.apache.spark.sql.types.{DateType, Decimal, DecimalType, StructField, TimestampNTZType, TimestampType}
 
 import tidewater.spark.{SqlValues, Unsupported}
 
@@ -85,7 +85,8 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     Unsupported.when(
       field.exists(_.metadata.contains(ResolveDefaultColumns.EXISTS_DEFAULT_COLUMN_METADATA_KEY)),
       s"the column ${attribute.name} has a default value")
-    if (attribute.dataType == DateType || attribute.dataType == TimestampType) {
+    // A TIMESTAMP_NTZ may be a DATE in the files, which Spark rebases.
+    if (Seq(DateType, TimestampType, TimestampNTZType).contains(attribute.dataType)) {
       val options = new ParquetOptions(relation.options, scan.conf)
       val modes = Seq(options.datetimeRebaseModeInRead, options.int96RebaseModeInRead)
       Unsupported.when(modes.exists(_.toString != "CORRECTED"), "a rebase mode for reading is not CORRECTED")
