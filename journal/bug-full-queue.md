@@ -15,3 +15,7 @@ The leader now checks for room before it writes to the log, and `waiters.rs` giv
 
 **Cost.** No format changes. The wait has no limit of its own: it lasts until enough earlier jobs have ended, and a job's time bound starts when it is
 accepted. A client of 0.2.0 still exits with 3. Under a leader of 0.2.0 a new client waits, but in no particular order.
+
+**A job over a cluster table could wait for ever.** Its submission only names the table, so the leader took its plan for a small one, and the catalog
+then refused it. It never got a place among the waiters, and each try cost a log entry. The leader now counts the table's files. The test is
+`the_files_of_a_cluster_table_count_towards_a_waiting_plan`.

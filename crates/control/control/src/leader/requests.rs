@@ -10,8 +10,8 @@ use tidewater_consensus::ReadId;
 use tidewater_scheduler::JobScheduler;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, MAX_FILE_SIZE, StoredFile, TableManifest,
-    WorkerId, ensure_valid,
+    ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, JobPlan, MAX_FILE_SIZE, StoredFile,
+    TableManifest, WorkerId, ensure_valid,
 };
 
 use super::jobs::JobManager;
@@ -178,10 +178,10 @@ impl RequestHandler<'_> {
             Err(conflict) if !is_submitting => return Err(conflict),
             Ok(None) | Err(_) => return Ok(RequestAction::Busy),
         };
-        match check_submission(&cx.catalog, submission) {
+        let with_files = match check_submission(&cx.catalog, submission) {
             Err(_) if is_submitting => return Ok(RequestAction::Busy),
             checked => checked?,
-        }
+        };
         let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref metadata } = &*logged;
         if !is_submitting {
             if plan.destination.table.is_some() {
@@ -208,10 +208,15 @@ impl RequestHandler<'_> {
             cx.catalog.check_plan(&encoded)?;
         }
         if !is_submitting {
+            // The log may not be able to hold the mode that the client stated.
+            let as_held =
+                cx.encode_request(&JobPlan { destination: plan.destination.clone(), ..with_files })?;
+            // A plan that can never fit must not wait for room.
+            cx.catalog.check_plan(&as_held)?;
             self.jobs.check_turn(
                 cx,
                 id,
-                PlanSize { bytes: encoded.len(), room_for_plans: plan.room_for_plans },
+                PlanSize { bytes: as_held.len(), room_for_plans: plan.room_for_plans },
             )?;
         }
         if chunked_proposal::is_long(&encoded) {
@@ -397,10 +402,11 @@ fn listed(text: &str) -> String {
 }
 
 /// Keeps a plan out of the log if it is malformed, or if applying its entry or scheduling it would take too much memory.
+/// Returns the plan as the catalog would hold it, with the files of the tables that it names.
 fn check_submission(
     catalog: &Catalog,
     JobSubmission { plan, reads, .. }: &JobSubmission,
-) -> Result<(), Failure> {
+) -> Result<JobPlan, Failure> {
     plan.destination.table.as_deref().map(check_name).transpose()?;
     check_replicas(plan.destination.replicas)?;
     ensure_valid(!plan.inputs.is_empty(), "it has no input")?;
@@ -409,7 +415,9 @@ fn check_submission(
     ensure_valid(reads.len() <= 2 * plan.all_inputs().count() + 1, "it reads too many tables")?;
     // This bounds the number of inputs before they are copied.
     JobScheduler::check_plan(plan, catalog.members.iter())?;
-    catalog.list_files(&mut plan.clone(), reads)
+    let mut with_files = plan.clone();
+    catalog.list_files(&mut with_files, reads)?;
+    Ok(with_files)
 }
 
 fn check_name(name: &str) -> Result<(), Failure> {

@@ -7,7 +7,7 @@ use tidewater_control::protocol::{
 };
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::encode_oldest;
-use tidewater_types::{ByteCount, FileLocation, InputFile, SaveMode};
+use tidewater_types::{ByteCount, FileLocation, InputFile, JobPlan, SaveMode};
 
 use crate::client::{READER, plan};
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -158,6 +158,29 @@ fn a_job_that_waits_for_room_is_overtaken_only_by_small_plans() {
     cluster.request(ClientRequest::Cancel(first.id));
     assert_ne!(cluster.request(ClientRequest::Submit(later)), ClientReply::Done);
     assert_eq!(cluster.request(ClientRequest::Submit(tight)), ClientReply::Done);
+}
+
+/// A submission names a cluster table, and the catalog adds the list of its files to the plan.
+#[test]
+fn the_files_of_a_cluster_table_count_towards_a_waiting_plan() {
+    let mut cluster = TestCluster::new(3);
+    let (id, mut manifest) = cluster.upload(4096);
+    manifest.files.extend((0..3).flat_map(|_| cluster.upload(4096).1.files));
+    assert_eq!(cluster.publish(id, "scans", manifest), ClientReply::Done);
+    let mut scan = cluster.submission(plan(1, 1000, None));
+    scan.plan.inputs[0].files = Default::default();
+    scan.reads = vec![Some(cluster.open("scans").unwrap().0)];
+    let tight = JobPlan { room_for_plans: ByteCount(128 << 10), ..plan(10_000, 1000, None) };
+    let first = cluster.submit(tight.clone());
+    let second = cluster.submission(tight);
+    assert_ne!(cluster.request(ClientRequest::Submit(scan.clone())), ClientReply::Done);
+    assert_ne!(
+        cluster.request(ClientRequest::Submit(second)),
+        ClientReply::Done,
+        "it has overtaken the scan"
+    );
+    cluster.request(ClientRequest::Cancel(first));
+    assert_eq!(cluster.request(ClientRequest::Submit(scan)), ClientReply::Done);
 }
 
 #[test]
