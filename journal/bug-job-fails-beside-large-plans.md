@@ -14,3 +14,7 @@ an hour of waiting, or if every running job is held, which takes two such jobs w
 
 **Cost.** A job with a value that is too large even alone now fails only when the other large plans have gone, and further large plans wait until
 then, for at most an hour.
+
+**Large plans came back as soon as a hold ended.** Beside a client that kept submitting them, the job ran one task on each slot and was held again, for
+up to an hour. They now wait until the job has ended. The test is `a_job_that_has_waited_for_memory_keeps_it_until_it_ends` in
+`crates/control/control/tests/scenarios/lists.rs`.

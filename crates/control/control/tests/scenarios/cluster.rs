@@ -8,8 +8,8 @@ use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
 use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, Member, StageKind, StoredFile, TaskDescription, TaskError,
-    TaskOutput, TaskStats, WorkerId,
+    AttemptId, ByteCount, Failure, FileId, JobId, JobPlan, Member, StageKind, StoredFile, TaskDescription,
+    TaskError, TaskOutput, TaskStats, WorkerId,
 };
 
 pub const MS: Duration = Duration::from_millis(1);
@@ -75,6 +75,8 @@ pub struct TestCluster {
     pub cancels_at_once: bool,
     /// The size of the plans for which the latest attempt had to leave room.
     pub reserved_for_plans: ByteCount,
+    /// The attempts of these jobs run out of memory if they must leave room for more plans than this.
+    pub tolerated_plans: BTreeMap<JobId, ByteCount>,
     pub latest_physical_plan: Vec<u8>,
     pub bytes_sent: usize,
     /// How long each byte occupies its sender's link. The next field is the longest wait of any message for a
@@ -351,6 +353,11 @@ impl TestCluster {
                 self.started.push(task.clone());
                 self.reserved_for_plans = plans;
                 self.latest_physical_plan = plan.physical_plan.to_vec();
+                if self.tolerated_plans.get(&task.job).is_some_and(|&tolerated| plans > tolerated) {
+                    let result = Err(Failure::data("a row is too large for the memory cap").into());
+                    let ended = ControlEvent::AttemptEnded { job: task.job, attempt: task.attempt, result };
+                    return self.schedule(index, task_time(&plan), Pending::ControlEvent(ended.into()));
+                }
                 let stage = plan.stage(task.stage);
                 self.schedule(index, task_time(&plan), Pending::Attempt(task, stage, plan.is_last(stage)));
             }

@@ -7,7 +7,7 @@ use tidewater_control::protocol::{
 };
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::encode_oldest;
-use tidewater_types::{ByteCount, FileLocation, InputFile, JobPlan, SaveMode};
+use tidewater_types::{ByteCount, FileLocation, InputFile, JobPlan, JobReport, JobState, SaveMode};
 
 use crate::client::{READER, plan};
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -181,6 +181,35 @@ fn the_files_of_a_cluster_table_count_towards_a_waiting_plan() {
     );
     cluster.request(ClientRequest::Cancel(first));
     assert_eq!(cluster.request(ClientRequest::Submit(scan)), ClientReply::Done);
+}
+
+/// Runs a job whose every task tolerates only so many plans, while a client keeps submitting jobs with large ones.
+fn run_beside_large_plans(tolerated: ByteCount) -> JobReport {
+    let mut cluster = TestCluster::new(3);
+    let mut large = plan(3, 10_000, None);
+    large.physical_plan = vec![0; 400 << 10].into();
+    let first = cluster.submit(large.clone());
+    let submission = cluster.submission(plan(30, 2000, None));
+    cluster.tolerated_plans.insert(submission.id, tolerated);
+    assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+    let mut latest = first;
+    for _ in 0..120 {
+        cluster.run_for(SECOND);
+        if cluster.report(ClientRequest::Job(latest)).state == JobState::Succeeded {
+            let next = cluster.submission(large.clone());
+            if cluster.request(ClientRequest::Submit(next.clone())) == ClientReply::Done {
+                latest = next.id;
+            }
+        }
+    }
+    assert_ne!(latest, first, "large plans are accepted again");
+    cluster.report(ClientRequest::Job(submission.id))
+}
+
+#[test]
+fn a_job_that_has_waited_for_memory_keeps_it_until_it_ends() {
+    assert_eq!(run_beside_large_plans(ByteCount(200 << 10)).state, JobState::Succeeded);
+    assert!(run_beside_large_plans(ByteCount(0)).error.unwrap().message.contains("too large"));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Holding a job whose task lacked memory that other jobs' plans had taken.
 //!
 //! Every open plan reduces every task's budget, and the planner cannot foresee a very large value. So such a failure is
-//! not final. The job starts no tasks until the other plans have gone. Meanwhile queued jobs pass it, and only small plans
-//! are accepted.
+//! not final. The job starts no tasks until the other plans have gone. Meanwhile queued jobs pass it. Only small plans
+//! are accepted until it has ended, because any of its other tasks may need the memory too.
 
 use std::time::Duration;
 
@@ -53,6 +53,10 @@ impl Crowding {
 
     pub fn is_held(&self) -> bool {
         self.held_since.is_some()
+    }
+
+    pub fn keeps_large_plans_out(&self) -> bool {
+        self.is_held() || (!self.held_for.is_zero() && !self.is_last_try)
     }
 
     /// Whether other jobs' plans may be the cause of an error.

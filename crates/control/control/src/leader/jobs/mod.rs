@@ -184,8 +184,8 @@ impl JobManager {
 
     /// Refuses a submission for now if the queue has no room for it. Its client then waits, and asks again.
     pub fn check_turn(&mut self, cx: &ControlContext, id: JobId, plan: PlanSize) -> Result<(), Failure> {
-        let is_job_held = self.running.values().any(|job| job.crowding.is_held());
-        self.waiters.check_turn(cx, id, plan, is_job_held)
+        let must_be_small = self.running.values().any(|job| job.crowding.keeps_large_plans_out());
+        self.waiters.check_turn(cx, id, plan, must_be_small)
     }
 
     /// Drops a job whose end has been committed.

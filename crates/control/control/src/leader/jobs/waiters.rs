@@ -29,14 +29,14 @@ struct Waiter {
 }
 
 impl Waiters {
-    /// Refuses a submission for now, unless the queue has room for it that no earlier waiter needs. A job that is
+    /// Refuses a submission for now, unless the queue has room for it that no earlier waiter needs. A job that has been
     /// [held](super::crowding) needs all of it.
     pub fn check_turn(
         &mut self,
         cx: &ControlContext,
         id: JobId,
         plan: PlanSize,
-        is_job_held: bool,
+        must_be_small: bool,
     ) -> Result<(), Failure> {
         let jobs = &cx.catalog.jobs;
         self.0.retain(|waiter| cx.uptime < waiter.asked_at + RETENTION && !jobs.knows(waiter.id));
@@ -46,7 +46,7 @@ impl Waiters {
         let leaves_room =
             |waiter: &Waiter| waiter.plan.bytes + MAX_SMALL_PLAN_BYTES <= plan.room_for_plans.as_usize();
         let may_overtake = is_small(cx, plan) && earlier.iter().all(leaves_room);
-        let has_turn = (may_overtake || !is_job_held)
+        let has_turn = (may_overtake || !must_be_small)
             && jobs.has_room_for(id, if may_overtake { &together[earlier.len()..] } else { &together });
         let waiter = Waiter { id, plan, asked_at: cx.uptime };
         match place {
