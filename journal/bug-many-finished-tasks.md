@@ -17,3 +17,6 @@ keep at most a quarter of the descriptors, and further files are opened for each
 
 **Cost.** A `--split-size` that is too small for the input is enlarged, which `EXPLAIN` shows. A client of 0.2.0 does not enlarge it, so beyond about
 30,000 tasks for each worker of 64 MiB its job can still exceed the cap.
+
+**Those records could fail another job.** They reduce its tasks' budgets too, but it was [held](bug-job-fails-beside-large-plans.md) only for plans. The
+leader now estimates them from each job's attempts. The test is `a_job_waits_for_the_memory_that_the_finished_tasks_of_another_take`.

@@ -213,6 +213,18 @@ fn a_job_that_has_waited_for_memory_keeps_it_until_it_ends() {
 }
 
 #[test]
+fn a_job_waits_for_the_memory_that_the_finished_tasks_of_another_take() {
+    let mut cluster = TestCluster::new(1);
+    let many = cluster.submit(plan(5000, 1, None));
+    cluster.run_until(60 * SECOND, |cluster| cluster.started.len() > 3000);
+    let submission = cluster.submission(plan(4, 10, None));
+    cluster.tolerated_plans.insert(submission.id, ByteCount(200 << 10));
+    assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+    cluster.finish(submission.id);
+    cluster.finish(many);
+}
+
+#[test]
 fn tasks_leave_room_for_the_records_of_finished_tasks() {
     let mut cluster = TestCluster::new(1);
     let job = cluster.submit(plan(5000, 1, None));

@@ -1,8 +1,9 @@
 //! Holding a job whose task lacked memory that other jobs' plans had taken.
 //!
-//! Every open plan reduces every task's budget, and the planner cannot foresee a very large value. So such a failure is
-//! not final. The job starts no tasks until the other plans have gone. Meanwhile queued jobs pass it. Only small plans
-//! are accepted until it has ended, because any of its other tasks may need the memory too.
+//! Every open plan reduces every task's budget, as do the records of finished tasks, which count as plans here. The planner
+//! cannot foresee a very large value, so such a failure is not final. The job starts no tasks until the other plans have
+//! gone. Meanwhile queued jobs pass it. Only small plans are accepted until it has ended, because any of its other tasks
+//! may need the memory too.
 
 use std::time::Duration;
 

@@ -336,14 +336,19 @@ impl JobManager {
         }
     }
 
-    /// Records which jobs have less memory because of the others' plans.
+    /// Records which jobs have less memory because of the others' plans and finished tasks.
     fn record_crowds(&mut self, cx: &ControlContext) {
-        let all = cx.catalog.jobs.plan_bytes();
+        // A bare majority of the workers may have run all of a job's tasks.
+        let workers = cx.catalog.members.count() / 2 + 1;
+        let records = |job: &RunningJob| {
+            WorkerBudget::finished_tasks_as_plans(job.counts().attempts as usize / workers)
+        };
+        let all = cx.catalog.jobs.plan_bytes() + self.running.values().map(records).sum();
         let is_any = WorkerBudget::are_plans_charged(all);
         let Some(worker) = is_any.then(|| crowding::typical_worker(cx)).flatten() else { return };
         for (&id, job) in &mut self.running {
             let own = cx.catalog.jobs.open(id).map_or(0, |open| open.job.plan.len());
-            if crowding::is_crowded(worker, ByteCount(own as u64), all) {
+            if crowding::is_crowded(worker, ByteCount(own as u64) + records(job), all) {
                 job.crowding.record_crowd(cx.uptime);
             }
         }
