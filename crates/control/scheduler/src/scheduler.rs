@@ -108,7 +108,7 @@ impl JobScheduler {
         self.job.timeout
     }
 
-    /// Leaves out of the time bound the `total` time for which the caller has given the job no slots.
+    /// Leaves out of the time bound the `total` time that the job has lost to other jobs.
     pub fn extend_time_bound(&mut self, total: Duration) {
         self.extension = total;
     }
@@ -321,6 +321,13 @@ impl JobScheduler {
             let message = format!("the job did not end within its bound of {seconds} s: {cause}");
             self.fail(Failure::new(FailureKind::Faults, message));
         }
+    }
+
+    /// Returns whether any task is waiting only for a slot.
+    pub fn has_ready_tasks(&self) -> bool {
+        let graph = &self.execution.graph;
+        let mut groups = graph.stages().iter().take(self.open_stages()).flat_map(|stage| &stage.groups);
+        groups.any(|group| group.ready() > 0) || !graph.fragments().ready().is_empty()
     }
 
     /// Returns the workers that could start one of the job's tasks if they had a free slot. The list is empty

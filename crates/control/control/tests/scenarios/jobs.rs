@@ -532,3 +532,23 @@ fn a_job_that_waited_an_hour_behind_others_does_not_blame_the_disks() {
     let message = cluster.report(ClientRequest::Job(jobs[32])).error.unwrap().message;
     assert!(message.contains("behind 32 others") && !message.contains("disk"), "{message}");
 }
+
+/// Each job takes 300 s alone, which is a third of its bound.
+#[test]
+fn jobs_do_not_fail_at_their_bounds_for_sharing_the_slots() {
+    let mut cluster = TestCluster::new(1);
+    let jobs = [(); 4].map(|()| cluster.submit(plan(56, 5000, None)));
+    cluster.run_for(1100 * SECOND);
+    jobs.into_iter().for_each(|job| _ = cluster.finish(job));
+}
+
+#[test]
+fn jobs_that_share_the_slots_still_end_within_twice_their_bounds_and_an_hour() {
+    let mut cluster = TestCluster::new(1);
+    let jobs = [(); 8].map(|()| cluster.submit(plan(20, 50_000, None)));
+    cluster.run_for((2 * 920 + 3600 + 1) * SECOND);
+    for job in jobs {
+        let message = cluster.report(ClientRequest::Job(job)).error.unwrap().message;
+        assert!(message.ends_with("s for other jobs"), "{message}");
+    }
+}

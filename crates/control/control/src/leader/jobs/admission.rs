@@ -215,7 +215,16 @@ impl Admission {
             };
             return (queued > QUEUE_TIMEOUT).then(|| refusal(message()));
         };
-        let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
+        let message = || {
+            let seconds = bound.as_secs();
+            let waited = running.get(&open.job.id).map(|job| job.time_lost_to_others(cx.uptime));
+            match waited.filter(|&waited| waited >= bound / 4).map(|waited| waited.as_secs()) {
+                Some(waited) => format!(
+                    "the job had not ended after {seconds} s, of which it waited {waited} s for other jobs"
+                ),
+                None => format!("the job had not ended after {seconds} s, under several leaders"),
+            }
+        };
         (age > bound).then(|| Failure::new(FailureKind::Faults, message()))
     }
 

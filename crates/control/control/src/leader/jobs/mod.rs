@@ -319,6 +319,7 @@ impl JobManager {
         // A job that can start now is not overdue in the queue.
         self.admit(cx, sessions);
         self.release_held_jobs(cx);
+        self.extend_time_bounds(cx);
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
@@ -359,12 +360,23 @@ impl JobManager {
         let mut is_futile = cx.catalog.jobs.all_open().nth(1).is_some()
             && self.running.values().all(|job| job.crowding.is_held());
         for job in self.running.values_mut().filter(|job| job.crowding.is_held()) {
-            job.schedule.extend_time_bound(job.crowding.time_held(cx.uptime));
             // An attempt that is still running has the smaller budget.
             if job.attempts == 0 && job.crowding.release(is_futile, cx.uptime) {
                 is_futile = false;
                 self.offers.extend(cx.catalog.members.iter().map(|member| member.id));
             }
+        }
+    }
+
+    /// A job's time bound assumes that it has the whole cluster, so its waits for other jobs count as queueing. The limit of
+    /// [`Admission::overdue`] includes them.
+    fn extend_time_bounds(&mut self, cx: &ControlContext) {
+        let all: usize = self.running.values().map(|job| job.attempts).sum();
+        for job in self.running.values_mut() {
+            if job.attempts < all && !job.crowding.is_held() && job.schedule.has_ready_tasks() {
+                job.time_behind_others += crate::TICK * (all - job.attempts) as u32 / all as u32;
+            }
+            job.schedule.extend_time_bound(job.time_lost_to_others(cx.uptime));
         }
     }
 

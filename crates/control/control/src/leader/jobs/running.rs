@@ -50,6 +50,8 @@ pub(super) struct RunningJob {
     pub crowding: Crowding,
     /// The time for which the job has occupied slots, added over all of them.
     pub slot_time: Duration,
+    /// The time that the job has lost because other jobs had slots that its tasks were ready for.
+    pub time_behind_others: Duration,
     /// Whether another job has given up its only slot for this one, which has not taken it yet.
     pub has_claim: bool,
     /// How often the job has given up its only slot since one of its attempts last succeeded.
@@ -84,6 +86,7 @@ impl RunningJob {
             is_deferred: false,
             crowding: Crowding::default(),
             slot_time: Duration::ZERO,
+            time_behind_others: Duration::ZERO,
             has_claim: false,
             last_slots_yielded: 0,
         };
@@ -106,6 +109,10 @@ impl RunningJob {
                 });
             }
         }
+    }
+
+    pub fn time_lost_to_others(&self, now: Duration) -> Duration {
+        self.time_behind_others + self.crowding.time_held(now)
     }
 
     /// A free slot goes to the job with the lowest rank.
