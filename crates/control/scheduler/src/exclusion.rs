@@ -5,7 +5,7 @@
 //! - A worker whose own attempts fail or stall three times in a row gets no tasks. Its runs are still read.
 //! - A failure to reach a peer counts against the link. Once it is confirmed, the end with more broken links is
 //!   excluded, so that the workers that remain can all reach each other. Runs are given up only if they are what
-//!   could not be reached.
+//!   could not be reached. If that leaves fewer than half of the workers, the oldest such exclusions end early.
 //! - A worker that keeps [losing its runs](crate::lost_runs) gets no tasks, and its other runs are recomputed.
 //! - A worker that keeps being lost gets no tasks until it has stayed up for a while. The leader decides that.
 
@@ -94,6 +94,8 @@ pub struct ExclusionTracker {
 #[derive(Debug)]
 struct ExclusionInForce {
     until: Duration,
+    /// When it may end if the job is short of workers.
+    earliest_end: Duration,
     evidence: Evidence,
     report: ExcludedWorkerReport,
 }
@@ -223,11 +225,15 @@ impl ExclusionTracker {
     /// Puts an exclusion into force. `age` is the time since the scheduler was created, for the report.
     pub fn start(&mut self, workers: &Workers, exclusion: Exclusion, age: Duration, now: Duration) {
         let Exclusion { worker, state, mut reason, evidence } = exclusion;
-        let until = match evidence {
-            Evidence::RepeatedLosses { until } => until,
-            Evidence::LinkTimeout => now + MIN_EXCLUSION_AFTER_LINK_TIMEOUT * self.next_factor(worker),
+        let (earliest_end, until) = match evidence {
+            Evidence::RepeatedLosses { until } => (until, until),
+            Evidence::LinkTimeout => {
+                let factor = self.next_factor(worker);
+                (now + MIN_EXCLUSION * factor, now + MIN_EXCLUSION_AFTER_LINK_TIMEOUT * factor)
+            }
             Evidence::RepeatedFailures | Evidence::LostRuns | Evidence::Unsuitable => {
-                now + MIN_EXCLUSION * self.next_factor(worker)
+                let until = now + MIN_EXCLUSION * self.next_factor(worker);
+                (until, until)
             }
         };
         reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
@@ -244,7 +250,18 @@ impl ExclusionTracker {
         if !is_repetition && self.history.len() < MAX_REPORTED_EXCLUSIONS {
             self.history.push(report.clone());
         }
-        self.current.insert(worker, ExclusionInForce { until, evidence, report });
+        self.current.insert(worker, ExclusionInForce { until, earliest_end, evidence, report });
+    }
+
+    /// Lets one exclusion expire early if fewer than half of the workers are usable. Only a minority is faulty at a time, so
+    /// some of those that are excluded have recovered, or were the healthy ends of their links.
+    pub fn shorten_if_most_are_excluded(&mut self, workers: &Workers, now: Duration) {
+        if let Some(oldest) = self.current.values_mut().min_by_key(|exclusion| exclusion.earliest_end)
+            && now >= oldest.earliest_end
+            && 2 * workers.usable().count() < count_candidates(workers)
+        {
+            oldest.until = now;
+        }
     }
 
     /// Counts an exclusion, and returns how many times as long it is as a first one.
@@ -309,7 +326,12 @@ impl ExclusionTracker {
 /// Returns whether at least half of the workers would still be usable after one more exclusion. When more
 /// than that fail, the cause is probably not in the workers.
 pub fn has_room_for_exclusion(workers: &Workers) -> bool {
+    2 * workers.usable().count().saturating_sub(1) >= count_candidates(workers)
+}
+
+/// Counts the workers that would be usable if none were excluded.
+fn count_candidates(workers: &Workers) -> usize {
     let is_candidate =
         |worker: &&WorkerInfo| worker.state().holds_replicas() && worker.normal_state().takes_tasks();
-    2 * workers.usable().count().saturating_sub(1) >= workers.iter().filter(is_candidate).count()
+    workers.iter().filter(is_candidate).count()
 }

@@ -525,6 +525,7 @@ impl FaultTracker {
 
     /// Uses excluded workers again when their time is up, or when no other worker is left.
     fn end_exclusions(&mut self, execution: &mut Execution, now: Duration) {
+        self.exclusions.shorten_if_most_are_excluded(&execution.workers, now);
         let is_none_usable = execution.workers.usable().next().is_none();
         let over = self.exclusions.current().filter(|&(_, until, _)| is_none_usable || now >= until);
         for worker in over.map(|(worker, ..)| worker).collect::<Vec<_>>() {

@@ -7,6 +7,7 @@ use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, Member, TaskDescription, TaskError, WorkerId};
 
 use crate::common::{exchange, member, plan, table};
+use crate::external_table;
 use crate::slow::Script;
 
 fn members(count: u64) -> Vec<Member> {
@@ -223,4 +224,28 @@ fn a_map_task_whose_joins_multiply_its_rows_has_longer_to_end() {
     scheduler.tick(Duration::from_secs(1000));
     let mut actions = std::iter::from_fn(|| scheduler.poll_action());
     assert!(!actions.any(|action| matches!(action, SchedulerAction::Cancel(..))));
+}
+
+/// The job takes 400 s on all of its workers, which is under half of its bound. One link is broken at a time.
+#[test]
+fn links_that_break_one_after_another_leave_a_job_half_of_its_workers() {
+    let members = members(20);
+    let plan = plan(external_table(&members, 20), vec![exchange(4000, &[])]);
+    let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    let mut script = Script { scheduler, now: Duration::ZERO };
+    while script.scheduler.outcome().is_none() {
+        let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
+        script.advance(Duration::from_secs(2));
+        let mut is_link_broken = script.now.as_secs().is_multiple_of(20);
+        for (worker, task) in tasks {
+            match task.sources.iter().map(|source| source.holder).find(|&peer| peer != worker) {
+                Some(peer) if std::mem::take(&mut is_link_broken) => {
+                    let error = TaskError::Unresponsive { peer, detail: "no answer".into() };
+                    script.scheduler.attempt_failed(worker, task.attempt, error, script.now)
+                }
+                _ => script.succeed(worker, &task),
+            }
+        }
+    }
+    assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
 }

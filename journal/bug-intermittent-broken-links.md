@@ -1,0 +1,15 @@
+# Links that broke one after another left a job with one worker
+
+Bug 150, a lead of the audit of `bdc434ae`.
+
+**How it showed.** On 20 workers, with one brief timeout on some link every 20 s, a job that needed under half of its time bound failed at it.
+
+**Cause.** A timeout excludes one end of its link for 10 min, and such exclusions had no limit. They added up, although the links had healed.
+
+**Fix.** While fewer than half of the workers are usable, the oldest of these exclusions ends once it has lasted 1 min. That time doubles whenever the
+same worker is excluded again, so a link that stays broken is tried ever more rarely.
+
+**Test.** `links_that_break_one_after_another_leave_a_job_half_of_its_workers` in `crates/control/scheduler/tests/faults/exclusions.rs`.
+
+**Cost.** If most workers really cannot reach each other, a job meets a few more timeouts. A job still fails at its bound if the faults follow the
+leader, and replace it more often than a task can end: in the simulator, with an election every 10 s for 90 min.
