@@ -18,3 +18,7 @@ no replicas, so a job still fails at its time bound if every worker loses them f
 `jobs_succeed_while_every_worker_keeps_losing_runs` in `tools/sim/tests/seeds.rs`.
 
 **Cost.** If every disk corrupts every run, a job fails at its time bound, and not after 24 losses of one run.
+
+**Two faulty readers put the blame on every holder.** With 7 of 15 workers that found every run corrupt, the job failed at its time bound. If only a
+minority reports losses, a worker that reports four in a row, on several holders, is now excluded and its reports are forgotten. That can exclude a
+healthy reader of a job's last task for a minute. The test is `a_minority_that_finds_every_run_corrupt_does_not_fail_the_job`.

@@ -158,9 +158,27 @@ impl ExclusionTracker {
         &self.lost_runs
     }
 
-    /// Returns the exclusion of a worker that loses far more runs than most, if there is one.
+    /// Records that an attempt that began at `started` has read all of its runs.
+    pub fn record_read(&mut self, reader: WorkerIdx, started: Duration) {
+        self.lost_runs.record_read(reader, started);
+    }
+
+    /// Returns the exclusion of a worker that can read no runs, or that loses far more than most, if there is one.
     pub fn check_lost_runs(&mut self, workers: &Workers, now: Duration) -> Option<Exclusion> {
         self.lost_runs.expire(now);
+        if has_room_for_exclusion(workers)
+            && let Some(LostRun { reader: worker, error, .. }) = self.lost_runs.faulty_reader(workers)
+        {
+            let worker = *worker;
+            let reason = format!("it keeps failing to read runs, and most workers do not: {error}");
+            self.lost_runs.forget_reports_of(worker);
+            return Some(Exclusion {
+                worker,
+                state: WorkerState::Excluded,
+                reason,
+                evidence: Evidence::RepeatedFailures,
+            });
+        }
         let worker = self.lost_runs.outlier(workers, now)?;
         let losses = self.lost_runs.of(worker);
         Some(Exclusion {

@@ -184,6 +184,9 @@ impl FaultTracker {
                 || attempt.replicas.contains(&execution.workers[peer].id)
         };
         self.exclusions.record_success(worker, attempt.started, reached);
+        if !execution.graph[task.stage].is_map() {
+            self.exclusions.record_read(worker, attempt.started);
+        }
     }
 
     /// Records that a task's output from `worker` has been accepted, and excludes the workers that could not run it.

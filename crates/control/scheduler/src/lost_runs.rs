@@ -4,6 +4,9 @@
 //! second worker has reported a loss there, only the holder is blamed. Its successes do not clear it, because a run
 //! that it has just made may be lost as well.
 //!
+//! Several readers can be at fault too. So if only a minority of the workers reports losses, one that keeps finding them on
+//! different holders, and never reads its input, is excluded. Its reports are then forgotten.
+//!
 //! If most workers lose runs, excluding some would only slow the job, and so give its runs more time to be lost. Only a
 //! worker that loses far more than the median is excluded.
 
@@ -18,6 +21,8 @@ const WINDOW: Duration = Duration::from_secs(120);
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// The runs must be of different tasks, since one task's output may be unreadable wherever it is made.
 const MIN_LOST_TASKS: usize = 3;
+/// A reader may be at fault once it has reported this many losses in a row.
+const MIN_REPORTS_OF_FAULTY_READER: usize = 4;
 
 #[derive(Debug)]
 pub struct LostRun {
@@ -31,6 +36,8 @@ pub struct LostRun {
 pub struct LostRuns {
     /// Each holder's recent losses, oldest first.
     recent: BTreeMap<WorkerIdx, Vec<LostRun>>,
+    /// When each worker began its latest attempt that has read all of its runs.
+    last_reads: BTreeMap<WorkerIdx, Duration>,
 }
 
 impl LostRuns {
@@ -47,6 +54,33 @@ impl LostRuns {
 
     pub fn forget_recent(&mut self, holder: WorkerIdx) {
         self.recent.remove(&holder);
+    }
+
+    pub fn record_read(&mut self, reader: WorkerIdx, at: Duration) {
+        self.last_reads.insert(reader, at);
+    }
+
+    pub fn forget_reports_of(&mut self, reader: WorkerIdx) {
+        self.recent.retain(|_, losses| {
+            losses.retain(|lost| lost.reader != reader);
+            !losses.is_empty()
+        });
+    }
+
+    /// Returns a usable worker that seems to be the cause of the losses that it reports, with one of them.
+    pub fn faulty_reader(&self, workers: &Workers) -> Option<&LostRun> {
+        let mut reports = BTreeMap::<WorkerIdx, Vec<(WorkerIdx, &LostRun)>>::new();
+        for (&holder, losses) in &self.recent {
+            for lost in losses.iter().filter(|lost| workers[lost.reader].is_usable()) {
+                let is_since_last_read = self.last_reads.get(&lost.reader).is_none_or(|&read| lost.at > read);
+                reports.entry(lost.reader).or_default().extend(is_since_last_read.then_some((holder, lost)));
+            }
+        }
+        let in_a_row = reports.values().find(|in_a_row| {
+            in_a_row.len() >= MIN_REPORTS_OF_FAULTY_READER
+                && in_a_row.iter().any(|&(holder, _)| holder != in_a_row[0].0)
+        })?;
+        (2 * reports.len() < workers.usable().count()).then_some(in_a_row[0].1)
     }
 
     /// Returns a worker's recent losses, oldest first.

@@ -174,6 +174,33 @@ fn a_job_fails_soon_when_nearly_every_disk_is_full() {
     assert_eq!(failure.message, "tasks keep failing on 90 of 100 workers: no space left");
 }
 
+/// A worker whose memory or network card is faulty finds the runs of every other worker corrupt.
+#[test]
+fn a_minority_that_finds_every_run_corrupt_does_not_fail_the_job() {
+    for (workers, faulty) in [(3, 1), (5, 2), (9, 2), (9, 4), (15, 3), (15, 7), (31, 10), (31, 15)] {
+        let members = members(workers);
+        let mut script = Script::with_members(&members);
+        while script.scheduler.outcome().is_none() {
+            let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
+            script.advance(Duration::from_secs(1));
+            for (worker, task) in tasks {
+                let runs = task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run)));
+                let runs = Vec::from_iter(runs.filter(|&(holder, _)| holder != worker));
+                if worker.0 < faulty && !runs.is_empty() {
+                    let (holder, run) = runs[task.attempt.serial as usize % runs.len()];
+                    let error = TaskError::RunLost { holder, run, detail: "wrong checksum".into() };
+                    script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
+                } else {
+                    script.succeed(worker, &task);
+                }
+            }
+        }
+        let outcome = script.scheduler.outcome().unwrap();
+
+        assert!(outcome.is_ok(), "{faulty} of {workers}: {outcome:?}");
+    }
+}
+
 /// Each of the faulty workers loses two of every three runs that it makes, so some of their readers succeed.
 #[test]
 fn a_minority_that_keeps_losing_runs_is_excluded_and_its_readers_are_not() {
