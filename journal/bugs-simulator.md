@@ -82,7 +82,9 @@ a job because most workers keep failing, which seed 17161380 triggered with two 
 **A leader that could not receive gave up on an upload.** In seed 2159484 the leader heard nothing for 10 s, which is too short for it to be sure to step down,
 and refused an upload whose holders had not answered. The checker already allowed that when broken links keep the holders from the leader, and for a while allowed it for a one-way partition too,
 and for a leader that had been replaced since. Both excuses have been removed. That seed no longer takes this path, nor did any of 9,726 with only
-one-way partitions or only broken links. The real client [starts such an upload again](bug-upload-fails-when-holders-die.md), which the simulated one does not.
+one-way partitions or only broken links. The real client [starts such an upload again](bug-upload-fails-when-holders-die.md).
+In seed 32000144 a leader with broken links gave an upload up, and its successor sent the refusal. The real client did not start again then, and now does. So does
+the simulated one, only in that case, and its last attempt has no such excuse.
 
 **A corrupt replica was taken for a leak.** In seed 2143298, faults corrupted all three replicas of a file, one of them on the target of an unfinished move. The
 target kept it, which is right, since `recover` can join the intact pages of damaged replicas. The checker now allows that while no intact replica exists.

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, ReadTarget, ReaderId,
-    UploadRequest,
+    UploadRequest, is_upload_given_up,
 };
 use tidewater_types::{ByteCount, Failure, JobId, JobState, SaveMode, StoredFile, TableManifest, WorkerId};
 
@@ -22,6 +22,8 @@ pub const TABLES: [&str; 2] = ["routes", "depots"];
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A deposed leader keeps renewing leases until it learns that it was deposed.
 const LEASE_MARGIN: Duration = Duration::from_secs(5);
+/// The real client uploads a table this often.
+const MAX_UPLOAD_ATTEMPTS: u32 = 3;
 
 pub struct Client {
     sim: Sim,
@@ -193,7 +195,7 @@ impl Client {
     fn refused(&self, change: ChangeId, failure: &Failure, is_expected: bool) {
         let mut world = self.sim.world();
         world.recorder.count("requests refused", failure);
-        if self.deliveries == 1 {
+        if self.deliveries == 1 || is_upload_given_up(failure) {
             world.checker().record_no_effect(change, "it was refused");
         }
         if !is_expected && !world.may_have_lost_majority() {
@@ -303,6 +305,16 @@ impl Client {
     }
 
     pub async fn upload(&mut self, table: &str) {
+        for attempt in 1..=MAX_UPLOAD_ATTEMPTS {
+            if !self.try_upload(table, attempt < MAX_UPLOAD_ATTEMPTS).await {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether the upload must start again, because a leader that could not reach its holders gave it up and has
+    /// been replaced since.
+    async fn try_upload(&mut self, table: &str, may_start_again: bool) -> bool {
         let as_of = self.as_of().await;
         let (id, count) = {
             let world = &mut *self.sim.world();
@@ -312,7 +324,7 @@ impl Client {
         let size = ByteCount(FILE_SIZE.0 * u64::from(count));
         let upload = UploadRequest { id, as_of, replicas: REPLICAS, size, first_file: 0, files: count };
         let ClientReply::Copysets(copysets) = self.request(ClientRequest::Upload(upload)).await else {
-            return;
+            return false;
         };
         let mut files = Vec::new();
         let mut contents = Vec::new();
@@ -323,12 +335,15 @@ impl Client {
         }
         // A client that dies here leaves files that the cluster must clean up.
         if self.sim.chance(0.1) {
-            return self.sim.world().recorder.count("uploads abandoned", id);
+            self.sim.world().recorder.count("uploads abandoned", id);
+            return false;
         }
         let change = self.sim.world().checker().begin_change(id, Some(table.into()), Some(contents));
         let is_whole = files.iter().all(|file| file.holders.len() >= 2);
         let copysets: Vec<_> = files.iter().map(|file| file.holders.clone()).collect();
         let manifest = TableManifest { schema: change.as_schema(), files };
+        let leader = |sim: &Sim| sim.with(|world| world.machines.leader().map(|(at, _)| at));
+        let first_leader = leader(&self.sim);
         match self
             .request(ClientRequest::Publish {
                 id,
@@ -342,17 +357,26 @@ impl Client {
             // Unlike a job, an upload cannot make a file again when its holders die.
             ClientReply::Refused(failure) => {
                 let has_lapsed = self.sim.now() >= began + LEASE_DURATION;
-                let is_under_replicated = |holders: &Vec<WorkerId>| {
+                let lacked_holders = |leader| {
                     let world = self.sim.world();
-                    holders.iter().filter(|&&holder| !world.was_silenced_since(holder, began)).count() < 2
+                    let is_heard = |holder: &&WorkerId| !world.was_silenced_since(**holder, leader, began);
+                    copysets.iter().any(|holders| holders.iter().filter(is_heard).count() < 2)
                 };
-                self.refused(change, &failure, has_lapsed || copysets.iter().any(is_under_replicated));
+                let is_expected = has_lapsed || lacked_holders(leader(&self.sim));
+                let was_cut_off = first_leader.is_some() && lacked_holders(first_leader);
+                if !is_expected && was_cut_off && may_start_again && is_upload_given_up(&failure) {
+                    self.sim.world().recorder.count("uploads started again", id);
+                    self.sim.world().checker().record_no_effect(change, "it was given up");
+                    return true;
+                }
+                self.refused(change, &failure, is_expected);
             }
             _ => {
                 self.sim.world().recorder.count("uploads published", format_args!("{change:?} to {table}"));
                 self.sim.world().checker().record_effect(change);
             }
         }
+        false
     }
 
     /// Stores a file, and lists the holders that took a replica. If they are too few, the cluster must refuse

@@ -489,9 +489,9 @@ impl World {
         self.scenario.profile == FaultProfile::MajorityFaults && !self.faults.are_over
     }
 
-    /// Whether a fault may have kept this worker from answering the leader since `time`.
-    pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
-        let (at, leader) = (self.machine_of[&worker], self.machines.leader().map(|(at, _)| at));
+    /// Whether a fault may have kept this worker from answering the machine of a `leader` since `time`.
+    pub fn was_silenced_since(&self, worker: WorkerId, leader: Option<usize>, time: Duration) -> bool {
+        let at = self.machine_of[&worker];
         self.scenario.poison.is_some()
             || self.faults.silences.iter().any(|Silence { silenced, towards, ended }| {
                 let is_felt =

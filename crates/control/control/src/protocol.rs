@@ -289,3 +289,9 @@ pub fn is_queue_full(refusal: &Failure) -> bool {
 pub fn is_short_of_disk(refusal: &Failure) -> bool {
     refusal.kind == FailureKind::Refused && refusal.message.starts_with("this needs about")
 }
+
+/// Whether a [`ClientRequest::Publish`] was refused because the log has ended its upload unpublished, so that no earlier
+/// try can take effect either. The start of the message must stay the same in every release.
+pub fn is_upload_given_up(refusal: &Failure) -> bool {
+    refusal.kind == FailureKind::Faults && refusal.message.starts_with("the commit was given up")
+}

@@ -19,7 +19,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_control::protocol::{
     ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, REQUEST_TIMEOUT, WATCH_TIMEOUT,
-    WorkerLiveness,
+    WorkerLiveness, is_upload_given_up,
 };
 use tidewater_rpc::{Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity};
 use tidewater_types::format::FormatVersion;
@@ -165,7 +165,9 @@ impl LeaderClient {
     pub async fn change(&self, request: &ClientRequest) -> Result<ClientReply> {
         let mut is_in_doubt = false;
         match self.call_noting_doubt(request, &mut is_in_doubt).await {
-            Err(Error::Failed(refusal)) if is_in_doubt => Err(Error::RetryRefused(refusal)),
+            Err(Error::Failed(refusal)) if is_in_doubt && !is_upload_given_up(&refusal) => {
+                Err(Error::RetryRefused(refusal))
+            }
             outcome => outcome,
         }
     }

@@ -209,9 +209,11 @@ impl Jobs {
         self.others.iter().rev().chain(self.named.iter().rev()).find(|entry| entry.id == id)
     }
 
-    /// Returns the outcome of an upload that is no longer open.
+    /// Returns the outcome of an upload that is no longer open. See [`crate::protocol::is_upload_given_up`].
     pub fn published(&self, id: JobId) -> Result<(), Failure> {
-        if self.outcome(id) == Some(Ok(())) { Ok(()) } else { Err(upload_ended(id)) }
+        let given_up =
+            |_| Failure::new(FailureKind::Faults, format!("the commit was given up: {}", upload_ended(id)));
+        self.outcome(id).ok_or_else(|| upload_ended(id))?.map_err(given_up)
     }
 
     /// Whether this job or upload may yet publish files.

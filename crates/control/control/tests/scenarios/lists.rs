@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tidewater_control::protocol::{
     ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, MAX_MESSAGE_BYTES, ReadTarget, is_queue_full,
+    is_upload_given_up,
 };
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::encode_oldest;
-use tidewater_types::{ByteCount, FileLocation, InputFile, JobPlan, JobReport, JobState, SaveMode};
+use tidewater_types::{ByteCount, FileLocation, InputFile, JobId, JobPlan, JobReport, JobState, SaveMode};
 
 use crate::client::{READER, plan};
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -288,4 +289,16 @@ fn insert_until_refused(mut cluster: TestCluster) {
     assert!(cluster.report(ClientRequest::Job(job)).error.unwrap().message.contains("too many files"));
     assert_eq!(cluster.open("totals").unwrap().1.files.len(), files);
     cluster.put("totals", 1);
+}
+
+#[test]
+fn only_an_upload_that_is_remembered_as_unpublished_counts_as_given_up() {
+    let mut cluster = TestCluster::new(3);
+    let (id, manifest) = cluster.upload(1);
+    cluster.request(ClientRequest::Abandon(id));
+    let is_given_up = |id| match cluster.publish(id, "scans", manifest.clone()) {
+        ClientReply::Refused(refusal) => is_upload_given_up(&refusal),
+        reply => panic!("{reply:?}"),
+    };
+    assert_eq!([id, JobId(1)].map(is_given_up), [true, false]);
 }

@@ -95,3 +95,34 @@ fn an_upload_outlasts_holders_that_are_back_when_its_client_hears_the_refusal() 
     runtime.block_on(upload).unwrap();
     machines.check_rows("t", 1000);
 }
+
+#[test]
+fn an_upload_outlasts_two_holders_and_the_leader_that_was_sent_its_commit() {
+    let machines = Machines::start(&["a", "b", "c", "d", "e", "f", "g"]);
+    let path = machines.numbers(1000);
+    let runtime = Runtime::new().unwrap();
+    let client = connect(&machines, &runtime);
+    let status = runtime.block_on(client.cluster()).unwrap();
+    let leader = &status.workers.iter().find(|worker| worker.member.id == status.leader).unwrap().member;
+    let leader = machines.addresses.iter().position(|address| *address == leader.address).unwrap();
+    let machines = RefCell::new(machines);
+    let killed = Once::new();
+    let kill_two_holders = |_, _| {
+        killed.call_once(|| {
+            let mut machines = machines.borrow_mut();
+            let holds = |&worker: &usize| !names_in(machines.data(worker).join("files")).is_empty();
+            let holders = Vec::from_iter((0..7).filter(|&worker| worker != leader).filter(holds));
+            holders[..2].iter().for_each(|&worker| machines.kill(worker));
+        })
+    };
+    let destination = OutputDestination::new(Some("t".into()), 3);
+    let mut upload = std::pin::pin!(upload_files(&client, destination, &path, kill_two_holders));
+    let mut run_for = |time| assert!(runtime.block_on(async { timeout(time, &mut upload).await }).is_err());
+    while !killed.is_completed() {
+        run_for(Duration::from_millis(100));
+    }
+    run_for(Duration::from_millis(500));
+    machines.borrow_mut().kill(leader);
+    runtime.block_on(upload).unwrap();
+    machines.borrow().check_rows("t", 1000);
+}
