@@ -12,3 +12,7 @@ falls as the cores rise. The planner chose its median worker by the cap too.
 **Test.** `a_worker_whose_cores_leave_each_task_less_memory_cannot_fail_a_job` in `crates/control/scheduler/tests/faults/exclusions.rs`.
 
 **Cost.** None.
+
+**A smaller cap no longer counted.** Workers with a smaller cap and fewer cores ranked above the others, and could fail a task that those can run with
+borrowed memory. A worker is now blamed if it is below most in either measure. The test is
+`workers_with_a_smaller_cap_and_fewer_cores_cannot_fail_a_job`.

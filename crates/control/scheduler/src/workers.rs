@@ -298,9 +298,12 @@ impl Workers {
         self.iter().filter(|worker| worker.failure_domain.is_some())
     }
 
+    /// Either measure can fail a task that most workers can run, because a task may borrow from the rest of the cap.
     pub fn has_less_memory_than_most(&self, worker: WorkerIdx) -> bool {
-        2 * self.members().filter(|other| other.memory > self[worker].memory).count()
-            >= self.members().count()
+        let (task, cap) = self[worker].memory;
+        let with_more_for_a_task = self.members().filter(|other| other.memory.0 > task).count();
+        let with_larger_cap = self.members().filter(|other| other.memory.1 > cap).count();
+        2 * with_more_for_a_task.max(with_larger_cap) >= self.members().count()
     }
 
     /// Makes a worker a suspect, and returns whether it did. A job suspects each worker at most once.

@@ -99,6 +99,18 @@ fn a_worker_whose_cores_leave_each_task_less_memory_cannot_fail_a_job() {
     }
 }
 
+/// The others have less memory for each task, but they can lend one task the memory of all their slots.
+#[test]
+fn workers_with_a_smaller_cap_and_fewer_cores_cannot_fail_a_job() {
+    let mut members = members(5);
+    members.iter_mut().for_each(|member| (member.memory, member.cores) = (ByteCount::mib(256), 4));
+    members[..2].iter_mut().for_each(|member| (member.memory, member.cores) = (ByteCount::mib(128), 1));
+    for error in [TaskError::Fatal(Failure::data("too wide")), TaskError::Crashed(Failure::data("too wide"))]
+    {
+        assert_eq!(excluded(&run(&members, |id, _| (id < 2).then(|| error.clone())).unwrap()), [0, 1]);
+    }
+}
+
 #[test]
 fn one_connection_reset_during_a_long_attempt_excludes_nobody() {
     let mut script = Script::new();
