@@ -226,6 +226,19 @@ mod tests {
     }
 
     #[test]
+    fn only_temporary_files_must_leave_the_reserve_free() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = DirectFile::create(&folder.path().join("file")).unwrap();
+        let page = PageBuffer::new(ALIGN);
+        reserve_disk(1);
+        file.write_temporary(0, &page).unwrap();
+        reserve_disk(u64::MAX / 2);
+        assert_eq!(file.write_temporary(0, &page).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        file.write(0, &page).unwrap();
+        reserve_disk(0);
+    }
+
+    #[test]
     fn a_short_read_is_not_the_end_of_the_file() {
         let file: Vec<u8> = (0..30_000u32).map(|n| (n % 251) as u8).collect();
         for (max_read, is_direct) in [(1, false), (1000, false), (5000, false), (ALIGN, true), (5000, true)] {
