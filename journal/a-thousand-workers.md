@@ -92,3 +92,18 @@ In the last row, at least seven healthy workers were suspected over the two nigh
 job's own by 1.5–1.8 s. In two later clean runs nobody was suspected, planning and submitting took 0.3 s, and the client
 exited 0.1 and 0.7 s after the job's end was proposed. What makes that vary was not found. The median transfer, 152 KiB,
 misses 256 KiB, since each worker has only 11 MB of input.
+
+## The rollup of 40 TB under the limits of 0.2.1
+
+Release 0.2.1 limits a job's tasks, and counts the finished ones. Each plan below is from `EXPLAIN` with `--input-size 40TB --cores 4`, and a sample table of
+4 million rows. [The simulator](simulator.md) was then changed for the occasion, to submit one job of that shape to such a cluster and to lose ten workers 3 s into
+it. Its tasks move no data, and it splits none, so this checks admission, scheduling and the result, and not memory or time.
+
+| Workers | Splits | Tasks | Limit on tasks | Disk | In the simulator |
+|---|---|---|---|---|---|
+| 800 of 64 MiB | 91,226 of 418 MiB | 423,123 | 524,288 | 34.5 TiB | Accepted, and exact |
+| 1,000 of 64 MiB | 93,656 of 407 MiB | 436,677 | 524,288 | 34.7 TiB | Accepted, and exact |
+| 800 of 16 GB | 76,705 of 497 MiB | 99,389 | 125 million | 17.3 TiB | Accepted, and stopped unfinished after 12 min of real time. Exact with 799 ranges in place of 22,372 |
+| 1,000 of 16 GB | 95,905 of 398 MiB | 206,159 | 125 million | 34.5 TiB | Accepted, and exact |
+
+The third plan is a direct exchange, so each of its ranges reads all 76,705 runs. Release 0.2.0 planned 298,024 splits for 64 MiB, and the same as now for 16 GB.

@@ -14,3 +14,6 @@ twice the bound plus 1 h in all. A job that reaches this limit says how long it 
 `crates/control/control/tests/scenarios/jobs.rs`.
 
 **Cost.** A job that would fail at its bound in any case does so later if it shares the slots.
+
+One of those four seeds still fails at its bound. Its job runs alone, its tasks read less than the 1 MiB/s that the bound assumes, and 7 of its 15 workers keep
+losing their links, so that it maps each split twice.

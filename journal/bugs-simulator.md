@@ -97,3 +97,6 @@ withdraws that request before it commits the result, and waits if a change of th
 **The simulator never inserted, and its backups were only seconds old.** So it missed that a compaction erased inserts, and that an old disk voted
 once the other disks had been replaced. Two further kinds of scenario now cover those. Without the fixes, 813 of 1,000 seeds with inserts lost a
 confirmed one, and 20 of 600 seeds with old backups broke a promise. With them, 6,000 seeds of each kind pass. No backup is from a cluster of one.
+
+**Seeds 32,000,000 to 32,020,000** ran before the release of 0.2.1. Only 32000144 failed, as described above, and all of them pass since its fix. So do about 5,500 further
+seeds of `jobs_end_while_one_minority_after_another_fails`, and its seeds 9331 and 15125.
