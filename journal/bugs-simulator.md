@@ -82,7 +82,9 @@ a job because most workers keep failing, which seed 17161380 triggered with two 
 **A leader that could not receive gave up on an upload.** In seed 2159484 the leader heard nothing for 10 s, which is too short for it to be sure to step down,
 and refused an upload whose holders had not answered. The checker already allowed that when broken links keep the holders from the leader, and for a while allowed it for a one-way partition too,
 and for a leader that had been replaced since. Both excuses have been removed. That seed no longer takes this path, nor did any of 9,726 with only
-one-way partitions or only broken links. The real client [starts such an upload again](bug-upload-fails-when-holders-die.md), which the simulated one does not.
+one-way partitions or only broken links. The real client [starts such an upload again](bug-upload-fails-when-holders-die.md).
+In seed 32000144 a leader with broken links gave an upload up, and its successor sent the refusal. The real client did not start again then, and now does. So does
+the simulated one, only in that case, and its last attempt has no such excuse.
 
 **A corrupt replica was taken for a leak.** In seed 2143298, faults corrupted all three replicas of a file, one of them on the target of an unfinished move. The
 target kept it, which is right, since `recover` can join the intact pages of damaged replicas. The checker now allows that while no intact replica exists.
@@ -95,3 +97,6 @@ withdraws that request before it commits the result, and waits if a change of th
 **The simulator never inserted, and its backups were only seconds old.** So it missed that a compaction erased inserts, and that an old disk voted
 once the other disks had been replaced. Two further kinds of scenario now cover those. Without the fixes, 813 of 1,000 seeds with inserts lost a
 confirmed one, and 20 of 600 seeds with old backups broke a promise. With them, 6,000 seeds of each kind pass. No backup is from a cluster of one.
+
+**Seeds 32,000,000 to 32,020,000** ran before the release of 0.2.1. Only 32000144 failed, as described above, and all of them pass since its fix. So do about 5,500 further
+seeds of `jobs_end_while_one_minority_after_another_fails`, and its seeds 9331 and 15125.

@@ -184,6 +184,9 @@ impl FaultTracker {
                 || attempt.replicas.contains(&execution.workers[peer].id)
         };
         self.exclusions.record_success(worker, attempt.started, reached);
+        if !execution.graph[task.stage].is_map() {
+            self.exclusions.record_read(worker, attempt.started);
+        }
     }
 
     /// Records that a task's output from `worker` has been accepted, and excludes the workers that could not run it.
@@ -525,6 +528,7 @@ impl FaultTracker {
 
     /// Uses excluded workers again when their time is up, or when no other worker is left.
     fn end_exclusions(&mut self, execution: &mut Execution, now: Duration) {
+        self.exclusions.shorten_if_most_are_excluded(&execution.workers, now);
         let is_none_usable = execution.workers.usable().next().is_none();
         let over = self.exclusions.current().filter(|&(_, until, _)| is_none_usable || now >= until);
         for worker in over.map(|(worker, ..)| worker).collect::<Vec<_>>() {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tidewater_control::protocol::{
     ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, MAX_MESSAGE_BYTES, ReadTarget, is_queue_full,
+    is_upload_given_up,
 };
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::encode_oldest;
-use tidewater_types::{ByteCount, FileLocation, InputFile, SaveMode};
+use tidewater_types::{ByteCount, FileLocation, InputFile, JobId, JobPlan, JobReport, JobState, SaveMode};
 
 use crate::client::{READER, plan};
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -160,6 +161,70 @@ fn a_job_that_waits_for_room_is_overtaken_only_by_small_plans() {
     assert_eq!(cluster.request(ClientRequest::Submit(tight)), ClientReply::Done);
 }
 
+/// A submission names a cluster table, and the catalog adds the list of its files to the plan.
+#[test]
+fn the_files_of_a_cluster_table_count_towards_a_waiting_plan() {
+    let mut cluster = TestCluster::new(3);
+    let (id, mut manifest) = cluster.upload(4096);
+    manifest.files.extend((0..3).flat_map(|_| cluster.upload(4096).1.files));
+    assert_eq!(cluster.publish(id, "scans", manifest), ClientReply::Done);
+    let mut scan = cluster.submission(plan(1, 1000, None));
+    scan.plan.inputs[0].files = Default::default();
+    scan.reads = vec![Some(cluster.open("scans").unwrap().0)];
+    let tight = JobPlan { room_for_plans: ByteCount(128 << 10), ..plan(10_000, 1000, None) };
+    let first = cluster.submit(tight.clone());
+    let second = cluster.submission(tight);
+    assert_ne!(cluster.request(ClientRequest::Submit(scan.clone())), ClientReply::Done);
+    assert_ne!(
+        cluster.request(ClientRequest::Submit(second)),
+        ClientReply::Done,
+        "it has overtaken the scan"
+    );
+    cluster.request(ClientRequest::Cancel(first));
+    assert_eq!(cluster.request(ClientRequest::Submit(scan)), ClientReply::Done);
+}
+
+/// Runs a job whose every task tolerates only so many plans, while a client keeps submitting jobs with large ones.
+fn run_beside_large_plans(tolerated: ByteCount) -> JobReport {
+    let mut cluster = TestCluster::new(3);
+    let mut large = plan(3, 10_000, None);
+    large.physical_plan = vec![0; 400 << 10].into();
+    let first = cluster.submit(large.clone());
+    let submission = cluster.submission(plan(30, 2000, None));
+    cluster.tolerated_plans.insert(submission.id, tolerated);
+    assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+    let mut latest = first;
+    for _ in 0..120 {
+        cluster.run_for(SECOND);
+        if cluster.report(ClientRequest::Job(latest)).state == JobState::Succeeded {
+            let next = cluster.submission(large.clone());
+            if cluster.request(ClientRequest::Submit(next.clone())) == ClientReply::Done {
+                latest = next.id;
+            }
+        }
+    }
+    assert_ne!(latest, first, "large plans are accepted again");
+    cluster.report(ClientRequest::Job(submission.id))
+}
+
+#[test]
+fn a_job_that_has_waited_for_memory_keeps_it_until_it_ends() {
+    assert_eq!(run_beside_large_plans(ByteCount(200 << 10)).state, JobState::Succeeded);
+    assert!(run_beside_large_plans(ByteCount(0)).error.unwrap().message.contains("too large"));
+}
+
+#[test]
+fn a_job_waits_for_the_memory_that_the_finished_tasks_of_another_take() {
+    let mut cluster = TestCluster::new(1);
+    let many = cluster.submit(plan(5000, 1, None));
+    cluster.run_until(60 * SECOND, |cluster| cluster.started.len() > 3000);
+    let submission = cluster.submission(plan(4, 10, None));
+    cluster.tolerated_plans.insert(submission.id, ByteCount(200 << 10));
+    assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+    cluster.finish(submission.id);
+    cluster.finish(many);
+}
+
 #[test]
 fn tasks_leave_room_for_the_records_of_finished_tasks() {
     let mut cluster = TestCluster::new(1);
@@ -224,4 +289,16 @@ fn insert_until_refused(mut cluster: TestCluster) {
     assert!(cluster.report(ClientRequest::Job(job)).error.unwrap().message.contains("too many files"));
     assert_eq!(cluster.open("totals").unwrap().1.files.len(), files);
     cluster.put("totals", 1);
+}
+
+#[test]
+fn only_an_upload_that_is_remembered_as_unpublished_counts_as_given_up() {
+    let mut cluster = TestCluster::new(3);
+    let (id, manifest) = cluster.upload(1);
+    cluster.request(ClientRequest::Abandon(id));
+    let is_given_up = |id| match cluster.publish(id, "scans", manifest.clone()) {
+        ClientReply::Refused(refusal) => is_upload_given_up(&refusal),
+        reply => panic!("{reply:?}"),
+    };
+    assert_eq!([id, JobId(1)].map(is_given_up), [true, false]);
 }

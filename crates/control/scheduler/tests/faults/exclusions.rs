@@ -7,6 +7,7 @@ use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, Member, TaskDescription, TaskError, WorkerId};
 
 use crate::common::{exchange, member, plan, table};
+use crate::external_table;
 use crate::slow::Script;
 
 fn members(count: u64) -> Vec<Member> {
@@ -98,6 +99,18 @@ fn a_worker_whose_cores_leave_each_task_less_memory_cannot_fail_a_job() {
     }
 }
 
+/// The others have less memory for each task, but they can lend one task the memory of all their slots.
+#[test]
+fn workers_with_a_smaller_cap_and_fewer_cores_cannot_fail_a_job() {
+    let mut members = members(5);
+    members.iter_mut().for_each(|member| (member.memory, member.cores) = (ByteCount::mib(256), 4));
+    members[..2].iter_mut().for_each(|member| (member.memory, member.cores) = (ByteCount::mib(128), 1));
+    for error in [TaskError::Fatal(Failure::data("too wide")), TaskError::Crashed(Failure::data("too wide"))]
+    {
+        assert_eq!(excluded(&run(&members, |id, _| (id < 2).then(|| error.clone())).unwrap()), [0, 1]);
+    }
+}
+
 #[test]
 fn one_connection_reset_during_a_long_attempt_excludes_nobody() {
     let mut script = Script::new();
@@ -173,6 +186,33 @@ fn a_job_fails_soon_when_nearly_every_disk_is_full() {
     assert_eq!(failure.message, "tasks keep failing on 90 of 100 workers: no space left");
 }
 
+/// A worker whose memory or network card is faulty finds the runs of every other worker corrupt.
+#[test]
+fn a_minority_that_finds_every_run_corrupt_does_not_fail_the_job() {
+    for (workers, faulty) in [(3, 1), (5, 2), (9, 2), (9, 4), (15, 3), (15, 7), (31, 10), (31, 15)] {
+        let members = members(workers);
+        let mut script = Script::with_members(&members);
+        while script.scheduler.outcome().is_none() {
+            let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
+            script.advance(Duration::from_secs(1));
+            for (worker, task) in tasks {
+                let runs = task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run)));
+                let runs = Vec::from_iter(runs.filter(|&(holder, _)| holder != worker));
+                if worker.0 < faulty && !runs.is_empty() {
+                    let (holder, run) = runs[task.attempt.serial as usize % runs.len()];
+                    let error = TaskError::RunLost { holder, run, detail: "wrong checksum".into() };
+                    script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
+                } else {
+                    script.succeed(worker, &task);
+                }
+            }
+        }
+        let outcome = script.scheduler.outcome().unwrap();
+
+        assert!(outcome.is_ok(), "{faulty} of {workers}: {outcome:?}");
+    }
+}
+
 /// Each of the faulty workers loses two of every three runs that it makes, so some of their readers succeed.
 #[test]
 fn a_minority_that_keeps_losing_runs_is_excluded_and_its_readers_are_not() {
@@ -223,4 +263,28 @@ fn a_map_task_whose_joins_multiply_its_rows_has_longer_to_end() {
     scheduler.tick(Duration::from_secs(1000));
     let mut actions = std::iter::from_fn(|| scheduler.poll_action());
     assert!(!actions.any(|action| matches!(action, SchedulerAction::Cancel(..))));
+}
+
+/// The job takes 400 s on all of its workers, which is under half of its bound. One link is broken at a time.
+#[test]
+fn links_that_break_one_after_another_leave_a_job_half_of_its_workers() {
+    let members = members(20);
+    let plan = plan(external_table(&members, 20), vec![exchange(4000, &[])]);
+    let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    let mut script = Script { scheduler, now: Duration::ZERO };
+    while script.scheduler.outcome().is_none() {
+        let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
+        script.advance(Duration::from_secs(2));
+        let mut is_link_broken = script.now.as_secs().is_multiple_of(20);
+        for (worker, task) in tasks {
+            match task.sources.iter().map(|source| source.holder).find(|&peer| peer != worker) {
+                Some(peer) if std::mem::take(&mut is_link_broken) => {
+                    let error = TaskError::Unresponsive { peer, detail: "no answer".into() };
+                    script.scheduler.attempt_failed(worker, task.attempt, error, script.now)
+                }
+                _ => script.succeed(worker, &task),
+            }
+        }
+    }
+    assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
 }

@@ -184,8 +184,8 @@ impl JobManager {
 
     /// Refuses a submission for now if the queue has no room for it. Its client then waits, and asks again.
     pub fn check_turn(&mut self, cx: &ControlContext, id: JobId, plan: PlanSize) -> Result<(), Failure> {
-        let is_job_held = self.running.values().any(|job| job.crowding.is_held());
-        self.waiters.check_turn(cx, id, plan, is_job_held)
+        let must_be_small = self.running.values().any(|job| job.crowding.keeps_large_plans_out());
+        self.waiters.check_turn(cx, id, plan, must_be_small)
     }
 
     /// Drops a job whose end has been committed.
@@ -319,6 +319,7 @@ impl JobManager {
         // A job that can start now is not overdue in the queue.
         self.admit(cx, sessions);
         self.release_held_jobs(cx);
+        self.extend_time_bounds(cx);
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
@@ -336,14 +337,19 @@ impl JobManager {
         }
     }
 
-    /// Records which jobs have less memory because of the others' plans.
+    /// Records which jobs have less memory because of the others' plans and finished tasks.
     fn record_crowds(&mut self, cx: &ControlContext) {
-        let all = cx.catalog.jobs.plan_bytes();
+        // A bare majority of the workers may have run all of a job's tasks.
+        let workers = cx.catalog.members.count() / 2 + 1;
+        let records = |job: &RunningJob| {
+            WorkerBudget::finished_tasks_as_plans(job.counts().attempts as usize / workers)
+        };
+        let all = cx.catalog.jobs.plan_bytes() + self.running.values().map(records).sum();
         let is_any = WorkerBudget::are_plans_charged(all);
         let Some(worker) = is_any.then(|| crowding::typical_worker(cx)).flatten() else { return };
         for (&id, job) in &mut self.running {
             let own = cx.catalog.jobs.open(id).map_or(0, |open| open.job.plan.len());
-            if crowding::is_crowded(worker, ByteCount(own as u64), all) {
+            if crowding::is_crowded(worker, ByteCount(own as u64) + records(job), all) {
                 job.crowding.record_crowd(cx.uptime);
             }
         }
@@ -354,12 +360,23 @@ impl JobManager {
         let mut is_futile = cx.catalog.jobs.all_open().nth(1).is_some()
             && self.running.values().all(|job| job.crowding.is_held());
         for job in self.running.values_mut().filter(|job| job.crowding.is_held()) {
-            job.schedule.extend_time_bound(job.crowding.time_held(cx.uptime));
             // An attempt that is still running has the smaller budget.
             if job.attempts == 0 && job.crowding.release(is_futile, cx.uptime) {
                 is_futile = false;
                 self.offers.extend(cx.catalog.members.iter().map(|member| member.id));
             }
+        }
+    }
+
+    /// A job's time bound assumes that it has the whole cluster, so its waits for other jobs count as queueing. The limit of
+    /// [`Admission::overdue`] includes them.
+    fn extend_time_bounds(&mut self, cx: &ControlContext) {
+        let all: usize = self.running.values().map(|job| job.attempts).sum();
+        for job in self.running.values_mut() {
+            if job.attempts < all && !job.crowding.is_held() && job.schedule.has_ready_tasks() {
+                job.time_behind_others += crate::TICK * (all - job.attempts) as u32 / all as u32;
+            }
+            job.schedule.extend_time_bound(job.time_lost_to_others(cx.uptime));
         }
     }
 
