@@ -7,8 +7,9 @@ reply then drops that source's rows from a task, and a changed log entry or list
 
 **Cause.** Blocks and replicas have checksums, but the messages around them had only TCP's, which has 16 bits and is computed again by every proxy.
 
-**Fix.** On a connection of format version 11 without TLS, each frame starts with a CRC-32 of the rest. A mismatch fails the connection, and the caller
-does what it does after any broken connection.
+**Fix.** On a connection of format version 11 without TLS, each frame has a CRC-32 between its length and its body. A mismatch fails the connection, and the caller
+does what it does after any broken connection. The length leaves the checksum out, and the checksum is read with the body. At first it was
+read with the length, so a server no longer reserved memory once it knew a size, and `a_slow_sender_loses_its_memory_to_a_waiting_one` never ended.
 
 **Test.** `a_flipped_bit_in_a_frame_is_an_error` in `crates/base/rpc/tests/connections/main.rs`.
 

@@ -5,7 +5,7 @@
 //! stalls, and give its buffer to another transfer.
 //!
 //! TCP's checksum misses some corruption, and a changed number still decodes. So from format version 11 on, a frame
-//! that TLS does not protect starts with a CRC-32 of the rest. Unframed bytes have checksums of their own.
+//! that TLS does not protect has a CRC-32 between its length and its body. Unframed bytes have checksums of their own.
 
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -50,8 +50,6 @@ pub struct Connection {
     received: TrafficMeter,
     ahead: [u8; READ_AHEAD_BYTES],
     unread: Range<usize>,
-    /// The checksum of the frame whose length was received last.
-    expected_checksum: Option<[u8; CHECKSUM_BYTES]>,
     /// This is set during a frame, and stays set if the call fails or is dropped. Such a connection cannot be
     /// reused.
     is_mid_frame: bool,
@@ -72,7 +70,6 @@ impl Connection {
             received,
             ahead: [0; READ_AHEAD_BYTES],
             unread: 0..0,
-            expected_checksum: None,
             is_mid_frame: false,
         }
     }
@@ -118,7 +115,7 @@ impl Connection {
     /// Sends the parts as one frame.
     pub async fn send(&mut self, parts: &[&[u8]]) -> Result<(), NetError> {
         let checksum: &[u8] = if self.has_checksums() { &checksum_of(parts) } else { &[] };
-        let size = checksum.len() + parts.iter().map(|part| part.len()).sum::<usize>();
+        let size: usize = parts.iter().map(|part| part.len()).sum();
         let oversize = |_| NetErrorKind::FrameTooLarge { size, limit: u32::MAX as usize }.with(self.peer());
         let length = u32::try_from(size).map_err(oversize)?.to_le_bytes();
         let framed: Vec<_> = [&length[..], checksum].into_iter().chain(parts.iter().copied()).collect();
@@ -162,6 +159,10 @@ impl Connection {
     }
 
     async fn receive_rest(&mut self, size: usize) -> Result<Bytes, NetError> {
+        let mut checksum = self.has_checksums().then_some([0; CHECKSUM_BYTES]);
+        if let Some(checksum) = &mut checksum {
+            self.fill(&mut &mut checksum[..]).await?;
+        }
         let frame: Bytes = if size <= HEAP_FRAME_BYTES {
             let mut frame = Vec::with_capacity(size);
             self.fill(&mut (&mut frame).limit(size)).await?;
@@ -171,7 +172,7 @@ impl Connection {
             self.fill(&mut &mut pages[..size]).await?;
             Bytes::from_owner(pages).slice(..size)
         };
-        if self.expected_checksum.is_some_and(|expected| expected != checksum_of(&[&frame])) {
+        if checksum.is_some_and(|expected| expected != checksum_of(&[&frame])) {
             return Err(NetErrorKind::CorruptFrame.with(self.peer()));
         }
         self.is_mid_frame = false;
@@ -308,18 +309,10 @@ impl Connection {
         self.watchdog.reset();
         self.read_ahead().await?;
         self.fill(&mut &mut length[..]).await?;
-        let checksum_bytes = if self.has_checksums() { CHECKSUM_BYTES } else { 0 };
-        let size = (u32::from_le_bytes(length) as usize).checked_sub(checksum_bytes);
-        let size = size.ok_or_else(|| NetErrorKind::CorruptFrame.with(self.peer()))?;
-        if size > limit {
-            return Err(NetErrorKind::FrameTooLarge { size, limit }.with(self.peer()));
+        match u32::from_le_bytes(length) as usize {
+            size if size > limit => Err(NetErrorKind::FrameTooLarge { size, limit }.with(self.peer())),
+            size => Ok(size),
         }
-        if self.has_checksums() {
-            let mut checksum = [0; CHECKSUM_BYTES];
-            self.fill(&mut &mut checksum[..]).await?;
-            self.expected_checksum = Some(checksum);
-        }
-        Ok(size)
     }
 
     async fn fill(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
