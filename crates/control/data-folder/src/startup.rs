@@ -58,7 +58,7 @@ pub fn open_log(
     runtime_dir: &Path,
     config: &mut ConsensusConfig,
 ) -> io::Result<(MarkedLog, Option<PersistentState>)> {
-    let mut contents = LogContents::read(&layout.log())?;
+    let mut contents = LogContents::read(&layout.log()).map_err(|error| explain_read_error(layout, error))?;
     if let Some(version) = contents.version.filter(|&version| version < config.build.formats.oldest) {
         return Err(io::Error::other(config.build.refusal(version)));
     }
@@ -116,6 +116,20 @@ pub fn open_log(
         }
     }
     Ok((log, contents.saved))
+}
+
+/// An I/O error is not taken for damage. It may pass, and may strike every worker at once, as when shared storage is
+/// offline. Cutting each log at the error would then lose commits that are intact.
+fn explain_read_error(layout: &DataFolderLayout, error: io::Error) -> io::Error {
+    if rustix::io::Errno::from_io_error(&error) != Some(rustix::io::Errno::IO) {
+        return error;
+    }
+    io::Error::other(format!(
+        "{} cannot be read: {error}. The log was left as it is, so start again once the disk works. If the error stays \
+         and a majority of the workers is up, move that file away, and this worker rejoins with --peers. Otherwise \
+         use `tidewater recover`",
+        layout.log().display()
+    ))
 }
 
 /// A cluster no longer calls the address of a worker that it has drained. If that worker was a founder, and is restarted
