@@ -245,7 +245,7 @@ class Checker:
             alive = [it["began"] for it in statuses if fault["at"] < it["began"] and it["at"] < fault["until"] and fault["worker"] not in it["down"]]
             seconds = max(alive, default=0) - fault["at"]
             self.measure("seconds for which a silent worker was not down", seconds)
-            if seconds > DEATH_BOUND_S + SLACK_S:
+            if seconds > DEATH_BOUND_S:
                 self.violation("Deaths", "a silent worker was declared dead late", fault["at"], f"{fault['worker']}, {seconds:.1f} s")
         for fault in (it for it in self.events["fault"] if it["kind"] == "slow processor" and it["until"] - it["at"] > 15):
             during = [it for it in statuses if fault["at"] < it["at"] < fault["until"]]

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::check::{DEATH_BOUND_MS, DEATH_SLACK_MS};
+use crate::check::DEATH_BOUND_MS;
 use crate::history::{Fault, HistoryEvent, Observation, WorkerEntry, now};
 use crate::testbed::{BitFlip, Signal, Testbed};
 use crate::wait_until;
@@ -20,6 +20,8 @@ use crate::workload::{CALL_TIMEOUT, CallRecorder, DEFAULT_COPIES, LEADER_TIMEOUT
 
 /// How long workers may take to come up again, replicas to be repaired, and files to be removed.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The nemesis waits this much longer than it should have to, in case the host is busy. No check allows for it.
+const BUSY_HOST_SLACK_MS: u64 = 2_000;
 /// This is long enough to detect a death that was not declared in time.
 const MIN_FAULT_DURATION: Duration = Duration::from_secs(8);
 /// A worker's grace period after SIGTERM, plus the second that it may take beyond that.
@@ -161,7 +163,7 @@ impl<'a> Nemesis<'a> {
             // time while they last.
             let mut missed = now() + DEATH_BOUND_MS;
             if episode.faults.iter().all(|fault| fault.makes_unreachable()) {
-                missed = missed.min(injected_at + DEATH_BOUND_MS + DEATH_SLACK_MS);
+                missed = missed.min(injected_at + DEATH_BOUND_MS + BUSY_HOST_SLACK_MS);
             }
             sleep(Duration::from_millis(missed.saturating_sub(now())));
         }
@@ -226,7 +228,7 @@ impl<'a> Nemesis<'a> {
                 workers: vec![worker.into()],
             })
         };
-        wait_until(STOP_TIMEOUT + Duration::from_millis(DEATH_SLACK_MS), || {
+        wait_until(STOP_TIMEOUT + Duration::from_millis(BUSY_HOST_SLACK_MS), || {
             let ended: Vec<_> =
                 machines.extract_if(.., |&mut it| testbed.has_ended(it).unwrap_or(true)).collect();
             outcome = ended.into_iter().try_for_each(|machine| gone(testbed.address(machine)));

@@ -12,7 +12,7 @@ use std::fmt;
 
 use self::jobs::RequestHistories;
 use self::outages::Outages;
-pub(crate) use self::timing::{DEATH_BOUND_MS, DEATH_SLACK_MS};
+pub(crate) use self::timing::DEATH_BOUND_MS;
 use crate::history::{HistoryEvent, Millis, Observation, Operation, RecordedCall};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -217,6 +217,7 @@ fn a_minority_stops_the_cluster() {
 #[test]
 fn a_death_is_declared_late_or_for_nothing() {
     expect(&[], 1, &[status(104, "up"), status(108, "down")]);
+    expect(&[Deaths], 1, &[status(106, "up")]);
     expect(&[Deaths], 1, &[status(108, "up")]);
     expect(&[Deaths], 1, &[status(108, "joining")]);
     expect(&[Deaths], 1, &[status(50, "down")]);

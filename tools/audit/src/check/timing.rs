@@ -7,8 +7,6 @@ use crate::history::{Exit, Millis, Operation, RecordedCall, RollupRequest};
 use crate::workload::{CALL_TIMEOUT, DEFAULT_COPIES, LEADER_TIMEOUT};
 
 pub const DEATH_BOUND_MS: Millis = 5_000;
-/// This allows for a host so busy that the leader itself has to wait for a core.
-pub const DEATH_SLACK_MS: Millis = 2_000;
 /// The time beyond its leader timeout that a client may take to start, notice that the leader is gone, and
 /// exit.
 const GIVING_UP_SLACK_MS: Millis = 7_000;
@@ -91,7 +89,7 @@ fn check_deaths(calls: &[&RecordedCall], outage: &Outage, report: &mut CheckRepo
         };
         let Some(&last) = calls.iter().rfind(shows_it_alive) else { continue };
         report.measure("time for which a silent worker was not shown as down, ms", last.began - injected.at);
-        if last.began - injected.at > DEATH_BOUND_MS + DEATH_SLACK_MS {
+        if last.began - injected.at > DEATH_BOUND_MS {
             let what = format!(
                 "{} was not yet down {} ms after it fell silent",
                 injected.worker,
