@@ -188,7 +188,12 @@ impl Catalog {
 
     /// Refuses if the tables would exceed their budget on the worker with the smallest memory cap.
     pub fn check_memory_budget(&self, more_files: usize) -> Result<(), Failure> {
-        self.check_footprint(self.tables.footprint(more_files))
+        self.check_memory_budget_without(ByteCount(0), more_files)
+    }
+
+    /// As [`Self::check_memory_budget`], once retired versions with the footprint `purged` have gone.
+    pub fn check_memory_budget_without(&self, purged: ByteCount, more_files: usize) -> Result<(), Failure> {
+        self.check_footprint(ByteCount(self.tables.footprint(more_files).0 - purged.0))
     }
 
     fn check_footprint(&self, footprint: ByteCount) -> Result<(), Failure> {
@@ -217,16 +222,31 @@ impl Catalog {
     }
 
     /// Refuses an unnamed result. Results have a little room beyond the budget, so that full tables can still be read.
-    pub fn check_room_for_result(&self, files: usize) -> Result<(), Failure> {
+    /// `purged` is the footprint of the retired versions that are taken to have gone.
+    pub fn check_room_for_result(&self, purged: ByteCount, files: usize) -> Result<(), Failure> {
         let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
         let added = self.tables.footprint(files).0 - self.tables.footprint(0).0;
         let results = self.tables.footprint_of(TableStatus::Unnamed).0 + added;
         if results <= room.0 / RESULT_RESERVE_DIVISOR
-            && self.tables.footprint_of(TableStatus::Retired) <= room
+            && self.tables.footprint_of(TableStatus::Retired).0 - purged.0 <= room.0
         {
             return Ok(());
         }
-        self.check_memory_budget(files)
+        self.check_memory_budget_without(purged, files)
+    }
+
+    /// The check that decides whether an upload is published, if `purged` is zero.
+    pub fn check_room_for_upload(
+        &self,
+        is_named: bool,
+        purged: ByteCount,
+        files: usize,
+    ) -> Result<(), Failure> {
+        if !is_named && self.members.cluster_version() >= FormatVersion::V11 {
+            self.check_room_for_result(purged, files)
+        } else {
+            self.check_memory_budget_without(purged, files)
+        }
     }
 
     /// Refuses a plan that would leave too little memory for tasks on the smallest worker.
@@ -390,11 +410,7 @@ impl Catalog {
         let Some(replicas) = self.jobs.upload_replicas(id) else { return self.jobs.published(id) };
         let files = self.jobs.complete(id, last).ok_or_else(|| refusal("the list of files is incomplete"))?;
         let file_count = listing::unpack(&files).count();
-        if name.is_none() && self.members.cluster_version() >= FormatVersion::V11 {
-            self.check_room_for_result(file_count)?;
-        } else {
-            self.check_memory_budget(file_count)?;
-        }
+        self.check_room_for_upload(name.is_some(), ByteCount(0), file_count)?;
         if name.is_some() {
             self.members.check_replicas(listing::unpack(&files))?;
         }

@@ -145,7 +145,7 @@ impl TableVersion {
         (rows == 0).then_some(count)
     }
 
-    fn footprint(&self) -> usize {
+    pub fn footprint(&self) -> usize {
         VERSION_BYTES + self.schema.len() + self.files.len() * FILE_BYTES
     }
 
@@ -218,9 +218,10 @@ impl Tables {
         ByteCount(tables.map(TableVersion::footprint).sum::<usize>() as u64)
     }
 
-    /// The footprint after a save, once the version that it replaces has been purged.
+    /// The footprint after a save, once the version that it replaces and all retired ones have been purged.
     pub fn footprint_after_save(&self, name: &str, mode: SaveMode, schema: &[u8], files: usize) -> ByteCount {
-        let with_files = self.footprint(files).as_usize();
+        let with_files =
+            self.footprint(files).as_usize() - self.footprint_of(TableStatus::Retired).as_usize();
         let bytes = match (mode, self.named(name).and_then(|version| self.get(version))) {
             (SaveMode::Append { .. }, _) => with_files,
             (_, Some(replaced)) => with_files + VERSION_BYTES + schema.len() - replaced.footprint(),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_types::{Failure, JobId};
+use tidewater_types::{ByteCount, Failure, JobId};
 
 use crate::catalog::{CatalogCommand, TableStatus, refusal};
 use crate::context::ControlContext;
@@ -108,8 +108,19 @@ impl Leases {
         }
     }
 
+    /// Returns the footprint of the retired versions that nobody is known to need, and that will soon be purged.
+    pub fn purgeable_footprint(&self, cx: &ControlContext) -> ByteCount {
+        let retired = cx.catalog.tables.iter().filter(|(_, table)| table.status == TableStatus::Retired);
+        let unused =
+            retired.filter(|&(version, _)| !self.has_reader(version) && !cx.catalog.jobs.pins(version));
+        ByteCount(unused.map(|(_, table)| table.footprint() as u64).sum())
+    }
+
     fn may_be_read(&self, cx: &ControlContext, version: CatalogVersion) -> bool {
-        (version <= self.inherited.0 && cx.uptime < self.inherited.1)
-            || self.readers.range((version, ReaderId(0))..=(version, ReaderId(u64::MAX))).next().is_some()
+        (version <= self.inherited.0 && cx.uptime < self.inherited.1) || self.has_reader(version)
+    }
+
+    fn has_reader(&self, version: CatalogVersion) -> bool {
+        self.readers.range((version, ReaderId(0))..=(version, ReaderId(u64::MAX))).next().is_some()
     }
 }

@@ -129,7 +129,12 @@ impl RequestHandler<'_> {
                 check_files(&manifest.files)?;
                 // A retry of a published upload must not be refused.
                 if let Some(name) = name.as_deref().filter(|_| cx.catalog.jobs.is_open(*id)) {
-                    cx.catalog.check_room_for_save(name, *mode, &manifest.schema, manifest.files.len())?;
+                    match cx.catalog.check_room_for_save(name, *mode, &manifest.schema, manifest.files.len())
+                    {
+                        // The change may be an earlier try of this upload.
+                        Err(_) if cx.has_pending_change(name) => return Ok(RequestAction::Busy),
+                        checked => checked?,
+                    }
                 }
                 // The catalog has no limit on a table's length yet.
                 if cx.consensus.cluster_version() < FormatVersion::V11 && cx.catalog.jobs.is_open(*id) {
@@ -140,6 +145,13 @@ impl RequestHandler<'_> {
                         manifest.files.iter(),
                     )?;
                     mode_to_log(cx, name.as_deref(), *mode)?;
+                }
+                // If a purge would not help, the catalog refuses the upload in its turn.
+                let check =
+                    |purged| cx.catalog.check_room_for_upload(name.is_some(), purged, manifest.files.len());
+                if cx.catalog.jobs.is_open(*id) && self.must_await_purge(cx, check) == Ok(true) {
+                    self.leases.renew_upload(cx, *id);
+                    return Ok(RequestAction::Busy);
                 }
                 self.publish(cx, *id, manifest, request)?
             }
@@ -190,12 +202,15 @@ impl RequestHandler<'_> {
             if !self.jobs.has_disk(cx, self.sessions, id, plan.peak_disk)? {
                 return Ok(RequestAction::Busy);
             }
-            match &plan.destination.table {
+            let check = |purged| match &plan.destination.table {
                 Some(name) => {
-                    cx.catalog.check_memory_budget(0)?;
-                    cx.catalog.check_room_for_save(name, plan.destination.mode, &plan.result_schema, 0)?
+                    cx.catalog.check_memory_budget_without(purged, 0)?;
+                    cx.catalog.check_room_for_save(name, plan.destination.mode, &plan.result_schema, 0)
                 }
-                None => cx.catalog.check_room_for_result(0)?,
+                None => cx.catalog.check_room_for_result(purged, 0),
+            };
+            if self.must_await_purge(cx, check)? {
+                return Ok(RequestAction::Busy);
             }
         }
         cx.check_readable(&submission.plan.physical_plan)?;
@@ -234,6 +249,18 @@ impl RequestHandler<'_> {
         };
         let command = CatalogCommand::Accept(job, chunked_proposal::last(cx, id, &encoded));
         Ok(propose(cx, &command, Some(id), None))
+    }
+
+    /// Returns whether a check of the catalog's room will pass only after the next purge. A dropped table stays for 2 s,
+    /// and for a whole lease after a change of leader, and must not get a request refused meanwhile.
+    fn must_await_purge(
+        &self,
+        cx: &ControlContext,
+        check: impl Fn(ByteCount) -> Result<(), Failure>,
+    ) -> Result<bool, Failure> {
+        check(ByteCount(0))
+            .map(|()| false)
+            .or_else(|_| check(self.leases.purgeable_footprint(cx)).map(|()| true))
     }
 
     /// Stages the file list if it is long, and then starts a replica check of the files' holders.

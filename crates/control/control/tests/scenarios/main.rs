@@ -3,6 +3,7 @@
 
 mod client;
 mod cluster;
+mod full_catalog;
 mod jobs;
 mod lists;
 mod members;
