@@ -361,7 +361,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 132 | [Large rows that came together made a Flight message that clients refused](bug-flight-large-rows.md) |
 | 133 | [AND, CASE and FILTER did not guard across joins, subqueries and windows](bug-guards-across-joins.md) |
 | 134 | [`recover` exited with 1 long after a damaged log had healed](bug-recover-after-a-healed-log.md) |
-| 135 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
+| 135, 141 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
 | 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
 | 169 | [A worker died of SIGXFSZ at its limit on the size of a file](bug-file-size-limit.md) |
 | 170 | [A worker panicked at its limit on processes](bug-process-limit.md) |

@@ -15,6 +15,8 @@ as down until it reports. It does not tell jobs or workers so before its own sec
 
 **Cost.** One more broadcast for each silence, in format version 11. It takes effect only after `cluster finalize`.
 
-**What remains (bug 141).** Found while checking the fixes for 0.2.1. A leader announces only the silence of workers that have reported to it, or that its
-predecessor had announced. While each leader lasts less than a second, a silent worker therefore stays `joining`: for 9.6 s in a storm on 15 workers, and for all 15 s of
-`a_silent_worker_is_shown_as_down_although_no_leader_lasts` in `tools/reproductions/history_cases.py`. No fix has been tried yet.
+**Leaders that do not last (bug 141).** Found while checking the fixes for 0.2.1. A leader announced only the silence of workers that had reported to it, or that its
+predecessor had announced. While each leader lasted less than a second, a silent worker therefore stayed `joining`: for 9.6 s in a storm on 15 workers.
+A leader now also announces, as soon as its sync ends, the members that have not reported. It passes on what it inherited with each session that it opens, in case it
+is lost during that sync. A live worker is shown as down only if it misses the syncs of two leaders in a row, and no job acts on that. The tests are
+both called `a_silent_worker_is_shown_as_down_although_no_leader_lasts`, in `members.rs` and in `tools/reproductions/history_cases.py`.

@@ -148,13 +148,7 @@ def sixty_rollups_are_not_refused_on_large_workers(folder):
 def a_silent_worker_is_shown_as_down_although_no_leader_lasts(folder):
     """A paused worker is shown as down within 5 s, also if each leader is lost soon after its election.
 
-    It breaks promise 4.4. The worker is shown as `joining` for as long as the leaders keep changing, although each has a majority.
-
-    Cause: `Sessions` (crates/control/control/src/leader/sessions/mod.rs) announces as silent only the workers that have a session,
-    and those that the last leader had announced. A worker that has not reported to this leader is neither, so if it fell silent less
-    than 1 s before a change of leader, each later leader starts its timing again.
-
-    Fix: announce the awaited members too, as soon as the leader has a session with most of the others.
+    See journal/bug-silence-forgotten-with-the-leader.md.
     """
     with Cluster(folder, 7) as cluster:
         cluster.start()

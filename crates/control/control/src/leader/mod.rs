@@ -249,7 +249,7 @@ impl Leader {
         if cx.uptime >= self.next_maintenance {
             self.next_maintenance = cx.uptime + MAINTENANCE_INTERVAL;
             upgrade::follow_most_workers(cx, &self.sessions);
-            self.sessions.announce_silences(cx);
+            self.sessions.announce_silences(cx, &self.expected);
             self.leases.expire(cx);
             let placement = self.placement.get(cx);
             self.repair.run_pass(cx, &self.sessions, placement);
@@ -265,6 +265,7 @@ impl Leader {
         };
         if self.sync_deadline.take_if(is_over).is_some() {
             tracing::info!("synced with the workers, and starts to assign tasks");
+            self.sessions.announce_silences(cx, &self.expected);
             self.jobs.end_sync(cx, &self.sessions);
             self.jobs.sync_slow_workers(cx, &self.sessions);
             // Start the jobs first, so that waiting clients see their real progress and not that of a new

@@ -60,6 +60,33 @@ fn a_new_leader_shows_a_worker_as_down_that_was_silent_under_the_last() {
 }
 
 #[test]
+fn a_silent_worker_is_shown_as_down_although_no_leader_lasts() {
+    // The leaders in between answer one request, or are lost during their sync.
+    for answers in [true, false] {
+        let mut cluster = TestCluster::new(11);
+        let victim = cluster.follower();
+        let id = cluster.id(victim);
+        cluster.crash(victim);
+        cluster.crash(cluster.leader().unwrap());
+        assert_eq!(cluster.state_of(id), Some(WorkerLiveness::Joining));
+        for _ in 0..2 {
+            cluster.run_for(100 * MS);
+            cluster.crash(cluster.leader().unwrap());
+            cluster.run_until(30 * SECOND, |cluster| cluster.leader().is_some());
+            if answers {
+                assert_eq!(cluster.state_of(id), Some(WorkerLiveness::Down));
+            }
+        }
+        let status = cluster.cluster_status();
+        for worker in status.workers {
+            let is_running = cluster.machines[cluster.index_of(worker.member.id)].control.is_some();
+            assert!(!is_running || worker.state != WorkerLiveness::Down);
+            assert!(worker.member.id != id || worker.state == WorkerLiveness::Down);
+        }
+    }
+}
+
+#[test]
 fn a_worker_that_was_only_late_for_the_last_leader_is_not_declared_dead() {
     let mut cluster = TestCluster::new(5);
     let leader = cluster.leader().unwrap();

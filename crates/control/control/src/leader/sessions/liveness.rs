@@ -62,11 +62,11 @@ impl Liveness {
 
     /// Whether a worker fell silent under the previous leader, and has not reported to this one.
     pub fn is_still_silent(&self, worker: WorkerId) -> bool {
-        self.silent.contains(&worker) && self.awaited.contains_key(&worker)
+        self.silent.contains(&worker) && self.awaits(worker)
     }
 
-    pub(super) fn still_silent(&self) -> impl Iterator<Item = WorkerId> {
-        self.silent.iter().copied().filter(|&worker| self.is_still_silent(worker))
+    pub(super) fn awaits(&self, worker: WorkerId) -> bool {
+        self.awaited.contains_key(&worker)
     }
 
     pub fn down_since(&self, worker: WorkerId) -> Option<Duration> {

@@ -134,7 +134,13 @@ impl Sessions {
         down: &BTreeSet<WorkerId>,
         silent: &BTreeSet<WorkerId>,
     ) -> Self {
-        Self { liveness: Liveness::new(cx, sync_deadline, down, silent), ..Self::default() }
+        // Opening a session clears a worker's list. So this leader passes its own on at once, in case it does not last.
+        let inherited = silent.iter().copied().collect();
+        Self {
+            liveness: Liveness::new(cx, sync_deadline, down, silent),
+            silent: inherited,
+            ..Self::default()
+        }
     }
 
     pub fn get(&self, worker: WorkerId) -> Option<&Session> {
@@ -372,11 +378,15 @@ impl Sessions {
     }
 
     /// Tells every worker who has fallen silent, so that a change of leader does not start the timing again.
-    pub fn announce_silences(&mut self, cx: &ControlContext) {
+    ///
+    /// `expected` holds the members that were alive under the previous leader. One that has missed this leader's whole
+    /// sync counts as silent too, or else it would never be shown as down while each leader lasts less than a second.
+    pub fn announce_silences(&mut self, cx: &ControlContext, expected: &BTreeSet<WorkerId>) {
         let is_silent = |session: &Session| cx.uptime - session.last_heartbeat_at >= SUSPICION_TIMEOUT;
         let silent =
             self.sessions.iter().filter(|(_, session)| is_silent(session)).map(|(&worker, _)| worker);
-        let silent: Arc<[_]> = silent.chain(self.liveness.still_silent()).collect();
+        let unheard = expected.iter().copied().filter(|&id| id != cx.me && self.liveness.awaits(id));
+        let silent: Arc<[_]> = silent.chain(unheard).collect();
         // A death has been announced already, and needs no second broadcast.
         let announced = self.silent.iter().filter(|&&worker| self.liveness.down_since(worker).is_none());
         if !announced.eq(silent.iter()) && cx.consensus.cluster_version() >= FormatVersion::V11 {
