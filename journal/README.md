@@ -400,7 +400,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [`bool_and` and `bool_or` failed over a moving frame](bug-boolean-aggregates-over-moving-frames.md) |
 |  | [`table list` counted replicas that a restored worker had yet to fetch](bug-unfetched-replicas-were-counted.md) |
 |  | [`recover` took the files of old inserts for those of unknown jobs](bug-recover-took-old-inserts-for-strays.md) |
-| 108 | [A majority whose fsyncs take 5 s has no leader](bug-slow-fsyncs-leave-no-leader.md) |
+| 108 | [A majority whose fsyncs took 5 s had no leader](bug-slow-fsyncs-leave-no-leader.md) |
 | 117 | [A failed export could not be repeated on a busy cluster](bug-results-dropped-early.md) |
 |  | [A cluster could have more tables than it could list](bug-too-many-tables-to-list.md) |
 | 103 | [A full catalog stopped queries of the tables that exist](bug-full-catalog.md) |

@@ -17,7 +17,7 @@ not seen, A is cut off, B comes back old, and B and C elect a leader without the
 A survey misses a majority that is still forming. The worker's old acknowledgement may sit in a leader
 that the survey did not reach, and be made up to a majority afterwards. The exact cure is for every
 message to carry every worker's restart count, which is a thousand numbers. Instead, promises expire:
-a leader resigns if an entry is not committed in 8 s, a candidate gives up after 8 s, and a restarted
+a leader resigns if an entry is not committed in 8 s, a candidate gives up 8 s after it asked for votes, and a restarted
 worker waits those 8 s before it accepts a survey that not everyone answered.
 
 Until then it follows the log and acknowledges only what is already committed, so it catches up without

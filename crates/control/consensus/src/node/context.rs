@@ -23,8 +23,8 @@ pub(super) const HEARTBEAT_TICKS: u32 = 5;
 const ELECTION_TICKS: u32 = 20;
 /// A follower forgets its leader after this much silence. The `election` module may replace it sooner.
 pub(super) const ELECTION_TIMEOUT: Duration = TICK.saturating_mul(ELECTION_TICKS);
-/// A candidate that has not won within this time steps down, and so does a leader that has not committed an
-/// entry. So nobody can use a vote or an acknowledgement that is older than this. Recovery relies on that.
+/// A candidate that has not won within this time of asking for votes steps down, and so does a leader that has not
+/// committed an entry. So nobody can use a vote or an acknowledgement that is older than this. Recovery relies on that.
 pub(super) const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
 /// How many addresses are kept for senders that are not in this worker's membership, which may be out of
 /// date.

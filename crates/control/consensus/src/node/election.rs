@@ -49,7 +49,7 @@ pub(super) struct ElectionTimer {
     /// After the leader has been silent for this long, this worker votes to replace it.
     timeout: Duration,
     cautious_until: Duration,
-    /// The term in which this worker is a candidate, and when it became one.
+    /// The term in which this worker is a candidate, and a time before which it asked for no vote in that term.
     candidacy: Option<(u64, Duration)>,
     rejecter: Option<(WorkerId, Duration)>,
 }
@@ -109,6 +109,15 @@ impl ElectionTimer {
             self.candidacy = Some((cx.term(), cx.now));
             self.rejecter = None;
             self.postpone_campaign(cx);
+        }
+    }
+
+    /// Call this when the current term has become durable. A candidate's vote requests have waited for that, so no vote
+    /// can be older. The voters' disks may be as slow as its own, so it also gives them twice as long as that took.
+    pub fn record_durable_term(&mut self, cx: &RaftContext) {
+        if let Some((_, since)) = self.candidacy.as_mut().filter(|(term, _)| *term == cx.term()) {
+            let write_time = cx.now - std::mem::replace(since, cx.now);
+            self.campaign_at = self.campaign_at.max(cx.now + (2 * write_time).min(QUORUM_TIMEOUT));
         }
     }
 

@@ -3,6 +3,9 @@
 //! Reads use the ReadIndex protocol (section 6.4 of Ongaro's dissertation), in batches. A leader steps down
 //! when a majority is silent (Raft's CheckQuorum) or when an entry is not committed in time. It transfers
 //! leadership when its own disk falls behind the others'.
+//!
+//! An entry that arrives during a write waits for that write and then for its own. If two writes take so long that it
+//! would expire, the leader takes one command at a time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +21,8 @@ use crate::{ConsensusError, ConsensusEvent, MAX_COMMAND_BYTES, ReadId};
 
 /// A leader transfers leadership if a write takes this long while the followers commit without it.
 const SLOW_DISK_TIMEOUT: Duration = Duration::from_secs(3);
+/// An entry can wait for two writes of this length, and still be committed within [`QUORUM_TIMEOUT`].
+const MAX_PIPELINED_WRITE_TIME: Duration = Duration::from_millis(3500);
 /// A ReadIndex round sends a message to every worker, so rounds are spaced by this much per worker.
 const READ_GAP_PER_WORKER: Duration = Duration::from_micros(100);
 const MAX_UNCOMMITTED_ENTRIES: u64 = 4096;
@@ -28,6 +33,8 @@ pub(super) struct Leadership {
     tick_at: Duration,
     /// The log's last index and the time, for each append that has not been committed yet.
     uncommitted: VecDeque<(u64, Duration)>,
+    /// Whether an entry of this term has been committed within [`MAX_PIPELINED_WRITE_TIME`].
+    may_pipeline: bool,
     pub reads: ReadIndexQueue,
     pub pending_changes: PendingChanges,
     pub flow_control: FlowControl,
@@ -49,6 +56,7 @@ impl Leadership {
             term,
             tick_at: now + TICK,
             uncommitted: VecDeque::new(),
+            may_pipeline: false,
             reads: ReadIndexQueue::new(term),
             pending_changes: PendingChanges::default(),
             flow_control: FlowControl::default(),
@@ -66,10 +74,22 @@ impl Leadership {
             self.reads.begin_round(cx);
         }
         let log = &cx.raw_node.raft.raft_log;
-        if self.uncommitted.back().is_none_or(|(index, _)| *index < log.last_index()) {
+        if self.uncommitted.back().map_or(log.committed, |(index, _)| *index) < log.last_index() {
             self.uncommitted.push_back((log.last_index(), cx.now));
         }
-        while self.uncommitted.pop_front_if(|(index, _)| *index <= log.committed).is_some() {}
+        while let Some((_, since)) = self.uncommitted.pop_front_if(|(index, _)| *index <= log.committed) {
+            self.may_pipeline |= cx.now - since <= MAX_PIPELINED_WRITE_TIME;
+        }
+    }
+
+    /// Appends a command to the log, and returns its index.
+    pub fn propose(&self, cx: &mut RaftContext, command: Bytes) -> Result<u64, ConsensusError> {
+        let limit = if self.may_pipeline { MAX_UNCOMMITTED_ENTRIES } else { 1 };
+        if command.len() > MAX_COMMAND_BYTES || cx.last().index - cx.applied.index >= limit {
+            return Err(ConsensusError::Busy);
+        }
+        cx.raw_node.propose_shared(command).map_err(|_| ConsensusError::Busy)?;
+        Ok(cx.last().index)
     }
 
     /// Whether an entry has been uncommitted for so long that the leader must step down.
@@ -100,16 +120,6 @@ impl Leadership {
         }
         false
     }
-}
-
-/// Appends a command to the leader's log, and returns its index.
-pub(super) fn propose(cx: &mut RaftContext, command: Bytes) -> Result<u64, ConsensusError> {
-    let uncommitted = cx.last().index - cx.applied.index;
-    if command.len() > MAX_COMMAND_BYTES || uncommitted >= MAX_UNCOMMITTED_ENTRIES {
-        return Err(ConsensusError::Busy);
-    }
-    cx.raw_node.propose_shared(command).map_err(|_| ConsensusError::Busy)?;
-    Ok(cx.last().index)
 }
 
 impl ReadIndexQueue {

@@ -132,7 +132,7 @@ impl RaftNode {
     }
 
     pub fn propose(&mut self, command: Bytes) -> Result<u64, ConsensusError> {
-        leader::propose(&mut self.cx, command)
+        self.leadership.as_ref().ok_or(ConsensusError::NotLeader)?.propose(&mut self.cx, command)
     }
 
     pub fn read(&mut self) -> Result<ReadId, ConsensusError> {
@@ -405,7 +405,11 @@ impl RaftNode {
 
     pub fn handle_written(&mut self, now: Duration) {
         self.advance_clock(now);
+        let held_term = self.cx.write_queue.holds_term(self.cx.term());
         let ready = self.cx.write_queue.finish_write(&mut self.cx.outbox);
+        if !held_term && self.cx.write_queue.holds_term(self.cx.term()) {
+            self.election.record_durable_term(&self.cx);
+        }
         self.cx.raw_node.on_persist_ready(ready);
     }
 

@@ -15,11 +15,13 @@ struct Chaos {
     originals: Vec<Option<Original>>,
     /// The one machine whose disk is old or empty and that has not caught up yet.
     stale_machine: Option<usize>,
+    /// Whether most disks need several seconds for a write.
+    has_slow_disks: bool,
 }
 
 impl Chaos {
     fn inject_fault(&mut self) {
-        let Self { cluster, backups, originals, stale_machine } = self;
+        let Self { cluster, backups, originals, stale_machine, .. } = self;
         let size = cluster.machines.len();
         let [mut index, other] = [(); 2].map(|()| cluster.random.random_range(0..size));
         if cluster.random.random_bool(0.3) {
@@ -90,7 +92,7 @@ impl Chaos {
                 cluster.restart_with(index, None);
             }
         }
-        let time = ms(cluster.random.random_range(10..600));
+        let time = ms(cluster.random.random_range(10..if self.has_slow_disks { 6000 } else { 600 }));
         cluster.run(time);
         let has_recovered = |index: &mut usize| {
             let machine = &cluster.machines[*index];
@@ -107,22 +109,32 @@ impl Chaos {
 }
 
 fn check(seed: u64, removes: bool, keeps_markers: bool) {
+    check_with_disks(seed, removes, keeps_markers, false);
+}
+
+fn check_with_disks(seed: u64, removes: bool, keeps_markers: bool, has_slow_disks: bool) {
     let size = 2 + seed as usize % 6;
     let mut chaos = Chaos {
         cluster: RaftCluster::bootstrap(size, seed),
         backups: vec![None; size + 3],
         originals: vec![None; size + 3],
         stale_machine: None,
+        has_slow_disks,
     };
     chaos.cluster.keeps_markers = keeps_markers;
     chaos.cluster.network_fault_rate = [0.0, 0.01, 0.1][seed as usize / 6 % 3];
     for _ in 0..60 {
+        if has_slow_disks {
+            let index = chaos.cluster.random.random_range(0..chaos.cluster.machines.len());
+            chaos.cluster.machines[index].write_time = ms(chaos.cluster.random.random_range(2000..7900));
+        }
         chaos.inject_fault();
         if removes && chaos.cluster.random.random_bool(0.2) {
             chaos.remove();
         }
         (0..chaos.cluster.random.random_range(0..8)).for_each(|_| chaos.work());
     }
+    chaos.has_slow_disks = false;
     let cluster = &mut chaos.cluster;
     (cluster.network_fault_rate, cluster.cuts) = (0.0, Default::default());
     for index in 0..cluster.machines.len() {
@@ -160,9 +172,19 @@ fn the_log_never_forks_when_processes_restart_and_folders_are_copied() {
     check_seeds(true, true);
 }
 
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
+fn the_log_never_forks_when_writes_take_seconds() {
+    check_each_seed(|seed| check_with_disks(seed, seed / 18 % 2 == 1, seed / 36 % 2 == 1, true));
+}
+
 fn check_seeds(removes: bool, keeps_markers: bool) {
+    check_each_seed(|seed| check(seed, removes, keeps_markers));
+}
+
+fn check_each_seed(check: impl Fn(u64) + Sync) {
     let seeds = std::env::var("TIDEWATER_SEEDS").map_or(600, |count| count.parse().unwrap());
-    let fails = |seed: &u64| catch_unwind(AssertUnwindSafe(|| check(*seed, removes, keeps_markers))).is_err();
+    let fails = |seed: &u64| catch_unwind(AssertUnwindSafe(|| check(*seed))).is_err();
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let share = |first| (first..seeds).step_by(threads).filter(fails).take(3).collect::<Vec<u64>>();
     let failed: Vec<u64> = std::thread::scope(|scope| {

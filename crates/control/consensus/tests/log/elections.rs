@@ -74,6 +74,65 @@ fn slow_disks_everywhere_still_elect_and_commit() {
 }
 
 #[test]
+fn disks_that_need_most_of_the_quorum_timeout_elect_a_leader_that_lasts_under_load() {
+    for (size, write_ms) in [(3, 4000), (3, 5000), (3, 7000), (5, 5000), (9, 5000)] {
+        for seed in 0..20 {
+            let mut cluster = RaftCluster::bootstrap(size, seed);
+            cluster.machines.iter_mut().for_each(|machine| machine.write_time = ms(write_ms));
+            cluster.kill(cluster.leader().unwrap());
+            cluster.commit(ms(150_000));
+            let leader = cluster.leader().unwrap();
+            let (term, before) = (cluster.process(leader).term(), cluster.committed.len());
+            for _ in 0..600 {
+                cluster.propose(leader);
+                cluster.run(ms(100));
+            }
+            assert_eq!((cluster.leader(), cluster.process(leader).term()), (Some(leader), term));
+            assert!(cluster.committed.len() >= before + 7);
+
+            // Once the disks are fast again, the leader takes many commands at a time.
+            cluster.machines.iter_mut().for_each(|machine| machine.write_time = ms(0));
+            (0..2).for_each(|_| _ = cluster.commit(ms(2000)));
+            let before = cluster.committed.len();
+            (0..5).for_each(|_| cluster.propose(leader));
+            cluster.run_until("committed", ms(1000), |cluster| cluster.committed.len() == before + 5);
+        }
+    }
+}
+
+/// This shows what is left of a known bug. See journal/bug-slow-fsyncs-leave-no-leader.md.
+#[test]
+fn expected_failure_disks_that_need_the_whole_quorum_timeout_elect_a_leader() {
+    let mut cluster = RaftCluster::bootstrap(3, 1);
+    cluster.machines.iter_mut().for_each(|machine| machine.write_time = ms(8000));
+    cluster.kill(cluster.leader().unwrap());
+    assert_eq!(cluster.try_commit(ms(300_000)), None);
+    cluster.machines.iter_mut().for_each(|machine| machine.write_time = ms(0));
+    cluster.commit(ms(30_000));
+}
+
+/// Recovery relies on this: a voter may have restarted from an old disk since it voted.
+#[test]
+fn a_slow_candidate_uses_no_vote_that_is_older_than_the_quorum_timeout() {
+    for (pause_ms, may_win) in [(7500, true), (8000, false)] {
+        let mut cluster = RaftCluster::bootstrap(3, 1);
+        let [candidate, voter] = cluster.followers()[..] else { unreachable!() };
+        let leader = cluster.leader().unwrap();
+        // Only the candidate has the latest entry.
+        cluster.cuts.insert((leader, voter));
+        cluster.commit(ms(100));
+        cluster.kill(leader);
+        cluster.machines[candidate].write_time = ms(5000);
+        let term = cluster.process(voter).term() + 1;
+        cluster.run_until("asked", ms(20_000), |cluster| cluster.process(voter).term() == term);
+        cluster.machines[candidate].paused_until = cluster.now + ms(pause_ms);
+        cluster.run(ms(pause_ms + 100));
+        assert_eq!(cluster.process(voter).term(), term);
+        assert_eq!(cluster.process(voter).leader().is_some(), may_win, "{pause_ms}");
+    }
+}
+
+#[test]
 fn a_leader_that_is_cut_off_answers_no_read_and_steps_down() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
     let leader = cluster.leader().unwrap();
