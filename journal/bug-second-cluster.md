@@ -37,3 +37,7 @@ the same folders, flags and messages as on the day when the cluster was first fo
 must found one now. Only the operator can tell the two apart, with `--cluster-id`. Requiring a flag to found a cluster would break every existing
 deployment, and a flag that stays in a unit file would change nothing. The same holds if no worker lists the retired founders any more: that is how
 machines are handed to a new cluster on purpose. `expected_failure_emptied_founders_found_nothing_while_every_other_member_is_off` shows it.
+
+Two other sources of evidence were looked at, and neither closes the gap. A restart marker lies outside the data folder, but a reboot or a new machine has none, and it
+also outlives a cluster that was deleted on purpose. The old members' calls do reach the second cluster once they are back, but it may have confirmed saves by then,
+and giving way would lose those. Each cluster ignores the other's messages, so neither deletes the other's files.
