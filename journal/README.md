@@ -406,6 +406,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 103 | [A full catalog stopped queries of the tables that exist](bug-full-catalog.md) |
 | 136 | [A cluster whose workers all had new addresses waited for ever](bug-all-workers-moved.md) |
 | 145 | [A worker that could not read its log did not say what to do](bug-unreadable-log.md) |
+| 146 | [A disk that is lost just as two workers become three stops the cluster](bug-disk-lost-as-two-become-three.md) |
 |  | [Without TLS, a message that was corrupted on its way was believed](bug-messages-without-checksums.md) |
 |  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](bug-instants-converted-again.md) |
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |

@@ -130,6 +130,30 @@ fn a_cluster_whose_workers_all_have_new_addresses_elects_a_leader_and_records_th
     }
 }
 
+/// This shows a known bug. See journal/bug-disk-lost-as-two-become-three.md.
+#[test]
+fn expected_failure_three_workers_survive_a_lost_disk_as_soon_as_the_third_votes() {
+    for (wait_ms, survives) in [(0, false), (100, true)] {
+        let mut cluster = RaftCluster::bootstrap(2, 1);
+        let leader = cluster.leader().unwrap();
+        cluster.add();
+        cluster.run_until("grown", ms(5000), |cluster| {
+            let membership = cluster.process(leader).membership();
+            let voters = membership.members().filter(|member| membership.is_voter(member.id));
+            membership.is_stable() && voters.count() == 3
+        });
+        cluster.run(ms(wait_ms));
+        // The power fails, and takes the leader's disk.
+        cluster.isolate(leader);
+        (0..3).for_each(|index| cluster.kill(index));
+        cluster.run(ms(1000));
+        cluster.cuts.clear();
+        cluster.machines[leader].disk = None;
+        (0..3).for_each(|index| cluster.start(index));
+        assert_eq!(cluster.try_commit(ms(60_000)).is_some(), survives, "{wait_ms}");
+    }
+}
+
 #[test]
 fn many_join_at_once_through_a_snapshot() {
     let mut cluster = RaftCluster::bootstrap(3, 1);
