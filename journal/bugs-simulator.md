@@ -95,3 +95,7 @@ withdraws that request before it commits the result, and waits if a change of th
 **The simulator never inserted, and its backups were only seconds old.** So it missed that a compaction erased inserts, and that an old disk voted
 once the other disks had been replaced. Two further kinds of scenario now cover those. Without the fixes, 813 of 1,000 seeds with inserts lost a
 confirmed one, and 20 of 600 seeds with old backups broke a promise. With them, 6,000 seeds of each kind pass. No backup is from a cluster of one.
+
+**A refused upload was judged by the wrong leader.** In seed 501622, a leader gave an upload up because its own links to the holders were broken, and was then replaced.
+That refusal is allowed, and [the client starts again](bug-upload-fails-when-holders-die.md). But the checker looked at the links of the new leader. It now looks at
+those of every machine that led during the upload, and no longer excuses any broken link just because there is no leader at that moment.

@@ -13,6 +13,8 @@ pub struct FaultState {
     pub may_end: bool,
     /// Every fault so far that may have kept a worker from answering a leader.
     pub silences: Vec<Silence>,
+    /// Each machine that has become the leader, and when.
+    pub elections: Vec<(usize, Duration)>,
     /// How many faults each machine is a victim of.
     pub victims: BTreeMap<usize, u32>,
     /// Whether a fault that loses a disk's state or removes a member is under way. Only one such fault runs

@@ -404,6 +404,7 @@ impl World {
         self.check_voting_eligibility(at);
         if after != before && after.1.is_some() && after.1 == id {
             self.recorder.count("elections", format_args!("machine {at} leads term {}", after.0));
+            self.faults.elections.push((at, now));
         }
     }
 
@@ -489,13 +490,14 @@ impl World {
         self.scenario.profile == FaultProfile::MajorityFaults && !self.faults.are_over
     }
 
-    /// Whether a fault may have kept this worker from answering the leader since `time`.
+    /// Whether a fault may have kept this worker from answering a machine that has led since `time`.
     pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
-        let (at, leader) = (self.machine_of[&worker], self.machines.leader().map(|(at, _)| at));
+        let at = self.machine_of[&worker];
+        let first = self.faults.elections.iter().rposition(|&(_, elected)| elected <= time).unwrap_or(0);
+        let has_led = |machine: &usize| self.faults.elections[first..].iter().any(|(led, _)| led == machine);
         self.scenario.poison.is_some()
             || self.faults.silences.iter().any(|Silence { silenced, towards, ended }| {
-                let is_felt =
-                    towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| deaf.contains(&leader));
+                let is_felt = towards.as_ref().is_none_or(|deaf| deaf.iter().any(has_led));
                 is_felt && silenced.contains(&at) && ended.is_none_or(|ended| ended > time)
             })
     }
