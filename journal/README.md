@@ -361,7 +361,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 132 | [Large rows that came together made a Flight message that clients refused](bug-flight-large-rows.md) |
 | 133 | [AND, CASE and FILTER did not guard across joins, subqueries and windows](bug-guards-across-joins.md) |
 | 134 | [`recover` exited with 1 long after a damaged log had healed](bug-recover-after-a-healed-log.md) |
-| 135 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
+| 135, 141 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
 | 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
 | 169 | [A worker died of SIGXFSZ at its limit on the size of a file](bug-file-size-limit.md) |
 | 170 | [A worker panicked at its limit on processes](bug-process-limit.md) |
@@ -404,11 +404,13 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [`bool_and` and `bool_or` failed over a moving frame](bug-boolean-aggregates-over-moving-frames.md) |
 |  | [`table list` counted replicas that a restored worker had yet to fetch](bug-unfetched-replicas-were-counted.md) |
 |  | [`recover` took the files of old inserts for those of unknown jobs](bug-recover-took-old-inserts-for-strays.md) |
-| 108 | [A majority whose fsyncs take 5 s has no leader](bug-slow-fsyncs-leave-no-leader.md) |
+| 108 | [A majority whose fsyncs took 5 s had no leader](bug-slow-fsyncs-leave-no-leader.md) |
 | 117 | [A failed export could not be repeated on a busy cluster](bug-results-dropped-early.md) |
 |  | [A cluster could have more tables than it could list](bug-too-many-tables-to-list.md) |
 | 103 | [A full catalog stopped queries of the tables that exist](bug-full-catalog.md) |
 | 136 | [A cluster whose workers all had new addresses waited for ever](bug-all-workers-moved.md) |
+| 145 | [A worker that could not read its log did not say what to do](bug-unreadable-log.md) |
+| 146 | [A disk that is lost just as two workers become three stops the cluster](bug-disk-lost-as-two-become-three.md) |
 |  | [Without TLS, a message that was corrupted on its way was believed](bug-messages-without-checksums.md) |
 |  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](bug-instants-converted-again.md) |
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |
