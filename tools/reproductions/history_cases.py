@@ -176,5 +176,36 @@ def a_silent_worker_is_shown_as_down_although_no_leader_lasts(folder):
     expect("down" in states, f"for 15 s, {len(states)} leaders in a row showed a paused worker as {' or '.join(set(states))}")
 
 
+@case
+def dropped_tables_make_room_after_a_change_of_leader(folder):
+    """Once the tables that filled the catalog have been dropped, a save succeeds, also under a new leader.
+
+    It breaks promise 4.1. For 15 s after an election the save is refused with exit code 3, and with the advice to drop a table.
+
+    Cause: `Leases::may_be_read` (crates/control/control/src/leader/leases.rs) takes every version for leased until a new leader has
+    led for a whole lease, and retired versions count against the catalog's budget until they are collected.
+
+    Fix: let a save that only retired versions keep from fitting wait for them, as a job waits for room in the queue.
+    """
+    with Cluster(folder, 3) as cluster:
+        def create(table):
+            columns = ", ".join(f"{'a_long_name_' * 160}{table}_{n} BIGINT" for n in range(100))
+            (folder / "create.sql").write_text(f"CREATE TABLE {table} ({columns})")
+            return cluster.call("run", "-f", folder / "create.sql")
+
+        cluster.start()
+        cluster.ready()
+        tables = 0
+        while (done := create(f"t{tables}")).returncode == 0:
+            tables += 1
+        assert tables and done.returncode == 3, f"the catalog did not fill: {done.stderr}"
+        cluster.kill(cluster.leader())
+        ok(cluster.call("run", "; ".join(f"DROP TABLE t{n}" for n in range(tables))))
+        # Without an election, a dropped table is collected after 2 s.
+        time.sleep(4)
+        done = create("t0")
+    expect(done.returncode == 0, f"4 s after all {tables} tables were dropped, a save exited with {done.returncode}: {done.stderr.strip()}")
+
+
 if __name__ == "__main__":
     main()
