@@ -552,6 +552,12 @@ class Checker:
                 event["listed"] == event["confirmed"],
                 f"{event['at']:.1f} s: a full catalog lists {event['listed'][-3:]}, and not {event['confirmed'][-3:]}",
             )
+        for event in self.events["count"]:
+            self.judge(
+                event["promises"],
+                event["rows"] == event["expected"],
+                lambda: f"{brief(event)}: it gave {event['rows']} rows, and not {event['expected']}",
+            )
         for event in self.events["start"]:
             self.judge(
                 "2.5 4.2",

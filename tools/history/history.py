@@ -21,6 +21,7 @@ from pathlib import Path
 import hostile
 import limits
 import mounts
+import races
 import scenarios
 from checker import Checker, load
 from client import Client
@@ -42,7 +43,7 @@ EPISODES = [
     "bare-restart",
     "bare-reboot",
 ]
-SCRIPTS = scenarios.EPISODES | limits.EPISODES | mounts.EPISODES | hostile.EPISODES
+SCRIPTS = scenarios.EPISODES | limits.EPISODES | mounts.EPISODES | hostile.EPISODES | races.EPISODES
 EPISODES += SCRIPTS
 
 

@@ -51,11 +51,11 @@ def full_catalog(nemesis, client):
         fields, words = client.new(["percentile"])
         client.call(fields, "run", *words, printed=True)
 
-    def create(width):
+    def create(width, exits=(0, 2, 3)):
         table = f"{prefix}{next(lab.serials)}"
         columns = ", ".join(f"a_column_with_a_long_name_in_the_table_{table}_{n} BIGINT" for n in range(width))
         (script := lab.scratch()).write_text(f"CREATE TABLE {table} ({columns})")
-        if is_created := client.call({"exits": [0, 2, 3], "promises": "4.1"}, "run", "-f", script)["exit"] == 0:
+        if is_created := client.call({"exits": exits, "promises": "4.1"}, "run", "-f", script)["exit"] == 0:
             confirmed.append(table)
         return is_created
 
@@ -70,8 +70,11 @@ def full_catalog(nemesis, client):
     lab.record("full-catalog", confirmed=sorted(confirmed), listed=sorted(name for name in listed if name.startswith(prefix)))
     for table in confirmed:
         client.call({}, "table", "drop", table)
-    # A new leader keeps dropped tables for as long as a reader from before its time may have a lease.
-    time.sleep(LEASE_S + 3)
+    # There is room now, although the leader is new. If that save is refused, the other clients' saves must not be too.
+    if create(100, exits=[0]):
+        client.call({}, "table", "drop", confirmed[-1])
+    else:
+        time.sleep(LEASE_S + 3)
     client.insert()
 
 
