@@ -207,5 +207,44 @@ def dropped_tables_make_room_after_a_change_of_leader(folder):
     expect(done.returncode == 0, f"4 s after all {tables} tables were dropped, a save exited with {done.returncode}: {done.stderr.strip()}")
 
 
+@case
+def clients_that_gave_up_do_not_keep_the_queue_full(folder):
+    """Clients that give up on a full queue and start again, as those of 0.2.0 do, are served once the queue has room.
+
+    It breaks promises 4.1 and 11.1, and came with the fix of bug 112. After one burst, every large plan is refused for as long as a
+    few such clients go on, with "the queue is full, with 0 jobs".
+
+    Cause: `Waiters::check_turn` (waiters.rs in crates/control/control) keeps room for 5 s for each submission that it has refused.
+    A client that starts again has a new id, so it waits behind its own earlier tries, and adds one more.
+
+    Fix: keep room only for a waiter that has asked a second time.
+    """
+    (folder / "quick.csv").write_text("k\n1\n")
+    (folder / "slow.csv").write_text("k\n" + "".join(f"{n * n}\n" for n in range(500_000)))
+    (folder / "large.sql").write_text("SELECT k, count(*) FROM t GROUP BY k -- " + "x" * 250_000)
+    with Cluster(folder, 3, "--network-rate", "20KB") as cluster, ThreadPoolExecutor(12) as pool:
+        def submit(name):
+            """Returns the job's id, or nothing if the client was told to wait."""
+            words = ["run", "-f", folder / "large.sql", f"--table=t={folder / name}", "--detach", "--cluster", ",".join(cluster.addresses)]
+            with subprocess.Popen([options.binary, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as client:
+                if any("Waiting for room" in line for line in client.stderr):
+                    client.kill()
+                return client.stdout.read().strip() if client.wait() == 0 else ""
+
+        def submit_several():
+            return list(pool.map(submit, ["quick.csv"] * 24))
+
+        cluster.start()
+        cluster.ready()
+        jobs = list(iter(lambda: submit("slow.csv"), ""))
+        assert jobs, "the first job was not accepted"
+        submit_several()
+        list(pool.map(lambda job: ok(cluster.call("job", "cancel", job)), jobs))
+        began, accepted = time.monotonic(), []
+        while not any(accepted) and time.monotonic() - began < 6:
+            accepted += submit_several()
+    expect(any(accepted), f"for 6 s after the last job had ended, all {len(accepted)} submissions were told that the queue was full")
+
+
 if __name__ == "__main__":
     main()
