@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
-from harness import Cluster, case, expect, main, ok, options, tidewater
+from harness import Cluster, case, expect, main, ok, options, sh, tidewater
 from scans import ROLLUP, write_file
 
 
@@ -244,6 +244,33 @@ def clients_that_gave_up_do_not_keep_the_queue_full(folder):
         while not any(accepted) and time.monotonic() - began < 6:
             accepted += submit_several()
     expect(any(accepted), f"for 6 s after the last job had ended, all {len(accepted)} submissions were told that the queue was full")
+
+
+@case
+def a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead(folder):
+    """Workers whose own links are healthy are not declared dead when a job saturates the leader's link.
+
+    It breaks promise 4.4, and is what remains of bug 34. Each false death costs that worker's runs.
+
+    Cause: heartbeats share the link's queue with the shuffle, and TCP backs off after each dropped packet. The leader gives way
+    only once it is marked as slow, which false deaths delay, or once it has wrongly declared most workers dead.
+
+    Fix: ask other workers whether they hear a suspect before declaring it dead, and transfer the leadership if they do.
+    """
+    scans = write_scans(folder / "scans")
+    with Cluster(folder, 16) as cluster:
+        cluster.start()
+        cluster.ready()
+        leader = cluster.leader()
+        ok(cluster.call("run", ROLLUP, f"--table=scans={scans}", "--merge-on-reducers=true", "--detach"))
+        shaper = "root tbf rate 400kbit burst 8kb latency 1000ms"
+        cluster.inside(leader, f"tc qdisc add dev eth0 {shaper}")
+        sh(f"tc qdisc add dev m{leader} {shaper}")
+        began, deaths = time.monotonic(), 0
+        while not deaths and time.monotonic() - began < 8:
+            time.sleep(0.2)
+            deaths = (folder / f"n{leader}.log").read_text().count("declared dead")
+    expect(not deaths, f"only the leader's link was slow, and it declared {deaths} of the other workers dead")
 
 
 if __name__ == "__main__":
