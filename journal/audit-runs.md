@@ -3,6 +3,38 @@
 These are the results of running [the audit](audit.md) for minutes at a time, newest first.
 [The promises](../docs/promises.md#what-the-audit-has-covered) say what it leaves out.
 
+## The distributed audit on one machine, and the cause of its late calls
+
+[`one_machine.py`](../tools/audit/distributed/README.md#on-one-machine) ran `19ba9ed9` as 14 machines of four workers of 64 MiB, with TLS. Other work kept the load of the 32 cores
+near 200, so a worker had a fraction of a core. For lack of disk, the two large queries were cut to 8 million of their 128 million scans, and to a fifth of their string's length.
+The limit of 150 s was not changed. **Every answer was exact and no write was lost.**
+
+| Seed | Round | Faults | Calls | Answers compared | Peak MiB | Longest call | Violations |
+|---|---|---|---|---|---|---|---|
+| 270511 | `calm`, with the whole large queries | 0 | 730 | 390 | 63.1 | 20 s | None |
+| 270513 | `storm` | 260 | 3,323 | 1,960 | 61.1 | 75 s | None |
+| 270513 | The same storm on 0.2.0 | 266 | 4,048 | 2,289 | 66.0 | 94 s | Two workers exceeded their cap |
+| 270514 | `upgrade` from 0.2.0, finalized | 153 | 3,894 | 1,728 | 62.1 | 249 s | 305 jobs were refused for a full queue (bugs 112 and 143). One call was late |
+| 270515 | `slow-links` | 5 | 2,681 | 1,261 | 61.0 | 94 s | A leader at 8 Mbit/s declared 41 workers dead in 15 s (bug 144). Two more slowed leaders were replaced within 5 s |
+| 270516 | `storm` on five workers, with a crowd of 50 | 60 | 1,965 | 1,749 | 58.0 | 222 s | Six calls were late. They began before the storm, and ended within 16 s of its last fault |
+
+Seed 270512, a storm with 32 million scans, was stopped after 140 s of faults because it took too much disk. Three calls had by then run for 140 to 148 s.
+
+**Calls are late in a storm without bug 28.** Of the calls of over 50 s in storm 270513, each met 22 to 43 losses of 18 to 31 different workers, and no worker was lost more than
+three times. To separate the causes, one query of nine stages ran on 56 workers with `--network-rate 400KB` and `--merge-on-reducers`, while one worker was restarted every 1.5 s:
+
+| The worker that restarts | 0.2.0 | `19ba9ed9` |
+|---|---|---|
+| None | 25 s | 28 s |
+| Always the same, for up to 90 s (bug 28) | 94 s | 28 s |
+| Each worker once, for 85 s | 90 s | 91 s |
+| Each in turn, without end | Not run | 293 s, after 191 restarts and 44 exclusions |
+
+A run has one copy, and each task of a shuffle reads from every worker. So a late loss costs tasks in every earlier stage, one stage after another, and the next loss comes before they have
+ended. The job stays at 98% until the faults pause, or until enough workers have been lost twice and are excluded. That fits the 21 late calls below, which all ended within 40 s of their
+last fault, but their records were not kept. It is within the bound of 4.3, and **still breaks the audit's limit**. On 24 or 32 workers, a job of under 7 s ended despite such restarts, so
+no quick test shows it.
+
 ## The code of 0.2.0, on 28 separate machines
 
 We repeated [the first distributed audit](#on-14-separate-machines-before-the-release-of-020) on `7fb11ce8`, with new inputs, queries and seeds. Two sets of 14 machines
