@@ -100,8 +100,13 @@ def hung_output(nemesis, client):
         folder = parent / "scans"
         client.call(limit, "table", "get", "scans", folder)
 
+    def export_from_every_worker(limit):
+        """The client writes a result of a few MiB by itself."""
+        sql = "SELECT shipment_id, scanned_at, count(*) AS n, sum(charge) AS charge FROM scans GROUP BY 1, 2"
+        client.call(limit, "run", sql, "--merge-on-reducers=true", "--output", parent / "large")
+
     with hung_for(nemesis, "hung-output", nemesis.random.choice(nemesis.everyone), parent):
-        within_limit(lab, export, export, get)
+        within_limit(lab, export, export, get, export_from_every_worker)
 
 
 def hung_disk(nemesis, client):

@@ -8,7 +8,7 @@ from limits import together
 from scenarios import REJOIN_LIMIT_S, holders_of, pause_clients, stopped
 
 LOADERS = 8
-ROWS_PER_INSERT = 300_000
+ROWS_PER_INSERT = 1_000_000
 INSERTS = 6
 
 
@@ -63,13 +63,15 @@ def repeated_export(nemesis, client):
 def moving_replicas(nemesis, client):
     """A reader waits for its full pipe, while the holders of the table's last file are drained in turn."""
     lab = nemesis.lab
-    if lab.size < 4:
+    if lab.size < 5:
         return
     table = f"moving_{next(lab.serials)}"
-    (source := lab.scratch().with_suffix(".csv")).write_text("k\n" + "".join(f"{k}\n" for k in range(ROWS_PER_INSERT)))
+    # The rows must not compress, or the reader would fetch the whole table ahead.
+    lines = (f"{k},{client.random.getrandbits(60)}\n" for k in range(ROWS_PER_INSERT))
+    (source := lab.scratch().with_suffix(".csv")).write_text("k,v\n" + "".join(lines))
     pause_clients(nemesis)
     for verb in [f"CREATE TABLE {table} AS"] + [f"INSERT INTO {table}"] * (INSERTS - 1):
-        last = client.call({}, "run", f"{verb} SELECT k FROM t GROUP BY k", f"--table=t={source}", "--replicas", 2)
+        last = client.call({}, "run", f"{verb} SELECT k, max(v) AS v FROM t GROUP BY k", f"--table=t={source}", "--replicas", 2)
         if last["exit"] != 0:
             return
     # Until they are collected, the files of abandoned attempts would pass for the table's.
@@ -78,9 +80,15 @@ def moving_replicas(nemesis, client):
     start, cluster = lab.now(), ",".join(lab.cluster.addresses)
     reader = subprocess.Popen([lab.client_binaries[-1], *words, "--cluster", cluster], stdout=-1, stderr=-1, bufsize=0)
     first = reader.stdout.read(1)
-    for n in holders_of(nemesis, last["job"])[0]:
-        nemesis.damage(nemesis.random, [n], "drain")
-    out, errors = reader.communicate(timeout=CALM_LIMIT_S)
+    holders = holders_of(nemesis, last["job"])[0]
+    with nemesis.fault("drain", holders):
+        drained = [n for n in holders if nemesis.drain(n)]
+        # They return only afterwards, or they might be given the file again.
+        for n in drained:
+            lab.stop(n)
+        out, errors = reader.communicate(timeout=CALM_LIMIT_S)
+        for n in drained:
+            lab.start(n)
     rows = (first + out).count(b"{")
     result = {"words": words, "start": start, "end": lab.now(), "exit": reader.returncode, "message": errors.decode()[-700:]}
     lab.record("count", **result, promises="1.8 2.6", expected=INSERTS * ROWS_PER_INSERT, rows=rows)
