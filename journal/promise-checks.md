@@ -175,3 +175,48 @@ Seed 270303 did not meet every episode. `--plant` found all 21 planted errors in
 |---|---|---|
 | 173 jobs were refused for a full queue, 2 of them through the gateway. One exited with 4, because the leader was killed during its first attempt | 270302, 270303 | 112 |
 | A bare majority stopped after a reboot | 270302, 270303 | 137 |
+
+## 2027-01-02: `a68e3367`
+
+A check was begun, and its counts were lost. It found bug 141, and that dropped tables kept the catalog full for 15 s after a change of leader, which is now bug 142.
+
+## 2027-01-02: `19ba9ed9`, with the fixes of the later bugs
+
+Every worker had 64 MiB and one core. The machine's load was as high as 359, and it stalled for 1 s in all. Each seed ran once.
+**No data was lost, no answer was wrong, nothing hung, and no worker exceeded its cap,** although one reached 63.9 MiB in `full-queue`.
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 270501 | 5 | No | Every episode once, but for the four new ones | 14,236 | 3,639 | 5,523 | 131 | 63.5 | B4, 4.2, 4.11, 10.4 |
+| 270502 | 5 | No | `--old` with `bdc434ae`, then `storm` | 3,443 | 1,121 | 1,320 | 48 | 58.0 | None |
+| 270504 | 3 | No | `--seconds 480` | 3,571 | 1,168 | 1,029 | 28 | 61.1 | B4, 4.2 |
+| 270505 | 3 | Yes | `--seconds 480` | 2,268 | 735 | 786 | 6 | 63.9 | None |
+| 270507 | 5 | No | The new episodes, and `full-catalog` | 969 | 321 | 287 | 8 | 54.5 | None |
+| 270508 | 15 | No | `--seconds 100`, for lack of time | 1,116 | 473 | 382 | 35 | 58.9 | None |
+| 270509 | 15 | Yes | `--seconds 480` | 6,517 | 2,304 | 2,236 | 87 | 59.4 | 4.1, 4.20 |
+| 270510 | 3 | Yes | `full-queue` twice | 258 | 151 | 69 | 3 | 62.0 | None |
+| 270519 | 5 | No | `hung-output`, `moving-replicas` and `full-catalog`, as corrected below | 1,185 | 436 | 370 | 5 | 55.9 | 4.1 |
+
+The timed runs did not meet every episode, and `upgrade` was skipped because the stand-in release was not built. Only 270509 and 270519 judged the last save of `full-catalog`.
+`--plant` found all 26 planted errors in the history of 270501. [The distributed audit](audit-runs.md) ran on the same commit, and found the last three rows below.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 270501, 270504 | 137 |
+| A save was refused after the tables that filled the catalog had been dropped | 270509, 270519 | 142 |
+| The gateway held 157 MiB before any hostile request. It levels off, and 0.2.0 does the same | 270501 | 173 |
+| A worker with a hung disk ended only when the disk returned, 16 s after SIGTERM. It had logged the end of its shutdown after 3 s, so the kernel probably held it in a request to the stopped FUSE server. That is not proved | 270509 | Perhaps 106 |
+| A leader of this commit refused 305 jobs for a full queue, some beside only four others. Clients of 0.2.0 do not wait, and their refused jobs keep even an empty queue full. **The fix of bug 112 caused that** | 270514 | 143 |
+| A leader behind a link of 8 Mbit/s declared 41 workers dead | 270515 | 144 |
+| Seven calls exceeded the audit's limit of 150 s, within the bound of 4.3 | 270514, 270516 | None yet |
+
+### Whether the later episodes can find their bugs
+
+Seeds 270506, 270517 and 270518 ran them on `bdc434ae`. They found bugs 93 to 95, 97, 99 to 103, 105, 106, 112, 114, 116, 117, 119, 120, 127 and 136, and the rest of bug 5.
+
+- `bare-resize`, `repeated-export`, `moving-replicas` and `first-loaders` are new, for bugs 100, 116, 120 and 127.
+- `hung-output` missed bug 105, because the client wrote its small exports by itself. It now also makes a large one. The first `moving-replicas` missed bug 120, because its rows compressed too well.
+  Of the runs above, only 270519 had these corrections.
+- `full-catalog` waited out a new leader's leases, which hid bug 142. It no longer does.
+- `unequal-cores` finds bug 114 with the default `--rows`, and not with 200,000.
+- Bugs 96, 98, 107 to 110, 113 and 118, and those of single statements or formats, have no episode.
