@@ -2,6 +2,7 @@
 """Short reproductions of the violations that history.py found. They need root, and duckdb."""
 
 import json
+import random
 import signal
 import subprocess
 import sys
@@ -9,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
-from harness import Cluster, case, expect, main, ok, options, tidewater
+from harness import Cluster, case, expect, main, ok, options, sh, tidewater
 from scans import ROLLUP, write_file
 
 
@@ -168,6 +169,149 @@ def a_silent_worker_is_shown_as_down_although_no_leader_lasts(folder):
             states.append(workers[victim]["state"])
             time.sleep(0.3)
     expect("down" in states, f"for 15 s, {len(states)} leaders in a row showed a paused worker as {' or '.join(set(states))}")
+
+
+@case
+def dropped_tables_make_room_after_a_change_of_leader(folder):
+    """Once the tables that filled the catalog have been dropped, a save succeeds, also under a new leader.
+
+    It breaks promise 4.1. For 15 s after an election the save is refused with exit code 3, and with the advice to drop a table.
+
+    Cause: `Leases::may_be_read` (crates/control/control/src/leader/leases.rs) takes every version for leased until a new leader has
+    led for a whole lease, and retired versions count against the catalog's budget until they are collected.
+
+    Fix: let a save that only retired versions keep from fitting wait for them, as a job waits for room in the queue.
+    """
+    with Cluster(folder, 3) as cluster:
+        def create(table):
+            columns = ", ".join(f"{'a_long_name_' * 160}{table}_{n} BIGINT" for n in range(100))
+            (folder / "create.sql").write_text(f"CREATE TABLE {table} ({columns})")
+            return cluster.call("run", "-f", folder / "create.sql")
+
+        cluster.start()
+        cluster.ready()
+        tables = 0
+        while (done := create(f"t{tables}")).returncode == 0:
+            tables += 1
+        assert tables and done.returncode == 3, f"the catalog did not fill: {done.stderr}"
+        cluster.kill(cluster.leader())
+        ok(cluster.call("run", "; ".join(f"DROP TABLE t{n}" for n in range(tables))))
+        # Without an election, a dropped table is collected after 2 s.
+        time.sleep(4)
+        done = create("t0")
+    expect(done.returncode == 0, f"4 s after all {tables} tables were dropped, a save exited with {done.returncode}: {done.stderr.strip()}")
+
+
+@case
+def clients_that_gave_up_do_not_keep_the_queue_full(folder):
+    """Clients that give up on a full queue and start again, as those of 0.2.0 do, are served once the queue has room.
+
+    It breaks promises 4.1 and 11.1, and came with the fix of bug 112. After one burst, every large plan is refused for as long as a
+    few such clients go on, with "the queue is full, with 0 jobs".
+
+    Cause: `Waiters::check_turn` (waiters.rs in crates/control/control) keeps room for 5 s for each submission that it has refused.
+    A client that starts again has a new id, so it waits behind its own earlier tries, and adds one more.
+
+    Fix: keep room only for a waiter that has asked a second time.
+    """
+    (folder / "quick.csv").write_text("k\n1\n")
+    (folder / "slow.csv").write_text("k\n" + "".join(f"{n * n}\n" for n in range(500_000)))
+    (folder / "large.sql").write_text("SELECT k, count(*) FROM t GROUP BY k -- " + "x" * 250_000)
+    with Cluster(folder, 3, "--network-rate", "20KB") as cluster, ThreadPoolExecutor(12) as pool:
+        def submit(name):
+            """Returns the job's id, or nothing if the client was told to wait."""
+            words = ["run", "-f", folder / "large.sql", f"--table=t={folder / name}", "--detach", "--cluster", ",".join(cluster.addresses)]
+            with subprocess.Popen([options.binary, *words], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as client:
+                if any("Waiting for room" in line for line in client.stderr):
+                    client.kill()
+                return client.stdout.read().strip() if client.wait() == 0 else ""
+
+        def submit_several():
+            return list(pool.map(submit, ["quick.csv"] * 24))
+
+        cluster.start()
+        cluster.ready()
+        jobs = list(iter(lambda: submit("slow.csv"), ""))
+        assert jobs, "the first job was not accepted"
+        submit_several()
+        list(pool.map(lambda job: ok(cluster.call("job", "cancel", job)), jobs))
+        began, accepted = time.monotonic(), []
+        while not any(accepted) and time.monotonic() - began < 6:
+            accepted += submit_several()
+    expect(any(accepted), f"for 6 s after the last job had ended, all {len(accepted)} submissions were told that the queue was full")
+
+
+@case
+def a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead(folder):
+    """Workers whose own links are healthy are not declared dead when a job saturates the leader's link.
+
+    It breaks promise 4.4, and is what remains of bug 34. Each false death costs that worker's runs.
+
+    Cause: heartbeats share the link's queue with the shuffle, and TCP backs off after each dropped packet. The leader gives way
+    only once it is marked as slow, which false deaths delay, or once it has wrongly declared most workers dead.
+
+    Fix: ask other workers whether they hear a suspect before declaring it dead, and transfer the leadership if they do.
+    """
+    scans = write_scans(folder / "scans")
+    with Cluster(folder, 16) as cluster:
+        cluster.start()
+        cluster.ready()
+        leader = cluster.leader()
+        ok(cluster.call("run", ROLLUP, f"--table=scans={scans}", "--merge-on-reducers=true", "--detach"))
+        shaper = "root tbf rate 400kbit burst 8kb latency 1000ms"
+        cluster.inside(leader, f"tc qdisc add dev eth0 {shaper}")
+        sh(f"tc qdisc add dev m{leader} {shaper}")
+        began, deaths = time.monotonic(), 0
+        while not deaths and time.monotonic() - began < 8:
+            time.sleep(0.2)
+            deaths = (folder / f"n{leader}.log").read_text().count("declared dead")
+    expect(not deaths, f"only the leader's link was slow, and it declared {deaths} of the other workers dead")
+
+
+@case
+def a_gateway_stays_near_its_documented_size_after_many_queries(folder):
+    """A gateway that runs two queries at a time holds about 100 MiB, and 15 MiB for each of them.
+
+    It breaks promise 10.4. After some hundred reads of a few MiB each, the gateway holds about 170 MiB. It grows no further, and
+    shrinks after some seconds without a query. Release 0.2.0 does the same.
+
+    Cause, not traced: probably the allocator, which keeps freed batches and gives them back only after a delay.
+
+    Fix: give freed memory back when a query ends.
+    """
+    from adbc_driver_flightsql import dbapi
+
+    scans, token, limit_mib = write_scans(folder / "scans"), "a-token-for-this-test", 100 + 2 * 15
+    (folder / "token").write_text(token)
+    (folder / "token").chmod(0o600)
+    with Cluster(folder, 1) as cluster, ThreadPoolExecutor() as pool:
+        cluster.start()
+        cluster.ready()
+        shipments = "SELECT shipment_id, count(*) AS n, sum(charge) AS charge, min(scanned_at) AS first FROM scans GROUP BY 1"
+        for table, sql in {"totals": ROLLUP, "shipments": shipments}.items():
+            ok(cluster.call("run", sql, f"--table=scans={scans}", "--save", table))
+        words = [options.binary, "serve", "--cluster", cluster.addresses[0], "--token-file", folder / "token"]
+        gateway = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+
+        def peak_mib():
+            with open(f"/proc/{gateway.pid}/status") as status:
+                return next(int(line.split()[1]) for line in status if line.startswith("VmHWM")) // 1024
+
+        def read(end):
+            settings = {"adbc.flight.sql.authorization_header": f"Bearer {token}"}
+            while time.monotonic() < end and peak_mib() <= limit_mib:
+                with dbapi.connect(url, db_kwargs=settings, autocommit=True) as connection, connection.cursor() as cursor:
+                    cursor.execute(random.choice(["SELECT * FROM totals", "SELECT * FROM shipments", "SELECT max(scans) FROM totals"]))
+                    cursor.fetch_arrow_table()
+
+        try:
+            url = gateway.stdout.readline().split()[1]
+            list(pool.map(read, [time.monotonic() + 10] * 2))
+            mib = peak_mib()
+        finally:
+            gateway.kill()
+            gateway.communicate()
+    expect(mib <= limit_mib, f"with two queries at a time, the gateway held {mib} MiB")
 
 
 if __name__ == "__main__":
