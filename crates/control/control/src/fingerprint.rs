@@ -34,7 +34,7 @@ pub struct RequestFingerprint {
 pub struct InputDetails {
     /// The version of the table that the request saves to, if it also reads it.
     pub destination: Option<CatalogVersion>,
-    /// The other inputs together.
+    /// The other inputs together. Tables that are empty make this absent only if all of them are.
     pub others: InputFingerprint,
     /// The number of the other cluster tables plus that of their files, which every insert raises. Inserts into the
     /// destination are left out. The job may have made them, and its retry saves nothing whoever did.
@@ -102,8 +102,10 @@ impl RequestFingerprint {
     }
 
     fn input_change_to(&self, retry: &Self, result: Option<CatalogVersion>) -> Option<&'static str> {
-        let was_read = !matches!(retry.input, InputFingerprint::Absent | InputFingerprint::Unreadable);
-        match self.details.zip(retry.details).filter(|_| was_read) {
+        let was_read = |input| !matches!(input, InputFingerprint::Absent | InputFingerprint::Unreadable);
+        // One empty table makes all of `input` absent, although the others were read.
+        let details = retry.details.filter(|now| was_read(retry.input) || was_read(now.others));
+        match self.details.zip(details) {
             Some((first, now)) => first.change_to(now, result),
             None => self.input.change_to(retry.input, result),
         }

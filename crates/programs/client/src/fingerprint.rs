@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use crate::JobOptions;
 
 const WILDCARDS: [char; 3] = ['*', '?', '['];
+const NO_FILES: InputFingerprint = InputFingerprint::Files { listed: 0, read: 0 };
 
 pub(crate) fn fingerprint(
     sql: &str,
@@ -43,7 +44,12 @@ pub(crate) fn fingerprint(
 
 /// One table of a statement, as the client found it.
 pub(crate) enum FoundInput {
-    Cluster { name: String, state: TableState },
+    Cluster {
+        name: String,
+        state: TableState,
+    },
+    /// A lake table that can be read, and has no files.
+    Empty,
     Other(InputFingerprint),
 }
 
@@ -56,6 +62,7 @@ impl FoundInput {
     fn fingerprint(&self) -> InputFingerprint {
         match *self {
             Self::Cluster { state, .. } => InputFingerprint::Table(CatalogVersion(state.version)),
+            Self::Empty => InputFingerprint::Absent,
             Self::Other(fingerprint) => fingerprint,
         }
     }
@@ -79,9 +86,15 @@ pub(crate) fn fingerprint_statement(
             other => others.push(other),
         }
     }
+    // A statement runs although one of its tables is empty, so that table must not hide a change in the rest.
+    let are_all_empty = others.iter().all(|input| matches!(input, FoundInput::Empty));
+    let in_detail = |input: &&FoundInput| match input {
+        FoundInput::Empty if !are_all_empty => NO_FILES,
+        input => input.fingerprint(),
+    };
     let details = InputDetails {
         destination: destination_version,
-        others: combine_inputs(others.iter().map(|input| input.fingerprint())),
+        others: combine_inputs(others.iter().map(in_detail)),
         other_files: others.iter().map(|input| input.stored_files()).sum(),
     };
     let input = combine_inputs(inputs.iter().map(FoundInput::fingerprint));
@@ -104,6 +117,13 @@ fn combine_inputs(inputs: impl Iterator<Item = InputFingerprint>) -> InputFinger
         }
     });
     combined.unwrap_or(Absent)
+}
+
+/// If an empty table has made the whole input count as absent, returns the fingerprint with the rest of the input.
+pub(crate) fn beside_empty_tables(fingerprint: RequestFingerprint) -> Option<RequestFingerprint> {
+    let others = fingerprint.details.filter(|_| fingerprint.input == InputFingerprint::Absent)?.others;
+    let input = if others == InputFingerprint::Absent { NO_FILES } else { others };
+    Some(RequestFingerprint { input, ..fingerprint })
 }
 
 /// Returns two digests for the marker of an export. Attempts of one request agree on at least one of them, by
@@ -152,7 +172,7 @@ pub(crate) fn fingerprint_outside(
     let output = resolved(output);
     let table = resolved(&TableSpec::parse(table).ok()?.path);
     if table.starts_with(&output) {
-        return Some(InputFingerprint::Files { listed: 0, read: 0 });
+        return Some(NO_FILES);
     }
     let mut is_in_output = HashMap::new();
     let is_outside = |file: &&InputFile| {

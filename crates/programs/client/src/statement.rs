@@ -344,6 +344,7 @@ impl CheckedQuery {
             Some(table) => {
                 FoundInput::Cluster { name: table.name.clone().unwrap_or_default(), state: table.state() }
             }
+            None if files == InputFingerprint::Absent => FoundInput::Empty,
             None => FoundInput::Other(files),
         };
         Vec::from_iter(self.tables.iter().zip(&self.bound().fingerprints).map(found))

@@ -648,6 +648,35 @@ fn a_delta_tables_timestamps_are_converted_in_the_sessions_zone() {
 }
 
 #[test]
+fn an_empty_table_does_not_hide_that_a_request_id_is_reused_for_other_input() {
+    let cluster = Cluster::start(1);
+    let [t, empty, output] = ["t.csv", "empty", "out"].map(|name| cluster.path(name));
+    let create = "SELECT 1 AS day, 1 AS n WHERE false";
+    cluster
+        .run(&["run", create, "--output", &empty, "--output-format", "delta", "--partition-by", "day"])
+        .succeeded();
+    let sql =
+        "SELECT t.day, sum(t.n) AS n FROM t LEFT JOIN e ON t.day = e.day WHERE e.day IS NULL GROUP BY t.day";
+    let tables = [format!("t={t}"), format!("e={empty}")];
+    let request = ["run", sql, "--table", &tables[0], "--table", &tables[1], "--request-id", "night"];
+    let run = |flags: &[&str]| cluster.run(&[&request, flags].concat());
+    let to_output = ["--output", &output, "--output-format", "delta"];
+    fs::write(&t, "day,n\n1,10\n").unwrap();
+    run(&to_output).succeeded();
+    run(&to_output).ended_with(0, "nothing is written again");
+    cluster.run(&["job", "wait", "--request-id", "night", "--output", &output]).succeeded();
+
+    fs::write(&t, "day,n\n2,200\n").unwrap();
+    run(&[]).ended_with(2, "read other files");
+    Running::start(command(&request).args(to_output).args(["--workers", "1", "--cores", "1"]))
+        .wait()
+        .ended_with(2, "a different request");
+    fs::remove_file(&t).unwrap();
+    fs::remove_dir_all(&empty).unwrap();
+    run(&to_output).ended_with(0, "nothing is written again");
+}
+
+#[test]
 fn the_umask_of_the_workers_does_not_hide_an_export() {
     let root = scratch();
     let path = |name: &str| root.path().join(name).to_str().unwrap().to_owned();

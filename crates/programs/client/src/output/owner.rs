@@ -11,7 +11,7 @@ use std::fmt::Display;
 use tidewater_control::protocol::{InputFingerprint, RequestFingerprint};
 use tidewater_types::Failure;
 
-use crate::fingerprint::request_digests;
+use crate::fingerprint::{beside_empty_tables, request_digests};
 use crate::{Error, Result};
 
 pub(super) type Digests = [u64; 2];
@@ -83,15 +83,22 @@ impl Owner {
                 // The cluster also recognizes a retry whose input has gone, or has been replaced by the job's result.
                 let has_same_files =
                     retry.is_some_and(|it| matches!(it.input, InputFingerprint::Files { .. }));
-                if original.is_none() && !has_same_files {
+                let has_original_input =
+                    original.is_some_and(|it| it.details.is_some() || it.input != InputFingerprint::Absent);
+                if !has_original_input && !has_same_files {
                     self.mismatch = Mismatch::Undecidable;
                 }
-                let without_input =
-                    original.or(retry).map(|it| RequestFingerprint { input: InputFingerprint::Absent, ..it });
+                let without_input = original.or(retry).map(|it| RequestFingerprint {
+                    input: InputFingerprint::Absent,
+                    details: None,
+                    ..it
+                });
                 [original, retry, without_input].into_iter().flatten().collect()
             }
         };
-        self.digests = fingerprints.into_iter().map(request_digests).collect();
+        // Release 0.2.0 recorded nothing of the input if one table was empty, and such a record still counts.
+        let forms = fingerprints.into_iter().flat_map(|it| beside_empty_tables(it).into_iter().chain([it]));
+        self.digests = forms.map(request_digests).collect();
     }
 
     /// The digests to record, if there is a request id.
@@ -102,6 +109,7 @@ impl Owner {
     }
 
     pub fn set_lasting_digest(&mut self, without_output: RequestFingerprint) {
+        let without_output = beside_empty_tables(without_output).unwrap_or(without_output);
         self.lasting_digest =
             Some(request_digests(without_output)[0] ^ insert_mark(without_output).unwrap_or(0));
     }
