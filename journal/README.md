@@ -367,6 +367,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 170 | [A worker panicked at its limit on processes](bug-process-limit.md) |
 | 171 | [A sort of wide rows took a worker over its cap](bug-fetch-buffers-outlived-the-fetch.md) |
 | 159 | [An empty lake table hid that a request id was reused for other input](bug-empty-table-hides-a-reused-request-id.md) |
+| 160 | [Outside UTC, replacing a Delta partition whose time had no offset doubled it](bug-delta-partition-of-an-unknown-zone-doubled.md) |
 | 158 | [Local times were written to a Delta table as if they were in UTC](bug-delta-local-times-as-utc.md) |
 | 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
 | 163 | [A guarded condition no longer shrank a dimension](bug-guards-kept-a-dimension-large.md) |

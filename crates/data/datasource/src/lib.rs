@@ -49,7 +49,7 @@ pub use schema::{decode_schema, encode_schema, without_null_types};
 pub use spec::TableSpec;
 pub use stored_list::encode_list;
 pub use string_length::StringLength;
-pub use table::{DeferredChecks, FileStatistics, InputTable, build_input};
+pub use table::{DeferredChecks, FileStatistics, InputTable, build_input, is_utc};
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
 pub use tidewater_parquet::{ResultWriter, WRITER_BYTES_PER_COLUMN, cast_to_schema, max_value_len};

@@ -67,6 +67,13 @@ impl DeferredChecks {
     }
 }
 
+/// Whether this is one of the usual names of UTC.
+pub fn is_utc(zone: &str) -> bool {
+    const UTC_NAMES: [&str; 9] =
+        ["UTC", "Etc/UTC", "GMT", "Etc/GMT", "Zulu", "+00:00", "-00:00", "+0000", "+00"];
+    UTC_NAMES.iter().any(|name| name.eq_ignore_ascii_case(zone))
+}
+
 impl InputTable {
     pub fn new(format: InputFormat, files: Vec<InputFile>, schema: SchemaRef) -> Self {
         Self {
@@ -82,9 +89,7 @@ impl InputTable {
 
     /// States the time zone of the statement that reads the table.
     pub fn set_time_zone(&mut self, zone: &str) {
-        const UTC_NAMES: [&str; 9] =
-            ["UTC", "Etc/UTC", "GMT", "Etc/GMT", "Zulu", "+00:00", "-00:00", "+0000", "+00"];
-        if !UTC_NAMES.iter().any(|name| name.eq_ignore_ascii_case(zone)) {
+        if !is_utc(zone) {
             let checks = Arc::make_mut(&mut self.checks);
             checks.conflicts.append(&mut checks.utc_only_columns);
         }

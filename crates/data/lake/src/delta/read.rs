@@ -183,9 +183,7 @@ fn list_files(
         {
             let mut values =
                 listed.iter().filter_map(|file| file.partition_values.get(&column.physical_path[0]));
-            let is_utc =
-                |value: &str| has_offset(value) || (has_padded_microseconds(value) && *is_from_delta_rs);
-            if values.any(|value| !value.is_empty() && !is_utc(value)) {
+            if values.any(|value| is_in_unknown_zone(value, || *is_from_delta_rs)) {
                 doubts.local_times.insert(column.field.name().clone());
             }
         }
@@ -224,6 +222,11 @@ fn is_escaped(text: &str) -> bool {
     !text.is_empty() && text.as_bytes().chunks(r"\u00FF".len()).all(is_escape)
 }
 
+/// Whether the partition value of an instant is a local time of its writer, whose zone the log does not have.
+pub(super) fn is_in_unknown_zone(value: &str, is_from_delta_rs: impl FnOnce() -> bool) -> bool {
+    !(value.is_empty() || has_offset(value) || has_padded_microseconds(value) && is_from_delta_rs())
+}
+
 fn has_offset(timestamp: &str) -> bool {
     timestamp
         .split_once([' ', 'T'])
@@ -236,7 +239,7 @@ fn has_padded_microseconds(timestamp: &str) -> bool {
 }
 
 /// Whether delta-rs made the snapshot's last commit or its first, where those can still be read.
-fn is_from_delta_rs(table: &DeltaEngine, snapshot: &SnapshotRef) -> bool {
+pub(super) fn is_from_delta_rs(table: &DeltaEngine, snapshot: &SnapshotRef) -> bool {
     [snapshot.version(), 0].into_iter().any(|version| {
         let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER));
         let commit =

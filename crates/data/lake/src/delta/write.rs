@@ -5,6 +5,7 @@
 //! Each commit records a transaction id (the protocol's `txn` action), and is skipped if the table has that id already.
 //! So a commit whose outcome is unknown can be repeated, by this process or by another.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread::sleep;
@@ -17,8 +18,9 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
+use delta_kernel::expressions::Scalar;
 use delta_kernel::scan::state::ScanFile;
-use delta_kernel::schema::{StructField, StructType};
+use delta_kernel::schema::{PrimitiveType, StructField, StructType};
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::transaction::create_table::{CreateTableTransaction, create_table};
@@ -32,6 +34,7 @@ use tidewater_types::{Failure, FailureKind};
 
 use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
+use super::read::{is_from_delta_rs, is_in_unknown_zone};
 
 const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
 /// A conflict means that another writer has made progress, so many are tolerated.
@@ -39,6 +42,8 @@ const MAX_CONFLICTS: usize = 100;
 /// Each failure of the storage has already been retried by its client.
 const MAX_STORAGE_FAILURES: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// No time zone is further from UTC.
+const MAX_OFFSET_US: i64 = 18 * 3600 * 1_000_000;
 /// The settings that change what any commit must contain.
 const COMMIT_SETTINGS: [&str; 6] = [
     super::COLUMN_MAPPING_SETTING,
@@ -79,6 +84,8 @@ pub struct DeltaCommit<'a> {
     pub transaction_version: i64,
     pub layout: &'a DeltaLayout,
     pub files: &'a [DataFile],
+    /// Whether the session is in UTC, in which a partition's time without an offset is then taken to be.
+    pub is_in_utc: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -279,6 +286,7 @@ impl DeltaWriter {
             Some(snapshot) => {
                 let mut update = self.begin_update(snapshot, committer).map_err(failure)?;
                 if self.replaces_partitions {
+                    self.check_local_times(snapshot, commit)?;
                     self.remove_partitions(&mut update, snapshot, commit).map_err(failure)?;
                 }
                 self.send(update, commit, added)
@@ -326,6 +334,41 @@ impl DeltaWriter {
             builder = builder.with_blind_append();
         }
         builder.build(&*self.table.engine, Box::new(committer.clone()))
+    }
+
+    /// Outside UTC, refuses a commit that may or may not replace a partition, depending on the zone of its writer.
+    fn check_local_times(&self, snapshot: &SnapshotRef, commit: &DeltaCommit) -> Result<(), Failure> {
+        for (position, name) in commit.layout.partition_by.iter().enumerate() {
+            let data_type = find_column(&commit.layout.schema, name).map(|column| column.data_type());
+            if commit.is_in_utc || !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
+                continue;
+            }
+            let replaced = commit.files.iter().filter_map(|file| file.partition[position].as_deref());
+            let replaced = BTreeSet::from_iter(replaced.filter_map(microseconds));
+            let is_near = |time| replaced.range(time - MAX_OFFSET_US..=time + MAX_OFFSET_US).next().is_some();
+            let local_times = self.local_times(snapshot, name).map_err(|error| self.table.failure(error))?;
+            if let Some(time) = local_times.iter().find(|time| microseconds(time).is_some_and(is_near)) {
+                return Err(self.refuse(&format!(
+                    "has the partition {name}={time}, and the log does not say in which time zone that was written, \
+                     so it may or may not be one to replace. Run the statement in UTC, where partitions keep the date \
+                     and the hour that their writer saw, or rewrite the table with offsets"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the values of a partition column of instants whose zone is not known.
+    fn local_times(&self, snapshot: &SnapshotRef, column: &str) -> KernelResult<BTreeSet<String>> {
+        let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
+        let mut times = BTreeSet::new();
+        for metadata in snapshot.clone().scan_builder().build()?.scan_metadata(&*self.table.engine)? {
+            let files =
+                metadata?.visit_scan_files(Vec::new(), |files: &mut Vec<ScanFile>, file| files.push(file))?;
+            let values = files.into_iter().filter_map(|mut file| file.partition_values.remove(column));
+            times.extend(values.filter(|value| is_in_unknown_zone(value, || *is_from_delta_rs)));
+        }
+        Ok(times)
     }
 
     /// Removes every file in the partitions that the commit has files for.
@@ -442,6 +485,14 @@ fn is_convertible(from: &DataType, to: &DataType) -> bool {
 
 fn kernel_schema(schema: &Schema) -> KernelResult<StructType> {
     Ok(schema.try_into_kernel()?)
+}
+
+/// Parses the partition value of an instant, as if a missing offset were zero.
+fn microseconds(value: &str) -> Option<i64> {
+    match PrimitiveType::Timestamp.parse_scalar(value) {
+        Ok(Scalar::Timestamp(microseconds)) => Some(microseconds),
+        _ => None,
+    }
 }
 
 /// Returns a form of a partition's values that does not depend on how their writer spelled them.

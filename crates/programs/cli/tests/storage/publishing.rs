@@ -648,6 +648,26 @@ fn a_delta_tables_timestamps_are_converted_in_the_sessions_zone() {
 }
 
 #[test]
+fn outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_doubled() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    let write = |midnight: &str, n: u32, flags: &str| {
+        writer.write(&format!("SELECT '{midnight}'::TIMESTAMPTZ AS day, {n} AS n"), &output, flags)
+    };
+    write("2027-01-15", 1, "--output-format delta --partition-by day").succeeded();
+    // This is what Spark may log for midnight, in any zone.
+    let commit = format!("{output}/_delta_log/{:020}.json", 0);
+    let log = fs::read_to_string(&commit).unwrap().replace("2027-01-15T00:00:00Z", "2027-01-15 00:00:00");
+    fs::write(&commit, log).unwrap();
+
+    let in_oslo = "--replace-partitions --time-zone Europe/Oslo";
+    write("2027-01-15", 2, in_oslo).ended_with(2, "in which time zone");
+    write("2027-01-16", 3, in_oslo).succeeded();
+    write("2027-01-15", 4, "--replace-partitions --time-zone Etc/UTC").succeeded();
+    assert_eq!(writer.totals(&output), ["2027-01-15T00:00:00Z,4", "2027-01-15T23:00:00Z,3"]);
+}
+
+#[test]
 fn an_empty_table_does_not_hide_that_a_request_id_is_reused_for_other_input() {
     let cluster = Cluster::start(1);
     let [t, empty, output] = ["t.csv", "empty", "out"].map(|name| cluster.path(name));

@@ -116,7 +116,13 @@ impl DeltaTable {
     }
 
     /// Adds the files, which have been published in `folder`, to the table.
-    pub fn commit(&self, folder: &Path, layout: &OutputLayout, files: &[StagedFile]) -> Result<()> {
+    pub fn commit(
+        &self,
+        folder: &Path,
+        layout: &OutputLayout,
+        files: &[StagedFile],
+        is_in_utc: bool,
+    ) -> Result<()> {
         let name = folder.file_name().expect("it is in the table").to_string_lossy();
         let data_file = |file: &StagedFile| DataFile {
             path: format!("{name}/{}", file.path),
@@ -129,6 +135,7 @@ impl DeltaTable {
             transaction_version: self.transaction_version(),
             layout: &DeltaLayout { schema: layout.schema.clone(), partition_by: layout.partition_names() },
             files: &files.iter().map(data_file).collect::<Vec<_>>(),
+            is_in_utc,
         });
         if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
             remove_folder(folder);

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
-use tidewater_datasource::PathOpener;
+use tidewater_datasource::{PathOpener, is_utc};
 use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
@@ -184,7 +184,9 @@ impl OutputLocation {
                     Error::OutputUnknown(cause) => Failure::new(FailureKind::Faults, cause).into(),
                     other => other,
                 })?;
-                run_blocking(move || record.publish(|| table.commit(&folder, &layout, &files))).await
+                let is_in_utc = self.time_zone.as_deref().is_some_and(is_utc);
+                run_blocking(move || record.publish(|| table.commit(&folder, &layout, &files, is_in_utc)))
+                    .await
             }
         }
     }
