@@ -41,3 +41,6 @@ The cost is one empty hidden folder and one fsync for each partition of a rerun.
 
 The tests are `reruns_into_an_emptied_folder_keep_the_order_of_their_first_runs`, and `a_failed_export_into_an_emptied_folder_keeps_its_receipts` in
 `tools/reproductions/output.py`. Finding a partition's writer by the names of its files was rejected, because two jobs with equal rows can use the same name.
+
+**A receipt made an emptied folder look used.** After `rm -r out/*`, the retry of a request that had read the folder was refused, and so was a new Delta table there.
+Both now ignore receipts. The test is `the_receipt_of_an_emptied_folder_does_not_count_as_its_contents`.

@@ -202,7 +202,10 @@ pub(crate) fn is_known_empty(path: &str) -> bool {
                 && url.head().is_err_and(|error| error.kind != tidewater_s3::S3ErrorKind::Unavailable)
         }
         Ok(None) => match std::fs::read_dir(folder) {
-            Ok(mut entries) => entries.next().is_none(),
+            // `rm -r folder/*` leaves hidden names, such as an export's receipt.
+            Ok(mut entries) => {
+                entries.all(|entry| entry.is_ok_and(|it| it.file_name().as_encoded_bytes().starts_with(b".")))
+            }
             Err(error) => error.kind() == ErrorKind::NotFound,
         },
         Err(_) => false,

@@ -697,6 +697,21 @@ fn an_empty_table_does_not_hide_that_a_request_id_is_reused_for_other_input() {
 }
 
 #[test]
+fn the_receipt_of_an_emptied_folder_does_not_count_as_its_contents() {
+    let cluster = Cluster::start(1);
+    let folder = cluster.path("out");
+    cluster
+        .run(&["run", "SELECT 1 AS day, 10 AS n", "--output", &folder, "--request-id", "first"])
+        .succeeded();
+    let table = format!("t={folder}");
+    let second = || cluster.run(&["run", TOTALS, "--table", &table, "--request-id", "second"]);
+    second().succeeded();
+    fs::remove_file(format!("{folder}/{}", names_in(&folder).pop().unwrap())).unwrap();
+    second().ended_with(0, "nothing new runs");
+    cluster.run(&["run", "SELECT 1 AS n", "--output", &folder, "--output-format", "delta"]).succeeded();
+}
+
+#[test]
 fn the_umask_of_the_workers_does_not_hide_an_export() {
     let root = scratch();
     let path = |name: &str| root.path().join(name).to_str().unwrap().to_owned();

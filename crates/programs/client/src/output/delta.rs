@@ -17,6 +17,7 @@ use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
 use super::owner::{Digests, OutputRequest, Owner};
+use super::receipts;
 use super::tasks::OutputLayout;
 use crate::{Error, Result};
 
@@ -60,9 +61,11 @@ pub(super) fn is_table(path: &Path) -> Result<bool, Failure> {
 impl DeltaTable {
     pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
         let writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
-        // An earlier attempt to create the table may have left its own folders.
+        // An earlier attempt to create the table may have left its own folders, and an emptied folder keeps its receipts.
         let is_ours = |name: &String| {
-            [LOG_FOLDER, DATA_FOLDER_PREFIX, STAGING_PREFIX].iter().any(|it| name.starts_with(it))
+            [LOG_FOLDER, DATA_FOLDER_PREFIX, STAGING_PREFIX, receipts::PREFIX]
+                .iter()
+                .any(|it| name.starts_with(it))
         };
         if !writer.exists() && !children(path)?.iter().all(is_ours) {
             let path = path.display();
