@@ -20,3 +20,6 @@ Replacing a partition takes a few more system calls.
 **A private partition of a public table was open while it was staged.** The staging folder had the table's mode, and both the new files and the replaced ones pass
 through it. Only those who may write in the staging folder of an existing output may now enter it. The test is
 `those_who_may_only_read_an_output_cannot_enter_its_staging_folder` in `crates/programs/client/src/output/folder.rs`.
+
+**An ACL still let readers in.** One that lets the workers write widens the mask, which the mode shows in place of the group's rights. Each entry is now narrowed.
+The test is `an_acl_that_lets_the_workers_write_does_not_let_the_group_enter` in `crates/programs/client/src/output/access.rs`.

@@ -14,7 +14,11 @@ const GROUP_BITS: u32 = 0o070;
 const OTHER_BITS: u32 = 0o007;
 const SHARED_WRITE_BITS: u32 = 0o022;
 const MODE_BITS: u32 = 0o7777;
-const ACL_ATTRIBUTES: [&str; 2] = ["system.posix_acl_access", "system.posix_acl_default"];
+const ACCESS_ACL: &str = "system.posix_acl_access";
+const DEFAULT_ACL: &str = "system.posix_acl_default";
+/// An ACL has a header of four bytes, and then entries. Each has a tag of two bytes before its rights.
+const FIRST_ACL_RIGHTS_OFFSET: usize = 6;
+const ACL_ENTRY_BYTES: usize = 8;
 /// The kernel's limit on the value of an extended attribute.
 const MAX_ACL_BYTES: usize = 64 << 10;
 
@@ -47,8 +51,13 @@ fn copy_rights(old: &Path, new: &Path, narrow: fn(u32) -> u32) -> io::Result<()>
         // This user is not in that group, and the folder's own group must get no more than everyone has.
         mode = mode & !GROUP_BITS | (mode & OTHER_BITS) << 3;
     }
-    for name in ACL_ATTRIBUTES {
-        match (read_acl(old, name)?, read_acl(new, name)?) {
+    // With an ACL, the group's bits are only a mask, so each entry must be narrowed too.
+    let mut access = read_acl(old, ACCESS_ACL)?;
+    for rights in access.iter_mut().flatten().skip(FIRST_ACL_RIGHTS_OFFSET).step_by(ACL_ENTRY_BYTES) {
+        *rights = narrow((*rights).into()) as u8;
+    }
+    for (name, wanted) in [(ACCESS_ACL, access), (DEFAULT_ACL, read_acl(old, DEFAULT_ACL)?)] {
+        match (wanted, read_acl(new, name)?) {
             (wanted, present) if wanted == present => {}
             (Some(acl), _) => setxattr(new, name, &acl, XattrFlags::empty())?,
             (None, _) => removexattr(new, name)?,
@@ -87,5 +96,33 @@ fn read_acl(folder: &Path, name: &str) -> io::Result<Option<Vec<u8>>> {
         Ok(length) => Ok(Some(buffer[..length].to_vec())),
         Err(Errno::NODATA | Errno::NOTSUP | Errno::NOENT) => Ok(None),
         Err(error) => Err(error.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives these rights to the owner, a user, the group, the mask and others.
+    fn acl(rights: [u8; 5]) -> Vec<u8> {
+        let entry = |(tag, rights): (u8, u8)| {
+            let id = if tag == 2 { 1234 } else { u32::MAX };
+            [[tag, 0, rights, 0], id.to_le_bytes()].concat()
+        };
+        [2, 0, 0, 0].into_iter().chain([1, 2, 4, 16, 32].into_iter().zip(rights).flat_map(entry)).collect()
+    }
+
+    #[test]
+    fn an_acl_that_lets_the_workers_write_does_not_let_the_group_enter() {
+        let output = tempfile::tempdir().unwrap();
+        match setxattr(output.path(), ACCESS_ACL, &acl([7, 7, 5, 7, 5]), XattrFlags::empty()) {
+            Err(Errno::NOTSUP) => return,
+            outcome => outcome.unwrap(),
+        }
+        let create = |permissions| tempfile::Builder::new().permissions(permissions).tempdir();
+        let staging = create_staging(output.path(), create).unwrap();
+        assert_eq!(read_acl(staging.path(), ACCESS_ACL).unwrap(), Some(acl([7, 7, 4, 7, 4])));
+        copy_rights_and_owner(output.path(), staging.path()).unwrap();
+        assert_eq!(read_acl(staging.path(), ACCESS_ACL).unwrap(), Some(acl([7, 7, 5, 7, 5])));
     }
 }
