@@ -13,7 +13,7 @@ use datafusion_expr::ColumnarValue;
 use datafusion_physical_expr::{PhysicalExpr, PhysicalExprRef};
 
 use crate::budget;
-use crate::job_query::{Pipeline, RowOperator, RowPlan};
+use crate::job_query::{Join, JoinKind, Pipeline, RowOperator, RowPlan};
 use crate::scalar::{Literal, Operation, ScalarExpr};
 
 pub const FAILS: &str = "fails";
@@ -100,17 +100,64 @@ impl ScalarExpr {
 impl RowPlan {
     /// Rewrites the plan for workers that lack [`FAILS`]. It gives the same rows, but may fail for one that it does not need.
     pub fn assume_no_failures(&mut self) {
-        self.all_scans_mut().for_each(|scan| scan.pipeline.assume_no_failures());
-        self.links.iter_mut().for_each(Pipeline::assume_no_failures);
+        self.drop_key_checks();
+        self.rewrite_operators(|operator| match operator {
+            RowOperator::Project { filter: condition, .. } | RowOperator::Join(Join { condition, .. }) => {
+                condition.iter_mut().for_each(|it| it.scalar.assume_no_failures())
+            }
+        });
+    }
+
+    /// Lets each join key fail for any row. The joins that decide whether such a row is needed then go, and so do their
+    /// dimensions.
+    pub fn drop_key_checks(&mut self) {
+        self.rewrite_operators(|operator| {
+            if let RowOperator::Project { outputs, .. } = operator {
+                outputs.iter_mut().for_each(|it| it.scalar.assume_no_failures());
+            }
+        });
+        self.all_scans_mut().for_each(|scan| scan.pipeline.drop_unread_marks());
+        self.links.iter_mut().for_each(Pipeline::drop_unread_marks);
+        // A dimension may join only those that come before it.
+        for position in (0..self.dimensions.len()).rev() {
+            if self.pipelines().flat_map(Pipeline::joins).any(|join| join.dimension == position) {
+                continue;
+            }
+            self.dimensions.remove(position);
+            self.rewrite_operators(|operator| {
+                if let RowOperator::Join(join) = operator {
+                    join.dimension -= usize::from(join.dimension > position);
+                }
+            });
+        }
+    }
+
+    fn rewrite_operators(&mut self, rewrite: impl Fn(&mut RowOperator)) {
+        self.all_scans_mut().flat_map(|scan| &mut scan.pipeline.operators).for_each(&rewrite);
+        self.links.iter_mut().flat_map(|link| &mut link.operators).for_each(&rewrite);
     }
 }
 
 impl Pipeline {
-    fn assume_no_failures(&mut self) {
-        let expressions = self.operators.iter_mut().flat_map(|operator| match operator {
-            RowOperator::Project { filter, outputs } => filter.iter_mut().chain(&mut outputs[..]),
-            RowOperator::Join(join) => join.condition.iter_mut().chain(&mut [][..]),
-        });
-        expressions.for_each(|expression| expression.scalar.assume_no_failures());
+    /// Such a mark join is there only for the failures of its condition.
+    fn drop_unread_marks(&mut self) {
+        while let Some(position) = self.operators.windows(3).position(has_unread_mark) {
+            self.operators.remove(position + 1);
+        }
     }
+}
+
+fn has_unread_mark(operators: &[RowOperator]) -> bool {
+    let [
+        RowOperator::Project { outputs: inputs, .. },
+        RowOperator::Join(Join { kind: JoinKind::Exists, condition: Some(_), .. }),
+        RowOperator::Project { filter, outputs },
+    ] = operators
+    else {
+        return false;
+    };
+    let mark = inputs.len();
+    let mut is_read = vec![false; mark + 1];
+    filter.iter().chain(outputs).for_each(|it| it.scalar.mark_columns(&mut is_read));
+    !is_read[mark]
 }

@@ -50,6 +50,18 @@ fn a_plan_for_old_workers_lacks_the_new_function() {
 }
 
 #[test]
+fn only_the_checks_of_keys_are_dropped() {
+    let mut job = job("SELECT count(*) FROM t a JOIN t b ON a.k = b.k AND a.v + 1 = b.v * 2 \
+                       WHERE EXISTS (SELECT 1 FROM t c WHERE c.k = a.k AND c.v > b.v)");
+    assert_eq!(job.rows.dimensions.len(), 4);
+    job.rows.drop_key_checks();
+    job.rows.check(&Vec::from_iter(&job.aggregations)).unwrap();
+    let joins = Vec::from_iter(job.rows.scans[0].pipeline.joins().map(|join| (join.kind, join.dimension)));
+    assert_eq!(joins, [(JoinKind::Inner, 0), (JoinKind::Exists, 1)]);
+    assert_eq!(job.rows.dimensions.len(), 2);
+}
+
+#[test]
 fn a_later_equality_that_can_fail_is_a_key_on_the_workers() {
     let job = job("SELECT count(*) FROM t a JOIN t b ON a.k = b.k AND a.v + 1 = b.v");
     let join = job.rows.scans[0].pipeline.joins().find(|join| join.kind == JoinKind::Inner);

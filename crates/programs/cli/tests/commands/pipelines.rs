@@ -136,6 +136,20 @@ fn a_dimension_fits_within_the_cap_or_is_refused_with_its_size() {
     assert_eq!(join_customers(&larger, 500_000).succeeded().stdout, "n,names\n1000000,500000\n");
 }
 
+#[test]
+fn a_dimension_that_fits_only_once_can_have_a_second_key_that_may_overflow() {
+    let cluster = Cluster::start(1);
+    let path = cluster.path("days.parquet");
+    duckdb(&format!("COPY (SELECT i AS id, i % 7 AS day FROM range(280000) AS r(i)) TO '{path}'"));
+    let table = format!("days={path}");
+    let count = |key: &str| {
+        let sql = format!("SELECT count(*) AS n FROM days a JOIN days b ON a.id = b.id AND {key}");
+        cluster.run(&["run", &sql, "--table", &table, "--format", "csv"])
+    };
+    assert_eq!(count("a.day * 2 = b.day * 2").succeeded().stdout, "n\n280000\n");
+    count("7 % a.day = 7 % b.day").ended_with(1, "Divide by zero");
+}
+
 /// Every job's plan takes memory from all tasks, and a plan includes the comments in its SQL.
 #[test]
 fn a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs() {

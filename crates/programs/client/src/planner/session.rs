@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidewater_datasource::{
     AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, decode_schema, encode_schema,
 };
-use tidewater_expr::{PruningPredicate, TableRead};
+use tidewater_expr::{JobQuery, PruningPredicate, TableRead};
 use tidewater_lake::open_table;
 use tidewater_planner::{CostEstimate, PlanRequest, PlannedJob};
 use tidewater_sql::{
@@ -18,7 +18,7 @@ use tidewater_sql::{
 };
 use tidewater_sys::process;
 use tidewater_types::{
-    ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
+    ByteCount, Failure, FailureKind, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
 };
 
 use super::protocol::{
@@ -264,11 +264,27 @@ impl PlannerSession {
         position: usize,
         request: &JobRequest,
     ) -> Result<PlannedJob, Failure> {
-        let job = &phase.jobs[position];
-        let mut query = job.query.clone();
+        let mut query = phase.jobs[position].query.clone();
         if request.has_old_workers {
             query.rows.assume_no_failures();
         }
+        let mut unchecked = query.clone();
+        unchecked.rows.drop_key_checks();
+        let has_checks = unchecked != query;
+        let plan = |query| self.plan_query(query, phase.is_final(position), request);
+        match plan(query) {
+            // The checks have dimensions of their own, for which there may be no room.
+            Err(failure) if has_checks && failure.kind == FailureKind::Invalid => plan(unchecked),
+            planned => planned,
+        }
+    }
+
+    fn plan_query(
+        &self,
+        query: JobQuery,
+        is_final: bool,
+        request: &JobRequest,
+    ) -> Result<PlannedJob, Failure> {
         let reads = query.table_reads();
         let pruned = |read: &TableRead| {
             let input = read
@@ -298,7 +314,7 @@ impl PlannerSession {
             workers: &request.workers,
             io_limits: request.io_limits,
             is_encrypted: request.is_encrypted,
-            destination: if phase.is_final(position) { request.destination.clone() } else { intermediate() },
+            destination: if is_final { request.destination.clone() } else { intermediate() },
             overrides: request.overrides,
         })
     }
