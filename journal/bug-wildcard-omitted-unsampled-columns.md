@@ -9,7 +9,8 @@ it, with exit code 0.
 
 **Fix.** A statement with a wildcard is planned a second time, with one more column in each sampled table. If that column is read, or makes the statement
 invalid, or if the statement has a natural join, the plan lists the table's columns. The first fix only counted the columns that a scan read, and so failed
-`SELECT * FROM (SELECT k, sum(n) FROM t GROUP BY k)` if those were all that the sample had. A
+`SELECT * FROM (SELECT k, sum(n) FROM t GROUP BY k)` if those were all that the sample had. A subquery that
+runs as a nested loop is planned only when it runs, and was overlooked (bug 201), so every table that such a statement reads in the client counts. A
 file with another column, or a JSON line with a value under another key, then fails the job, and the message says which option adds the column.
 Reading every footer or line in the client was rejected, because that cannot be done for a large table. A query that names such a column was always
 refused.

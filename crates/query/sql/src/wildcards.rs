@@ -59,15 +59,20 @@ fn readers_of_extra_column(
         *schema = Schema::new(Vec::from_iter(schema.fields().iter().cloned().chain([extra]))).into();
     }
     let mut scans = Vec::new();
+    let mut readers = Vec::new();
     for phase in QueryPlan::new(sql, catalog)?.phases() {
         let reads = phase.jobs.iter().flat_map(|job| job.query.table_reads());
         scans.extend(reads.map(|read| (read.table, read.columns.clone())));
         if let Some(local) = &phase.local {
             scans.extend(local.table_scans(inputs.clone())?);
+            if local.has_nested_loops() {
+                readers.extend(&local.tables);
+            }
         }
     }
     scans.retain(|(_, columns)| columns.fields().find(EXTRA_COLUMN).is_some());
-    Ok(scans.into_iter().map(|(table, _)| table).collect())
+    readers.extend(scans.into_iter().map(|(table, _)| table));
+    Ok(readers)
 }
 
 #[derive(Default)]

@@ -133,6 +133,7 @@ put('same/a.json', b'{"n": 1, "m": {"x": 1}}'); put('same/b.json', b'{"N": 1, "m
             "SELECT DISTINCT t.* EXCEPT (m) FROM t",
             "SELECT *, row_number() OVER () FROM t",
             "SELECT count(*) FROM t NATURAL JOIN (SELECT 1 AS n, 3 AS late)",
+            "SELECT (SELECT count(*) FROM (SELECT DISTINCT * FROM t WHERE n = x LIMIT 5)) FROM (SELECT 1 AS x)",
         ] {
             cluster.run(&["run", sql, "--table", &table]).ended_with(1, "column \"late\"");
         }

@@ -176,6 +176,11 @@ impl LocalPlan {
         Ok(input::table_scans(&*plan))
     }
 
+    /// The subquery of a nested loop is planned only when it runs, so [`Self::table_scans`] lacks its scans.
+    pub(crate) fn has_nested_loops(&self) -> bool {
+        self.loop_depth > 0
+    }
+
     fn threads(&self, inputs: &dyn LocalInputs, memory: ByteCount) -> usize {
         // With several threads, millions of small allocations take the process past its limit although the operators spill.
         if functions::has_exact_sums_by_group(&self.plan) || self.loop_depth > 0 {
