@@ -7,7 +7,8 @@ Found while checking the fixes for 0.2.1.
 **Cause.** Spark keeps one length for an interval, and adds its whole days by the calendar. Here only the field of days was added in that way.
 
 **Fix.** Outside UTC, the whole days of any interval without months are added by the calendar. `timestampadd` and differences of instants still count
-elapsed time.
+elapsed time. The first fix missed an interval that the client reads from a column, as of `VALUES` (bug 202). So the client moves a constant's whole days to
+its field of days.
 
 **Test.** `dates` in `crates/programs/cli/tests/slt`.
 

@@ -289,6 +289,19 @@ fn has_unbalanced_days(length: &TypedExpr) -> bool {
     microseconds.abs() >= coerce::MICROSECONDS_PER_DAY || microseconds.signum() * i64::from(interval.days) < 0
 }
 
+/// Moves the whole days of a constant interval to its field of days. Once the interval is read from a column, only those
+/// are added by the calendar.
+pub fn with_balanced_days(length: TypedExpr) -> Result<TypedExpr> {
+    if !(has_unbalanced_days(&length) && has_calendar_days(&length) && has_fixed_length(&length)) {
+        return Ok(length);
+    }
+    let Some(ScalarValue::IntervalMonthDayNano(Some(interval))) = length.value() else { return Ok(length) };
+    let per_day = i128::from(coerce::MICROSECONDS_PER_DAY) * 1_000;
+    let total = i128::from(interval.days) * per_day + i128::from(interval.nanoseconds);
+    let Ok(days) = i32::try_from(total / per_day) else { return Ok(length) };
+    TypedExpr::constant(ScalarValue::new_interval_mdn(0, days, (total % per_day) as i64))
+}
+
 fn since_midnight(time: TypedExpr) -> Result<TypedExpr> {
     let unit = if let DataType::Time64(unit) = time.storage { unit } else { TimeUnit::Microsecond };
     time.cast(&DataType::Int64)?.cast(&DataType::Duration(unit))

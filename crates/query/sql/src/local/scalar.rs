@@ -15,6 +15,7 @@ use crate::coerce;
 use crate::context::Context;
 use crate::lower::ExprLowerer;
 use crate::names::{UniqueNames, column};
+use crate::operators::with_balanced_days;
 use crate::typed::TypedExpr;
 
 /// An expression that DataFusion can evaluate, with its two types.
@@ -89,6 +90,7 @@ impl Operands {
 
     /// Turns a lowered expression over these operands into one that DataFusion can evaluate.
     pub fn wrap(&self, typed: TypedExpr, name: &str) -> Result<Value> {
+        let typed = with_balanced_days(typed)?;
         let expr = match &typed.scalar {
             ScalarExpr::Column(position) => self.values[*position].expr.clone(),
             ScalarExpr::Literal(literal) => lit(literal.value()?),
