@@ -11,6 +11,8 @@ in the ON of an earlier join do not count, so a WHERE on one side alone is still
 the join has another key. Otherwise each side is wrapped in a CASE of its own guards, as are the value of IN, a subquery's expressions over the
 enclosing query, and an argument with a FILTER. [Some cases remain](bug-guards-of-a-sole-key.md).
 
+The repeated guards were at first a chain of ANDs, so a subquery after 400 branches of a CASE was refused as too deep (bug 203). They are now a balanced tree.
+
 **Test.** `guards` in `crates/programs/cli/tests/slt`.
 
 **Cost.** A condition that waits is [evaluated up to three times](bug-guards-kept-a-dimension-large.md).

@@ -101,10 +101,20 @@ fn whole_digits(data_type: &DataType) -> Option<i16> {
 
 /// Returns `value` for the rows that pass all guards, and NULL for the others.
 pub fn guarded(guards: impl IntoIterator<Item = Expr>, value: Expr) -> Result<Expr> {
-    match guards.into_iter().reduce(Expr::and) {
+    match all_of(guards.into_iter().collect()) {
         Some(guard) => check_size(when(guard, value).end()?),
         None => Ok(value),
     }
+}
+
+/// Joins conditions by AND in their order. The tree is balanced, because a long CASE has more guards than an expression
+/// may have levels.
+fn all_of(mut conditions: Vec<Expr>) -> Option<Expr> {
+    if conditions.len() <= 1 {
+        return conditions.pop();
+    }
+    let later = conditions.split_off(conditions.len().div_ceil(2));
+    Some(all_of(conditions)?.and(all_of(later)?))
 }
 
 /// Returns whether a condition fails for a row.

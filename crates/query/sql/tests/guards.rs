@@ -76,6 +76,12 @@ fn a_later_equality_that_can_fail_is_a_key_in_the_client() {
     assert!(text.contains("HashJoinExec") && !text.contains("filter="), "{text}");
 }
 
+#[test]
+fn a_subquery_may_follow_many_branches_of_a_case() {
+    let branches = String::from_iter((0..500).map(|k| format!("WHEN k = {k} THEN {k} ")));
+    job(format!("SELECT sum(CASE {branches} WHEN k * 2 IN (SELECT v FROM t) THEN 1 END) FROM t").leak());
+}
+
 struct NoInputs;
 
 impl LocalInputs for NoInputs {
