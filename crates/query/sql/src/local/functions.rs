@@ -175,10 +175,19 @@ pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCa
         // A typed NULL may stand for a subquery that has yet to be evaluated.
         let least = if matches!(function.name(), "lag" | "lead") { i64::MIN } else { 1 };
         if is_null
+            || offset.expr.contains_outer()
             || matches!(offset.expr.as_literal(), Some(ScalarValue::Int64(Some(number))) if *number < least)
         {
             let kind = if least == 1 { "a positive" } else { "a" };
             return plan_err!("{} needs {kind} constant, unlike {}", function.name(), offset.name);
+        }
+    }
+    // DataFusion would take an offset of NULL for 0.
+    if let ("lag" | "lead", [value, offset, default @ ..]) = (function.name(), &mut arguments[..])
+        && offset.expr.as_literal().is_some_and(ScalarValue::is_null)
+    {
+        for result in std::iter::once(value).chain(default) {
+            result.expr = lit(ScalarValue::try_from(&result.storage)?);
         }
     }
     Ok(match (function.name(), arguments.first()) {
