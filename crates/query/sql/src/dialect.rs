@@ -160,7 +160,7 @@ fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
             || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
 }
 
-fn has_nanoseconds(data_type: &DataType) -> bool {
+pub fn has_nanoseconds(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
 }
 

@@ -17,6 +17,7 @@ use datafusion_expr::{
 use tidewater_expr::compile::compile;
 use tidewater_expr::{FAILS, Operation, ScalarExpr};
 
+use crate::dialect::has_nanoseconds;
 use crate::lower::check_size;
 use crate::pushdown::{contains_subquery, reads_other_plans};
 
@@ -38,7 +39,7 @@ pub fn can_fail(scalar: &ScalarExpr, input: &Schema) -> bool {
     let is_total = match operation {
         Operation::Binary(symbol) => match symbol.as_str() {
             "+" | "-" | "*" => {
-                first_type_is(&|it| it.is_floating() || it.is_temporal())
+                first_type_is(&|it| it.is_floating() || it.is_temporal() && !has_nanoseconds(it))
                     || operands.iter().all(|operand| is_widened(operand, input))
             }
             "/" | "%" => first_type_is(&DataType::is_floating),
@@ -83,6 +84,8 @@ fn is_total_cast(from: &DataType, to: &DataType) -> bool {
         (Some(from_digits), Some(to_digits)) if to.is_integer() => from_digits < to_digits,
         (Some(from_digits), Some(to_digits)) => from_digits <= to_digits,
         _ if to.is_floating() || to.is_string() => from.is_numeric() || from.is_string() && to.is_string(),
+        // Nanoseconds reach only from 1677 to 2262.
+        _ if has_nanoseconds(to) => from.is_null() || has_nanoseconds(from),
         _ => from.is_null() || from.is_temporal() && to.is_temporal(),
     }
 }
