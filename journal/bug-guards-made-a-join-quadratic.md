@@ -9,7 +9,8 @@ after 25 s. Release 0.2.0 took 0.3 s.
 
 **Fix.** It is a key again. On the workers, a side is NULL where it [fails](bug-guards-kept-a-dimension-large.md). An earlier mark join pairs only those rows,
 and computes the side again for a pair that passes the guards, so the job fails exactly if it needs such a row. The client first runs its plan with the keys
-and discards the rows. If that fails on a value, it runs the plan that tests them after the join, and otherwise the first again. Both also protect
+and discards the rows. If such a key fails, it runs the plan that tests them after the join, and otherwise the first again. At first any failure on a
+value chose the slow plan, so a statement could take hours to report it (bug 205). Both also protect
 [a join's only key](bug-guards-of-a-sole-key.md) from a condition on both sides.
 
 **Test.** `crates/query/sql/tests/guards.rs`, and `guards` in `crates/programs/cli/tests/slt`.

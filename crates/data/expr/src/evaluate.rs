@@ -225,6 +225,11 @@ impl EvaluationError {
     }
 }
 
+/// Whether the expression of this name has failed.
+pub fn is_failure_to_compute(failure: &Failure, name: &str) -> bool {
+    failure.message.starts_with(&format!("cannot compute {name}: "))
+}
+
 /// A filter, followed by a projection of the rows that pass it.
 struct FilterProject {
     filter: Option<Projection>,

@@ -39,7 +39,9 @@ mod top_k;
 pub mod types;
 mod validate;
 
-pub use evaluate::{EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator};
+pub use evaluate::{
+    EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator, is_failure_to_compute,
+};
 pub use fails::FAILS;
 pub use footprint::ExpressionFootprint;
 pub use job_query::{

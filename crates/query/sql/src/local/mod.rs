@@ -35,6 +35,7 @@ use datafusion_common::{DataFusionError, Result};
 use datafusion_expr::LogicalPlan;
 use futures::StreamExt;
 use tidewater_expr::compile::root_cause;
+use tidewater_expr::is_failure_to_compute;
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::runtime::{Builder, Runtime};
 
@@ -67,12 +68,19 @@ pub struct LocalPlan {
     pub(crate) plan: LogicalPlan,
     /// If `plan` has join keys that can fail for rows which their guards drop, a slower equivalent that tests them after
     /// the join. Rows cannot be taken back, so a trial run of `plan` decides which of the two gives them.
-    fallback: Option<LogicalPlan>,
+    fallback: Option<Fallback>,
     pub(crate) schema: SchemaRef,
     /// The tables that it scans itself, as positions in [`crate::PlanningCatalog::tables`].
     pub tables: Vec<usize>,
     /// How deeply its nested loops are nested. Each level takes a thread.
     loop_depth: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Fallback {
+    plan: LogicalPlan,
+    /// What error messages call those keys. Any other failure would only happen again, and far later.
+    keys: Vec<String>,
 }
 
 /// A running [`LocalPlan`]. It does its work while it is iterated, and blocks.
@@ -91,15 +99,18 @@ pub struct LocalRows {
 struct Choice {
     on_success: Arc<dyn ExecutionPlan>,
     on_failure: Arc<dyn ExecutionPlan>,
+    keys: Vec<String>,
     context: Arc<TaskContext>,
 }
 
 impl LocalRows {
     fn finish_trial(&mut self) -> Result<(), Failure> {
-        let Some(Choice { on_success, on_failure, context }) = self.choice.take() else { return Ok(()) };
+        let Some(Choice { on_success, on_failure, keys, context }) = self.choice.take() else {
+            return Ok(());
+        };
         let plan = match self.find_map(Result::err) {
             None => on_success,
-            Some(failure) if failure.kind == FailureKind::Data => on_failure,
+            Some(failure) if keys.iter().any(|key| is_failure_to_compute(&failure, key)) => on_failure,
             Some(failure) => return Err(failure),
         };
         let stream = self.runtime.block_on(async { execute_stream(plan, context) });
@@ -127,7 +138,8 @@ impl LocalPlan {
         let choice = self.fallback.as_ref().map(|fallback| {
             Ok(Choice {
                 on_success: self.physical_plan(&self.plan, &runtime, &state)?,
-                on_failure: self.physical_plan(fallback, &runtime, &state)?,
+                on_failure: self.physical_plan(&fallback.plan, &runtime, &state)?,
+                keys: fallback.keys.clone(),
                 context: state.task_ctx(),
             })
         });

@@ -42,8 +42,11 @@ impl Resolver<'_> {
                 && (is_join && !term.contains_outer() || is_correlated)
                 && !(self.defers_keys && is_unguarded(key))
             {
-                self.has_unguarded_keys |= is_unguarded(key);
-                separate.push(self.key(key, if can_fail { &guards } else { &[] }, columns)?);
+                let [left, right] = self.key(key, if can_fail { &guards } else { &[] }, columns)?;
+                if is_unguarded(key) {
+                    self.unguarded_keys.extend([left.name, right.name]);
+                }
+                separate.push(binary_expr(left.expr, key.op, right.expr));
             } else if matches!(term, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)) {
                 separate.push(self.truth_value(term, columns)?);
             } else if is_correlated || can_fail && may_move && joined.iter().any(Expr::contains_outer) {
@@ -66,7 +69,7 @@ impl Resolver<'_> {
     }
 
     /// Each side gets the guards that read no other relations than it does.
-    fn key(&mut self, key: &BinaryExpr, guards: &[Expr], columns: &Columns) -> Result<Expr> {
+    fn key(&mut self, key: &BinaryExpr, guards: &[Expr], columns: &Columns) -> Result<[Value; 2]> {
         let mut side = |value: &Expr| {
             let relations = relations_of(value);
             let is_own = |guard: &Expr| relations_of(guard).is_subset(&relations);
@@ -74,8 +77,7 @@ impl Resolver<'_> {
                 guarded(select_guards(guards, is_own, |it| self.can_fail(it, columns)), value.clone())?;
             self.guarded_value(&value, columns)
         };
-        let [left, right] = Value::compared(side(&key.left)?, side(&key.right)?)?;
-        Ok(binary_expr(left.expr, key.op, right.expr))
+        Value::compared(side(&key.left)?, side(&key.right)?)
     }
 }
 

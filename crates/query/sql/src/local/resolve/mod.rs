@@ -29,10 +29,10 @@ use tidewater_expr::ScalarExpr;
 
 use self::expressions::comparable;
 use self::loops::{Loops, has_subqueries, input_with_references, reject_aggregate_of_outer_columns};
-use super::LocalPlan;
 use super::functions::{self, TypedCall};
 use super::input::{InputId, InputProvider};
 use super::scalar::Value;
+use super::{Fallback, LocalPlan};
 use super::{calendar_frames, frames};
 use crate::context::Context;
 use crate::lower::{self, ExprLowerer};
@@ -65,15 +65,15 @@ pub struct Resolver<'a> {
     max_loop_depth: usize,
     /// Whether an equality that can fail is tested after its join, if it has guards that read both sides.
     defers_keys: bool,
-    /// Whether such an equality has become a key.
-    has_unguarded_keys: bool,
+    /// The names of the sides of each such equality that has become a key.
+    unguarded_keys: Vec<String>,
 }
 
 struct ResolvedQuery {
     jobs: Vec<WorkerQuery>,
     local: LocalPlan,
     nominal_types: Vec<DataType>,
-    has_unguarded_keys: bool,
+    unguarded_keys: Vec<String>,
 }
 
 /// A rebuilt node.
@@ -114,14 +114,14 @@ impl<'a> Resolver<'a> {
         plan: &LogicalPlan,
         result_names: Option<&[String]>,
     ) -> Result<(Vec<WorkerQuery>, LocalPlan, Vec<DataType>)> {
-        let ResolvedQuery { jobs, mut local, nominal_types, has_unguarded_keys } =
+        let ResolvedQuery { jobs, mut local, nominal_types, unguarded_keys } =
             Self::resolve_subqueries(context, plan, result_names, false)?;
-        if has_unguarded_keys
+        if !unguarded_keys.is_empty()
             && let Ok(guarded) = Self::resolve_subqueries(context, plan, result_names, true)
             && guarded.jobs == jobs
         {
             local.loop_depth = local.loop_depth.max(guarded.local.loop_depth);
-            local.fallback = Some(guarded.local.plan);
+            local.fallback = Some(Fallback { plan: guarded.local.plan, keys: unguarded_keys });
         }
         Ok((jobs, local, nominal_types))
     }
@@ -167,7 +167,7 @@ impl<'a> Resolver<'a> {
             loop_depth: 0,
             max_loop_depth: 0,
             defers_keys,
-            has_unguarded_keys: false,
+            unguarded_keys: Vec::new(),
         };
         let Resolved { plan, mut values } = resolver.node(plan)?;
         for (value, name) in values.iter_mut().zip(result_names.unwrap_or_default()) {
@@ -179,9 +179,9 @@ impl<'a> Resolver<'a> {
         let schema = schema_of(&values);
         let nominal_types = values.iter().map(|value| value.nominal.clone()).collect();
         let plan = resolver.project(plan, values)?.plan;
-        let Self { jobs, tables, max_loop_depth: loop_depth, has_unguarded_keys, .. } = resolver;
+        let Self { jobs, tables, max_loop_depth: loop_depth, unguarded_keys, .. } = resolver;
         let local = LocalPlan { plan, fallback: None, schema, tables, loop_depth };
-        Ok(ResolvedQuery { jobs, local, nominal_types, has_unguarded_keys })
+        Ok(ResolvedQuery { jobs, local, nominal_types, unguarded_keys })
     }
 
     fn node(&mut self, plan: &LogicalPlan) -> Result<Resolved> {
