@@ -227,7 +227,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 
 ## The bugs of 0.2.0
 
-Each has its own entry, with the cost of its fix. The numbers are those of the audit of `bdc434ae`, and a bug without one was found while the fixes were checked.
+Each has its own entry, with the cost of its fix. Numbers up to 137 are those of the audit of `bdc434ae`. A bug with a higher number, or with none, was found while the fixes were checked, and some numbers are unused.
 See also [format version 11](format-version-11.md), [the checks of the promises](promise-checks.md) and [what the fixes cost](cost-of-the-fixes.md).
 
 | Bug | What was wrong |
@@ -345,7 +345,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |
-| 119 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
+| 119, 157 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
 | 122 | [A broken connection to a Delta log in S3 was not retried, or panicked the planner](bug-broken-connections-to-a-delta-log.md) |
@@ -373,12 +373,12 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
 | 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
-|  | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
+| 27, 45 | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |
-|  | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md) |
+| 140 | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md) |
 |  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
 |  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |
-|  | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
+| 155 | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |
@@ -402,7 +402,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [`FROM a, b RIGHT JOIN c` silently differed from Spark](bug-comma-before-an-outer-join.md) |
 |  | [`INTERVAL 24 HOURS` was an hour off Spark's value when the clocks change](bug-hours-of-an-interval.md) |
 |  | [`bool_and` and `bool_or` failed over a moving frame](bug-boolean-aggregates-over-moving-frames.md) |
-|  | [`table list` counted replicas that a restored worker had yet to fetch](bug-unfetched-replicas-were-counted.md) |
+| 138 | [`table list` counted replicas that a restored worker had yet to fetch](bug-unfetched-replicas-were-counted.md) |
 |  | [`recover` took the files of old inserts for those of unknown jobs](bug-recover-took-old-inserts-for-strays.md) |
 | 108 | [A majority whose fsyncs took 5 s had no leader](bug-slow-fsyncs-leave-no-leader.md) |
 | 117 | [A failed export could not be repeated on a busy cluster](bug-results-dropped-early.md) |
@@ -419,8 +419,8 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 150 | [Links that broke one after another left a job with one worker](bug-intermittent-broken-links.md) |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
-|  | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
-|  | [A job could read the runs of another worker on its machine](bug-neighbours-runs-were-readable.md) |
+| 153 | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
+| 154 | [A job could read the runs of another worker on its machine](bug-neighbours-runs-were-readable.md) |
 |  | [Python called a script retryable after it had changed a table](bug-python-script-after-a-write.md) |
 |  | [A staging folder that could not be reached failed a Spark query](bug-spark-unreachable-staging.md) |
 |  | [A precision made a TIMESTAMPTZ a local time](bug-precision-of-an-instant.md) |

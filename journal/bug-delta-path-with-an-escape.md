@@ -1,6 +1,6 @@
 # A Delta table whose path had a percent escape could not be read
 
-Found while checking the fixes for 0.2.1.
+Bug 155, found while checking the fixes for 0.2.1.
 
 **How it showed.** After a table was created in `a%20b`, every command failed on a missing file in `a b`. If that folder held a table, its log was read instead.
 

@@ -1,6 +1,6 @@
 # A sort of wide rows took a worker over its cap
 
-Found while checking the fixes for 0.2.1.
+Bug 171, found while checking the fixes for 0.2.1.
 
 **How it showed.** `SELECT DISTINCT * ... ORDER BY` of 300 string columns took a worker of 64 MiB to 68 MiB in 0.2.0, and to 64.4 MiB after
 [the code was counted](bug-unshared-code-exceeded-the-cap.md).

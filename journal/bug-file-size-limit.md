@@ -1,6 +1,6 @@
 # A worker died of SIGXFSZ at its limit on the size of a file
 
-Found while checking the fixes for 0.2.1.
+Bug 169, found while checking the fixes for 0.2.1.
 
 **How it showed.** A worker under `ulimit -f` was ended by signal 25 when it stored a replica or started an executor.
 

@@ -1,6 +1,6 @@
 # A job could read the runs of another worker on its machine
 
-Found while checking the fixes for 0.2.1.
+Bug 154, found while checking the fixes for 0.2.1.
 
 **How it showed.** With `--allow-path /`, or on loopback without that flag, a holder of `client.pem` could name a file under `runs/` of a
 neighbouring worker as a table. It could also read a process's unnamed files, such as spills, through `/proc/PID/fd`.

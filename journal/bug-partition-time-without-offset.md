@@ -1,6 +1,6 @@
 # A timestamp in the name of an exported partition had no offset
 
-Found while checking the fixes for 0.2.1.
+Bug 139, found while checking the fixes for 0.2.1.
 
 **How it showed.** In Los Angeles, Spark read an exported instant as eight hours later. So did DuckDB and Tidewater.
 

@@ -1,6 +1,6 @@
 # A worker panicked at its limit on processes
 
-Found while checking the fixes for 0.2.1.
+Bug 170, found while checking the fixes for 0.2.1.
 
 **How it showed.** A worker whose cgroup allowed no more processes aborted when it next read or wrote a file.
 

@@ -1,6 +1,6 @@
 # Requests without a token took the gateway to 380 MiB
 
-Found while checking the fixes for 0.2.1.
+Bug 153, found while checking the fixes for 0.2.1.
 
 **How it showed.** 250 connections that each began 64 sign-ins with large headers took the gateway to 366 MiB. The same requests took it to
 99 MiB on the Flight port.
