@@ -272,19 +272,14 @@ def a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead(folder):
 def a_gateway_stays_near_its_documented_size_after_many_queries(folder):
     """A gateway that runs two queries at a time holds about 100 MiB, and 15 MiB for each of them.
 
-    It breaks promise 10.4. After some hundred reads of a few MiB each, the gateway holds about 170 MiB. It grows no further, and
-    shrinks after some seconds without a query. Release 0.2.0 does the same.
-
-    Cause, not traced: probably the allocator, which keeps freed batches and gives them back only after a delay.
-
-    Fix: give freed memory back when a query ends.
+    See journal/bug-gateway-kept-freed-memory.md.
     """
     from adbc_driver_flightsql import dbapi
 
     scans, token, limit_mib = write_scans(folder / "scans"), "a-token-for-this-test", 100 + 2 * 15
     (folder / "token").write_text(token)
     (folder / "token").chmod(0o600)
-    with Cluster(folder, 1) as cluster, ThreadPoolExecutor() as pool:
+    with Cluster(folder, 1) as cluster, ThreadPoolExecutor(8) as pool:
         cluster.start()
         cluster.ready()
         shipments = "SELECT shipment_id, count(*) AS n, sum(charge) AS charge, min(scanned_at) AS first FROM scans GROUP BY 1"
@@ -293,25 +288,32 @@ def a_gateway_stays_near_its_documented_size_after_many_queries(folder):
         words = [options.binary, "serve", "--cluster", cluster.addresses[0], "--token-file", folder / "token"]
         gateway = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
 
-        def peak_mib():
+        def size_mib(field):
             with open(f"/proc/{gateway.pid}/status") as status:
-                return next(int(line.split()[1]) for line in status if line.startswith("VmHWM")) // 1024
+                return next(int(line.split()[1]) for line in status if line.startswith(field)) // 1024
+
+        def fetch(sql):
+            settings = {"adbc.flight.sql.authorization_header": f"Bearer {token}"}
+            with dbapi.connect(url, db_kwargs=settings, autocommit=True) as connection, connection.cursor() as cursor:
+                cursor.execute(sql)
+                cursor.fetch_arrow_table()
 
         def read(end):
-            settings = {"adbc.flight.sql.authorization_header": f"Bearer {token}"}
-            while time.monotonic() < end and peak_mib() <= limit_mib:
-                with dbapi.connect(url, db_kwargs=settings, autocommit=True) as connection, connection.cursor() as cursor:
-                    cursor.execute(random.choice(["SELECT * FROM totals", "SELECT * FROM shipments", "SELECT max(scans) FROM totals"]))
-                    cursor.fetch_arrow_table()
+            while time.monotonic() < end and size_mib("VmHWM") <= limit_mib:
+                fetch(random.choice(["SELECT * FROM totals", "SELECT * FROM shipments", "SELECT max(scans) FROM totals"]))
 
         try:
             url = gateway.stdout.readline().split()[1]
             list(pool.map(read, [time.monotonic() + 10] * 2))
-            mib = peak_mib()
+            mib = size_mib("VmHWM")
+            # A slow machine runs too few queries in that time, so a fixed number follows.
+            list(pool.map(fetch, ["SELECT * FROM shipments"] * 32))
+            idle_mib = size_mib("VmRSS")
         finally:
             gateway.kill()
             gateway.communicate()
     expect(mib <= limit_mib, f"with two queries at a time, the gateway held {mib} MiB")
+    expect(idle_mib <= 100, f"once its queries had ended, the gateway held {idle_mib} MiB")
 
 
 if __name__ == "__main__":

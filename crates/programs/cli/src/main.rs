@@ -29,6 +29,8 @@ const CLIENT_THREADS: usize = 4;
 /// A client reads input footers on many threads, and unmapping a buffer interrupts them all, so it caches
 /// pages.
 const CLIENT_SPARE_PAGES: usize = 8 << 20;
+/// The free memory that each arena of a gateway's allocator may keep. It is enough to reuse a batch's buffers.
+const GATEWAY_RETAINED_HEAP_BYTES: usize = 4 << 20;
 
 #[global_allocator]
 static ALLOCATOR: tidewater_executor::ExecutorAllocator = tidewater_executor::ExecutorAllocator;
@@ -67,7 +69,11 @@ fn execute(command: Command) -> Result<()> {
         Command::Table(command) => as_client(commands::table::execute(command)),
         Command::Job(command) => as_client(commands::job::execute(command)),
         Command::Scans(command) => as_client(commands::scans::execute(command)),
-        Command::Serve(serve) => as_client(commands::serve::serve(serve)),
+        Command::Serve(serve) => {
+            // Downloads run on any of many threads, and by default each would keep an arena of freed batches.
+            tidewater_sys::process::configure_allocator(CLIENT_THREADS as u32, GATEWAY_RETAINED_HEAP_BYTES);
+            as_client(commands::serve::serve(serve))
+        }
         Command::Node(node) => commands::node::serve(node),
         Command::Recover(recover) => commands::recover::execute(recover),
         Command::Credentials(command) => commands::credentials::execute(command),
