@@ -1,0 +1,25 @@
+# Tests that were replaced or changed for 0.2.1
+
+Someone who wrote none of these changes but that for bug 173 read every difference in the tests of `bdc434ae`, and in the reproductions and the checkers since `a68e3367`.
+No limit was raised, no seed was dropped, and no case of the audit had its steps or its assertions changed. Changes that only follow a new signature are left out.
+
+| Test | Change, and its reason | Verdict |
+|---|---|---|
+| `a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs` | Clients now wait for a full queue (bug 112), so the test makes room before it waits for them. It no longer accepts a refusal | Stricter |
+| The time to declare a death, in both audits | The extra 2 s are gone (bug 135) | Stricter |
+| Percentiles, in the audit | They are no longer excused when replicas are lost (bug 119) | Stricter |
+| A worker's memory, in the audits, the hostile queries and `tools/history` | It includes the code that a worker and its executor do not share (bug 111). `tools/history` compares each process with its own cap | Stricter |
+| The simulator's `--peers` | They are no longer rewritten when founders retire (bug 35) | Stricter |
+| The simulator's refused uploads | Only the present leader's links excuse one. If an earlier leader gave it up, the client must start again, as the real one does. `79bc0654` widened the excuse for seed 501622, and only its seed was kept | Stricter |
+| The simulator's time limit | It scales with longer tasks and inputs, and is 120 min if faults never end. Older scenarios keep their 300 s | As strict |
+| The simulator's failed jobs | A job may fail because the table that it replaces has changed (bug 1). A further check confirms that it had | As strict |
+| `damage_gives_an_error_that_names_the_file_and_never_a_panic` | It clears the file's digest (bug 165), which would keep the damage from the decoder | As strict |
+| The fuzzer of the wire | It speaks version 10, because a checksum would stop its mutations. So it does not cover the framing of version 11 | As strict |
+| `a_slow_sender_loses_its_memory_to_a_waiting_one` | It sends the whole header, which now has a checksum | As strict |
+| Inserts with an offset, in `tables.slt` | A declared column now accepts them (bug 58), which has its own check. The refusals moved to an undeclared one | As strict |
+| `an_upload_of_a_removed_folder_cannot_be_completed_in_the_next_one` | Its S3 server cannot list uploads. Two reproductions of bug 140 hold the same two requests | As strict |
+| The expected failures of bugs 1 and 107 | They became ordinary tests, with the same seeds and limits | Stricter |
+| `hung-output`, `moving-replicas` and `full-catalog`, in `tools/history` | The first two have more data, because 0.2.0 passed them, and `moving-replicas` needs five workers. The third lost a sleep that hid bug 142 | Stricter |
+| `a_gateway_stays_near_its_documented_size_after_many_queries` | It also checks the size after a fixed number of reads, because a busy machine ran too few to show bug 173 | Stricter, by its author's own reading |
+| `a_delta_partition_time_from_a_writer_in_utc_is_read_in_any_time_zone` | It now expects a refusal. [No answer is right for every writer](bug-delta-partition-time-without-offset.md) (bug 83) | It asks for less, and the old one was wrong |
+| `a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header` | One input changed. Text in which only the first field recurs has the same form as `key,value` above `name,x` and `key,y`, which 0.2.0 read and which must not be refused | It asks for less. Such a file with no header loses its first row, as in 0.2.0, unless `header` is given |
