@@ -22,4 +22,4 @@ the peers, the worker first listens for 5 s as a founder does, and it does not l
 
 **Cost.** No format changes. After a reboot, a cluster of one takes at least 5 s to lead. If its `--peers` name workers that never ran, it waits for them, or for `--trust-disk`. A
 copy that nobody calls in that time, and that has nobody to ask or whose cluster had shrunk to one before, still leads until a member reaches it: it cannot be told from a cluster of one
-that has rebooted. What it saved meanwhile is only in its quarantine folder.
+that has rebooted. What it saved meanwhile is only in its quarantine folder. That is a known issue, and the test in that file whose name starts with `expected_failure_` shows it.

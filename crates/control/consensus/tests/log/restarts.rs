@@ -227,6 +227,18 @@ fn a_copy_of_a_sole_member_that_has_no_seeds_stops_when_it_hears_from_the_cluste
     cluster.run_until("stopped", ms(5000), |cluster| cluster.machines[0].has_diverged);
 }
 
+/// This shows what is left of a known bug, for which no fix exists. See journal/bug-copy-of-a-sole-member-led-alone.md.
+#[test]
+fn expected_failure_a_copy_of_a_sole_member_that_has_no_seeds_waits_while_every_other_member_is_off() {
+    let mut cluster = first_worker_with_its_first_disk();
+    cluster.commit(ms(5000));
+    cut_power(&mut cluster);
+    cluster.forget_history();
+    cluster.founding_delay = FOUNDING_DELAY;
+    cluster.start(0);
+    cluster.commit(FOUNDING_DELAY + ms(2000));
+}
+
 #[test]
 fn a_cluster_comes_back_from_a_power_cut_in_which_a_minority_changed_addresses() {
     // Two workers of five swap their addresses, or one of three gets an unused one.
