@@ -16,8 +16,8 @@ went on, it exited with 0 on seeing the other's `_SUCCESS`. If the other had not
 **A request that had been sent could still add a file** (bug 140). No check in the sender can prevent that, so the next owner does. Every file, now also
 `_SUCCESS`, is a multipart upload that starts before a check of `_STARTED`. An export to a folder without `_STARTED` first lists the open uploads and
 aborts those with Tidewater's names. That costs up to five more requests, and needs the permissions `ListBucketMultipartUploads` and
-`AbortMultipartUpload`. Without them the export goes on unprotected, as it did before. The tests are
-the two cases of bug 140 in `tools/reproductions/output.py`, because the S3 server of the other suites cannot list uploads.
+`AbortMultipartUpload`. Without them the export goes on unprotected, as it did before, which is a known issue. The tests are
+the cases of bug 140 in `tools/reproductions/output.py`, because the S3 server of the other suites cannot list uploads.
 
 **That listing failed every export to a public bucket.** It was always signed, and with `AWS_SKIP_SIGNATURE` there are no credentials to sign with. It is now sent
 unsigned, as the other requests are. The test is `an_export_to_a_public_bucket_needs_no_credentials` in `tools/reproductions/output.py`.
