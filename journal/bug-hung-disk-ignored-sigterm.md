@@ -13,3 +13,8 @@ is done or gets a signal, and in the second case exits with an error.
 **Test.** `a_worker_whose_disk_hangs_exits_after_sigterm` in `tools/reproductions/operations.py`.
 
 **Cost.** A worker that is stopped while it holds more runs than its disk can delete in 0.4 s leaves the rest until its next start.
+
+**The kernel can still hold the process.** Linux does not end a thread whose request a FUSE server has read and not answered, and a process ends with its last thread. With
+a server that hung while it answered, the worker finished its shutdown and one thread stayed in `request_wait_answer`, in both of two trials. SIGKILL did not end it either,
+so no code in the worker can. Where the server was stopped between requests, 70 workers of 70 exited under load. That is the likely cause of the one late exit in
+[seed 270509](promise-checks.md), whose threads were not recorded. The case that follows the test above is expected to fail.
