@@ -421,4 +421,5 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [A staging folder that could not be reached failed a Spark query](bug-spark-unreachable-staging.md) |
 |  | [A precision made a TIMESTAMPTZ a local time](bug-precision-of-an-instant.md) |
 | 156 | [A timestamp parameter without a zone became an instant](bug-local-time-parameter.md) |
+| 190 | [The plug-in listed a table's files earlier than Spark does](bug-spark-moment-of-listing.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

@@ -97,3 +97,19 @@ def test_an_aggregated_frame_lists_its_input_files(spark, table):
         return sorted(table.where("p = 1").distinct().inputFiles())
 
     assert listed() == without_plugin(spark, listed) != []
+
+
+@pytest.mark.parametrize("layout", ["", "PARTITIONED BY (p)"])
+def test_an_insert_between_planning_and_running_is_seen_as_in_spark(spark, tmp_path, layout):
+    def counts():
+        spark.sql(f"CREATE TABLE growing (id BIGINT, p BIGINT) USING parquet {layout} LOCATION '{tmp_path}'")
+        spark.sql("INSERT OVERWRITE growing VALUES (1, 1)")
+        frame = spark.sql("SELECT count(id) FROM growing UNION ALL SELECT id FROM growing")
+        assert ("TidewaterAggregate" in plan_of(frame)) == (spark.conf.get("spark.tidewater.enabled", "true") == "true")
+        spark.sql("INSERT INTO growing VALUES (5, 1), (7, 2)")
+        rows = sorted(row[0] for row in frame.collect())
+        spark.sql("DROP TABLE growing")
+        return rows
+
+    with configured(spark, {"spark.tidewater.fallback": "false"}):
+        assert counts() == without_plugin(spark, counts) == [1, 3, 5, 7]

@@ -13,11 +13,10 @@ import org.slf4j.LoggerFactory
 
 import tidewater.spark.{Settings, TidewaterException}
 import tidewater.spark.cluster.{Binary, Cluster, Connection}
-import tidewater.spark.plan.AggregationJob
 import tidewater.spark.scan.FileList
 
 /** Runs `tidewater run` on the driver. */
-private final class JobRunner(session: SparkSession, job: AggregationJob, folder: JobFolder) {
+private final class JobRunner(session: SparkSession, sql: String, files: FileList, folder: JobFolder) {
   import JobRunner._
 
   private val context = session.sparkContext
@@ -29,8 +28,8 @@ private final class JobRunner(session: SparkSession, job: AggregationJob, folder
 
   /** Returns the result's folder and the job's report. */
   def run(): (Path, JsonNode) = Using.resource(new CancellationWatch(context, folder)) { watch =>
-    Files.writeString(query, job.sql)
-    job.files.writeTo(fileList)
+    Files.writeString(query, sql)
+    files.writeTo(fileList)
     attempt(1, watch)
   }
 

@@ -3,6 +3,7 @@ package tidewater.spark.execution
 import java.io.IOException
 
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import com.fasterxml.jackson.databind.JsonNode
 import org.apache.hadoop.fs.Path
@@ -15,7 +16,7 @@ import org.apache.spark.sql.execution.metric.{SQLMetric, SQLMetrics}
 
 import tidewater.spark.{Settings, TidewaterException, Unsupported}
 import tidewater.spark.plan.{AggregationJob, PushDownAggregates}
-import tidewater.spark.scan.Buckets
+import tidewater.spark.scan.{Buckets, FileList}
 
 /** Runs a job when an action first needs its rows. Spark's tasks then read the result in parallel. */
 final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: AggregationJob) extends LeafExecNode {
@@ -26,14 +27,18 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
     metric.key -> create(sparkContext, metric.description)
   }.toMap + (Fallbacks -> SQLMetrics.createMetric(sparkContext, "number of fallbacks to Spark"))
 
-  override protected def doExecute(): RDD[InternalRow] = new DeferredRDD(sparkContext, () => runOrFallBack())
+  /** Spark's own scan lists its files at this moment, and a table may have changed since the query was planned. */
+  override protected def doExecute(): RDD[InternalRow] = {
+    val listing = Try(job.scan.listFiles())
+    new DeferredRDD(sparkContext, () => runOrFallBack(listing))
+  }
 
   override def simpleString(maxFields: Int): String = s"$nodeName $job"
 
   override protected def stringArgs: Iterator[Any] = Iterator(job)
 
-  private def runOrFallBack(): RDD[InternalRow] =
-    try run()
+  private def runOrFallBack(listing: Try[FileList]): RDD[InternalRow] =
+    try run(listing)
     catch {
       case failure: TidewaterException if Settings(session).mayFallBack =>
         logWarning(s"Falling back to Spark for an aggregation. ${failure.getMessage}")
@@ -41,13 +46,14 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
         toRdd(job.original)
     }
 
-  private def run(): RDD[InternalRow] =
+  private def run(listing: Try[FileList]): RDD[InternalRow] =
     try {
-      job.scan.findTypeConflict().foreach(conflict => throw Unsupported(conflict))
+      val files = listing.get
+      job.scan.findTypeConflict(files).foreach(conflict => throw Unsupported(conflict))
       val stagingDir = Settings(session).stagingDir.map(it => JobFolder.reaching(it)(new Path(it)))
       Buckets.requireSameStore(stagingDir.toSeq, sparkContext.getConf, session.sessionState.newHadoopConf())
       JobFolder.using(sparkContext, stagingDir) { folder =>
-        val (result, report) = new JobRunner(session, job, folder).run()
+        val (result, report) = new JobRunner(session, job.sql, files, folder).run()
         post(ReportedMetrics.map(metric => metric.key -> metric.read(report)))
         val rows = report.at("/output/rows").asLong
         toRdd(job.finish(ResultReader.plan(session, folder, result, job.resultColumns, rows)))

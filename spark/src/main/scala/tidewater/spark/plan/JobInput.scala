@@ -35,7 +35,7 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
   def whereClause: String = if (conditions.isEmpty) "" else conditions.mkString(" WHERE ", " AND ", "")
 
   /** The files, with the columns that the translated expressions have used so far. */
-  def fileList: FileList = scan.fileList
+  def fileList: FileList = scan.listFiles()
 
   /** Whether Spark would aggregate by these keys with no shuffle, so that the result keeps the input's partitions. */
   def isPartitionedBy(keys: Seq[Expression]): Boolean = {

@@ -70,7 +70,7 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
 
   /**
    * Delta pins nothing below a write to another format's catalog, or with data skipping off. Spark then lists the files
-   * of each scan as the query starts, which may be long after this rule would.
+   * of each scan as the query starts, but a fallback would list them much later.
    */
   private def countUnpinnedDeltaScans(plan: LogicalPlan): Int = {
     val indexes = plan.collectWithSubqueries { case LogicalRelationWithTable(files: HadoopFsRelation, _) => files.location }

@@ -11,8 +11,8 @@ import tidewater.spark.scan.{FileList, TableScan}
  * An aggregation as Tidewater runs it.
  *
  * @param sql           the query, over a table `t`
- * @param files         that table
- * @param scan          the scan that listed its files
+ * @param files         that table's files when the query was planned
+ * @param scan          the scan that lists them
  * @param resultColumns the columns of the query's result
  * @param finish        computes the aggregation's output from a plan that has those columns
  * @param original      the same aggregation as Spark runs it

@@ -12,7 +12,9 @@ import tidewater.spark.Unsupported
 final case class Column(name: String, typeName: String)
 
 /** @param partitionValues the text of each of the list's partition columns, or null */
-final case class DataFile(location: String, size: Long, partitionValues: Seq[String] = Nil)
+final case class DataFile(path: Path, size: Long, partitionValues: Seq[String] = Nil) {
+  val location: String = FileList.location(path)
+}
 
 /** The explicit list of Parquet files that `docs/input.md` describes. */
 final case class FileList(columns: Seq[Column], partitionColumns: Seq[Column], files: Seq[DataFile]) {

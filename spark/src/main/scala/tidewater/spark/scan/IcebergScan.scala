@@ -50,7 +50,7 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
     SqlValues.quoteName(name)
   }
 
-  override def fileList: FileList = {
+  override def listFiles(): FileList = {
     val groups = scan.inputPartitions.map(IcebergScan.get(_, "taskGroup").asInstanceOf[ScanTaskGroup[_]])
     val tasks = groups.flatMap(_.tasks.asScala).map {
       case task: FileScanTask => task
@@ -65,7 +65,7 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
       Unsupported.when(parts.map(_.length).sum > file.fileSizeInBytes, "it reads a file twice")
       val path = new Path(location)
       val qualified = if (path.toUri.getScheme != null) path else IcebergScan.qualify(path, scan)
-      DataFile(FileList.location(qualified), file.fileSizeInBytes)
+      DataFile(qualified, file.fileSizeInBytes)
     }
     FileList(stored.toSeq, Nil, files)
   }
@@ -74,7 +74,7 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
   override def inputFiles: Array[String] = Array.empty
 
   /** Iceberg allows only widenings, which both engines make alike. */
-  override def findTypeConflict(): Option[String] = None
+  override def findTypeConflict(list: FileList): Option[String] = None
 
   private def requireSameStore(paths: Seq[Path]): Unit = {
     val ownSettings = Some(table.io).collect { case io: Configurable if io.getConf != null => io.getConf }

@@ -17,7 +17,6 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   private val stored = mutable.LinkedHashMap.empty[Column, StructField]
   /** The columns by their index in the partition schema. */
   private val partitioned = mutable.LinkedHashMap.empty[Int, Column]
-  private lazy val listing = relation.location.listFiles(scan.partitionFilters, scan.dataFilters)
   private def hadoop = relation.sparkSession.sessionState.newHadoopConfWithOptions(relation.options)
 
   checkFormat()
@@ -35,13 +34,14 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     SqlValues.quoteName(column.name)
   }
 
-  override def fileList: FileList = {
+  override def listFiles(): FileList = {
+    val listing = relation.location.listFiles(scan.partitionFilters, scan.dataFilters)
     Buckets.requireSameStore(listing.flatMap(_.files).map(_.getPath), relation.sparkSession.sparkContext.getConf, hadoop)
     val files = listing.flatMap { partition =>
       val values = partitioned.keys.toSeq.map(partitionValue(partition.values, _))
       partition.files.map { file =>
         Unsupported.when(file.metadata.keys.exists(_.startsWith("row_index_filter")), ParquetScan.HasDeletions)
-        DataFile(FileList.location(file.getPath), file.getLen, values)
+        DataFile(file.getPath, file.getLen, values)
       }
     }
     FileList(stored.keys.toSeq, partitioned.values.toSeq, files)
@@ -49,9 +49,9 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
 
   override def inputFiles: Array[String] = relation.inputFiles
 
-  override def findTypeConflict(): Option[String] = {
+  override def findTypeConflict(list: FileList): Option[String] = {
     val session = relation.sparkSession
-    val files = listing.flatMap(_.files).map(_.getPath.toUri)
+    val files = list.files.map(_.path.toUri)
     if (stored.isEmpty) None else FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq)
   }
 

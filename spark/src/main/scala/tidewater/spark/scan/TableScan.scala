@@ -14,13 +14,14 @@ trait TableScan {
   /** Returns the SQL that reads a column, and adds the column to [[fileList]]. */
   def column(attribute: Attribute): String
 
-  def fileList: FileList
+  /** Lists the files anew, unless Spark has chosen them while planning. */
+  def listFiles(): FileList
 
   /** What `Dataset.inputFiles` lists for this scan. */
   def inputFiles: Array[String]
 
-  /** Describes a file of [[fileList]] whose types Tidewater might read otherwise than Spark. This may run a Spark job. */
-  def findTypeConflict(): Option[String]
+  /** Describes a file of the list whose types Tidewater might read otherwise than Spark. This may run a Spark job. */
+  def findTypeConflict(list: FileList): Option[String]
 }
 
 object TableScan {
