@@ -12,9 +12,14 @@ for its body.
 
 That left two ways. Calls with 200 empty headers each, which take far more memory than bytes, reached 460 MiB while their tasks waited to run.
 And a sign-in whose body came byte by byte kept a receive buffer of 16 KiB for each byte, with no useful limit. The Flight port now drops a
-request without the token as soon as it is decoded, and a sign-in copies its body. The worst flood that is known, 1,000 sign-ins with
-880 headers each, reaches about 160 MiB, which the limits on connections and requests bound.
+request without the token as soon as it is decoded, and a sign-in copies its body.
 
-**Test.** `requests_without_a_token_do_not_grow_the_gateway` and `requests_in_tiny_parts_do_not_grow_the_gateway` in `tools/reproductions/security.py`.
+1,000 sign-ins with 880 headers each still reached 158 MiB. A sign-in now drops its headers before it waits for its body. That alone left up to
+99 MiB in tasks that had not yet run, so a request with 256 headers or more and no token is refused as soon as it is decoded. The worst flood
+that is known now reaches about 70 MiB.
 
-**Cost.** A browser loads the page's files four at a time. A Flight call with over 8 KiB of headers is refused.
+**Test.** `requests_without_a_token_do_not_grow_the_gateway`, `requests_in_tiny_parts_do_not_grow_the_gateway` and
+`sign_ins_with_many_headers_do_not_grow_the_gateway` in `tools/reproductions/security.py`.
+
+**Cost.** A browser loads the page's files four at a time. A Flight call with over 8 KiB of headers is refused,
+and so is a browser that sends 256 headers and cookies.

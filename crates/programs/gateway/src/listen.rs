@@ -12,7 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
-use axum::response::Response;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use futures::future::{Either, lazy};
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
@@ -47,15 +48,23 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) struct ConnectionLimits {
     requests: u32,
     header_bytes: u32,
-    /// The reply to every request without the token, on a port that offers nothing to those.
-    refusal: Option<fn() -> Response>,
+    /// A request without the token gets `refusal` if it has at least this many headers. Each takes about 200 bytes.
+    refused_headers: usize,
+    refusal: fn() -> Response,
 }
 
 impl ConnectionLimits {
-    /// A driver runs many queries on one connection. The size is the usual limit of gRPC.
-    pub const FLIGHT: Self = Self { requests: 64, header_bytes: 8 << 10, refusal: Some(flight::refusal) };
-    /// A browser sends the cookies of every port of the host, and queues any further requests.
-    pub const WEB: Self = Self { requests: 4, header_bytes: 32 << 10, refusal: None };
+    /// A driver runs many queries on one connection. The size is the usual limit of gRPC. Every call needs the token.
+    pub const FLIGHT: Self =
+        Self { requests: 64, header_bytes: 8 << 10, refused_headers: 0, refusal: flight::refusal };
+    /// A browser sends the cookies of every port of the host, and queues any further requests. It keeps at most 180
+    /// cookies for a host, and may send each as a header.
+    pub const WEB: Self = Self {
+        requests: 4,
+        header_bytes: 32 << 10,
+        refused_headers: 256,
+        refusal: || StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE.into_response(),
+    };
 }
 
 pub struct GatewayListener {
@@ -162,11 +171,11 @@ async fn serve_connection(
     let service = service_fn(move |request: hyper::Request<Incoming>| {
         let has_token = token.authenticates(request.headers());
         is_authenticated.fetch_or(has_token, Relaxed);
-        match limits.refusal {
-            // The router would keep the request until its task runs, and a flood starts thousands of tasks at once.
-            Some(refusal) if !has_token => Either::Left(lazy(move |_| Ok(refusal()))),
-            _ => Either::Right(router.call(request)),
+        // The router would keep the request until its task runs, and a flood starts thousands of tasks at once.
+        if !has_token && request.headers().len() >= limits.refused_headers {
+            return Either::Left(lazy(move |_| Ok((limits.refusal)())));
         }
+        Either::Right(router.call(request))
     });
     let mut builder = Builder::new(TokioExecutor::new());
     builder

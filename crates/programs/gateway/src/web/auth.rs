@@ -11,8 +11,10 @@ use std::time::{Duration, SystemTime};
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::Form;
 use axum::extract::{FromRequest, Request, State};
-use axum::http::header::{ACCEPT, CONTENT_SECURITY_POLICY, COOKIE, ORIGIN, SET_COOKIE, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, HeaderName, Method, StatusCode};
+use axum::http::header::{
+    ACCEPT, CONTENT_SECURITY_POLICY, CONTENT_TYPE, COOKIE, ORIGIN, SET_COOKIE, WWW_AUTHENTICATE,
+};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Redirect, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -66,7 +68,7 @@ pub async fn sign_out() -> impl IntoResponse {
 async fn sign_in(token: &BearerToken, request: Request) -> Response {
     // The browser knows whether it speaks TLS, even to a proxy in front of the gateway.
     let secure = if header_contains(request.headers(), ORIGIN, "https://") { "; Secure" } else { "" };
-    let offer = Form::<SignIn>::from_request(with_copied_body(request).await, &()).await;
+    let offer = Form::<SignIn>::from_request(only_the_form(request).await, &()).await;
     if !offer.is_ok_and(|offer| token.matches(offer.token.trim().as_bytes())) {
         tracing::warn!("refused a sign-in with the wrong token");
         return form("That is not this gateway’s token.");
@@ -79,15 +81,18 @@ async fn sign_in(token: &BearerToken, request: Request) -> Response {
     ([(SET_COOKIE, cookie)], Redirect::to("/")).into_response()
 }
 
-/// A chunk of even one byte keeps the whole buffer that it was received in, so none is held while the next is awaited.
-/// A body that fails or is too long counts as empty.
-async fn with_copied_body(request: Request) -> Request {
-    let (head, body) = request.into_parts();
-    let copy = body.into_data_stream().try_fold(Vec::new(), async |mut copy, chunk| {
+/// Waits for a form's body, and holds nothing else meanwhile. A header takes far more memory than bytes, and a chunk of
+/// even one byte keeps the whole buffer that it was received in. A body that fails or is too long counts as empty.
+async fn only_the_form(request: Request) -> Request {
+    let kind = request.headers().get(CONTENT_TYPE).map(|kind| HeaderValue::from_bytes(kind.as_bytes()));
+    let copy = request.into_body().into_data_stream().try_fold(Vec::new(), async |mut copy, chunk| {
         copy.extend_from_slice(&chunk);
         Ok(copy)
     });
-    Request::from_parts(head, copy.await.unwrap_or_default().into())
+    let mut form = Request::new(copy.await.unwrap_or_default().into());
+    *form.method_mut() = Method::POST;
+    form.headers_mut().extend(kind.and_then(Result::ok).map(|kind| (CONTENT_TYPE, kind)));
+    form
 }
 
 fn form(error_message: &'static str) -> Response {
