@@ -93,6 +93,17 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
         ("round" | "ceil" | "floor" | "trunc", [value, ..]) if value.storage.is_numeric() => {
             round(function, args.into_iter().map(TypedExpr::days_as_number).collect())
         }
+        // Beside an instant, DataFusion would read any other time in UTC.
+        ("date_bin", [stride, time, origin]) if types.iter().any(is_instant) => {
+            let fine =
+                if types.iter().any(has_nanoseconds) { TimeUnit::Nanosecond } else { TimeUnit::Microsecond };
+            let in_session = |time: &TypedExpr| match time.storage {
+                DataType::Timestamp(unit, None) => time.clone().cast(&instant(unit)),
+                DataType::Utf8 | DataType::Date32 => time.clone().cast(&instant(fine)),
+                _ => Ok(time.clone()),
+            };
+            call_with_corrections(function, vec![stride.clone(), in_session(time)?, in_session(origin)?])
+        }
         ("to_date", [time]) => coerce::cast(time.clone(), &DataType::Date32, OnFailure::Error),
         ("to_timestamp", [time]) if !has_nanoseconds(&time.storage) => {
             coerce::cast(time.clone(), &TIMESTAMP, OnFailure::Error)
@@ -158,6 +169,10 @@ fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
         && (args[0].storage.is_numeric()
             || matches!(args[0].storage, DataType::Timestamp(_, Some(_)))
             || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
+}
+
+fn is_instant(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(_)))
 }
 
 fn has_nanoseconds(data_type: &DataType) -> bool {
