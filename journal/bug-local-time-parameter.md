@@ -11,4 +11,5 @@ and `seen = ?` matched the rows of both times.
 
 **Test.** `flight_parameter_without_a_zone_stays_a_local_time` in `tools/reproductions/clients.py`. `nanoseconds_are_kept_or_refused` expects the new name.
 
-**Cost.** Like such a column, the parameter cannot be cast directly to a number.
+**Cost.** Like such a column, the parameter cannot be cast directly to a number or formatted with an offset. Outside UTC, `epoch`,
+`unix_timestamp` and `AT TIME ZONE` give other values for it than in 0.2.0. `CAST(? AS TIMESTAMP)` gives the old ones.
