@@ -339,6 +339,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
 | 110 | [A job of very many tasks took a worker over its cap](bug-many-finished-tasks.md) |
 | 112 | [Jobs were refused for a full queue](bug-full-queue.md) |
+| 143 | [Clients that had given up kept an empty queue full](bug-full-queue.md) |
 | 113 | [A wrong estimate of disk space refused a job that fits](bug-refused-for-a-wrong-estimate.md) |
 | 114 | [One worker with more cores failed jobs that the others could run](bug-worker-with-more-cores.md) |
 | 111 | [The code that only the worker runs was not counted, and took it over its cap](bug-unshared-code-exceeded-the-cap.md) |

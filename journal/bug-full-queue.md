@@ -19,3 +19,8 @@ accepted. A client of 0.2.0 still exits with 3. Under a leader of 0.2.0 a new cl
 **A job over a cluster table could wait for ever.** Its submission only names the table, so the leader took its plan for a small one, and the catalog
 then refused it. It never got a place among the waiters, and each try cost a log entry. The leader now counts the table's files. The test is
 `the_files_of_a_cluster_table_count_towards_a_waiting_plan`.
+
+**Clients that had given up kept an empty queue full (bug 143).** A client of 0.2.0, or one that is killed, starts again with a new id. It then waited
+behind its own earlier tries, for ever. Room is now kept only for a client that has asked twice, which one of 0.2.0 never does. If there has been room
+for the first waiter for 5 s and none has taken it, any plan that fits is accepted. The test is `clients_that_gave_up_do_not_keep_the_queue_full`.
+The cost is that a job can be overtaken in its first second of waiting, so the waiters of the two tests above now ask twice, as a client does.

@@ -149,16 +149,47 @@ fn a_job_that_waits_for_room_is_overtaken_only_by_small_plans() {
     };
     let [first, mut tight, later] = [200, 0, 200].map(|kib| padded(&mut cluster, kib));
     tight.plan.room_for_plans = ByteCount(128 << 10);
-    let mut is_accepted =
-        |submission: &JobSubmission| match cluster.request(ClientRequest::Submit(submission.clone())) {
+    let mut is_accepted = |submission: &JobSubmission| {
+        cluster.run_for(SECOND);
+        match cluster.request(ClientRequest::Submit(submission.clone())) {
             ClientReply::Refused(refusal) if is_queue_full(&refusal) => false,
             reply => reply == ClientReply::Done,
-        };
-    assert_eq!([&first, &tight, &later].map(&mut is_accepted), [true, false, false]);
+        }
+    };
+    assert_eq!([&first, &tight, &tight, &later].map(&mut is_accepted), [true, false, false, false]);
     cluster.submit(plan(1, 1, None));
     cluster.request(ClientRequest::Cancel(first.id));
     assert_ne!(cluster.request(ClientRequest::Submit(later)), ClientReply::Done);
     assert_eq!(cluster.request(ClientRequest::Submit(tight)), ClientReply::Done);
+}
+
+/// Returns how long after the queue has emptied it accepts a job. Each client asks `tries` times and then gives up.
+fn wait_of_clients_that_give_up(tries: usize) -> Duration {
+    let mut cluster = TestCluster::new(3);
+    let mut large = JobPlan { room_for_plans: ByteCount(64 << 10), ..plan(10_000, 1000, None) };
+    large.physical_plan = vec![0; 100 << 10].into();
+    let first = cluster.submit(large.clone());
+    let mut clients = Vec::new();
+    for second in 0..60 {
+        if second == 10 {
+            cluster.request(ClientRequest::Cancel(first));
+        }
+        clients.push(ClientRequest::Submit(cluster.submission(large.clone())));
+        let mut waiting = clients.iter().rev().take(tries);
+        if waiting.any(|request| cluster.request(request.clone()) == ClientReply::Done) {
+            return (second - 10) * SECOND;
+        }
+        cluster.run_for(SECOND);
+    }
+    panic!("the empty queue has accepted no job");
+}
+
+#[test]
+fn clients_that_gave_up_do_not_keep_the_queue_full() {
+    assert_eq!(wait_of_clients_that_give_up(1), Duration::ZERO);
+    for tries in [2, 3, 8] {
+        assert!(wait_of_clients_that_give_up(tries) <= 5 * SECOND);
+    }
 }
 
 /// A submission names a cluster table, and the catalog adds the list of its files to the plan.
@@ -174,7 +205,10 @@ fn the_files_of_a_cluster_table_count_towards_a_waiting_plan() {
     let tight = JobPlan { room_for_plans: ByteCount(128 << 10), ..plan(10_000, 1000, None) };
     let first = cluster.submit(tight.clone());
     let second = cluster.submission(tight);
-    assert_ne!(cluster.request(ClientRequest::Submit(scan.clone())), ClientReply::Done);
+    for _ in 0..2 {
+        cluster.run_for(SECOND);
+        assert_ne!(cluster.request(ClientRequest::Submit(scan.clone())), ClientReply::Done);
+    }
     assert_ne!(
         cluster.request(ClientRequest::Submit(second)),
         ClientReply::Done,

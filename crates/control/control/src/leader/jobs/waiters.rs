@@ -3,6 +3,9 @@
 //! They get room in the order in which they first asked, or a job that needs most of the queue would never get it. Small
 //! plans may overtake, as long as all of them together keep no waiter out. A plan that waits here takes no memory on
 //! the workers. A new leader starts with no waiters.
+//!
+//! The leader is not told when a client gives up, and one that starts again has a new id. So room is kept only for a
+//! client that has asked twice, and only for as long as the clients at the front take the room that they are offered.
 
 use std::time::Duration;
 
@@ -13,19 +16,31 @@ use crate::context::ControlContext;
 
 /// A client asks every second, and loses its place after this long.
 const RETENTION: Duration = Duration::from_secs(5);
+/// The leader examines one try twice, because it confirms that it still leads before it refuses.
+const MIN_TIME_BETWEEN_TRIES: Duration = Duration::from_millis(500);
 const MAX_WAITERS: usize = 1024;
 /// The limits on all small plans together. Each is half of the least room that a queue with only them has for a waiter.
 const MAX_SMALL_PLAN_BYTES: usize = 64 << 10;
 const MAX_SMALL_PLANS: usize = 128;
 
-/// Oldest first.
 #[derive(Default)]
-pub(super) struct Waiters(Vec<Waiter>);
+pub(super) struct Waiters {
+    oldest_first: Vec<Waiter>,
+    /// Since when there has been room for whichever waiter was first, although none of them has asked for it.
+    unclaimed_since: Option<Duration>,
+}
 
 struct Waiter {
     id: JobId,
     plan: PlanSize,
+    first_asked_at: Duration,
     asked_at: Duration,
+}
+
+impl Waiter {
+    fn has_asked_again(&self) -> bool {
+        self.asked_at >= self.first_asked_at + MIN_TIME_BETWEEN_TRIES
+    }
 }
 
 impl Waiters {
@@ -39,22 +54,37 @@ impl Waiters {
         must_be_small: bool,
     ) -> Result<(), Failure> {
         let jobs = &cx.catalog.jobs;
-        self.0.retain(|waiter| cx.uptime < waiter.asked_at + RETENTION && !jobs.knows(waiter.id));
-        let place = self.0.iter().position(|waiter| waiter.id == id);
-        let earlier = &self.0[..place.unwrap_or(self.0.len())];
-        let together = Vec::from_iter(earlier.iter().map(|waiter| waiter.plan).chain([plan]));
+        self.oldest_first.retain(|waiter| cx.uptime < waiter.asked_at + RETENTION && !jobs.knows(waiter.id));
+        let place = self.oldest_first.iter().position(|waiter| waiter.id == id);
+        // A plan that has partly arrived has had its turn, and takes room already.
+        let earlier = if jobs.staged(id).is_empty() { self.plans_ahead(cx, place) } else { Vec::new() };
+        let together = [&earlier[..], &[plan]].concat();
         let leaves_room =
-            |waiter: &Waiter| waiter.plan.bytes + MAX_SMALL_PLAN_BYTES <= plan.room_for_plans.as_usize();
+            |other: &PlanSize| other.bytes + MAX_SMALL_PLAN_BYTES <= plan.room_for_plans.as_usize();
         let may_overtake = is_small(cx, plan) && earlier.iter().all(leaves_room);
         let has_turn = (may_overtake || !must_be_small)
             && jobs.has_room_for(id, if may_overtake { &together[earlier.len()..] } else { &together });
-        let waiter = Waiter { id, plan, asked_at: cx.uptime };
+        let first_asked_at = place.map_or(cx.uptime, |place| self.oldest_first[place].first_asked_at);
+        let waiter = Waiter { id, plan, first_asked_at, asked_at: cx.uptime };
         match place {
-            Some(place) => self.0[place] = waiter,
-            None if !has_turn && self.0.len() < MAX_WAITERS => self.0.push(waiter),
+            Some(place) => self.oldest_first[place] = waiter,
+            None if !has_turn && self.oldest_first.len() < MAX_WAITERS => self.oldest_first.push(waiter),
             None => {}
         }
         if has_turn { Ok(()) } else { Err(jobs.queue_full(id)) }
+    }
+
+    /// Returns the plans for which a submission must leave room. It has a `place` if it is a waiter.
+    fn plans_ahead(&mut self, cx: &ControlContext, place: Option<usize>) -> Vec<PlanSize> {
+        let earlier = &self.oldest_first[..place.unwrap_or(self.oldest_first.len())];
+        let earlier = Vec::from_iter(earlier.iter().filter(|waiter| waiter.has_asked_again()));
+        let is_unclaimed =
+            earlier.first().is_some_and(|first| cx.catalog.jobs.has_room_for(first.id, &[first.plan]));
+        self.unclaimed_since = is_unclaimed.then(|| self.unclaimed_since.unwrap_or(cx.uptime));
+        if self.unclaimed_since.is_some_and(|since| cx.uptime >= since + RETENTION) {
+            return Vec::new();
+        }
+        earlier.iter().map(|waiter| waiter.plan).collect()
     }
 }
 
