@@ -22,3 +22,9 @@ no replicas, so a job still fails at its time bound if every worker loses them f
 **Two faulty readers put the blame on every holder.** With 7 of 15 workers that found every run corrupt, the job failed at its time bound. If only a
 minority reports losses, a worker that reports four in a row, on several holders, is now excluded and its reports are forgotten. That can exclude a
 healthy reader of a job's last task for a minute. The test is `a_minority_that_finds_every_run_corrupt_does_not_fail_the_job`.
+
+**That rule then excluded the healthy readers of faulty holders.** A stage with few tasks has only a minority of readers, and each one's reports were
+forgotten before a second could confirm them. With 15 of 31 disks corrupt, the job failed at its time bound. A reader is now blamed only if another
+attempt has read its runs since the losses began, or if half of the workers stand accused. The test is
+`a_minority_whose_runs_are_all_corrupt_does_not_fail_a_job_with_few_readers`. A job with few tasks can still fail, and say why, if a third or more of the workers
+find every run corrupt.

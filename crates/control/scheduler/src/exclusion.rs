@@ -348,7 +348,7 @@ pub fn has_room_for_exclusion(workers: &Workers) -> bool {
 }
 
 /// Counts the workers that would be usable if none were excluded.
-fn count_candidates(workers: &Workers) -> usize {
+pub fn count_candidates(workers: &Workers) -> usize {
     let is_candidate =
         |worker: &&WorkerInfo| worker.state().holds_replicas() && worker.normal_state().takes_tasks();
     workers.iter().filter(is_candidate).count()

@@ -5,7 +5,8 @@
 //! that it has just made may be lost as well.
 //!
 //! Several readers can be at fault too. So if only a minority of the workers reports losses, one that keeps finding them on
-//! different holders, and never reads its input, is excluded. Its reports are then forgotten.
+//! different holders, and never reads its input, is excluded. Its reports are then forgotten. That needs evidence against
+//! a minority of faulty holders, because they look the same to the readers of a stage that has few tasks.
 //!
 //! If most workers lose runs, excluding some would only slow the job, and so give its runs more time to be lost. Only a
 //! worker that loses far more than the median is excluded.
@@ -13,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::exclusion::count_candidates;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::workers::Workers;
 
@@ -69,6 +71,11 @@ impl LostRuns {
 
     /// Returns a usable worker that seems to be the cause of the losses that it reports, with one of them.
     pub fn faulty_reader(&self, workers: &Workers) -> Option<&LostRun> {
+        let first_loss = self.recent.values().map(|losses| losses[0].at).min()?;
+        let has_any_read_since = self.last_reads.values().any(|&read| read >= first_loss);
+        if !has_any_read_since && 2 * self.recent.len() < count_candidates(workers) {
+            return None;
+        }
         let mut reports = BTreeMap::<WorkerIdx, Vec<(WorkerIdx, &LostRun)>>::new();
         for (&holder, losses) in &self.recent {
             for lost in losses.iter().filter(|lost| workers[lost.reader].is_usable()) {

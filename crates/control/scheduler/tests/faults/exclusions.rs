@@ -213,6 +213,37 @@ fn a_minority_that_finds_every_run_corrupt_does_not_fail_the_job() {
     }
 }
 
+/// Only a few workers read, so they are a minority that finds runs corrupt on several holders.
+#[test]
+fn a_minority_whose_runs_are_all_corrupt_does_not_fail_a_job_with_few_readers() {
+    for (workers, faulty, readers) in [(9, 2, 2), (15, 7, 1), (31, 15, 1), (31, 15, 2), (31, 15, 4)] {
+        let members = members(workers);
+        let plan = plan(external_table(&members, 100), vec![exchange(readers, &[])]);
+        let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+        let mut script = Script { scheduler, now: Duration::ZERO };
+        while script.scheduler.outcome().is_none() {
+            let tasks =
+                Vec::from_iter(members.iter().rev().filter_map(|it| Some((it.id, script.take(it.id)?))));
+            script.advance(Duration::from_millis(100));
+            for (worker, task) in tasks {
+                let runs = task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run)));
+                let corrupt = Vec::from_iter(runs.filter(|&(holder, _)| holder.0 < faulty));
+                if corrupt.is_empty() {
+                    script.succeed(worker, &task);
+                    continue;
+                }
+                let (holder, run) = corrupt[task.attempt.serial as usize * 7919 % corrupt.len()];
+                let error = TaskError::RunLost { holder, run, detail: "wrong checksum".into() };
+                script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
+            }
+        }
+        let outcome = script.scheduler.outcome().unwrap();
+        assert!(outcome.is_ok(), "{faulty} of {workers}: {outcome:?}");
+        let healthy = excluded(&script.scheduler.report()).into_iter().filter(|&id| id >= faulty);
+        assert!(healthy.count() <= 2, "{faulty} of {workers}");
+    }
+}
+
 /// Each of the faulty workers loses two of every three runs that it makes, so some of their readers succeed.
 #[test]
 fn a_minority_that_keeps_losing_runs_is_excluded_and_its_readers_are_not() {
