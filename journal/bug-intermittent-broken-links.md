@@ -13,3 +13,8 @@ same worker is excluded again, so a link that stays broken is tried ever more ra
 
 **Cost.** If most workers really cannot reach each other, a job meets a few more timeouts. A job still fails at its bound if the faults follow the
 leader, and replace it more often than a task can end: in the simulator, with an election every 10 s for 90 min.
+
+**A long job still ended up with one worker.** The doubling counted links that had long since healed, so after half an hour no exclusion ended early. With
+one timeout a minute on 20 workers, a job that needed 4,000 s failed at its bound of 10,900 s. An exclusion now stops counting once its link has worked
+again. The test is `links_that_break_one_after_another_for_hours_leave_a_job_half_of_its_workers`. A link that keeps breaking and healing costs a timeout
+every 10 min. Five workers with a timeout every 30 s still cannot end that job, which fails at its bound and names the link.

@@ -64,7 +64,7 @@ impl Evidence {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct LinkFailure {
     /// The worker whose attempt failed.
     pub caller: WorkerIdx,
@@ -85,6 +85,8 @@ pub struct ExclusionTracker {
     lost_runs: LostRuns,
     /// How often each worker has been excluded.
     counts: BTreeMap<WorkerIdx, u32>,
+    /// The timeouts for which workers have been excluded, until their links are seen to work again.
+    unhealed: Vec<(WorkerIdx, LinkFailure)>,
     current: BTreeMap<WorkerIdx, ExclusionInForce>,
     history: Vec<ExcludedWorkerReport>,
     has_pardoned: bool,
@@ -199,7 +201,12 @@ impl ExclusionTracker {
         reached: impl Fn(WorkerIdx) -> bool,
     ) {
         self.consecutive_failures.remove(&worker);
-        self.link_failures.retain(|it| !(it.caller == worker && it.at <= started && reached(it.peer)));
+        let has_healed = |it: &LinkFailure| it.caller == worker && it.at <= started && reached(it.peer);
+        self.link_failures.retain(|it| !has_healed(it));
+        // Exclusions get longer so that a link that stays broken is tried ever more rarely. This one did not stay so.
+        for (excluded, _) in self.unhealed.extract_if(.., |(_, timeout)| has_healed(timeout)) {
+            self.counts.entry(excluded).and_modify(|count| *count -= 1);
+        }
     }
 
     /// Returns the exclusion that follows from the oldest confirmed link failure, if there is one.
@@ -246,6 +253,8 @@ impl ExclusionTracker {
         let (earliest_end, until) = match evidence {
             Evidence::RepeatedLosses { until } => (until, until),
             Evidence::LinkTimeout => {
+                let timeout = self.link_failures.iter().rfind(|it| it.is_timeout && it.has_end(worker));
+                self.unhealed.extend(timeout.map(|timeout| (worker, timeout.clone())));
                 let factor = self.next_factor(worker);
                 (now + MIN_EXCLUSION * factor, now + MIN_EXCLUSION_AFTER_LINK_TIMEOUT * factor)
             }

@@ -319,3 +319,30 @@ fn links_that_break_one_after_another_leave_a_job_half_of_its_workers() {
     }
     assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
 }
+
+/// The job takes 4,000 s on all of its workers, and its bound is 10,900 s. Each worker is excluded several times.
+#[test]
+fn links_that_break_one_after_another_for_hours_leave_a_job_half_of_its_workers() {
+    let members = members(20);
+    let mut plan = plan(external_table(&members, 20), vec![exchange(40_000, &[])]);
+    plan.work_factor = 10_000;
+    let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    let mut script = Script { scheduler, now: Duration::ZERO };
+    while script.scheduler.outcome().is_none() {
+        let mut tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
+        script.advance(Duration::from_secs(2));
+        let first = script.now.as_secs() as usize / 2 * 7919 % 10_007 % tasks.len().max(1);
+        tasks.rotate_left(first);
+        let mut is_link_broken = script.now.as_secs().is_multiple_of(60);
+        for (worker, task) in tasks {
+            match task.sources.iter().map(|source| source.holder).find(|&peer| peer != worker) {
+                Some(peer) if std::mem::take(&mut is_link_broken) => {
+                    let error = TaskError::Unresponsive { peer, detail: "no answer".into() };
+                    script.scheduler.attempt_failed(worker, task.attempt, error, script.now)
+                }
+                _ => script.succeed(worker, &task),
+            }
+        }
+    }
+    assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
+}
