@@ -9,7 +9,7 @@ work.
 **Cause.** Neither message used what the leader knew. An attempt's timeout counted only the bytes of its split.
 
 **Fix.** The first message names the oldest running attempt and the latest failure. The second says whether the job waited for disk or behind other
-jobs. A map attempt's timeout has the same factor as its job's bound, and promise 4.3 now states that factor in full.
+jobs. A map attempt's timeout has the same factor as its job's bound, which [exceeds promise 4.3](bug-joins-and-the-time-bound.md).
 
 **Test.** `a_job_whose_input_hangs_on_every_worker_names_the_task_at_its_bound` and `a_map_task_whose_joins_multiply_its_rows_has_longer_to_end` in
 `crates/control/scheduler/tests/faults/exclusions.rs`, and `a_job_that_waited_an_hour_behind_others_does_not_blame_the_disks` in

@@ -285,3 +285,13 @@ fn a_plan_whose_inputs_do_not_match_its_scans_is_refused() {
     let outcome = InProcessWorker::new(plan, WorkerBudget::new(MEMORY_CAP, 1), folder.path(), None);
     assert!(outcome.is_err_and(|error| error.to_string().contains("its inputs do not match its scans")));
 }
+
+/// This is bug 151, which is open. A job's time bound allows 1 s for each MiB, multiplied by this factor.
+#[test]
+#[should_panic(expected = "the bound is longer than promised")]
+fn a_join_does_not_lengthen_the_time_bound() {
+    let folder = tempfile::tempdir().unwrap();
+    let sql = "SELECT f.v, count(*) FROM facts f JOIN dimension d ON f.k = d.k GROUP BY f.v";
+    let factor = plan(sql, folder.path(), PlanOverrides::default()).work_factor;
+    assert_eq!(factor, 1, "the bound is longer than promised for one grouping set");
+}
