@@ -32,8 +32,8 @@ three times. To separate the causes, one query of nine stages ran on 56 workers 
 
 A run has one copy, and each task of a shuffle reads from every worker. So a late loss costs tasks in every earlier stage, one stage after another, and the next loss comes before they have
 ended. The job stays at 98% until the faults pause, or until enough workers have been lost twice and are excluded. That fits the 21 late calls below, which all ended within 40 s of their
-last fault, but their records were not kept. It is within the bound of 4.3, and **still breaks the audit's limit**. On 24 or 32 workers, a job of under 7 s ended despite such restarts, so
-no quick test shows it.
+last fault, but their records were not kept. It is within the bound of 4.3, and **still breaks the audit's limit**. On 24 or 32 workers, a job of under 7 s ended despite such restarts.
+This is [bug 152](bug-workers-that-restart-in-turn.md), which has a test on virtual time.
 
 ## The code of 0.2.0, on 28 separate machines
 

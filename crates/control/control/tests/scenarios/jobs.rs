@@ -552,3 +552,24 @@ fn jobs_that_share_the_slots_still_end_within_twice_their_bounds_and_an_hour() {
         assert!(message.ends_with("s for other jobs"), "{message}");
     }
 }
+
+/// This is bug 152, which is open. The distributed audit allows a call 150 s.
+#[test]
+#[should_panic(expected = "the job has stalled")]
+fn a_job_ends_while_the_workers_restart_in_turn() {
+    let mut cluster = TestCluster::new(56);
+    let leader = cluster.leader().unwrap();
+    let mut plan = plan(56, 3000, None);
+    plan.exchanges[0].ranges = 56;
+    plan.exchanges = vec![plan.exchanges[0].clone(); 4];
+    let quiet = cluster.submit(plan.clone());
+    assert!(cluster.finish(quiet).seconds < 35.0);
+    let job = cluster.submit(plan);
+    for worker in (0..56).filter(|&worker| worker != leader).cycle().take(100) {
+        cluster.run_for(1500 * MS);
+        cluster.restart(worker);
+    }
+    let state = cluster.report(ClientRequest::Job(job)).state;
+    assert_ne!(state, JobState::Failed);
+    assert_eq!(state, JobState::Succeeded, "the job has stalled");
+}
