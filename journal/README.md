@@ -339,6 +339,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
 | 110 | [A job of very many tasks took a worker over its cap](bug-many-finished-tasks.md) |
 | 112 | [Jobs were refused for a full queue](bug-full-queue.md) |
+| 143 | [Clients that had given up kept an empty queue full](bug-full-queue.md) |
 | 113 | [A wrong estimate of disk space refused a job that fits](bug-refused-for-a-wrong-estimate.md) |
 | 114 | [One worker with more cores failed jobs that the others could run](bug-worker-with-more-cores.md) |
 | 111 | [The code that only the worker runs was not counted, and took it over its cap](bug-unshared-code-exceeded-the-cap.md) |
@@ -422,6 +423,8 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [Jobs failed while live workers kept losing their runs](bug-workers-that-keep-losing-runs.md) |
 | 149 | [Jobs failed at their time bounds because they shared the slots](bug-shared-slots-and-the-time-bound.md) |
 | 150 | [Links that broke one after another left a job with one worker](bug-intermittent-broken-links.md) |
+| 151 | [A job with joins can outlast the promised time bound](bug-joins-and-the-time-bound.md), which is open |
+| 152 | [A job stalls while the workers restart in turn](bug-workers-that-restart-in-turn.md), which is open |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
 | 153 | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
