@@ -14,6 +14,10 @@ file with another column, or a JSON line with a value under another key, then fa
 Reading every footer or line in the client was rejected, because that cannot be done for a large table. A query that names such a column was always
 refused.
 
+The second fix looked for that column in the optimized physical plan. That plan hides the scans of a nested loop, and lacks those behind a condition such as
+`(SELECT max(n) FROM t) > 0`, which is NULL until the subquery has run. Both still lost the column. The scans are now taken from the logical plan and its
+loops, after only those rules that drop unused columns.
+
 **Test.** `a_wildcard_does_not_leave_out_a_column_that_the_schema_lacks` in `crates/programs/cli/tests/storage/refusals.rs`.
 
 **Cost.** Those statements now need `schema_files=all` or `types`, and a statement with `*` over a sampled table is planned twice. No format

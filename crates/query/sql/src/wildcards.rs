@@ -13,7 +13,6 @@ use datafusion_sql::sqlparser::ast::{
 };
 use tidewater_types::Failure;
 
-use crate::local::LocalInputs;
 use crate::parse::parse;
 use crate::query_plan::{QueryPlan, planning_failure};
 use crate::statement::PlanningCatalog;
@@ -26,7 +25,6 @@ pub fn tables_read_whole(
     sql: &str,
     catalog: PlanningCatalog,
     mut sampled: Vec<usize>,
-    inputs: Arc<dyn LocalInputs>,
 ) -> Result<Vec<usize>, Failure> {
     if sampled.is_empty() {
         return Ok(sampled);
@@ -41,7 +39,7 @@ pub fn tables_read_whole(
         return Ok(Vec::new());
     }
     // If another column makes the statement invalid, as in `INSERT INTO u SELECT * FROM t`, it needs them all too.
-    if let Ok(readers) = readers_of_extra_column(sql, catalog, &sampled, inputs) {
+    if let Ok(readers) = readers_of_extra_column(sql, catalog, &sampled) {
         sampled.retain(|table| readers.contains(table));
     }
     Ok(sampled)
@@ -51,7 +49,6 @@ fn readers_of_extra_column(
     sql: &str,
     mut catalog: PlanningCatalog,
     sampled: &[usize],
-    inputs: Arc<dyn LocalInputs>,
 ) -> Result<Vec<usize>, Failure> {
     for &table in sampled {
         let schema = &mut catalog.tables[table].schema;
@@ -63,7 +60,7 @@ fn readers_of_extra_column(
         let reads = phase.jobs.iter().flat_map(|job| job.query.table_reads());
         scans.extend(reads.map(|read| (read.table, read.columns.clone())));
         if let Some(local) = &phase.local {
-            scans.extend(local.table_scans(inputs.clone())?);
+            scans.extend(local.table_scans()?);
         }
     }
     scans.retain(|(_, columns)| columns.fields().find(EXTRA_COLUMN).is_some());

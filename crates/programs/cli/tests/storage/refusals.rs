@@ -133,6 +133,8 @@ put('same/a.json', b'{"n": 1, "m": {"x": 1}}'); put('same/b.json', b'{"N": 1, "m
             "SELECT DISTINCT t.* EXCEPT (m) FROM t",
             "SELECT *, row_number() OVER () FROM t",
             "SELECT count(*) FROM t NATURAL JOIN (SELECT 1 AS n, 3 AS late)",
+            "SELECT (SELECT count(*) FROM (SELECT DISTINCT * FROM t WHERE n = k LIMIT 5)) FROM (SELECT 1 AS k)",
+            "SELECT * FROM t WHERE (SELECT max(n) FROM t) > 0",
         ] {
             cluster.run(&["run", sql, "--table", &table]).ended_with(1, "column \"late\"");
         }
@@ -143,6 +145,9 @@ put('same/a.json', b'{"n": 1, "m": {"x": 1}}'); put('same/b.json', b'{"N": 1, "m
             "WITH u AS (SELECT * FROM t) SELECT max(n * m) FROM u",
             "SELECT * FROM (SELECT max(n) FROM t GROUP BY m)",
             "SELECT n * m FROM (SELECT * FROM t) ORDER BY 1 LIMIT 1",
+            "SELECT n FROM (SELECT DISTINCT ON (n) * FROM t)",
+            "SELECT k FROM (SELECT 1 AS k) WHERE EXISTS (SELECT * FROM t WHERE n = k)",
+            "SELECT k FROM (SELECT 1 AS k) WHERE EXISTS (SELECT * FROM t WHERE n = k OFFSET 1)",
         ] {
             assert_eq!(answer(&cluster, sql, &["--table", &table]).0, ["1"], "{folder}: {sql}");
         }

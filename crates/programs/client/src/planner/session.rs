@@ -98,10 +98,10 @@ impl PlannerSession {
         }
         let plan = QueryPlan::new(&sql, catalog.clone())?;
         let sampled = (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
-        let mut inputs = PhaseInputs { tables: inputs.into(), results: Vec::new() };
-        for table in tidewater_sql::tables_read_whole(&sql, catalog, sampled, Arc::new(inputs.clone()))? {
-            Arc::make_mut(&mut inputs.tables)[table].table.refuse_other_columns();
+        for table in tidewater_sql::tables_read_whole(&sql, catalog, sampled)? {
+            inputs[table].table.refuse_other_columns();
         }
+        let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new() };
         let session = Self {
             job_text,
             plan,

@@ -129,13 +129,6 @@ impl TableProvider for InputProvider {
     }
 }
 
-pub(super) fn table_scans(plan: &dyn ExecutionPlan) -> Vec<(usize, SchemaRef)> {
-    match plan.downcast_ref() {
-        Some(InputExec { id: InputId::Table(table), columns, .. }) => vec![(*table, columns.clone())],
-        _ => plan.children().into_iter().flat_map(|child| table_scans(&**child)).collect(),
-    }
-}
-
 struct InputExec {
     id: InputId,
     description: String,

@@ -17,6 +17,7 @@ mod percentile;
 mod resolve;
 mod scalar;
 mod sort_pool;
+mod table_scans;
 
 use std::sync::Arc;
 use std::thread::available_parallelism;
@@ -167,13 +168,10 @@ impl LocalPlan {
         runtime.block_on(state.create_physical_plan(&plan))
     }
 
-    /// Returns the position and the columns of the table that each scan reads.
-    pub(crate) fn table_scans(
-        &self,
-        inputs: Arc<dyn LocalInputs>,
-    ) -> Result<Vec<(usize, SchemaRef)>, Failure> {
-        let (_, _, plan) = self.prepare(inputs, ByteCount(0)).map_err(planning_failure)?;
-        Ok(input::table_scans(&*plan))
+    /// Returns the position and the needed columns of the table that each scan reads.
+    pub(crate) fn table_scans(&self) -> Result<Vec<(usize, SchemaRef)>, Failure> {
+        let session = session(Arc::new(UnknownInputs), ByteCount(0), 1).map_err(planning_failure)?;
+        table_scans::of(self.plan.clone(), &session).map_err(planning_failure)
     }
 
     fn threads(&self, inputs: &dyn LocalInputs, memory: ByteCount) -> usize {

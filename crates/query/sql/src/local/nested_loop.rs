@@ -18,8 +18,8 @@ use datafusion::physical_plan::execute_stream;
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion_common::{Column, Result, ScalarValue, exec_err};
 use datafusion_expr::{
-    ColumnarValue, Expr, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    Volatility, lit,
+    ColumnarValue, Expr, LogicalPlan, LogicalPlanBuilder, Operator, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, Volatility, lit,
 };
 use futures::StreamExt;
 use tokio::runtime::Builder;
@@ -54,6 +54,14 @@ impl NestedLoop {
         // The optimizer would evaluate any other function of constants, even in a plan whose jobs have not run.
         let signature = Signature::variadic_any(Volatility::Volatile);
         Self { plan, references, outcome, session: None, signature }.into()
+    }
+
+    /// Returns the subquery, with only those columns of its result on which the outcome depends.
+    pub fn needed_plan(&self) -> Result<LogicalPlan> {
+        match self.outcome {
+            Outcome::Exists => LogicalPlanBuilder::from(self.plan.clone()).project([lit(true)])?.build(),
+            Outcome::Value(_) | Outcome::Any(_) => Ok(self.plan.clone()),
+        }
     }
 
     async fn evaluate(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
