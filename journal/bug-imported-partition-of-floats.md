@@ -8,7 +8,8 @@ Bug 77 of the audit of `bdc434ae`.
 
 **Fix.** They are passed to the workers as text, like the others. A value that has no exact text is still read from the file, but the table
 is refused if that file lacks the column. The first fix looked only in tables with a name mapping, so a BINARY or UUID partition was still NULL
-in an added file that has field ids.
+in an added file that has field ids. The second let the file's Hive folder stand in for the column while it looked, so the column was still NULL in a
+file below a folder such as `p=%FF`.
 
 **Test.** `imported_iceberg_partitions_of_floats_and_bytes_have_their_values` and
 `an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids` in `crates/programs/cli/tests/storage/lake.rs`.

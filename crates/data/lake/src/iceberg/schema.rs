@@ -153,6 +153,8 @@ impl IcebergColumn {
         }
         let schema = arrow::datatypes::Schema::new(vec![self.field.clone()]);
         let mut table = InputTable::new(InputFormat::Parquet, Vec::new(), schema.into());
+        // Otherwise the name of an imported file's folder would stand in for the column.
+        table.partition_columns.are_listed = true;
         table.options.has_declared_types = true;
         table.options.column_mapping = vec![self.mapping()];
         let first = scan_file(&table, parquet_file(file)?, SCAN_BYTES, open.clone()).next().transpose();

@@ -440,6 +440,13 @@ def an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids():
             append.append_data_file(listed_file(table, f"{name}.parquet", [b"\xff" * 16]))
         refused("SELECT count(p) FROM t", f"db/{name}", "may be an imported file")
 
+        table = create(f"hive_{name}", pa.schema({"id": pa.int64(), "p": kind}), "p")
+        os.makedirs("p=%FF", exist_ok=True)
+        os.rename(f"{name}.parquet", f"p=%FF/{name}.parquet")
+        with table.transaction() as change, change.update_snapshot().fast_append() as append:
+            append.append_data_file(listed_file(table, f"p=%FF/{name}.parquet", [b"\xff" * 16]))
+        refused("SELECT count(p) FROM t", f"db/hive_{name}", "may be an imported file")
+
 
 def a_rest_catalog_serves_tables_that_began_in_format_version_1():
     reply = {}
