@@ -120,16 +120,20 @@ fn read_list(
 /// Refuses a manifest list that has fewer files than its snapshot's summary, as one has that is cut after an Avro block.
 ///
 /// A writer computes the summary from the parent's, so one that was miscounted once stays wrong by the same number.
+/// Iceberg's Java library miscounts when it deletes a file that was listed twice, and says how often it did.
 fn check_complete(
     allowed: &AllowedPaths,
     snapshot: &Snapshot,
     list: &[ManifestFile],
     metadata: &TableMetadata,
 ) -> Result<(), Failure> {
+    let duplicates = snapshot.summary().additional_properties.get("deleted-duplicate-files");
+    let duplicates = duplicates.and_then(|count| count.parse().ok()).unwrap_or(0);
     for content in [ManifestContentType::Data, ManifestContentType::Deletes] {
-        let Some(missing) = missing_files(snapshot, list, content).filter(|&missing| missing > 0) else {
+        let missing = missing_files(snapshot, list, content).unwrap_or(0).saturating_sub(duplicates);
+        if missing == 0 {
             continue;
-        };
+        }
         let parent = snapshot.parent_snapshot_id().and_then(|id| metadata.snapshot_by_id(id));
         let inherited = match parent {
             Some(parent) => missing_files(parent, &read_list(allowed, parent, metadata)?, content),

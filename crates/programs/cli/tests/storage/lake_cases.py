@@ -338,6 +338,12 @@ def an_iceberg_manifest_list_that_is_cut_short_is_refused():
         Path("miscounted.metadata.json").write_text(json.dumps(metadata))
         check(COUNT, "miscounted.metadata.json", [(2,)])
 
+        # The Java library subtracts a file that was listed twice only once.
+        metadata["snapshots"][-1]["summary"].update({"total-data-files": "8", "deleted-duplicate-files": "1"})
+        Path("duplicates.metadata.json").write_text(json.dumps(metadata))
+        check(COUNT, "duplicates.metadata.json", [(2,)])
+        metadata["snapshots"][-1]["summary"].update({"total-data-files": "7", "deleted-duplicate-files": "0"})
+
         metadata["snapshots"][-1]["summary"]["total-delete-files"] = "1"
         Path("no-deletes.metadata.json").write_text(json.dumps(metadata))
         refused(COUNT, "no-deletes.metadata.json", "may be truncated", code=1)
