@@ -80,6 +80,11 @@ impl ReadOptions {
         self.column_mapping.first().filter(|it| it.name == FILE_DIGESTS)?.physical_names.as_ref()?.first()
     }
 
+    pub fn take_file_digests(&mut self) -> Option<String> {
+        self.file_digests()?;
+        self.column_mapping.remove(0).physical_names?.pop()
+    }
+
     /// Makes a scan fail at a file that has a column other than these. A worker of release 0.2.0 ignores this.
     pub fn refuse_other_columns(&mut self, columns: Vec<String>) {
         let name = WILDCARD.into();

@@ -4,6 +4,8 @@
 //! opens the file. Only content is compared, so copies on several machines, `chmod` and skewed clocks do no harm. To bound
 //! the cost of planning, the middle of a large file and most files of a large table are left out.
 
+use std::collections::HashSet;
+
 use tidewater_fileio::{ByteStream, FileOpener, OpenFile, Result, ScanMemory};
 use tidewater_types::{Failure, FileLocation, InputFile, ReadOptions, TaskError};
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +33,14 @@ pub(crate) fn record(
         options.set_file_digests(encoded);
     }
     Ok(())
+}
+
+/// Keeps only the digests of these files.
+pub(crate) fn retain(files: &[InputFile], options: &mut ReadOptions) {
+    let Some(encoded) = options.take_file_digests() else { return };
+    let keys: HashSet<String> = files.iter().map(|file| hash(file.name().as_bytes())).collect();
+    let entries = (0..encoded.len()).step_by(2 * HASH_DIGITS).map(|at| &encoded[at..][..2 * HASH_DIGITS]);
+    options.set_file_digests(entries.filter(|entry| keys.contains(&entry[..HASH_DIGITS])).collect());
 }
 
 /// Fails if the file has a digest, and no longer matches it.

@@ -116,6 +116,7 @@ impl InputTable {
     pub fn prune(&mut self, wanted: &Schema, pruning: &PruningFn) {
         if !self.partition_columns.names.is_empty() {
             self.retain(self.matching_partitions(wanted, pruning));
+            crate::file_digests::retain(&self.files, &mut self.options);
         }
         if let Some(statistics) = &self.statistics {
             self.retain(self.matching_statistics(&**statistics, wanted, pruning));

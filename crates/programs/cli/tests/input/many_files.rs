@@ -66,3 +66,19 @@ fn a_long_list_is_stored_survives_the_loss_of_a_holder_and_goes_with_the_job() {
     let survivors = || workers.iter().filter(|worker| worker.id != victim.id);
     eventually("the list to be deleted", || (!survivors().any(has_replicas)).then_some(()));
 }
+
+#[test]
+fn the_digests_of_files_leave_room_for_a_union_of_many_scans() {
+    const DAYS: usize = 1024;
+    const SCANS: usize = 90;
+    let cluster = Cluster::start(1);
+    for day in 0..DAYS {
+        fs::create_dir_all(cluster.path(&format!("in/day={day}"))).unwrap();
+        fs::write(cluster.path(&format!("in/day={day}/a.csv")), "n\n1\n").unwrap();
+    }
+    let table = format!("t={}", cluster.path("in"));
+    let scans = Vec::from_iter((0..SCANS).map(|day| format!("SELECT n FROM t WHERE day = {day}")));
+    let sql = format!("SELECT sum(n) FROM ({})", scans.join(" UNION ALL "));
+    let output = cluster.run(&["run", &sql, "--table", &table, "--format", "csv"]).succeeded();
+    assert_eq!(output.stdout.lines().nth(1), Some(&*SCANS.to_string()));
+}
