@@ -4,8 +4,8 @@
 //! doubt is treated as unknown:
 //!
 //! - Statistics count only if their writer is known to get them right: see [`CreatedBy`].
-//! - The old `min` and `max` prune nothing. Writers compared them as signed bytes, whatever the type. But for
-//!   numbers most writers repeat the new bounds there, and copies that differ show that the footer is damaged.
+//! - The old `min` and `max` prune nothing. Writers compared them as signed bytes, whatever the type. But many
+//!   writers repeat the new bounds there, so copies that differ may be damaged, and then neither counts.
 //! - The new ones count only if the footer names the order that they were taken in.
 //! - Bounds that contradict each other, their type or the count of NULLs prove nothing.
 //! - Bounds are not used for types with no defined sort order, nor for decimals of varying length, which
@@ -71,8 +71,7 @@ impl Statistics {
 
     /// Returns the chunk's bounds in the form that [`PruningFn`](tidewater_fileio::PruningFn) takes.
     pub fn bounds_array(&self, leaf: &LeafColumn, logical: &DataType, rows: u64) -> Option<ArrayRef> {
-        let is_number = matches!(leaf.physical, Type::INT32 | Type::INT64 | Type::FLOAT | Type::DOUBLE);
-        if is_number && self.differs_from_old_bounds {
+        if self.differs_from_old_bounds {
             return None;
         }
         let null = new_null_array(logical, 1);
