@@ -396,7 +396,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [A wildcard silently left out the columns that only unsampled files or rows have](bug-wildcard-omitted-unsampled-columns.md) |
 |  | [A column named "a.b" answered for the field b of the struct a](bug-column-with-a-dot-hid-a-field.md) |
 |  | [A late JSON string was read as a number, and a deep key as NULL](bug-late-json-strings-and-deep-keys.md) |
-|  | [A CSV file with no header could lose its first row](bug-first-row-taken-for-a-header.md) |
+| 167 | [A CSV file with no header could lose its first row](bug-first-row-taken-for-a-header.md) |
 |  | [An explicit list counted a file twice if it spelled its path in two ways](bug-file-listed-by-two-paths.md) |
 |  | [`EXPLAIN ANALYZE` with `--output` wrote nothing for a statement that ends in the client](bug-explain-analyze-without-output.md) |
 |  | [`FROM a, b RIGHT JOIN c` silently differed from Spark](bug-comma-before-an-outer-join.md) |

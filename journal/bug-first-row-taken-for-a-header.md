@@ -7,14 +7,17 @@ Found while checking the fixes for 0.2.1.
 **Cause.** One text field above typed values counted as proof of a header, whatever the other fields were. Columns of text and empty fields were not
 looked at.
 
-**Fix.** A first line with a field that looks like a value is refused, unless those fields are years or number the columns, or two different names stand
-above typed values. Where no name does, so is one with an empty field above typed values, or of which every field recurs in its column. A line of text with
-none of these signs is the same bytes as a header, and `header` defaults to `true`.
+**Fix.** In part. A first line with a field that looks like a value is refused, unless those fields are years or number the columns, or two different names stand
+above typed values. Where no name does, so is one with an empty field above typed values, one of which every field recurs in its column, and one with a field that
+its column has in 1% of the sampled rows. The message gives the option that resolves it.
 
-The first fix refused ordinary headers that 0.2.0 read: `key,value` above `key,x`, `id,weight,0.5`, `time,400,410,420`, `depot,01,02`, and concatenated files.
-One field that recurs is therefore no sign, and `Oslo,red` above `Bergen,blue` and `Oslo,green` is a header, as it is for Spark and DuckDB.
+The first fix refused ordinary headers that 0.2.0 read: `word,kind` above a long list that has `word`, `id,weight,0.5`, `time,400,410,420`, `depot,01,02`, and concatenated
+files. The second ignored a single field that recurs, however often, and so lost the first row of `Oslo,red` above `Bergen,blue` and `Oslo,green`.
+
+The rest is open as bug 167. `Oslo,red` above `Bergen,blue` differs from `city,colour` above it only in the meaning of the words, as `N/A,-,5.5` above numbers does from
+`id,weight,0.5`. Only to require `header` for every such file would be exact, and that would refuse most ordinary files of text. So `header` defaults to `true`.
 
 **Test.** `a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header` and `a_header_that_has_something_of_a_row_is_still_a_header` in
-`crates/data/datasource/tests/formats/csv_content.rs`.
+`crates/data/datasource/tests/formats/csv_content.rs`. `a_csv_file_of_text_with_no_header_keeps_its_first_row` in `tools/reproductions/input.py` is expected to fail.
 
-**Cost.** A few real headers now need `header=true`, such as `id,5` above numbers.
+**Cost.** A few real headers now need `header=true`, such as `id,5` above numbers, `name,2024` above text, and `key,value` above a few rows of which one starts with `key`.

@@ -91,6 +91,7 @@ fn a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header() {
         "007,x\n10,y\n",
         "1,x\nA2,y\n",
         "x,\ny,1\n",
+        "Oslo,red\nBergen,blue\nOslo,green\n",
         "Oslo,red\nBergen,red\nOslo,green\n",
         "N/A,N/A,5.5\n3,1,4.5\n",
         "N/A,5,6\n3,4,5\n",
@@ -107,7 +108,7 @@ fn a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header() {
 fn a_header_that_has_something_of_a_row_is_still_a_header() {
     for text in [
         "word\napple\nword\n",
-        "key,value\nname,x\nkey,y\n",
+        &format!("key,value\n{}key,y\n", "name,x\n".repeat(100)),
         "name,city\nname,city\nAl,Oslo\n",
         "name,note,\nx,y,z\n",
         ",,name\n1,2,x\n",

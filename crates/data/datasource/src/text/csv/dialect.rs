@@ -10,6 +10,8 @@ use crate::text::types::TypeEvidence;
 const OTHER_DELIMITERS: [u8; 5] = [b'\t', b';', b'|', b'\x01', b'\x1F'];
 /// The numbers that a header may use as the names of columns for years.
 const YEARS: RangeInclusive<u32> = 1900..=2199;
+/// A value is common if a column has it in one of this many rows.
+const ROWS_PER_COMMON_VALUE: usize = 100;
 
 /// Returns the delimiter that explains a file's first lines at least as well as commas do, if there is one.
 pub(super) fn detect_delimiter(lines: &[Vec<u8>]) -> Result<Option<u8>> {
@@ -104,6 +106,16 @@ pub(super) fn check_header(
          as in PATH#header=false or PATH#header=true"
             .into(),
     ))
+}
+
+/// Whether the first line is made of its columns' values: each field recurs, or one is common. A name may be a rare value
+/// too, as `word` is in a list of words. `recurrences` counts, for each field, those of the `rows` that have it.
+pub(super) fn is_repeated(first_line: &[Vec<u8>], recurrences: &[usize], rows: usize) -> bool {
+    let is_common = |(field, &count): (&Vec<u8>, &usize)| {
+        !field.is_empty() && count > 0 && count * ROWS_PER_COMMON_VALUE >= rows
+    };
+    recurrences.len() > 1
+        && (recurrences.iter().all(|&count| count > 0) || first_line.iter().zip(recurrences).any(is_common))
 }
 
 /// Whether a field is a number such as `007` or `+47`, which is read as text.

@@ -112,7 +112,8 @@ pub(super) fn infer_columns(
     let mut reader = CsvRows::new(records, names.len(), (0..names.len()).map(Some).collect(), options);
     let mut evidence = vec![TypeEvidence::default(); names.len()];
     let mut second_line = Vec::new();
-    let mut recurs = vec![false; names.len()];
+    let mut recurrences = vec![0; names.len()];
+    let mut sampled_rows = 0;
     for row in 0..rows {
         if !unless_too_large(reader.advance())? {
             break;
@@ -125,12 +126,15 @@ pub(super) fn infer_columns(
             |column: usize| first_line.get(column).is_some_and(|it| reader.field(column) == Some(it));
         // Files that were concatenated repeat their whole header.
         if !(0..names.len()).all(repeats) {
-            recurs.iter_mut().enumerate().for_each(|(column, recurs)| *recurs |= repeats(column));
+            recurrences
+                .iter_mut()
+                .enumerate()
+                .for_each(|(column, count)| *count += usize::from(repeats(column)));
         }
+        sampled_rows += 1;
     }
-    // One name may well be a value too, as in `key,value` above `key,x`.
-    let is_repeated = recurs.len() > 1 && recurs.iter().all(|&recurs| recurs);
     if options.has_header && !stated.header {
+        let is_repeated = dialect::is_repeated(&first_line, &recurrences, sampled_rows);
         dialect::check_header(&first_line, &second_line, &evidence, is_repeated, &options.null_value)?;
     }
     Ok(names.into_iter().zip(evidence).collect())
