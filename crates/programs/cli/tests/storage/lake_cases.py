@@ -338,6 +338,12 @@ def an_iceberg_manifest_list_that_is_cut_short_is_refused():
         Path("miscounted.metadata.json").write_text(json.dumps(metadata))
         check(COUNT, "miscounted.metadata.json", [(2,)])
 
+        # The Java library subtracts a file that was listed twice only once.
+        metadata["snapshots"][-1]["summary"].update({"total-data-files": "8", "deleted-duplicate-files": "1"})
+        Path("duplicates.metadata.json").write_text(json.dumps(metadata))
+        check(COUNT, "duplicates.metadata.json", [(2,)])
+        metadata["snapshots"][-1]["summary"].update({"total-data-files": "7", "deleted-duplicate-files": "0"})
+
         metadata["snapshots"][-1]["summary"]["total-delete-files"] = "1"
         Path("no-deletes.metadata.json").write_text(json.dumps(metadata))
         refused(COUNT, "no-deletes.metadata.json", "may be truncated", code=1)
@@ -439,6 +445,13 @@ def an_iceberg_partition_of_bytes_is_not_null_in_a_file_with_field_ids():
         with table.transaction() as change, change.update_snapshot().fast_append() as append:
             append.append_data_file(listed_file(table, f"{name}.parquet", [b"\xff" * 16]))
         refused("SELECT count(p) FROM t", f"db/{name}", "may be an imported file")
+
+        table = create(f"hive_{name}", pa.schema({"id": pa.int64(), "p": kind}), "p")
+        os.makedirs("p=%FF", exist_ok=True)
+        os.rename(f"{name}.parquet", f"p=%FF/{name}.parquet")
+        with table.transaction() as change, change.update_snapshot().fast_append() as append:
+            append.append_data_file(listed_file(table, f"p=%FF/{name}.parquet", [b"\xff" * 16]))
+        refused("SELECT count(p) FROM t", f"db/hive_{name}", "may be an imported file")
 
 
 def a_rest_catalog_serves_tables_that_began_in_format_version_1():
