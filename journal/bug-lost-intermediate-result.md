@@ -9,7 +9,8 @@ Bug 119 of the audit of `bdc434ae`.
 **Fix.** If a failure says that no replica of such a result could be read, the command or the gateway binds the statement anew and runs it again, at most twice. That happens only
 if its final job was never submitted or has failed, and nothing has been printed. The audit no longer excuses such failures.
 
-**Test.** `a_percentile_survives_the_loss_of_a_minority_between_its_two_jobs` in `tools/reproductions/known.py`.
+**Test.** `a_percentile_survives_the_loss_of_a_minority_between_its_two_jobs` in `tools/reproductions/known.py` showed the bug, but leaves one of the four replicas that there
+are now. `a_statement_starts_again_if_its_final_job_fails_for_a_lost_result` in `tools/reproductions/output.py` forces the restart. It waits 20 s for the task's retries.
 
 **Cost.** A statement that starts again repeats all of its work, and its final job may get another id.
 
