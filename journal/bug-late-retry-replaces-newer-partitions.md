@@ -44,3 +44,6 @@ The tests are `reruns_into_an_emptied_folder_keep_the_order_of_their_first_runs`
 
 **A receipt made an emptied folder look used.** After `rm -r out/*`, the retry of a request that had read the folder was refused, and so was a new Delta table there.
 Both now ignore receipts. The test is `the_receipt_of_an_emptied_folder_does_not_count_as_its_contents`.
+
+**A Delta table's log knows nothing of the folder's receipts.** So once the folder had become a table, a late retry replaced newer partitions there. A job that has a receipt
+and no commit is now refused, and needs a new request id. The test is `a_late_retry_does_not_change_the_delta_table_that_its_folder_has_become` in `tools/reproductions/output.py`.

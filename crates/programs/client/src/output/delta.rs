@@ -17,7 +17,7 @@ use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
 use super::owner::{Digests, OutputRequest, Owner};
-use super::receipts;
+use super::receipts::{self, Receipts};
 use super::tasks::OutputLayout;
 use crate::{Error, Result};
 
@@ -75,6 +75,18 @@ impl DeltaTable {
         }
         let transaction_id = format!("Tidewater {}", owner.name);
         let committed_version = writer.transaction_version(&transaction_id)?;
+        // The table may have this job's rows already, or newer ones, and its log would not say so.
+        if writer.exists()
+            && committed_version.is_none()
+            && Receipts::list(path).is_ok_and(|it| it.has_any(&owner))
+        {
+            return Err(Failure::invalid(format!(
+                "{} wrote to {} before that became a Delta table, whose rows may be newer: use a new request id to \
+                 write there again",
+                owner.name,
+                path.display()
+            )));
+        }
         Ok(Self { path: path.into(), writer, transaction_id, owner, committed_version })
     }
 

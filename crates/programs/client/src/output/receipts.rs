@@ -189,6 +189,10 @@ impl Receipts {
         self.of(owner).next().map_or_else(next, |receipt| receipt.number)
     }
 
+    pub fn has_any(&self, owner: &Owner) -> bool {
+        self.of(owner).next().is_some()
+    }
+
     pub fn has_finished(&self, owner: &Owner) -> bool {
         self.of(owner).any(|receipt| receipt.state == State::Finished)
     }
@@ -249,7 +253,7 @@ impl Receipts {
         {
             fs::create_dir_all(staged.path(&receipt.emptied()))?;
         }
-        if self.of(owner).next().is_some() {
+        if self.has_any(owner) {
             let rerun = Rerun { number, is_same_request: true };
             partitions.iter().try_for_each(|partition| rerun.label(partition))?;
         }
