@@ -47,3 +47,5 @@ Both now ignore receipts. The test is `the_receipt_of_an_emptied_folder_does_not
 
 **A Delta table's log knows nothing of the folder's receipts.** So once the folder had become a table, a late retry replaced newer partitions there. A job that has a receipt
 and no commit is now refused, and needs a new request id. The test is `a_late_retry_does_not_change_the_delta_table_that_its_folder_has_become` in `tools/reproductions/output.py`.
+
+That first ignored all hidden names, which a glob can read, so changed input could count as deleted. The test is `a_reused_request_id_is_refused_if_its_hidden_input_has_changed`.

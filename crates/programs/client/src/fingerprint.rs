@@ -16,6 +16,7 @@ use tidewater_types::{InputFile, TableState};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::JobOptions;
+use crate::output::RECEIPT_PREFIX;
 
 const WILDCARDS: [char; 3] = ['*', '?', '['];
 const NO_FILES: InputFingerprint = InputFingerprint::Files { listed: 0, read: 0 };
@@ -202,10 +203,10 @@ pub(crate) fn is_known_empty(path: &str) -> bool {
                 && url.head().is_err_and(|error| error.kind != tidewater_s3::S3ErrorKind::Unavailable)
         }
         Ok(None) => match std::fs::read_dir(folder) {
-            // `rm -r folder/*` leaves hidden names, such as an export's receipt.
-            Ok(mut entries) => {
-                entries.all(|entry| entry.is_ok_and(|it| it.file_name().as_encoded_bytes().starts_with(b".")))
-            }
+            // `rm -r folder/*` leaves the receipts of exports. Any other hidden name may be one that a glob reads.
+            Ok(mut entries) => entries.all(|entry| {
+                entry.is_ok_and(|it| it.file_name().to_string_lossy().starts_with(RECEIPT_PREFIX))
+            }),
             Err(error) => error.kind() == ErrorKind::NotFound,
         },
         Err(_) => false,

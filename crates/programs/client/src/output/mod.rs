@@ -34,6 +34,7 @@ pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
 pub use self::owner::OutputRequest;
 use self::owner::Owner;
+pub(crate) use self::receipts::PREFIX as RECEIPT_PREFIX;
 use self::tasks::{ExportSources, OutputLayout};
 use crate::environment::UTC;
 use crate::{Error, PublicationRecord, Result, TableSnapshot, run_blocking};

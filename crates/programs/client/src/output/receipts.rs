@@ -33,7 +33,7 @@ use super::owner::{Digests, Owner, format_digests, parse_digests};
 use super::partitions::rename;
 use crate::{Error, Result};
 
-pub(super) const PREFIX: &str = ".tidewater-written-by-";
+pub(crate) const PREFIX: &str = ".tidewater-written-by-";
 const PENDING_SUFFIX: &str = ".pending";
 const EMPTIED_SUFFIX: &str = ".emptied";
 const RERUN_PREFIX: &str = ".tidewater-rerun-";
