@@ -14,3 +14,7 @@ an output's digests are made from them.
 
 **Cost.** A retry is now refused if only some of its tables have been emptied, as it was if only some had been deleted. The cluster can tell only after
 `cluster finalize`. An output that 0.2.0 wrote for such a query still has nothing to compare, and a client of 0.2.0 refuses one that 0.2.1 wrote.
+Nor can `job wait --output` recognize a finished write of such a query if its job was accepted before finalization. The original command can.
+
+**The table that a request saves to was still not compared** if all of its other tables were empty. It now is, if they were empty the first time too. The test is
+`an_empty_table_does_not_hide_that_the_destination_was_replaced` in `tools/reproductions/output.py`.

@@ -104,8 +104,10 @@ impl RequestFingerprint {
     fn input_change_to(&self, retry: &Self, result: Option<CatalogVersion>) -> Option<&'static str> {
         let was_read = |input| !matches!(input, InputFingerprint::Absent | InputFingerprint::Unreadable);
         // One empty table makes all of `input` absent, although the others were read.
-        let details = retry.details.filter(|now| was_read(retry.input) || was_read(now.others));
-        match self.details.zip(details) {
+        let is_comparable = |(first, now): &(InputDetails, InputDetails)| {
+            was_read(retry.input) || was_read(now.others) || first.others == now.others
+        };
+        match self.details.zip(retry.details).filter(is_comparable) {
             Some((first, now)) => first.change_to(now, result),
             None => self.input.change_to(retry.input, result),
         }
