@@ -20,6 +20,7 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `an_upload_of_a_removed_folder_cannot_be_completed_in_the_next_one` | Its S3 server cannot list uploads. Two reproductions of bug 140 hold the same two requests | As strict |
 | The expected failures of bugs 1 and 107 | They became ordinary tests, with the same seeds and limits | Stricter |
 | `hung-output`, `moving-replicas` and `full-catalog`, in `tools/history` | The first two have more data, because 0.2.0 passed them, and `moving-replicas` needs five workers. The third lost a sleep that hid bug 142 | Stricter |
-| `a_gateway_stays_near_its_documented_size_after_many_queries` | It also checks the size after a fixed number of reads, because a busy machine ran too few to show bug 173 | Stricter, by its author's own reading |
+| `a_gateway_stays_near_its_documented_size_after_many_queries` | It also checks the size after a fixed number of reads, because a busy machine ran too few to show bug 173 | Stricter |
+| `a_worker_exits_after_sigterm_although_its_disk_hangs_within_a_request` | Once it has its outcome, it lets the stopped FUSE server go on. Otherwise the cleanup could wait for ever | As strict: its steps and its assertion are the same |
 | `a_delta_partition_time_from_a_writer_in_utc_is_read_in_any_time_zone` | It now expects a refusal. [No answer is right for every writer](bug-delta-partition-time-without-offset.md) (bug 83) | It asks for less, and the old one was wrong |
 | `a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header` | One input changed. Text in which only the first field recurs has the same form as `key,value` above `name,x` and `key,y`, which 0.2.0 read and which must not be refused | It asks for less. Such a file with no header loses its first row, as in 0.2.0, unless `header` is given |

@@ -11,7 +11,7 @@ import tidewater.spark.{SqlValues, Unsupported}
 /** A scan that Spark has planned, and whose files Tidewater would read as Spark does. */
 trait TableScan {
 
-  /** Returns the SQL that reads a column, and adds the column to [[fileList]]. */
+  /** Returns the SQL that reads a column, and adds the column to [[listFiles]]. */
   def column(attribute: Attribute): String
 
   /** Lists the files anew, unless Spark has chosen them while planning. */
