@@ -10,6 +10,10 @@ instant as the origin and a TIMESTAMP_NTZ as the value, a bin could start after 
 
 **Fix.** If one of the two times is an instant, the other is read in the session's zone, as in a comparison.
 
+**Months.** DataFusion counts them in UTC, where midnight of 1 March in Oslo is on 28 February, so monthly bins began on the 29th. An instant as the origin had
+always done so, and the fix spread it to the other kinds. With an origin, bins of months are now found in local time. Other strides remain
+fixed lengths of time, as with an origin in DuckDB's `time_bucket`.
+
 **Test.** `crates/programs/cli/tests/slt/dates.slt`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::compute::DatePart;
-use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::type_coercion::functions::fields_with_udf;
 use datafusion_expr::{Operator, ScalarUDF};
@@ -102,7 +102,18 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
                 DataType::Utf8 | DataType::Date32 => time.clone().cast(&instant(fine)),
                 _ => Ok(time.clone()),
             };
-            call_with_corrections(function, vec![stride.clone(), in_session(time)?, in_session(origin)?])
+            // It would also count months in UTC, where the first of a month may be the 28th of the one before.
+            let is_by_calendar = !time_zone::is_utc() && has_months(stride);
+            let binned = |time: &TypedExpr| {
+                let time = in_session(time)?;
+                match time.storage {
+                    DataType::Timestamp(unit, _) if is_by_calendar => {
+                        time.cast(&DataType::Timestamp(unit, None))
+                    }
+                    _ => Ok(time),
+                }
+            };
+            call_with_corrections(function, vec![stride.clone(), binned(time)?, binned(origin)?])
         }
         ("to_date", [time]) => coerce::cast(time.clone(), &DataType::Date32, OnFailure::Error),
         ("to_timestamp", [time]) if !has_nanoseconds(&time.storage) => {
@@ -169,6 +180,11 @@ fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
         && (args[0].storage.is_numeric()
             || matches!(args[0].storage, DataType::Timestamp(_, Some(_)))
             || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
+}
+
+fn has_months(stride: &TypedExpr) -> bool {
+    let interval = stride.value().map(|it| it.cast_to(&DataType::Interval(IntervalUnit::MonthDayNano)));
+    matches!(interval, Some(Ok(ScalarValue::IntervalMonthDayNano(Some(it)))) if it.months != 0)
 }
 
 fn is_instant(data_type: &DataType) -> bool {
