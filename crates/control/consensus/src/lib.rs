@@ -328,6 +328,12 @@ impl Consensus {
         self.node().is_some_and(RaftNode::is_caught_up)
     }
 
+    /// Whether this worker is a voter, and would know after a power cut that the change which made it one has ended. Until
+    /// then, an election may still need a majority of the earlier voters.
+    pub fn is_durable_voter(&self) -> bool {
+        self.node().is_some_and(|node| node.cx.is_durable_voter())
+    }
+
     /// The format version of everything that this worker writes to the log. It may be ahead of the events that have
     /// not been polled yet.
     pub fn cluster_version(&self) -> FormatVersion {

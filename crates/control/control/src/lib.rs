@@ -160,6 +160,7 @@ impl ControlPlane {
         } else if !consensus.is_caught_up()
             || consensus.has_outdated_resources()
             || !consensus.membership().is_voter(self.cx.me)
+            || !self.worker.votes()
         {
             Some("it is catching up")
         } else {
@@ -246,7 +247,7 @@ impl ControlPlane {
             ConsensusEvent::Committed { index, command } => self.apply(CatalogVersion(index), &command),
             ConsensusEvent::Membership(membership) => {
                 cx.catalog.set_membership(membership.clone());
-                self.worker.membership_changed(cx, &membership);
+                self.worker.membership_changed();
                 cx.act(ControlAction::Membership(membership));
                 if let Some(leader) = &mut self.leader {
                     leader.membership_changed(cx);

@@ -102,7 +102,7 @@ pub(crate) struct Heartbeat {
     /// Tells builds of one release apart. Two such builds always have a format version that holds it.
     #[serde(with = "OptionalSince::<11>")]
     pub source_hash: u64,
-    /// Whether the worker has applied its own promotion, and so could vote if the leader died now.
+    /// Whether the worker has recorded its own promotion on its disk, and so could vote if the leader died now.
     pub votes: bool,
     pub stopping: Option<ShutdownUrgency>,
     pub resources: WorkerResources,

@@ -140,6 +140,12 @@ impl RaftContext {
         self.role() == StateRole::Leader && self.applied.term == self.term()
     }
 
+    pub fn is_durable_voter(&self) -> bool {
+        self.membership.is_voter(self.id())
+            && self.membership.is_stable()
+            && self.write_queue.holds_commit(self.membership.version())
+    }
+
     pub fn is_sole_member(&self) -> bool {
         self.membership.records().map(|record| record.member.id).eq([self.id()])
     }

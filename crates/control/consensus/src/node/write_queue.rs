@@ -66,6 +66,11 @@ impl WriteQueue {
         self.durable.term == term
     }
 
+    /// Whether the disk records that the entry at `index` is committed.
+    pub fn holds_commit(&self, index: u64) -> bool {
+        self.durable.commit >= index
+    }
+
     /// Returns how long the oldest pending change has been waiting.
     pub fn oldest_wait(&self, now: Duration) -> Duration {
         self.writing

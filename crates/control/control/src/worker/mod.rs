@@ -8,7 +8,6 @@ mod stop;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_consensus::Membership;
 use tidewater_types::{AttemptId, JobId, TaskError, TaskOutput, WorkerId, WorkerLoad};
 
 use self::attempts::LocalAttempts;
@@ -166,11 +165,8 @@ impl Worker {
         update_queries(cx);
     }
 
-    pub fn membership_changed(&mut self, cx: &ControlContext, membership: &Membership) {
+    pub fn membership_changed(&mut self) {
         self.reconciler.mark_dirty();
-        if !self.votes && membership.is_voter(cx.me) && membership.is_stable() {
-            (self.votes, self.next_heartbeat) = (true, Duration::ZERO);
-        }
     }
 
     pub fn leader_changed(&mut self) {
@@ -185,6 +181,11 @@ impl Worker {
             stop.acknowledge();
         }
         self.next_heartbeat = Duration::ZERO;
+    }
+
+    /// See [`Heartbeat::votes`].
+    pub fn votes(&self) -> bool {
+        self.votes
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -220,6 +221,9 @@ impl Worker {
         self.crashes.update(cx, self.attempts.suspects());
         cx.actions.extend(starting);
         self.reconciler.fetch_next(cx, &self.down);
+        if !self.votes && cx.consensus.is_durable_voter() {
+            (self.votes, self.next_heartbeat) = (true, Duration::ZERO);
+        }
         // A worker with a stalled disk sends no heartbeats, so that its work is reassigned. Nor does one that
         // restarted with other resources or another build, until its record is updated: its tasks would be sized by the old
         // figures.

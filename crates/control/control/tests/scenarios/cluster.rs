@@ -48,6 +48,8 @@ pub struct Machine {
     pub drops_inbound: bool,
     /// Whether the machine's log cannot be written while it holds runs.
     pub is_full: bool,
+    /// How much longer each write of the log takes than on an idle disk.
+    pub write_delay: Duration,
     /// When the machine's link will have sent everything that is queued on it.
     link_free_at: Duration,
     due: BTreeMap<(Duration, u64), Pending>,
@@ -346,7 +348,10 @@ impl TestCluster {
             ControlAction::Send { to, message } => {
                 self.send(index, to.rsplit_once(':').unwrap().1.parse().unwrap(), &message)
             }
-            ControlAction::WriteLog(write) => self.schedule(index, MS, Pending::LogWrite(write)),
+            ControlAction::WriteLog(write) => {
+                let time = MS + machine.write_delay;
+                self.schedule(index, time, Pending::LogWrite(write))
+            }
             ControlAction::Reply { call_id, reply } => assert!(self.replies.insert(call_id, reply).is_none()),
             ControlAction::StartAttempt { plan, plans, task } => {
                 assert!(!machine.due.values().any(|due| matches!(due, Pending::Attempt(..))), "one slot");

@@ -159,6 +159,21 @@ fn a_cluster_that_has_just_said_it_is_up_survives_its_founder() {
 }
 
 #[test]
+fn a_cluster_that_has_just_grown_to_three_survives_a_power_cut_that_takes_a_disk() {
+    for lost in 0..3 {
+        let mut cluster = TestCluster::new(2);
+        cluster.add();
+        cluster.machines.iter_mut().for_each(|machine| machine.write_delay = 500 * MS);
+        cluster.wait_until_up(3);
+        (0..3).for_each(|index| cluster.crash(index));
+        cluster.machines[lost].disk = Disk::default();
+        (0..3).for_each(|index| cluster.restart(index));
+        cluster.run_until(30 * SECOND, |cluster| cluster.leader().is_some());
+        cluster.wait_until_up(3);
+    }
+}
+
+#[test]
 fn a_worker_joins_a_running_job() {
     let mut cluster = TestCluster::new(3);
     let job = cluster.submit(plan(200, 100, None));
