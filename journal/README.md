@@ -264,7 +264,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 31 | [A query that named a table many times took every worker over its cap](bug-table-named-many-times.md) |
 | 32 | [A malformed plan of 81 bytes took each leader over its cap](bug-plan-with-many-parts.md) |
 | 33 | [A job older than an hour failed at a new leader that had none of its output](bug-old-job-failed-at-a-new-leader.md) |
-| 34 | [A leader behind a bad link declared healthy workers dead until the job failed](bug-leader-behind-a-bad-link.md) |
+| 34, 144 | [A leader behind a bad link declared healthy workers dead until the job failed](bug-leader-behind-a-bad-link.md) |
 | 35 | [Founders with empty disks founded a second cluster, or waited for ever](bug-second-cluster.md) |
 | 36 | [A backup from when the cluster had one worker led a cluster of its own](bug-copy-of-a-sole-member-led-alone.md) |
 | 37 | [Two builds with one version number shared a job, which gave a wrong answer](bug-builds-of-one-release-mixed.md) |

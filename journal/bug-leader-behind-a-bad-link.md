@@ -18,3 +18,22 @@ leadership. A lower threshold would let a minority that keeps pausing unseat eve
 
 **Cost.** If most workers are paused for over 3 s within an hour for another reason, the leader changes once without need, which restarts the running
 attempts. A false death still costs the worker's runs.
+
+## Giving way before the first death (bug 144)
+
+**How it showed.** Found while checking the fixes for 0.2.1. A leader at 8 Mbit/s declared 41 of 56 workers dead in 15 s, because the rule above acts only after the harm.
+
+**Fix.** A worker that dies does not delay the others. So when a death is due, and most of the workers that are still heard have been a second late within the last 5 s, the leader
+declares no death and transfers its leadership. If that has not worked after 1.5 s, it steps down, which needs no message. Its successor judges the silent workers.
+No fault of a minority meets that condition, and no rule of consensus changes. Asking other workers whether they hear the suspect was not built, because the question
+and its answer would cross the same link.
+
+**Test.** `a_leader_behind_a_congested_link_gives_way_and_declares_no_live_worker_dead` in `members.rs`, and
+`a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead` in `tools/reproductions/history_cases.py`.
+
+**Cost.** If most workers are late for another reason just as one dies, the leader changes without need, which restarts the running attempts. The other workers then learn of
+that death as they do when the leader is lost too. No format changes.
+
+**What remains.** If every link is congested, endless changes of leader would let no long task end. So the fourth leader within 5 min declares deaths as before, as
+`expected_failure_no_live_worker_is_declared_dead_if_one_leader_after_another_is_congested` shows. So does a leader with only a few late connections, which it cannot tell
+from faults of those workers. The workers behind the saturated link are themselves still declared dead after 3 s of silence.

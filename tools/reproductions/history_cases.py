@@ -245,12 +245,7 @@ def clients_that_gave_up_do_not_keep_the_queue_full(folder):
 def a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead(folder):
     """Workers whose own links are healthy are not declared dead when a job saturates the leader's link.
 
-    It breaks promise 4.4, and is what remains of bug 34. Each false death costs that worker's runs.
-
-    Cause: heartbeats share the link's queue with the shuffle, and TCP backs off after each dropped packet. The leader gives way
-    only once it is marked as slow, which false deaths delay, or once it has wrongly declared most workers dead.
-
-    Fix: ask other workers whether they hear a suspect before declaring it dead, and transfer the leadership if they do.
+    See journal/bug-leader-behind-a-bad-link.md.
     """
     scans = write_scans(folder / "scans")
     with Cluster(folder, 16) as cluster:

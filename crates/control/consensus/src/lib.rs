@@ -255,6 +255,15 @@ impl Consensus {
         })
     }
 
+    /// Makes a leader a follower. Unlike a transfer, this needs no message, but the others first wait for their election timeout.
+    pub fn step_down(&mut self, now: Duration) {
+        // An error means that this worker no longer leads, which is the goal.
+        let _ = self.as_leader(now, |node| {
+            node.step_down();
+            Ok(())
+        });
+    }
+
     /// Sets whether jobs depend on the leader, in which case a silent leader is replaced sooner. Every worker
     /// should derive this from the replicated state, so that all of them agree.
     pub fn set_busy(&mut self, is_busy: bool) {

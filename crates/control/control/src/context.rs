@@ -16,6 +16,9 @@ use crate::protocol::{CatalogVersion, ClientReply};
 
 /// A running process gets an event at every tick. A longer gap than this means that it was paused.
 const MAX_UNPAUSED_GAP: Duration = Duration::from_millis(500);
+/// This many leaders within [`LEADER_RETENTION`] show that replacing the leader does not help.
+const MANY_LEADERS: usize = 4;
+const LEADER_RETENTION: Duration = Duration::from_secs(300);
 
 pub(crate) struct ControlContext {
     /// The time as the driver gave it.
@@ -30,6 +33,8 @@ pub(crate) struct ControlContext {
     pub cluster: ClusterId,
     pub term: u64,
     pub leader: Option<WorkerId>,
+    /// The term of each of the latest leaders, and when this worker first heard of it.
+    recent_leaders: VecDeque<(u64, Duration)>,
     pub consensus: Consensus,
     pub catalog: Catalog,
     /// Wall clocks are not trusted, so every worker times every open job. Any later leader then knows the
@@ -59,6 +64,7 @@ impl ControlContext {
             cluster: ClusterId::default(),
             term: 0,
             leader: None,
+            recent_leaders: VecDeque::new(),
             consensus,
             catalog: Catalog::default(),
             job_clocks: BTreeMap::new(),
@@ -71,6 +77,18 @@ impl ControlContext {
     pub fn advance(&mut self, now: Duration) {
         self.uptime += now.saturating_sub(self.now).min(MAX_UNPAUSED_GAP);
         self.now = self.now.max(now);
+    }
+
+    pub fn set_leader(&mut self, term: u64, leader: Option<WorkerId>) {
+        (self.term, self.leader) = (term, leader);
+        if leader.is_some() && self.recent_leaders.front().is_none_or(|&(latest, _)| latest != term) {
+            self.recent_leaders.push_front((term, self.uptime));
+            self.recent_leaders.truncate(MANY_LEADERS);
+        }
+    }
+
+    pub fn has_had_many_leaders(&self) -> bool {
+        self.recent_leaders.get(MANY_LEADERS - 1).is_some_and(|&(_, at)| self.uptime < at + LEADER_RETENTION)
     }
 
     pub fn act(&mut self, action: ControlAction) {

@@ -298,7 +298,7 @@ impl ControlPlane {
         if (term, leader) == (cx.term, cx.leader) {
             return;
         }
-        (cx.term, cx.leader) = (term, leader);
+        cx.set_leader(term, leader);
         if let Some(deposed) = self.leader.take() {
             deposed.step_down(cx);
             cx.table_changes.clear();

@@ -373,7 +373,7 @@ impl RaftNode {
             && self.recovery.eligibility.allows_voting_for(self.cx.last())
     }
 
-    fn step_down(&mut self) {
+    pub fn step_down(&mut self) {
         self.cx.raw_node.step_down();
         self.sync_role();
     }

@@ -234,6 +234,9 @@ impl Leader {
         }
         let (waiting, mut handler) = self.clients();
         waiting.answer_overdue(cx, &mut handler);
+        if self.sessions.congestion.must_step_down(cx.uptime) {
+            return cx.consensus.step_down(cx.now);
+        }
         if self.sync_deadline.is_some() {
             return;
         }
@@ -295,7 +298,8 @@ impl Leader {
         }
         self.jobs.sync_slow_workers(cx, &self.sessions);
         let sessions = &self.sessions;
-        if sessions.slow.get(cx.me).is_some() || sessions.is_own_link_unreliable(cx) {
+        let has_bad_link = sessions.congestion.is_giving_way() || sessions.is_own_link_unreliable(cx);
+        if sessions.slow.get(cx.me).is_some() || has_bad_link {
             let is_eligible = |id| {
                 sessions.is_active_voter(id)
                     && sessions.slow.get(id).is_none()

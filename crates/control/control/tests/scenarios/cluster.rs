@@ -85,6 +85,8 @@ pub struct TestCluster {
     /// link.
     pub byte_time: Duration,
     pub longest_wait: Duration,
+    /// Messages from the first machine to the second are held until this time.
+    pub stalled_links: BTreeMap<(usize, usize), Duration>,
     founders: usize,
     /// The program of a machine whose disk names none, if it is not this one.
     default_build: Option<Build>,
@@ -417,7 +419,7 @@ impl TestCluster {
         let bytes: usize = message.encode(FormatVersion::NEWEST).unwrap().iter().map(|part| part.len()).sum();
         let free_at = &mut self.machines[from].link_free_at;
         *free_at = self.now.max(*free_at) + self.byte_time * bytes as u32;
-        let wait = *free_at - self.now;
+        let wait = self.stalled_links.get(&(from, to)).map_or(*free_at, |&end| end.max(*free_at)) - self.now;
         (self.bytes_sent, self.longest_wait) = (self.bytes_sent + bytes, self.longest_wait.max(wait));
         let delays: &[u32] = match self.network_fault_period.map(|every| self.messages % every) {
             _ if self.machines.get(to).is_none_or(|machine| machine.drops_inbound) => &[],

@@ -350,3 +350,48 @@ fn a_leader_that_has_wrongly_declared_most_workers_dead_is_replaced() {
     stall_links_of_leader(&mut cluster, followers.skip(3).take(1));
     assert!(cluster.leader().is_some_and(|successor| successor != leader));
 }
+
+/// Stalls a machine's connections to the two after it for 6 s, and each of its others for 1.4 s, one after another. So
+/// most connections work at any moment, as on a saturated link.
+fn congest_link(cluster: &mut TestCluster, index: usize) {
+    let count = cluster.machines.len();
+    for step in 1..count {
+        let other = (index + step) % count;
+        let end = cluster.now + if step <= 2 { 6000 * MS } else { 1400 * MS };
+        cluster.stalled_links.extend([((index, other), end), ((other, index), end)]);
+        cluster.run_for(200 * MS);
+    }
+}
+
+#[test]
+fn a_leader_behind_a_congested_link_gives_way_and_declares_no_live_worker_dead() {
+    for has_crash in [false, true] {
+        let mut cluster = TestCluster::new(9);
+        let leader = cluster.leader().unwrap();
+        let crashed = has_crash.then(|| cluster.follower());
+        crashed.into_iter().for_each(|index| cluster.crash(index));
+        congest_link(&mut cluster, leader);
+        cluster.run_until(3 * SECOND, |cluster| cluster.leader() != Some(leader));
+        if let Some(index) = crashed {
+            assert_eq!(cluster.state_of(cluster.id(index)), Some(WorkerLiveness::Down));
+        }
+        cluster.run_for(10 * SECOND);
+        let mut dead = cluster.deaths.iter().map(|&(_, id)| cluster.index_of(id));
+        assert!(dead.all(|index| index == leader || Some(index) == crashed), "{:?}", cluster.deaths);
+    }
+}
+
+/// This shows what is left of a known bug. See journal/bug-leader-behind-a-bad-link.md.
+#[test]
+fn expected_failure_no_live_worker_is_declared_dead_if_one_leader_after_another_is_congested() {
+    let mut cluster = TestCluster::new(9);
+    let mut changes = 0;
+    for _ in 0..8 {
+        let leader = cluster.leader().unwrap();
+        congest_link(&mut cluster, leader);
+        cluster.run_for(15 * SECOND);
+        changes += usize::from(cluster.leader() != Some(leader));
+    }
+    assert_eq!(changes, 3);
+    assert!(!cluster.deaths.is_empty());
+}

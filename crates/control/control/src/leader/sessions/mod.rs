@@ -3,6 +3,7 @@
 //! Every member either has a session, is still awaited, or is down. Only this module moves a worker between
 //! those states. It broadcasts the changes of one tick in one command.
 
+mod congestion;
 mod false_deaths;
 mod liveness;
 mod suspicion;
@@ -16,8 +17,9 @@ use tidewater_memory::DiskReserve;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
+use self::congestion::{Congestion, Lateness};
 use self::false_deaths::FalseDeaths;
-use self::liveness::{DEATH_TIMEOUT, Liveness};
+use self::liveness::Liveness;
 use self::suspicion::{SUSPICION_TIMEOUT, Suspects};
 use super::repair::DISK_RESERVE;
 use super::slow::SlowWorkerDetector;
@@ -43,6 +45,7 @@ pub(super) struct Sessions {
     pub liveness: Liveness,
     pub suspects: Suspects,
     pub slow: SlowWorkerDetector,
+    pub congestion: Congestion,
     /// The latest [`WorkerCommand::Silent`].
     silent: Arc<[WorkerId]>,
     false_deaths: FalseDeaths,
@@ -64,6 +67,7 @@ pub(super) struct Session {
     /// The memory that the unacknowledged commands take.
     memory_size: usize,
     last_heartbeat_at: Duration,
+    lateness: Lateness,
     phase: SessionPhase,
     /// The latest replica check that the worker has answered, or that began before this session.
     pub last_replica_check: u64,
@@ -153,7 +157,7 @@ impl Sessions {
 
     /// Whether a worker could take over as the leader.
     pub fn is_active_voter(&self, worker: WorkerId) -> bool {
-        self.get(worker).is_some_and(|session| session.is_active() && session.votes)
+        self.get(worker).is_some_and(|it| it.is_active() && it.votes && !it.lateness.is_death_due())
     }
 
     /// Whether a worker is known to run the leader's build. Only such a worker gets tasks, or has its output adopted.
@@ -345,7 +349,16 @@ impl Sessions {
             if session.channel.tick(counted) {
                 self.due.insert(worker);
             }
-            if (cx.uptime - session.last_heartbeat_at).max(session.channel.stalled()) >= DEATH_TIMEOUT {
+            let delay = (cx.uptime - session.last_heartbeat_at).max(session.channel.stalled());
+            session.lateness.record(delay, cx.uptime);
+        }
+        // If every link is congested, no successor does better, and each change of leader restarts the running attempts.
+        if !cx.has_had_many_leaders() {
+            let others = self.sessions.iter().filter(|&(&worker, _)| worker != cx.me);
+            self.congestion.review(others.map(|(_, session)| session.lateness), cx.uptime);
+        }
+        for (&worker, session) in &self.sessions {
+            if session.lateness.is_death_due() && !self.congestion.is_giving_way() {
                 dead.push(worker);
                 self.false_deaths.record_death(worker, session.incarnation);
             }
@@ -472,6 +485,7 @@ impl Sessions {
             channel: Channel::new(),
             memory_size: 0,
             last_heartbeat_at: cx.uptime,
+            lateness: Lateness::default(),
             phase: SessionPhase::Opening,
             last_replica_check: self.replica_checks,
             votes: false,
