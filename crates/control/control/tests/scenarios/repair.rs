@@ -126,4 +126,19 @@ fn a_new_leader_ends_no_drain_before_the_other_holders_have_reported() {
         cluster.machines[restored].disk.files.clear();
         (0..3).for_each(|index| cluster.restart(index));
     }
+    cluster.run_for(10 * SECOND);
+    // The holder's report arrives after the new leader's first pass, and before it would be declared dead.
+    for delay in (4..10).map(|tenths| tenths * SECOND / 10) {
+        // Neither of the others would do as the leader: one knows what it lacks, and one cannot remove itself.
+        let is_elected = |_| {
+            cluster.machines[restored].disk.files.clear();
+            (0..3).for_each(|index| cluster.restart(index));
+            cluster.run_until(30 * SECOND, |cluster| cluster.leader().is_some());
+            cluster.leader() == Some(leader)
+        };
+        assert!((0..50).any(is_elected));
+        cluster.stalled_links.insert((restored, leader), cluster.now + delay);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.cluster_status().workers.len(), 3, "{delay:?}");
+    }
 }
