@@ -407,7 +407,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 108 | [A majority whose fsyncs took 5 s had no leader](bug-slow-fsyncs-leave-no-leader.md) |
 | 117 | [A failed export could not be repeated on a busy cluster](bug-results-dropped-early.md) |
 |  | [A cluster could have more tables than it could list](bug-too-many-tables-to-list.md) |
-| 103 | [A full catalog stopped queries of the tables that exist](bug-full-catalog.md) |
+| 103, 142 | [A full catalog stopped queries of the tables that exist](bug-full-catalog.md) |
 | 136 | [A cluster whose workers all had new addresses waited for ever](bug-all-workers-moved.md) |
 | 145 | [A worker that could not read its log did not say what to do](bug-unreadable-log.md) |
 | 146 | [A disk that is lost just as two workers become three stops the cluster](bug-disk-lost-as-two-become-three.md) |

@@ -10,7 +10,7 @@ Bug 103 of the audit of `bdc434ae`.
 is over its budget, and either results already take an eighth of that budget, or retired versions take all of it. So a catalog that 0.2.0 overfilled can
 be read too. The sizes that are counted are now constants, because a command's effect depended on `size_of`.
 
-At first, dropped and replaced versions still got requests refused until their purge, which takes 2 s, or 15 s after a change of leader. They could also fail a job at its end.
+At first, dropped and replaced versions still got requests refused until their purge (bug 142), which takes 2 s, or 15 s after a change of leader. They could also fail a job at its end.
 A request that only those keep out now waits for the purge, and the check at the end of a save leaves them out.
 
 **Test.** `a_save_that_overfills_the_catalog_is_refused_and_tables_can_still_be_read` in `crates/control/control/tests/scenarios/tables.rs`,

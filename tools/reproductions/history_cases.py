@@ -175,12 +175,7 @@ def a_silent_worker_is_shown_as_down_although_no_leader_lasts(folder):
 def dropped_tables_make_room_after_a_change_of_leader(folder):
     """Once the tables that filled the catalog have been dropped, a save succeeds, also under a new leader.
 
-    It breaks promise 4.1. For 15 s after an election the save is refused with exit code 3, and with the advice to drop a table.
-
-    Cause: `Leases::may_be_read` (crates/control/control/src/leader/leases.rs) takes every version for leased until a new leader has
-    led for a whole lease, and retired versions count against the catalog's budget until they are collected.
-
-    Fix: let a save that only retired versions keep from fitting wait for them, as a job waits for room in the queue.
+    See journal/bug-full-catalog.md.
     """
     with Cluster(folder, 3) as cluster:
         def create(table):
