@@ -20,6 +20,7 @@ has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021)
 | The effect of a membership change | One that only updates details keeps the membership's version | After finalization | [Restart markers](bug-new-details-voided-restart-markers.md) |
 | Physical plans | The function `fails` | After finalization. Until then, the client replaces it by false | [Guards](bug-guards-kept-a-dimension-large.md) |
 | Commands to workers | `Silent` | After finalization | [Deaths](bug-silence-forgotten-with-the-leader.md) |
+| Commands to workers, and their events | `CheckLinks` and `SilentPeers` | After finalization | [Broken links](bug-many-broken-links.md) |
 
 Some existing entries have a new effect. All depend on the cluster version at the entry's position in the log, which is the same on every worker, and no
 build of version 10 applies an entry beyond the finalization.
@@ -37,3 +38,6 @@ A fix without a format also protects a cluster that has not been finalized, so t
   and a cluster that shrank under 0.2.0 would have had no addresses.
 - **A lower limit on the catalog, or on held replicas.** The leader can refuse a save before it proposes it, and the limit that the catalog applies stays as it is.
 - **A reader whose replicas have moved.** A file's id never changes, so the reader can take its holders from the table's current list, or ask the other members for it.
+- **Digests of input files, and the columns that `*` stands for.** Each is an entry of `ReadOptions::column_mapping` whose name starts with a NUL. A worker of 0.2.0 ignores both,
+  and so makes neither check.
+- **[Calling retired founders](bug-second-cluster.md).** The call is a `Removed` for id 0, which every worker that has a log ignores.
