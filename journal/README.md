@@ -366,10 +366,14 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 169 | [A worker died of SIGXFSZ at its limit on the size of a file](bug-file-size-limit.md) |
 | 170 | [A worker panicked at its limit on processes](bug-process-limit.md) |
 | 171 | [A sort of wide rows took a worker over its cap](bug-fetch-buffers-outlived-the-fetch.md) |
+| 159 | [An empty lake table hid that a request id was reused for other input](bug-empty-table-hides-a-reused-request-id.md) |
+| 160 | [Outside UTC, replacing a Delta partition whose time had no offset doubled it](bug-delta-partition-of-an-unknown-zone-doubled.md) |
 | 158 | [Local times were written to a Delta table as if they were in UTC](bug-delta-local-times-as-utc.md) |
 | 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
 | 163 | [A guarded condition no longer shrank a dimension](bug-guards-kept-a-dimension-large.md) |
 | 164 | [A guarded equality was no longer a join's key](bug-guards-made-a-join-quadratic.md) |
+| 200 | [The check of a join's key left no room for its dimension](bug-key-checks-filled-the-memory.md) |
+| 204 | [`lag` by an offset of NULL gave the current row](bug-lag-by-null.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
 | 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |

@@ -648,6 +648,70 @@ fn a_delta_tables_timestamps_are_converted_in_the_sessions_zone() {
 }
 
 #[test]
+fn outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_doubled() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    let write = |midnight: &str, n: u32, flags: &str| {
+        writer.write(&format!("SELECT '{midnight}'::TIMESTAMPTZ AS day, {n} AS n"), &output, flags)
+    };
+    write("2027-01-15", 1, "--output-format delta --partition-by day").succeeded();
+    // This is what Spark may log for midnight, in any zone.
+    let commit = format!("{output}/_delta_log/{:020}.json", 0);
+    let log = fs::read_to_string(&commit).unwrap().replace("2027-01-15T00:00:00Z", "2027-01-15 00:00:00");
+    fs::write(&commit, log).unwrap();
+
+    let in_oslo = "--replace-partitions --time-zone Europe/Oslo";
+    write("2027-01-15", 2, in_oslo).ended_with(2, "in which time zone");
+    write("2027-01-16", 3, in_oslo).succeeded();
+    write("2027-01-15", 4, "--replace-partitions --time-zone Etc/UTC").succeeded();
+    assert_eq!(writer.totals(&output), ["2027-01-15T00:00:00Z,4", "2027-01-15T23:00:00Z,3"]);
+}
+
+#[test]
+fn an_empty_table_does_not_hide_that_a_request_id_is_reused_for_other_input() {
+    let cluster = Cluster::start(1);
+    let [t, empty, output] = ["t.csv", "empty", "out"].map(|name| cluster.path(name));
+    let create = "SELECT 1 AS day, 1 AS n WHERE false";
+    cluster
+        .run(&["run", create, "--output", &empty, "--output-format", "delta", "--partition-by", "day"])
+        .succeeded();
+    let sql =
+        "SELECT t.day, sum(t.n) AS n FROM t LEFT JOIN e ON t.day = e.day WHERE e.day IS NULL GROUP BY t.day";
+    let tables = [format!("t={t}"), format!("e={empty}")];
+    let request = ["run", sql, "--table", &tables[0], "--table", &tables[1], "--request-id", "night"];
+    let run = |flags: &[&str]| cluster.run(&[&request, flags].concat());
+    let to_output = ["--output", &output, "--output-format", "delta"];
+    fs::write(&t, "day,n\n1,10\n").unwrap();
+    run(&to_output).succeeded();
+    run(&to_output).ended_with(0, "nothing is written again");
+    cluster.run(&["job", "wait", "--request-id", "night", "--output", &output]).succeeded();
+
+    fs::write(&t, "day,n\n2,200\n").unwrap();
+    run(&[]).ended_with(2, "read other files");
+    Running::start(command(&request).args(to_output).args(["--workers", "1", "--cores", "1"]))
+        .wait()
+        .ended_with(2, "a different request");
+    fs::remove_file(&t).unwrap();
+    fs::remove_dir_all(&empty).unwrap();
+    run(&to_output).ended_with(0, "nothing is written again");
+}
+
+#[test]
+fn the_receipt_of_an_emptied_folder_does_not_count_as_its_contents() {
+    let cluster = Cluster::start(1);
+    let folder = cluster.path("out");
+    cluster
+        .run(&["run", "SELECT 1 AS day, 10 AS n", "--output", &folder, "--request-id", "first"])
+        .succeeded();
+    let table = format!("t={folder}");
+    let second = || cluster.run(&["run", TOTALS, "--table", &table, "--request-id", "second"]);
+    second().succeeded();
+    fs::remove_file(format!("{folder}/{}", names_in(&folder).pop().unwrap())).unwrap();
+    second().ended_with(0, "nothing new runs");
+    cluster.run(&["run", "SELECT 1 AS n", "--output", &folder, "--output-format", "delta"]).succeeded();
+}
+
+#[test]
 fn the_umask_of_the_workers_does_not_hide_an_export() {
     let root = scratch();
     let path = |name: &str| root.path().join(name).to_str().unwrap().to_owned();
