@@ -333,7 +333,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 102 | [Workers could not start while an allowed mount hung, and never saw one that came late](bug-allowed-paths-were-resolved-at-start.md) |
 | 101 | [With a request id, planning waited for ever on a hung mount](bug-request-id-on-a-hung-mount.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
-| 107 | [Many lasting broken links were found one timeout at a time](bug-many-broken-links.md) |
+| 107, 147 | [Many lasting broken links were found one timeout at a time](bug-many-broken-links.md) |
 | 106 | [A worker whose disk hung ignored SIGTERM](bug-hung-disk-ignored-sigterm.md) |
 | 105 | [One worker whose mount hung held up each export for 300 s](bug-hung-worker-holds-up-an-export.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |

@@ -16,3 +16,7 @@ later jobs, because the links may have healed, so each job pays for one or two r
 
 **Cost.** Two new messages in format version 11, so it takes effect only after `cluster finalize`. A round opens 32 short connections from each
 worker.
+
+**A row that had lost most of its members (bug 147).** Seed 0 of that test later took 373 s, against a limit of 300 s. Exclusions had left one row of the grid with three workers, which ran
+its merges for 100 s while the others were idle, because only a row with no member left got remote workers. A row that has lost most of its members now gets them too, once each
+slot has over four merges waiting. Those merges read their runs over the network. The seed now takes 299 s, so it is still the first that a change of timing will push over the limit.

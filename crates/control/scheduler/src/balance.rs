@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_types::ByteCount;
 
 use crate::execution::Execution;
-use crate::graph::TaskGraph;
+use crate::graph::{LocalityGroup, TaskGraph};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::reduce_side;
 use crate::workers::Workers;
@@ -19,6 +19,8 @@ use crate::workers::Workers;
 const MIN_BACKLOG_FOR_REMOTE_MAP: f64 = 4.0;
 /// With less than this left, a column's own members start its last tasks about as soon as a remote worker.
 const MIN_BACKLOG_FOR_REMOTE_REDUCE: f64 = 0.5;
+/// A row that has lost most of its members gets remote workers if each of its slots has more merges waiting than this.
+const MIN_BACKLOG_FOR_REMOTE_MERGE: f64 = 4.0;
 /// A fast worker stops reducing when it has received this many times what the median worker will.
 const MAX_RECEIVED_OVER_MEDIAN: f64 = 1.35;
 /// While the median is below this, an uneven share costs nothing that is worth waiting for.
@@ -194,10 +196,18 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
     };
     let is_overloaded = match tasks.is_map() {
         true => target.workers().all(is_behind),
-        false => !tasks.is_merge() && target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_REDUCE,
+        false if tasks.is_merge() => {
+            target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_MERGE && has_lost_most_members(execution, target)
+        }
+        false => target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_REDUCE,
     };
     (is_overloaded && !reduce_side::stays_with_owners(&execution.graph, stage))
         || is_open_to_all(execution, stage, group, now)
+}
+
+fn has_lost_most_members(execution: &Execution, group: &LocalityGroup) -> bool {
+    let usable = group.workers().filter(|&worker| execution.workers[worker].is_usable()).count();
+    2 * usable < group.members().len()
 }
 
 /// How many times longer than usual a worker's current map task has taken so far, and at least one. A worker
