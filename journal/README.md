@@ -264,7 +264,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 31 | [A query that named a table many times took every worker over its cap](bug-table-named-many-times.md) |
 | 32 | [A malformed plan of 81 bytes took each leader over its cap](bug-plan-with-many-parts.md) |
 | 33 | [A job older than an hour failed at a new leader that had none of its output](bug-old-job-failed-at-a-new-leader.md) |
-| 34 | [A leader behind a bad link declared healthy workers dead until the job failed](bug-leader-behind-a-bad-link.md) |
+| 34, 144 | [A leader behind a bad link declared healthy workers dead until the job failed](bug-leader-behind-a-bad-link.md) |
 | 35 | [Founders with empty disks founded a second cluster, or waited for ever](bug-second-cluster.md) |
 | 36 | [A backup from when the cluster had one worker led a cluster of its own](bug-copy-of-a-sole-member-led-alone.md) |
 | 37 | [Two builds with one version number shared a job, which gave a wrong answer](bug-builds-of-one-release-mixed.md) |
@@ -333,7 +333,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 102 | [Workers could not start while an allowed mount hung, and never saw one that came late](bug-allowed-paths-were-resolved-at-start.md) |
 | 101 | [With a request id, planning waited for ever on a hung mount](bug-request-id-on-a-hung-mount.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
-| 107 | [Many lasting broken links were found one timeout at a time](bug-many-broken-links.md) |
+| 107, 147 | [Many lasting broken links were found one timeout at a time](bug-many-broken-links.md) |
 | 106 | [A worker whose disk hung ignored SIGTERM](bug-hung-disk-ignored-sigterm.md) |
 | 105 | [One worker whose mount hung held up each export for 300 s](bug-hung-worker-holds-up-an-export.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
@@ -413,7 +413,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 108 | [A majority whose fsyncs took 5 s had no leader](bug-slow-fsyncs-leave-no-leader.md) |
 | 117 | [A failed export could not be repeated on a busy cluster](bug-results-dropped-early.md) |
 |  | [A cluster could have more tables than it could list](bug-too-many-tables-to-list.md) |
-| 103 | [A full catalog stopped queries of the tables that exist](bug-full-catalog.md) |
+| 103, 142 | [A full catalog stopped queries of the tables that exist](bug-full-catalog.md) |
 | 136 | [A cluster whose workers all had new addresses waited for ever](bug-all-workers-moved.md) |
 | 145 | [A worker that could not read its log did not say what to do](bug-unreadable-log.md) |
 | 146 | [A disk that is lost just as two workers become three stops the cluster](bug-disk-lost-as-two-become-three.md) |

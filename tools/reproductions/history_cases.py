@@ -175,12 +175,7 @@ def a_silent_worker_is_shown_as_down_although_no_leader_lasts(folder):
 def dropped_tables_make_room_after_a_change_of_leader(folder):
     """Once the tables that filled the catalog have been dropped, a save succeeds, also under a new leader.
 
-    It breaks promise 4.1. For 15 s after an election the save is refused with exit code 3, and with the advice to drop a table.
-
-    Cause: `Leases::may_be_read` (crates/control/control/src/leader/leases.rs) takes every version for leased until a new leader has
-    led for a whole lease, and retired versions count against the catalog's budget until they are collected.
-
-    Fix: let a save that only retired versions keep from fitting wait for them, as a job waits for room in the queue.
+    See journal/bug-full-catalog.md.
     """
     with Cluster(folder, 3) as cluster:
         def create(table):
@@ -245,12 +240,7 @@ def clients_that_gave_up_do_not_keep_the_queue_full(folder):
 def a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead(folder):
     """Workers whose own links are healthy are not declared dead when a job saturates the leader's link.
 
-    It breaks promise 4.4, and is what remains of bug 34. Each false death costs that worker's runs.
-
-    Cause: heartbeats share the link's queue with the shuffle, and TCP backs off after each dropped packet. The leader gives way
-    only once it is marked as slow, which false deaths delay, or once it has wrongly declared most workers dead.
-
-    Fix: ask other workers whether they hear a suspect before declaring it dead, and transfer the leadership if they do.
+    See journal/bug-leader-behind-a-bad-link.md.
     """
     scans = write_scans(folder / "scans")
     with Cluster(folder, 16) as cluster:

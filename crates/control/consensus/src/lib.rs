@@ -255,6 +255,15 @@ impl Consensus {
         })
     }
 
+    /// Makes a leader a follower. Unlike a transfer, this needs no message, but the others first wait for their election timeout.
+    pub fn step_down(&mut self, now: Duration) {
+        // An error means that this worker no longer leads, which is the goal.
+        let _ = self.as_leader(now, |node| {
+            node.step_down();
+            Ok(())
+        });
+    }
+
     /// Sets whether jobs depend on the leader, in which case a silent leader is replaced sooner. Every worker
     /// should derive this from the replicated state, so that all of them agree.
     pub fn set_busy(&mut self, is_busy: bool) {
@@ -326,6 +335,12 @@ impl Consensus {
     /// Whether this worker has a leader, and holds every entry that its disk may have lost.
     pub fn is_caught_up(&self) -> bool {
         self.node().is_some_and(RaftNode::is_caught_up)
+    }
+
+    /// Whether this worker is a voter, and would know after a power cut that the change which made it one has ended. Until
+    /// then, an election may still need a majority of the earlier voters.
+    pub fn is_durable_voter(&self) -> bool {
+        self.node().is_some_and(|node| node.cx.is_durable_voter())
     }
 
     /// The format version of everything that this worker writes to the log. It may be ahead of the events that have
