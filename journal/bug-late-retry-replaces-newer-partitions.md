@@ -44,8 +44,9 @@ The tests are `reruns_into_an_emptied_folder_keep_the_order_of_their_first_runs`
 
 **A receipt made an emptied folder look used.** After `rm -r out/*`, the retry of a request that had read the folder was refused, and so was a new Delta table there.
 Both now ignore receipts. The test is `the_receipt_of_an_emptied_folder_does_not_count_as_its_contents`.
+That first ignored all hidden names, which a glob can read, so changed input could count as deleted. The test is `a_reused_request_id_is_refused_if_its_hidden_input_has_changed`.
 
 **A Delta table's log knows nothing of the folder's receipts.** So once the folder had become a table, a late retry replaced newer partitions there. A job that has a receipt
 and no commit is now refused, and needs a new request id. The test is `a_late_retry_does_not_change_the_delta_table_that_its_folder_has_become` in `tools/reproductions/output.py`.
-
-That first ignored all hidden names, which a glob can read, so changed input could count as deleted. The test is `a_reused_request_id_is_refused_if_its_hidden_input_has_changed`.
+That was first checked only when the command started. Each attempt to commit now checks it against the version that it builds on, as
+`a_late_retry_does_not_change_a_delta_table_that_is_made_while_it_runs` shows.

@@ -86,6 +86,8 @@ pub struct DeltaCommit<'a> {
     pub files: &'a [DataFile],
     /// Whether the session is in UTC, in which a partition's time without an offset is then taken to be.
     pub is_in_utc: bool,
+    /// If the commit may only create the table, this is how it fails once another writer has done so.
+    pub if_table_exists: Option<Failure>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -271,6 +273,9 @@ impl DeltaWriter {
         let latest = Self::load(self.table.clone(), self.replaces_partitions)?;
         if let Some(transaction_version) = latest.transaction_version(commit.transaction_id)? {
             return Ok(Some(CommitOutcome::Skipped { transaction_version }));
+        }
+        if let (Some(failure), true) = (&commit.if_table_exists, latest.exists()) {
+            return Err(failure.clone());
         }
         if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));

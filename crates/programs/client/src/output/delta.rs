@@ -75,17 +75,11 @@ impl DeltaTable {
         }
         let transaction_id = format!("Tidewater {}", owner.name);
         let committed_version = writer.transaction_version(&transaction_id)?;
-        // The table may have this job's rows already, or newer ones, and its log would not say so.
         if writer.exists()
             && committed_version.is_none()
-            && Receipts::list(path).is_ok_and(|it| it.has_any(&owner))
+            && let Some(failure) = late_retry_failure(path, &owner)
         {
-            return Err(Failure::invalid(format!(
-                "{} wrote to {} before that became a Delta table, whose rows may be newer: use a new request id to \
-                 write there again",
-                owner.name,
-                path.display()
-            )));
+            return Err(failure);
         }
         Ok(Self { path: path.into(), writer, transaction_id, owner, committed_version })
     }
@@ -151,6 +145,7 @@ impl DeltaTable {
             layout: &DeltaLayout { schema: layout.schema.clone(), partition_by: layout.partition_names() },
             files: &files.iter().map(data_file).collect::<Vec<_>>(),
             is_in_utc,
+            if_table_exists: late_retry_failure(&self.path, &self.owner),
         });
         if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
             remove_folder(folder);
@@ -175,6 +170,19 @@ impl DeltaTable {
             self.transaction_id
         )
     }
+}
+
+/// A job that wrote to the folder before it was a table may only create the table. One that exists may have the job's
+/// rows already, or newer ones, and its log would not say so.
+fn late_retry_failure(path: &Path, owner: &Owner) -> Option<Failure> {
+    Receipts::list(path).is_ok_and(|it| it.has_any(owner)).then(|| {
+        Failure::invalid(format!(
+            "{} wrote to {} before that became a Delta table, whose rows may be newer: use a new request id to \
+             write there again",
+            owner.name,
+            path.display()
+        ))
+    })
 }
 
 fn digests_in(transaction_version: i64) -> Option<Digests> {
