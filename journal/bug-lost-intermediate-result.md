@@ -11,6 +11,7 @@ if its final job was never submitted or has failed, and nothing has been printed
 
 **Test.** `a_percentile_survives_the_loss_of_a_minority_between_its_two_jobs` in `tools/reproductions/known.py` showed the bug, but leaves one of the four replicas that there
 are now. `a_statement_starts_again_if_its_final_job_fails_for_a_lost_result` in `tools/reproductions/output.py` forces the restart. It waits 20 s for the task's retries.
+It keeps the final job in the queue until the result is lost, since a job that runs preempts a stalled one within 3 s.
 
 **Cost.** A statement that starts again repeats all of its work, and its final job may get another id.
 
