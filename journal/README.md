@@ -366,6 +366,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 169 | [A worker died of SIGXFSZ at its limit on the size of a file](bug-file-size-limit.md) |
 | 170 | [A worker panicked at its limit on processes](bug-process-limit.md) |
 | 171 | [A sort of wide rows took a worker over its cap](bug-fetch-buffers-outlived-the-fetch.md) |
+| 220 | [A passing read error kept a file from being copied, and a drain then lost it](bug-passing-error-lost-a-table.md) |
 | 158 | [Local times were written to a Delta table as if they were in UTC](bug-delta-local-times-as-utc.md) |
 | 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
 | 163 | [A guarded condition no longer shrank a dimension](bug-guards-kept-a-dimension-large.md) |

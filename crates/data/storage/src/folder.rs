@@ -112,6 +112,10 @@ impl ReplicaFolder {
         self.inventory.lock().values().copied().collect()
     }
 
+    pub fn damaged(&self) -> Vec<ReplicaMeta> {
+        self.inventory.lock().values().filter(|status| status.is_damaged).map(|status| status.meta).collect()
+    }
+
     pub fn find(&self, id: FileId) -> Option<ReplicaStatus> {
         self.inventory.lock().get(&id).copied()
     }
@@ -150,6 +154,16 @@ impl ReplicaFolder {
 
     pub fn locate(&self, meta: ReplicaMeta) -> LocalReplica {
         LocalReplica { path: self.path_of(meta), file: meta.id, size: meta.size }
+    }
+
+    /// Call it after every page of a damaged replica has been verified.
+    pub fn record_intact(&self, id: FileId) {
+        let mut inventory = self.inventory.lock();
+        if let Some(replica) = inventory.get_mut(&id).filter(|replica| replica.is_damaged) {
+            replica.is_damaged = false;
+            tracing::info!(file = %id, "a replica that could not be read is intact after all");
+            (self.on_change)(ReplicaEvent::Stored(replica.meta));
+        }
     }
 
     fn record_error(&self, id: FileId, error: &io::Error) {

@@ -40,6 +40,8 @@ const SCRUB_BYTES_PER_S: f64 = (4 << 20) as f64;
 const SUSPECT_SCRUB_BYTES_PER_S: f64 = (16 << 20) as f64;
 /// The pause before each scrub pass. If the previous pass took longer, the pause is that long instead.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
+/// The pause before the damaged replicas are read again. Repair usually replaces them sooner.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct ReplicaStoreConfig {
     pub folder: PathBuf,
@@ -317,6 +319,16 @@ impl ReplicaStore {
     /// Verifies every replica periodically, so that damage is found while other replicas are still intact. It runs
     /// until it is dropped.
     pub async fn scrub(&self) {
+        let recheck = async {
+            loop {
+                sleep(RECHECK_INTERVAL).await;
+                self.recheck_damaged().await;
+            }
+        };
+        futures::join!(self.scrub_intact(), recheck);
+    }
+
+    async fn scrub_intact(&self) {
         let mut last_pass = Duration::ZERO;
         loop {
             let next_pass = Instant::now() + SCRUB_INTERVAL.max(last_pass);
@@ -338,7 +350,17 @@ impl ReplicaStore {
         }
     }
 
-    async fn read_slowly(&self, meta: ReplicaMeta, was_suspect: bool) -> io::Result<()> {
+    /// Reads the damaged replicas again. An error may have passed, and there may be no other holder to fetch from.
+    pub async fn recheck_damaged(&self) {
+        for meta in self.replicas.damaged() {
+            if self.read_slowly(meta, false).await.is_ok_and(|is_whole| is_whole) {
+                self.replicas.record_intact(meta.id);
+            }
+        }
+    }
+
+    /// Returns whether it read the whole replica. It stops if the replica is deleted.
+    async fn read_slowly(&self, meta: ReplicaMeta, was_suspect: bool) -> io::Result<bool> {
         let replicas = self.replicas.clone();
         let mut replica = run_blocking(move || replicas.read(meta, 1)).await?;
         let mut offset = 0;
@@ -353,7 +375,7 @@ impl ReplicaStore {
             let rate = if is_suspect { SUSPECT_SCRUB_BYTES_PER_S } else { SCRUB_BYTES_PER_S };
             sleep(Duration::from_secs_f64(count as f64 / rate)).await;
         }
-        Ok(())
+        Ok(offset == meta.size.0)
     }
 }
 

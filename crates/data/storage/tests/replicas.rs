@@ -396,3 +396,29 @@ fn any_lasting_error_is_damage_and_a_request_out_of_range_is_not() {
     cluster.runtime.block_on(cluster.stores[0].fetch(&file)).unwrap();
     assert!(cluster.download(&file, &[1]).unwrap() == bytes);
 }
+
+#[test]
+fn a_replica_whose_error_has_passed_is_intact_again_and_a_corrupt_one_is_not() {
+    let cluster = Cluster::new(1);
+    let store = cluster.stores[0].clone();
+    let corrupt = save(&store, &content(100_000), &[]).unwrap();
+    cluster.flip_a_bit(1, 100_000);
+    let intact = save(&store, &content(100_000), &[]).unwrap();
+    let folder = cluster.folder.path().join(WorkerId(1).to_string());
+    let elsewhere = cluster.folder.path().join("elsewhere");
+    fs::rename(&folder, &elsewhere).unwrap();
+    cluster.runtime.block_on(store.scrub_once());
+    assert_eq!(cluster.damage.try_iter().count(), 2);
+    fs::rename(&elsewhere, &folder).unwrap();
+
+    let scrubbed = store.clone();
+    cluster.runtime.spawn(async move { scrubbed.scrub().await });
+    let is_damaged = |id| store.inventory().iter().any(|status| status.meta.id == id && status.is_damaged);
+    let deadline = std::time::Instant::now() + Duration::from_secs(60);
+    while is_damaged(intact.id) {
+        assert!(std::time::Instant::now() < deadline, "the replica is still taken for damaged");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    cluster.runtime.block_on(store.recheck_damaged());
+    assert!(is_damaged(corrupt.id));
+}

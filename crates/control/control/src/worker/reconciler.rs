@@ -93,6 +93,10 @@ impl HeldReplica {
 
 impl ReplicaReconciler {
     pub fn stored(&mut self, file: FileId, owner: JobId) {
+        // The deletion has yet to happen, and will remove this replica too.
+        if self.files.get(&file).is_some_and(|local| local.state == FileState::Deleting) {
+            return;
+        }
         self.arrivals += 1;
         self.files.insert(
             file,
