@@ -8,8 +8,11 @@ Bug 106 of the audit of `bdc434ae`.
 
 **Fix.** Another thread does all work on the disk at exit, while the main one watches for signals. A worker that stops waits 0.4 s for it,
 because the next start removes those files anyway. One that was drained, was removed or has diverged must record that, so it waits until it
-is done or gets a signal, and in the second case exits with an error.
+is done, or for 0.4 s after a signal. Only if the disk has not answered by then does it exit with an error.
 
-**Test.** `a_worker_whose_disk_hangs_exits_after_sigterm` in `tools/reproductions/operations.py`.
+**A signal undid a drain** (bug 172). At first a signal ended that wait at once. A drained worker that was stopped while it removed its runs exited with 1,
+and its folder did not record that it had left. It now records that before it removes the runs.
+
+**Test.** `a_worker_whose_disk_hangs_exits_after_sigterm` and `a_signal_does_not_undo_the_departure_of_a_drained_worker` in `tools/reproductions/operations.py`.
 
 **Cost.** A worker that is stopped while it holds more runs than its disk can delete in 0.4 s leaves the rest until its next start.

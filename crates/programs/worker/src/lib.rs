@@ -309,22 +309,17 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder)
     match exit_reason {
         ExitReason::Stopped => {
             tracing::info!("stopping");
-            let discard = move || {
-                folder.discard_runs();
-                Ok(())
-            };
-            if clean_up(config, DISCARD_TIMEOUT, discard).is_err() {
-                tracing::warn!("the runs are left on the disk, and the next start will remove them");
-            }
+            discard_runs(config, DISCARD_TIMEOUT, folder);
             Ok(())
         }
         ExitReason::Drained => {
             tracing::info!("this worker has been drained, and has left the cluster");
-            clean_up(config, Duration::MAX, move || {
-                folder.discard_runs();
+            let cleanup = clean_up(config, Duration::MAX, move || {
                 folder.forget_identity()?;
                 Ok(folder.mark_departure()?)
-            })
+            })?;
+            discard_runs(config, if cleanup.was_signalled { DISCARD_TIMEOUT } else { Duration::MAX }, folder);
+            Ok(())
         }
         ExitReason::Unsupported(version) => {
             let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
@@ -337,30 +332,43 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder)
         }
         ExitReason::Removed => {
             tracing::warn!("this worker was removed in its absence, and will join again as a new one");
-            clean_up(config, Duration::MAX, move || Ok(folder.forget_identity()?))?;
-            start_again()
+            start_again(clean_up(config, Duration::MAX, move || Ok(folder.forget_identity()?))?)
         }
         ExitReason::Diverged => {
             tracing::error!(
                 "this data folder is a copy from when the cluster had one worker, and the cluster has others now. \
                  What this worker has saved since it started is not in that cluster, and is being quarantined"
             );
-            clean_up(config, Duration::MAX, move || {
+            let cleanup = clean_up(config, Duration::MAX, move || {
                 quarantine_log(&folder.layout).map_err(|source| folder.unusable(source))?;
                 Ok(folder.forget_identity()?)
             })?;
-            start_again()
+            start_again(cleanup)
         }
     }
 }
 
+fn discard_runs(config: &WorkerConfig, timeout: Duration, folder: &'static DataFolder) {
+    let discard = move || {
+        folder.discard_runs();
+        Ok(())
+    };
+    if clean_up(config, timeout, discard).is_err() {
+        tracing::warn!("the runs are left on the disk, and the next start will remove them");
+    }
+}
+
+struct FinishedCleanup {
+    was_signalled: bool,
+}
+
 /// Removes the crash note, and does other `work` in the data folder. The disk may hang, so another thread does that,
-/// and this one waits only until the timeout or a signal.
+/// and this one waits only until the timeout, or for [`DISCARD_TIMEOUT`] after a signal.
 fn clean_up(
     config: &WorkerConfig,
     timeout: Duration,
     work: impl FnOnce() -> Result<(), WorkerError> + Send + 'static,
-) -> Result<(), WorkerError> {
+) -> Result<FinishedCleanup, WorkerError> {
     let data = config.data.clone();
     let (done, outcome) = oneshot::channel();
     // The control runtime would go on serving connections while it waited.
@@ -371,16 +379,27 @@ fn clean_up(
             crash_note::discard(&data);
             let _ = done.send(work());
         })?;
-        tokio::select! {
+        let mut was_signalled = false;
+        let stopped = async {
+            signals.next().await;
+            was_signalled = true;
+            tokio::time::sleep(DISCARD_TIMEOUT).await;
+        };
+        let outcome = tokio::select! {
+            biased;
+            () = stopped => Err(io::Error::other("it was stopped while it waited for its disk").into()),
             Ok(outcome) = outcome => outcome,
             () = tokio::time::sleep(timeout) => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
-            () = signals.next() => Err(io::Error::other("it was stopped while it waited for its disk").into()),
-        }
+        };
+        outcome.map(|()| FinishedCleanup { was_signalled })
     })
 }
 
-/// Replaces this process with a new one that has the same arguments. It returns only if that fails.
-fn start_again() -> Result<(), WorkerError> {
+/// Replaces this process with a new one that has the same arguments, unless it has been asked to stop.
+fn start_again(cleanup: FinishedCleanup) -> Result<(), WorkerError> {
+    if cleanup.was_signalled {
+        return Ok(());
+    }
     QueuedStderr.flush()?;
     Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
 }
