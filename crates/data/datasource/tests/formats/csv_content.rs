@@ -93,6 +93,8 @@ fn a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header() {
         "x,\ny,1\n",
         "Oslo,red\nBergen,blue\nOslo,green\n",
         "Oslo,red\nBergen,red\nOslo,green\n",
+        "key,value\nname,x\nkey,y\n",
+        &String::from_iter((0..10_000).map(|row| format!("user{row},{}\n", ["red", "blue"][row % 2]))),
         "N/A,N/A,5.5\n3,1,4.5\n",
         "N/A,5,6\n3,4,5\n",
     ] {
@@ -109,6 +111,7 @@ fn a_header_that_has_something_of_a_row_is_still_a_header() {
     for text in [
         "word\napple\nword\n",
         &format!("key,value\n{}key,y\n", "name,x\n".repeat(100)),
+        &format!("sex,smoker\n{}", "f,smoker\nm,non-smoker\n".repeat(100)),
         "name,city\nname,city\nAl,Oslo\n",
         "name,note,\nx,y,z\n",
         ",,name\n1,2,x\n",

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
 use tidewater_fileio::{Result, ScanError};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::text::types::TypeEvidence;
 
@@ -12,6 +13,8 @@ const OTHER_DELIMITERS: [u8; 5] = [b'\t', b';', b'|', b'\x01', b'\x1F'];
 const YEARS: RangeInclusive<u32> = 1900..=2199;
 /// A value is common if a column has it in one of this many rows.
 const ROWS_PER_COMMON_VALUE: usize = 100;
+/// The most values that a column of categories has.
+const MAX_CATEGORIES: usize = 16;
 
 /// Returns the delimiter that explains a file's first lines at least as well as commas do, if there is one.
 pub(super) fn detect_delimiter(lines: &[Vec<u8>]) -> Result<Option<u8>> {
@@ -108,14 +111,39 @@ pub(super) fn check_header(
     ))
 }
 
-/// Whether the first line is made of its columns' values: each field recurs, or one is common. A name may be a rare value
-/// too, as `word` is in a list of words. `recurrences` counts, for each field, those of the `rows` that have it.
-pub(super) fn is_repeated(first_line: &[Vec<u8>], recurrences: &[usize], rows: usize) -> bool {
-    let is_common = |(field, &count): (&Vec<u8>, &usize)| {
-        !field.is_empty() && count > 0 && count * ROWS_PER_COMMON_VALUE >= rows
+/// How a column's sampled values compare with its field of the first line.
+#[derive(Clone, Default)]
+pub(super) struct Recurrence {
+    count: usize,
+    /// Each value sets one bit, by its hash. That counts the values closely enough while they are few.
+    values: u64,
+}
+
+impl Recurrence {
+    pub fn observe(&mut self, value: Option<&[u8]>, is_repeat: bool) {
+        self.count += usize::from(is_repeat);
+        self.values |= 1 << (xxh3_64(value.unwrap_or_default()) % u64::from(u64::BITS));
+    }
+
+    fn is_common(&self, rows: usize) -> bool {
+        self.count > 0 && self.count * ROWS_PER_COMMON_VALUE >= rows
+    }
+
+    /// Whether the column has only a few common values, and the field is none of them.
+    fn is_label(&self, rows: usize) -> bool {
+        let values = self.values.count_ones() as usize;
+        self.count == 0 && values <= MAX_CATEGORIES && values * ROWS_PER_COMMON_VALUE <= rows
+    }
+}
+
+/// Whether the first line is made of its columns' values in these `rows`: each field recurs, or one is common. A name may be
+/// a rare value too, as `word` is in a list of words. It may even be common if another is a label, as in `sex,smoker`.
+pub(super) fn is_repeated(first_line: &[Vec<u8>], recurrences: &[Recurrence], rows: usize) -> bool {
+    let any = |test: fn(&Recurrence, usize) -> bool| {
+        first_line.iter().zip(recurrences).any(|(field, it)| !field.is_empty() && test(it, rows))
     };
-    recurrences.len() > 1
-        && (recurrences.iter().all(|&count| count > 0) || first_line.iter().zip(recurrences).any(is_common))
+    let do_all_recur = recurrences.iter().all(|it| it.count > 0);
+    recurrences.len() > 1 && (do_all_recur || (any(Recurrence::is_common) && !any(Recurrence::is_label)))
 }
 
 /// Whether a field is a number such as `007` or `+47`, which is read as text.

@@ -112,7 +112,7 @@ pub(super) fn infer_columns(
     let mut reader = CsvRows::new(records, names.len(), (0..names.len()).map(Some).collect(), options);
     let mut evidence = vec![TypeEvidence::default(); names.len()];
     let mut second_line = Vec::new();
-    let mut recurrences = vec![0; names.len()];
+    let mut recurrences = vec![dialect::Recurrence::default(); names.len()];
     let mut sampled_rows = 0;
     for row in 0..rows {
         if !unless_too_large(reader.advance())? {
@@ -126,10 +126,9 @@ pub(super) fn infer_columns(
             |column: usize| first_line.get(column).is_some_and(|it| reader.field(column) == Some(it));
         // Files that were concatenated repeat their whole header.
         if !(0..names.len()).all(repeats) {
-            recurrences
-                .iter_mut()
-                .enumerate()
-                .for_each(|(column, count)| *count += usize::from(repeats(column)));
+            for (column, recurrence) in recurrences.iter_mut().enumerate() {
+                recurrence.observe(reader.field(column), repeats(column));
+            }
         }
         sampled_rows += 1;
     }
