@@ -48,11 +48,14 @@ fn eviction_files(worker: &Worker) -> Vec<PathBuf> {
     paths.filter(|path| path.to_string_lossy().contains("evicted")).collect()
 }
 
-/// Returns a worker that is not the leader, once it has finished an eviction.
-fn await_eviction(cluster: &Cluster) -> Worker {
-    let worker = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
-    eventually("an eviction", || (eviction_files(&worker).len() > 1).then_some(()));
-    worker
+fn followers(cluster: &Cluster) -> Vec<Worker> {
+    cluster.workers().into_iter().filter(|worker| !worker.leader).collect()
+}
+
+/// Returns the first of these workers to finish an eviction. List them before the job starts, which takes a while. One
+/// that is chosen in advance may get so few tasks that it evicts only after its runs have been read.
+fn await_eviction(workers: &[Worker]) -> &Worker {
+    eventually("an eviction", || workers.iter().find(|worker| eviction_files(worker).len() > 1))
 }
 
 fn redone_bytes(report: &Value) -> u64 {
@@ -78,13 +81,13 @@ fn damage_to_an_eviction_file_costs_a_recomputation() {
     let damages: [fn(&File); 2] =
         [|file| file.write_all_at(b"damaged", 100_000).unwrap(), |file| file.set_len(100_000).unwrap()];
     let cluster = start();
+    let workers = cluster.workers();
     for damage in damages {
         let rollup = start_rollup(&cluster);
-        let files = eviction_files(&await_eviction(&cluster));
+        let files = eviction_files(await_eviction(&workers));
         let first = files.iter().find(|path| path.to_string_lossy().contains("evicted-0.")).unwrap();
         damage(&File::options().write(true).open(first).unwrap());
         assert!(redone_bytes(&check(&cluster, rollup)) > 0);
-        let workers = cluster.workers();
         eventually("the files to go", || {
             workers.iter().all(|it| eviction_files(it).is_empty()).then_some(())
         });
@@ -94,8 +97,9 @@ fn damage_to_an_eviction_file_costs_a_recomputation() {
 #[test]
 fn a_disk_that_refuses_evictions_costs_only_time() {
     let cluster = start();
+    let followers = followers(&cluster);
     let rollup = start_rollup(&cluster);
-    let runs = await_eviction(&cluster).data_dir.join("runs");
+    let runs = await_eviction(&followers).data_dir.join("runs");
     fs::rename(&runs, cluster.path("moved")).unwrap();
     fs::write(&runs, "not a folder").unwrap();
     check(&cluster, rollup);
@@ -104,8 +108,9 @@ fn a_disk_that_refuses_evictions_costs_only_time() {
 #[test]
 fn a_worker_that_dies_with_runs_in_memory_and_on_disk_costs_a_recomputation() {
     let cluster = start();
+    let followers = followers(&cluster);
     let rollup = start_rollup(&cluster);
-    let victim = await_eviction(&cluster);
+    let victim = await_eviction(&followers);
     let job = cluster.run_json(&["job", "list"])[0]["id"].as_str().unwrap().to_owned();
     // By then the survivors have served some buckets, and must serve them again.
     eventually("some ranges to be reduced", || {
