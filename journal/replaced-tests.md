@@ -25,3 +25,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header` | It lost `Oslo,red` above `Bergen,blue` and `Oslo,green` for a while, and has that input again, with more (bug 167) | Stricter |
 | `a_header_that_has_something_of_a_row_is_still_a_header` | `key,value` above `name,x` and `key,y` now has 101 rows. With two, it has the same form as the `Oslo,red` above, so no reader can pass both, and a refusal is safer than a lost row. The other test now checks that refusal | It asks for less, and the old one was wrong. The short file, which 0.2.0 read, needs `header=true` |
 | `damage_to_an_eviction_file_costs_a_recomputation`, and the other two faults in `eviction.rs` | They chose their victim in advance. On a busy machine it could get so few tasks that it never evicted, or only after its first file had been read, so the job rightly redid nothing. The victim is now the first to evict, and for damage that may be the leader. Workload, damage and assertions are unchanged | As strict, by its author's own reading |
+| `rows_are_written_at_most_once_and_the_files_go_with_the_job` | It estimated the runs as 1.5 times the shuffled bytes, which holds only if all three workers do equal shares. It now adds up the stages' `run_bytes`, which are the same 429 MB then. Its limits are unchanged | As strict, by its author's own reading |

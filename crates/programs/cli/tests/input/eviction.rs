@@ -68,8 +68,8 @@ fn rows_are_written_at_most_once_and_the_files_go_with_the_job() {
     let report = check(&cluster, start_rollup(&cluster));
     let workers = report["workers"].as_array().unwrap();
     let spilled: u64 = workers.iter().map(|worker| worker["spilled_bytes"].as_u64().unwrap()).sum();
-    // A third of the runs are read by the worker that made them.
-    let runs = report["shuffle"]["bytes"].as_u64().unwrap() / 2 * 3;
+    let stages = report["stages"].as_array().unwrap();
+    let runs: u64 = stages.iter().map(|stage| stage["run_bytes"].as_u64().unwrap()).sum();
     let kept_mib_each = (runs.saturating_sub(spilled) / 3) >> 20;
     assert!((20..45).contains(&kept_mib_each), "{spilled} of {runs} bytes");
     let workers = cluster.workers();
