@@ -1,6 +1,6 @@
 # Tests that were replaced or changed for 0.2.1
 
-Someone who wrote none of these changes but that for bug 173 read every difference in the tests of `bdc434ae`, and in the reproductions and the checkers since `a68e3367`.
+Someone other than its author read each of these changes, and every other difference in the tests of `bdc434ae`, and in the reproductions and the checkers since `a68e3367`.
 No limit was raised, no seed was dropped, and no case of the audit had its steps or its assertions changed. Changes that only follow a new signature are left out.
 
 | Test | Change, and its reason | Verdict |
@@ -15,7 +15,8 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | The simulator's failed jobs | A job may fail because the table that it replaces has changed (bug 1). A further check confirms that it had | As strict |
 | `damage_gives_an_error_that_names_the_file_and_never_a_panic` | It clears the file's digest (bug 165), which would keep the damage from the decoder | As strict |
 | The fuzzer of the wire | It speaks version 10, because a checksum would stop its mutations. So it does not cover the framing of version 11 | As strict |
-| `a_slow_sender_loses_its_memory_to_a_waiting_one` | It sends the whole header, which now has a checksum | As strict |
+| `a_slow_sender_loses_its_memory_to_a_waiting_one` | For a while it sent a checksum with its header. It is now as it was | Unchanged |
+| `a_statement_starts_again_if_its_final_job_fails_for_a_lost_result` | Other jobs keep the final job queued until its input is lost. It used to win the core after 3 s. It also requires the client's note | Stricter |
 | Inserts with an offset, in `tables.slt` | A declared column now accepts them (bug 58), which has its own check. The refusals moved to an undeclared one | As strict |
 | `an_upload_of_a_removed_folder_cannot_be_completed_in_the_next_one` | Its S3 server cannot list uploads. Two reproductions of bug 140 hold the same two requests | As strict |
 | The expected failures of bugs 1 and 107 | They became ordinary tests, with the same seeds and limits | Stricter |
@@ -25,5 +26,5 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `a_delta_partition_time_from_a_writer_in_utc_is_read_in_any_time_zone` | It now expects a refusal. [No answer is right for every writer](bug-delta-partition-time-without-offset.md) (bug 83) | It asks for less, and the old one was wrong |
 | `a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header` | It lost `Oslo,red` above `Bergen,blue` and `Oslo,green` for a while, and has that input again, with more (bug 167) | Stricter |
 | `a_header_that_has_something_of_a_row_is_still_a_header` | `key,value` above `name,x` and `key,y` now has 101 rows. With two, it has the same form as the `Oslo,red` above, so no reader can pass both, and a refusal is safer than a lost row. The other test now checks that refusal | It asks for less, and the old one was wrong. The short file, which 0.2.0 read, needs `header=true` |
-| `damage_to_an_eviction_file_costs_a_recomputation`, and the other two faults in `eviction.rs` | They chose their victim in advance. On a busy machine it could get so few tasks that it never evicted, or only after its first file had been read, so the job rightly redid nothing. The victim is now the first to evict, and for damage that may be the leader. Workload, damage and assertions are unchanged | As strict, by its author's own reading |
-| `rows_are_written_at_most_once_and_the_files_go_with_the_job` | It estimated the runs as 1.5 times the shuffled bytes, which holds only if all three workers do equal shares. It now adds up the stages' `run_bytes`, which are the same 429 MB then. Its limits are unchanged | As strict, by its author's own reading |
+| `damage_to_an_eviction_file_costs_a_recomputation`, and the other two faults in `eviction.rs` | They chose their victim in advance. On a busy machine it could get so few tasks that it never evicted, or only after its first file had been read, so the job rightly redid nothing. The victim is now the first to evict, and for damage that may be the leader. Workload, damage and assertions are unchanged | As strict |
+| `rows_are_written_at_most_once_and_the_files_go_with_the_job` | It estimated the runs as 1.5 times the shuffled bytes, which holds only if all three workers do equal shares. It now adds up the stages' `run_bytes`, which are the same 429 MB then. Its limits are unchanged | As strict |
