@@ -26,5 +26,9 @@ healthy reader of a job's last task for a minute. The test is `a_minority_that_f
 **That rule then excluded the healthy readers of faulty holders.** A stage with few tasks has only a minority of readers, and each one's reports were
 forgotten before a second could confirm them. With 15 of 31 disks corrupt, the job failed at its time bound. A reader is now blamed only if another
 attempt has read its runs since the losses began, or if half of the workers stand accused. The test is
-`a_minority_whose_runs_are_all_corrupt_does_not_fail_a_job_with_few_readers`. A job with few tasks can still fail, and say why, if a third or more of the workers
-find every run corrupt.
+`a_minority_whose_runs_are_all_corrupt_does_not_fail_a_job_with_few_readers`.
+
+**A job with few tasks could stay with its faulty readers.** A task that had found an input lost went back to the same worker, so no healthy one ever
+showed that the runs were good. With 2 of 5 workers faulty and one reduce task, the job failed. After two such reports from one worker, the task now goes
+to the worker that has had the fewest turns at it. The test is `a_minority_that_finds_every_run_corrupt_does_not_fail_a_job_with_few_readers`.
+The cost is that such a task waits for the next tick, and may leave its locality group.

@@ -18,6 +18,7 @@ use crate::crashes::CrashTracker;
 use crate::execution::Execution;
 use crate::graph::{MemberQueue, QueueKind, TaskState};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
+use crate::retry::RetryTracker;
 use crate::{balance, reduce_side};
 
 /// A task is queued behind a running one only while each slot has this many more tasks to run. Even a worker
@@ -37,7 +38,12 @@ pub struct Dispatcher<'a> {
 
 impl Dispatcher<'_> {
     /// Takes the worker's next task. `is_queued` says that the task would wait behind a running one.
-    pub fn take(&mut self, crashes: &CrashTracker, is_queued: bool) -> Option<TaskId> {
+    pub fn take(
+        &mut self,
+        crashes: &CrashTracker,
+        retries: &RetryTracker,
+        is_queued: bool,
+    ) -> Option<TaskId> {
         let id = self.execution.workers[self.worker].id;
         let takes_only_retries = crashes.awaits_retry(self.execution, id);
         loop {
@@ -47,7 +53,12 @@ impl Dispatcher<'_> {
                 (true, false) => self.take_pinned()?,
                 (true, true) => return None,
             };
-            if !crashes.must_move(self.execution, self.execution.graph.key_of(task), id) {
+            // A task that is not ready was pinned, so this worker has been chosen for it.
+            let needs_another_reader = retries.failed_turns(task, self.worker) > 0
+                && self.execution.graph.state(task) == TaskState::Ready;
+            if !needs_another_reader
+                && !crashes.must_move(self.execution, self.execution.graph.key_of(task), id)
+            {
                 return Some(task);
             }
             // A speculative attempt is simply not started.

@@ -71,6 +71,10 @@ impl FaultTracker {
         &self.exclusions
     }
 
+    pub fn retries(&self) -> &RetryTracker {
+        &self.retries
+    }
+
     pub fn crashes(&self) -> &CrashTracker {
         &self.crashes
     }
@@ -414,6 +418,7 @@ impl FaultTracker {
                 } else {
                     self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
                 }
+                self.retries.record_lost_input(task, worker);
                 let holders = self.holders_of_lost_inputs.entry(task).or_default();
                 holders.insert(holder);
                 if is_widespread || holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS {

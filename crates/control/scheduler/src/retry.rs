@@ -25,6 +25,8 @@ const MAX_FAILURE_RATIO: usize = 3;
 /// This many retries stay in the task's locality group. After that every other one may leave it, since
 /// the whole group can be at fault.
 const LOCAL_RETRIES: usize = 3;
+/// A task moves once it has found this many of its inputs lost on one worker, because that reader may be at fault.
+const LOST_INPUTS_PER_READER: usize = 2;
 
 #[derive(Debug)]
 pub struct TaskFailure {
@@ -63,6 +65,8 @@ struct FailureWindow {
 pub struct RetryTracker {
     window: Option<FailureWindow>,
     failures: BTreeMap<TaskId, Vec<TaskFailure>>,
+    /// For each task, how often each worker that ran it has found an input lost or corrupt.
+    lost_inputs: BTreeMap<TaskId, BTreeMap<WorkerIdx, usize>>,
     lost_before: BTreeSet<WorkerIdx>,
 }
 
@@ -89,6 +93,16 @@ impl RetryTracker {
         let failures = self.failures.entry(task).or_default();
         failures.push(failure);
         failures.len()
+    }
+
+    pub fn record_lost_input(&mut self, task: TaskId, reader: WorkerIdx) {
+        *self.lost_inputs.entry(task).or_default().entry(reader).or_default() += 1;
+    }
+
+    /// How many turns a worker has had at a task in which it only found inputs lost.
+    pub fn failed_turns(&self, task: TaskId, reader: WorkerIdx) -> usize {
+        let lost = self.lost_inputs.get(&task).and_then(|readers| readers.get(&reader));
+        lost.map_or(0, |lost| lost / LOST_INPUTS_PER_READER)
     }
 
     pub fn record_local_error(&mut self, worker: WorkerIdx, error: &str, now: Duration) {
@@ -180,6 +194,7 @@ impl RetryTracker {
             (
                 is_known_to_fail,
                 is_absent,
+                self.failed_turns(task, index),
                 is_remote,
                 failures_there,
                 load,
@@ -190,6 +205,7 @@ impl RetryTracker {
 
     /// Forgets a task's failures to read its input, since its success shows that the outage is over.
     pub fn task_succeeded(&mut self, task: TaskId) {
+        self.lost_inputs.remove(&task);
         if let Some(failures) = self.failures.get_mut(&task) {
             failures.retain(|failure| {
                 !matches!(failure.cause, FailureCause::InputUnavailable | FailureCause::Unsuitable(_))

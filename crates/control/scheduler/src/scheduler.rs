@@ -430,7 +430,7 @@ impl JobScheduler {
         let open_stages = self.open_stages();
         let mut dispatcher =
             Dispatcher { execution: &mut self.execution, balancer: &self.balancer, worker, open_stages, now };
-        dispatcher.take(self.faults.crashes(), is_queued)
+        dispatcher.take(self.faults.crashes(), self.faults.retries(), is_queued)
     }
 
     fn assign_retries(&mut self, now: Duration) {

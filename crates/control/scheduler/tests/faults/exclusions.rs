@@ -213,6 +213,57 @@ fn a_minority_that_finds_every_run_corrupt_does_not_fail_the_job() {
     }
 }
 
+/// Whether the job failed depended on which workers were faulty, which runs they blamed, and when.
+#[test]
+fn a_minority_that_finds_every_run_corrupt_does_not_fail_a_job_with_few_readers() {
+    let mut failures = Vec::new();
+    for (workers, faulty) in [(3, 1), (5, 2), (7, 3), (9, 3), (9, 4), (15, 5), (15, 7), (31, 10), (31, 15)] {
+        for (first, reads_its_own) in (0..workers).flat_map(|first| [(first, false), (first, true)]) {
+            let is_corrupt = |reader: WorkerId, holder| {
+                (reader.0 + workers - first) % workers < faulty && !(reads_its_own && holder == reader)
+            };
+            for (readers, stride) in [1, 2, 4, 8].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 7919)]) {
+                for step in [100, 500].map(Duration::from_millis) {
+                    let outcome = run_with_corrupt_reads(workers, is_corrupt, readers, stride, step);
+                    let case = (readers, stride, first, reads_its_own, step);
+                    failures.extend(outcome.err().map(|it| format!("{faulty} of {workers}, {case:?}: {it}")));
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+/// The `stride` determines which corrupt run a reader reports. With 0 it is always the first.
+fn run_with_corrupt_reads(
+    workers: u64,
+    is_corrupt: impl Fn(WorkerId, WorkerId) -> bool,
+    readers: u32,
+    stride: usize,
+    step: Duration,
+) -> Result<(), Failure> {
+    let members = members(workers);
+    let plan = plan(external_table(&members, 100), vec![exchange(readers, &[])]);
+    let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    let mut script = Script { scheduler, now: Duration::ZERO };
+    while script.scheduler.outcome().is_none() {
+        let tasks = Vec::from_iter(members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))));
+        script.advance(step);
+        for (worker, task) in tasks {
+            let runs = task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run)));
+            let corrupt = Vec::from_iter(runs.filter(|&(holder, _)| is_corrupt(worker, holder)));
+            if corrupt.is_empty() {
+                script.succeed(worker, &task);
+                continue;
+            }
+            let (holder, run) = corrupt[task.attempt.serial as usize * stride % corrupt.len()];
+            let error = TaskError::RunLost { holder, run, detail: "wrong checksum".into() };
+            script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
+        }
+    }
+    script.scheduler.outcome().unwrap().clone().map(|_| ())
+}
+
 /// Only a few workers read, so they are a minority that finds runs corrupt on several holders.
 #[test]
 fn a_minority_whose_runs_are_all_corrupt_does_not_fail_a_job_with_few_readers() {
