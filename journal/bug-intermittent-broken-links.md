@@ -17,4 +17,12 @@ leader, and replace it more often than a task can end: in the simulator, with an
 **A long job still ended up with one worker.** The doubling counted links that had long since healed, so after half an hour no exclusion ended early. With
 one timeout a minute on 20 workers, a job that needed 4,000 s failed at its bound of 10,900 s. An exclusion now stops counting once its link has worked
 again. The test is `links_that_break_one_after_another_for_hours_leave_a_job_half_of_its_workers`. A link that keeps breaking and healing costs a timeout
-every 10 min. Five workers with a timeout every 30 s still cannot end that job, which fails at its bound and names the link.
+every 10 min.
+
+**So did five workers with a timeout every 30 s.** A link cannot be seen to heal while one of its ends is excluded, so long exclusions caused longer ones.
+For 10 min after any such link has healed, a job that is short of workers may now end a new exclusion after one minute. The test is
+`a_long_job_ends_while_the_links_of_a_few_workers_time_out_in_turn`. The cost is more timeouts if most links stay broken while another keeps healing.
+Doubling for each link instead failed jobs whose links stay broken, which `a_long_job_ends_although_most_links_stay_broken` now checks.
+
+**Still open (bug 185).** Each timeout costs a worker for at least a minute, and its runs. Four workers with a timeout every 20 s cannot end that job,
+which fails at its bound and names the link. The test is `a_long_job_ends_while_links_time_out_faster_than_exclusions_end`, and is expected to fail.

@@ -87,6 +87,8 @@ pub struct ExclusionTracker {
     counts: BTreeMap<WorkerIdx, u32>,
     /// The timeouts for which workers have been excluded, until their links are seen to work again.
     unhealed: Vec<(WorkerIdx, LinkFailure)>,
+    /// When one of those links was last seen to work again.
+    last_healed: Option<Duration>,
     current: BTreeMap<WorkerIdx, ExclusionInForce>,
     history: Vec<ExcludedWorkerReport>,
     has_pardoned: bool,
@@ -206,6 +208,7 @@ impl ExclusionTracker {
         // Exclusions get longer so that a link that stays broken is tried ever more rarely. This one did not stay so.
         for (excluded, _) in self.unhealed.extract_if(.., |(_, timeout)| has_healed(timeout)) {
             self.counts.entry(excluded).and_modify(|count| *count -= 1);
+            self.last_healed = self.last_healed.max(Some(started));
         }
     }
 
@@ -256,7 +259,11 @@ impl ExclusionTracker {
                 let timeout = self.link_failures.iter().rfind(|it| it.is_timeout && it.has_end(worker));
                 self.unhealed.extend(timeout.map(|timeout| (worker, timeout.clone())));
                 let factor = self.next_factor(worker);
-                (now + MIN_EXCLUSION * factor, now + MIN_EXCLUSION_AFTER_LINK_TIMEOUT * factor)
+                // A link cannot be seen to heal while one end is excluded, so long exclusions would cause longer ones.
+                let are_links_healing =
+                    self.last_healed.is_some_and(|at| now < at + MIN_EXCLUSION_AFTER_LINK_TIMEOUT);
+                let shortest = if are_links_healing { MIN_EXCLUSION } else { MIN_EXCLUSION * factor };
+                (now + shortest, now + MIN_EXCLUSION_AFTER_LINK_TIMEOUT * factor)
             }
             Evidence::RepeatedFailures | Evidence::LostRuns | Evidence::Unsuitable => {
                 let until = now + MIN_EXCLUSION * self.next_factor(worker);

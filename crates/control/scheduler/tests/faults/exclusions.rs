@@ -374,8 +374,26 @@ fn links_that_break_one_after_another_leave_a_job_half_of_its_workers() {
 /// The job takes 4,000 s on all of its workers, and its bound is 10,900 s. Each worker is excluded several times.
 #[test]
 fn links_that_break_one_after_another_for_hours_leave_a_job_half_of_its_workers() {
-    let members = members(20);
-    let mut plan = plan(external_table(&members, 20), vec![exchange(40_000, &[])]);
+    run_while_links_time_out(20, 60);
+}
+
+#[test]
+fn a_long_job_ends_while_the_links_of_a_few_workers_time_out_in_turn() {
+    for (workers, period_s) in [(5, 30), (5, 20), (9, 20)] {
+        run_while_links_time_out(workers, period_s);
+    }
+}
+
+/// This is bug 185, which is open.
+#[test]
+#[should_panic(expected = "did not end within its bound")]
+fn a_long_job_ends_while_links_time_out_faster_than_exclusions_end() {
+    run_while_links_time_out(4, 20);
+}
+
+fn run_while_links_time_out(workers: u32, period_s: u64) {
+    let members = members(workers.into());
+    let mut plan = plan(external_table(&members, workers.into()), vec![exchange(2000 * workers, &[])]);
     plan.work_factor = 10_000;
     let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
     let mut script = Script { scheduler, now: Duration::ZERO };
@@ -384,7 +402,7 @@ fn links_that_break_one_after_another_for_hours_leave_a_job_half_of_its_workers(
         script.advance(Duration::from_secs(2));
         let first = script.now.as_secs() as usize / 2 * 7919 % 10_007 % tasks.len().max(1);
         tasks.rotate_left(first);
-        let mut is_link_broken = script.now.as_secs().is_multiple_of(60);
+        let mut is_link_broken = script.now.as_secs().is_multiple_of(period_s);
         for (worker, task) in tasks {
             match task.sources.iter().map(|source| source.holder).find(|&peer| peer != worker) {
                 Some(peer) if std::mem::take(&mut is_link_broken) => {
@@ -396,4 +414,31 @@ fn links_that_break_one_after_another_for_hours_leave_a_job_half_of_its_workers(
         }
     }
     assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
+}
+
+/// Only the workers of one group can reach each other, and no group has half of them. So exclusions must get longer.
+#[test]
+fn a_long_job_ends_although_most_links_stay_broken() {
+    for (workers, groups, ranges) in [(15, 3, 2000), (20, 4, 20)] {
+        let members = members(workers);
+        let mut plan = plan(external_table(&members, 2000), vec![exchange(ranges, &[])]);
+        plan.work_factor = 100;
+        let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+        let mut script = Script { scheduler, now: Duration::ZERO };
+        while script.scheduler.outcome().is_none() {
+            let tasks = Vec::from_iter(members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))));
+            script.advance(Duration::from_secs(2));
+            for (worker, task) in tasks {
+                let mut peers = task.sources.iter().map(|it| it.holder).chain(task.replica_targets.clone());
+                match peers.find(|peer| peer.0 % groups != worker.0 % groups) {
+                    Some(peer) => {
+                        let error = TaskError::Unresponsive { peer, detail: "no answer".into() };
+                        script.scheduler.attempt_failed(worker, task.attempt, error, script.now)
+                    }
+                    None => script.succeed(worker, &task),
+                }
+            }
+        }
+        assert!(script.scheduler.outcome().unwrap().is_ok(), "{:?}", script.scheduler.outcome());
+    }
 }
