@@ -23,3 +23,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `a_gateway_stays_near_its_documented_size_after_many_queries` | It also checks the size after a fixed number of reads, because a busy machine ran too few to show bug 173 | Stricter, by its author's own reading |
 | `a_delta_partition_time_from_a_writer_in_utc_is_read_in_any_time_zone` | It now expects a refusal. [No answer is right for every writer](bug-delta-partition-time-without-offset.md) (bug 83) | It asks for less, and the old one was wrong |
 | `a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header` | One input changed. Text in which only the first field recurs has the same form as `key,value` above `name,x` and `key,y`, which 0.2.0 read and which must not be refused | It asks for less. Such a file with no header loses its first row, as in 0.2.0, unless `header` is given |
+| `a_job_that_waits_for_room_is_overtaken_only_by_small_plans` and `the_files_of_a_cluster_table_count_towards_a_waiting_plan` | Their waiter asks twice, 1 s apart, as a real client does. The leader cannot tell one that has asked once from one that has [given up](bug-full-queue.md) (bug 143). A second reader found the plans, the limits and every expected refusal unchanged | As strict from the second try on. They ask for less before it, when a job can now be overtaken |
