@@ -10,6 +10,8 @@ scalar function. In the client, `count_if(DISTINCT c)` was at most 1.
 **Fix.** The binder lists what each kind of function takes, and refuses the rest. The client refuses DISTINCT where the workers do, and checks the
 constants of window functions.
 
+At first it also refused `max(x ORDER BY y)`, which 0.2.0 answered rightly (bug 206). `count`, `sum`, `avg`, `min` and `max` now accept an order and drop it.
+
 **Test.** `windows` in `crates/programs/cli/tests/slt`.
 
 **Cost.** Those calls are refused with exit code 2. So are named arguments, and IGNORE NULLS on an aggregate.

@@ -3,7 +3,7 @@
 //! | Kind of function | Besides its positional arguments, it takes |
 //! |---|---|
 //! | Scalar | Nothing |
-//! | Aggregate | DISTINCT or ALL, FILTER and OVER. A percentile also takes WITHIN GROUP |
+//! | Aggregate | DISTINCT or ALL, FILTER and OVER. A percentile also takes WITHIN GROUP, and a few take an ORDER BY that cannot change their result |
 //! | Window | OVER. One that picks a row's value also takes IGNORE NULLS or RESPECT NULLS |
 
 use std::ops::RangeInclusive;
@@ -56,6 +56,7 @@ pub fn check(call: &ast::Function) -> Result<()> {
             (duplicate_treatment.is_some(), &args[..], &clauses[..])
         }
     };
+    let clauses = Vec::from_iter(clauses.iter().filter(|it| !is_idle_order(name, it)));
     if let Some(clause) =
         clauses.iter().find(|it| !matches!(it, FunctionArgumentClause::IgnoreOrRespectNulls(_)))
     {
@@ -85,6 +86,11 @@ pub fn check(call: &ast::Function) -> Result<()> {
         return plan_err!("{name} cannot take {} arguments{advice}", arguments.len());
     }
     Ok(())
+}
+
+fn is_idle_order(name: &str, clause: &FunctionArgumentClause) -> bool {
+    ["count", "sum", "avg", "min", "max"].contains(&name)
+        && matches!(clause, FunctionArgumentClause::OrderBy(keys) if keys.iter().all(is_plain_order))
 }
 
 fn is_positional(argument: &FunctionArg) -> bool {

@@ -285,6 +285,8 @@ impl BindingVisitor<'_> {
             );
         }
         if let ast::FunctionArguments::List(list) = &mut call.args {
+            // An order has passed the check of the call only if it has no effect.
+            list.clauses.retain(|clause| !matches!(clause, ast::FunctionArgumentClause::OrderBy(_)));
             exprs.extend(list.args.iter_mut().filter_map(|argument| match argument {
                 ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => Some(expr),
                 _ => None,
