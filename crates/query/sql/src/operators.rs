@@ -1,6 +1,6 @@
 //! The semantics of each operator, for each pair of operand types.
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::Operator::{self, *};
 use datafusion_expr::type_coercion::binary::BinaryTypeCoercer;
@@ -10,8 +10,9 @@ use crate::coerce::{
     rewrite_text, unify_pair, with_calendar_days,
 };
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
+use crate::time_zone;
 use crate::typed::{DURATION, TypedExpr};
-use tidewater_expr::kernels;
+use tidewater_expr::{Operation, ScalarExpr, kernels};
 
 pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
     if matches!(operator, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight) {
@@ -248,6 +249,8 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
         }
         (Timestamp(..), Plus | Minus, length) if is_length_of_time(length) => {
             let nominal = left.nominal.clone();
+            let has_zone = matches!(left.storage, Timestamp(_, Some(_))) && !time_zone::is_utc();
+            let right = if has_zone && is_computed_interval(&right) { carry_days(right)? } else { right };
             Ok(with_datafusion_coercion(left, operator, right)?.with_nominal(nominal))
         }
         (Duration(_), Plus | Minus, _) | (_, Plus | Minus, Duration(_))
@@ -300,6 +303,33 @@ pub fn with_balanced_days(length: TypedExpr) -> Result<TypedExpr> {
     let total = i128::from(interval.days) * per_day + i128::from(interval.nanoseconds);
     let Ok(days) = i32::try_from(total / per_day) else { return Ok(length) };
     TypedExpr::constant(ScalarValue::new_interval_mdn(0, days, (total % per_day) as i64))
+}
+
+/// Whether an interval differs from row to row. A count of one unit does not qualify, since its hours are elapsed time.
+fn is_computed_interval(length: &TypedExpr) -> bool {
+    length.storage == DataType::Interval(IntervalUnit::MonthDayNano)
+        && length.value().is_none()
+        && !matches!(&length.scalar, ScalarExpr::Apply(Operation::Call(name), _) if name == kernels::INTERVAL_OF.name())
+}
+
+/// Does for each row what [`with_balanced_days`] does for a constant. Arrow adds intervals field by field, so it takes
+/// twice 12 hours for no day, and a day less 2 hours for one.
+fn carry_days(interval: TypedExpr) -> Result<TypedExpr> {
+    let field = |name: &str| {
+        TypedExpr::call("date_part", vec![TypedExpr::constant(name)?, interval.clone()])?
+            .cast(&DataType::Int64)
+    };
+    let is_zero = |name: &str| field(name)?.binary(Eq, TypedExpr::constant(0i64)?);
+    let interval_of = |unit: &str, count| {
+        TypedExpr::call(kernels::INTERVAL_OF.name(), vec![TypedExpr::constant(unit)?, count])
+    };
+    let total = interval.clone().through(kernels::INTERVAL_LENGTH)?.cast(&DataType::Int64)?;
+    let days = total.binary(Divide, TypedExpr::constant(coerce::MICROSECONDS_PER_DAY)?)?;
+    let carried = days.binary(Minus, field("day")?)?;
+    let hours = interval_of("hour", carried.clone().binary(Multiply, TypedExpr::constant(24i64)?)?)?;
+    let balanced = interval.clone().binary(Plus, interval_of("day", carried)?)?.binary(Minus, hours)?;
+    let has_no_months = is_zero("year")?.binary(And, is_zero("month")?)?;
+    TypedExpr::apply(Operation::Case, vec![has_no_months, balanced, interval])
 }
 
 fn since_midnight(time: TypedExpr) -> Result<TypedExpr> {
