@@ -139,7 +139,24 @@ pub fn narrow_literal(operand: TypedExpr, other: &TypedExpr) -> Result<TypedExpr
 }
 
 /// Casts alternatives, such as the branches of a CASE, to their common type.
-pub fn unify(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+pub fn unify(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    let may_have_months = |it: &&TypedExpr| {
+        matches!(it.storage, DataType::Interval(_))
+            && !has_fixed_length(it)
+            && !it.value().is_some_and(|value| value.is_null())
+    };
+    let fits = |it: &TypedExpr| is_length_of_time(&it.storage) || it.is_days() || it.storage.is_null();
+    match values.iter().find(may_have_months).map(|it| it.storage.clone()) {
+        // A duration would take a month for 30 days.
+        Some(interval) if values.iter().all(fits) => values
+            .into_iter()
+            .map(|it| if it.is_days() { as_duration(it)? } else { it }.cast(&interval))
+            .collect(),
+        _ => unify_by_length(values),
+    }
+}
+
+fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let are_days =
         values.iter().any(TypedExpr::is_days) && values.iter().all(|it| it.is_days() || it.storage.is_null());
     values = match values.iter().any(|value| is_length_of_time(&value.storage)) {
@@ -173,7 +190,7 @@ pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
         DataType::Null => TypedExpr::constant(ScalarValue::Boolean(None)),
         _ => value.comparable(),
     };
-    unify(values)?.into_iter().map(prepare).collect()
+    unify_by_length(values)?.into_iter().map(prepare).collect()
 }
 
 /// A UUID column is 16 bytes of BINARY, which would never equal the 36 bytes of its text. So if one of these values may

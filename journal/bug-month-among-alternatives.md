@@ -1,0 +1,13 @@
+# A month beside a day in a CASE was 30 days
+
+Bug 208, found while checking the fixes for 0.2.1.
+
+**How it showed.** 27 March plus `CASE n WHEN 1 THEN INTERVAL 1 MONTH ELSE INTERVAL 1 DAY END` was 26 April. DuckDB gives 27 April, and Spark refuses the mixture.
+
+**Cause.** If one alternative had a fixed length, all became durations, in which a month is 30 days.
+
+**Fix.** If one alternative may have months, all become intervals. Comparisons still take a month for 30 days.
+
+**Test.** `dates` in `crates/programs/cli/tests/slt`.
+
+**Cost.** Such a value cannot be returned or multiplied, like any other interval that may have months.
