@@ -7,6 +7,7 @@ Bug 208, found while checking the fixes for 0.2.1.
 **Cause.** If one alternative had a fixed length, all became durations, in which a month is 30 days.
 
 **Fix.** If one alternative may have months, all become intervals. Comparisons still take a month for 30 days.
+`greatest` and `least` gave that length too, and now give the interval that has it.
 
 **Test.** `dates` in `crates/programs/cli/tests/slt`.
 

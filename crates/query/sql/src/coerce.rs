@@ -67,6 +67,12 @@ pub fn has_fixed_length(length: &TypedExpr) -> bool {
     }
 }
 
+pub fn may_have_months(length: &TypedExpr) -> bool {
+    matches!(length.storage, DataType::Interval(_))
+        && !has_fixed_length(length)
+        && !length.value().is_some_and(|value| value.is_null())
+}
+
 /// Whether a length of time has days that the session's calendar may make longer or shorter than 24 hours. As in Spark,
 /// every 24 hours of an interval are such a day.
 pub fn has_calendar_days(length: &TypedExpr) -> bool {
@@ -140,13 +146,8 @@ pub fn narrow_literal(operand: TypedExpr, other: &TypedExpr) -> Result<TypedExpr
 
 /// Casts alternatives, such as the branches of a CASE, to their common type.
 pub fn unify(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
-    let may_have_months = |it: &&TypedExpr| {
-        matches!(it.storage, DataType::Interval(_))
-            && !has_fixed_length(it)
-            && !it.value().is_some_and(|value| value.is_null())
-    };
     let fits = |it: &TypedExpr| is_length_of_time(&it.storage) || it.is_days() || it.storage.is_null();
-    match values.iter().find(may_have_months).map(|it| it.storage.clone()) {
+    match values.iter().find(|it| may_have_months(it)).map(|it| it.storage.clone()) {
         // A duration would take a month for 30 days.
         Some(interval) if values.iter().all(fits) => values
             .into_iter()

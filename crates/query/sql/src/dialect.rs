@@ -78,6 +78,16 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
             Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(value.nominal.clone()))
         }
         ("coalesce", [_, ..]) | ("nvl", [_, _]) => coalesce(args),
+        // The lengths only choose among the intervals, since they take a month for 30 days.
+        ("greatest" | "least", _) if args.iter().any(coerce::may_have_months) => {
+            let lengths = coerce::unify_compared(args.clone())?;
+            let chosen = TypedExpr::call(name, lengths.clone())?;
+            let mut operands = Vec::new();
+            for (length, interval) in lengths.into_iter().zip(coerce::unify(args)?) {
+                operands.extend([length.binary(Operator::Eq, chosen.clone())?, interval]);
+            }
+            TypedExpr::apply(Operation::Case, operands)
+        }
         ("greatest" | "least", [_, ..]) => {
             let args = coerce::unify_compared(args)?;
             let nominal = args[0].nominal.clone();
