@@ -67,6 +67,12 @@ pub fn has_fixed_length(length: &TypedExpr) -> bool {
     }
 }
 
+pub fn may_have_months(length: &TypedExpr) -> bool {
+    matches!(length.storage, DataType::Interval(_))
+        && !has_fixed_length(length)
+        && !length.value().is_some_and(|value| value.is_null())
+}
+
 /// Whether a length of time has days that the session's calendar may make longer or shorter than 24 hours. As in Spark,
 /// every 24 hours of an interval are such a day.
 pub fn has_calendar_days(length: &TypedExpr) -> bool {
@@ -139,7 +145,19 @@ pub fn narrow_literal(operand: TypedExpr, other: &TypedExpr) -> Result<TypedExpr
 }
 
 /// Casts alternatives, such as the branches of a CASE, to their common type.
-pub fn unify(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+pub fn unify(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    let fits = |it: &TypedExpr| is_length_of_time(&it.storage) || it.is_days() || it.storage.is_null();
+    match values.iter().find(|it| may_have_months(it)).map(|it| it.storage.clone()) {
+        // A duration would take a month for 30 days.
+        Some(interval) if values.iter().all(fits) => values
+            .into_iter()
+            .map(|it| if it.is_days() { as_duration(it)? } else { it }.cast(&interval))
+            .collect(),
+        _ => unify_by_length(values),
+    }
+}
+
+fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let are_days =
         values.iter().any(TypedExpr::is_days) && values.iter().all(|it| it.is_days() || it.storage.is_null());
     values = match values.iter().any(|value| is_length_of_time(&value.storage)) {
@@ -173,7 +191,7 @@ pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
         DataType::Null => TypedExpr::constant(ScalarValue::Boolean(None)),
         _ => value.comparable(),
     };
-    unify(values)?.into_iter().map(prepare).collect()
+    unify_by_length(values)?.into_iter().map(prepare).collect()
 }
 
 /// A UUID column is 16 bytes of BINARY, which would never equal the 36 bytes of its text. So if one of these values may
