@@ -8,6 +8,8 @@ Bug 208, found while checking the fixes for 0.2.1.
 
 **Fix.** If one alternative may have months, all become intervals. Comparisons still take a month for 30 days.
 `greatest` and `least` gave that length too, and now give the interval that has it.
+At first a difference of instants beside a month had its hours carried to days, so `a + least(b - a, INTERVAL 1 MONTH)` was an hour off across a change of
+the clocks (bug 209). It now stays elapsed time, also in a sum with an interval.
 
 **Test.** `dates` in `crates/programs/cli/tests/slt`.
 

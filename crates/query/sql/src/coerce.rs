@@ -4,6 +4,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
+use crate::operators::carry_days;
 use crate::rules::{self, Digits, Parameter};
 use crate::time_zone::{self, instant};
 use crate::typed::{CALENDAR_DURATION, DURATION, TypedExpr};
@@ -83,6 +84,11 @@ pub fn has_calendar_days(length: &TypedExpr) -> bool {
         }
 }
 
+/// Whether a length of time is elapsed time, in a session where that differs from days of the calendar.
+pub fn is_elapsed(length: &TypedExpr) -> bool {
+    !time_zone::is_utc() && matches!(length.nominal, DataType::Duration(_)) && !has_calendar_days(length)
+}
+
 /// Gives a duration the nominal type [`CALENDAR_DURATION`] if it was made from such days.
 pub fn with_calendar_days(duration: TypedExpr, has_days: bool) -> TypedExpr {
     if has_days { duration.with_nominal(CALENDAR_DURATION) } else { duration }
@@ -149,12 +155,21 @@ pub fn unify(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let fits = |it: &TypedExpr| is_length_of_time(&it.storage) || it.is_days() || it.storage.is_null();
     match values.iter().find(|it| may_have_months(it)).map(|it| it.storage.clone()) {
         // A duration would take a month for 30 days.
-        Some(interval) if values.iter().all(fits) => values
-            .into_iter()
-            .map(|it| if it.is_days() { as_duration(it)? } else { it }.cast(&interval))
-            .collect(),
+        Some(interval) if values.iter().all(fits) => unify_as_intervals(values, &interval),
         _ => unify_by_length(values),
     }
+}
+
+/// The hours of elapsed time must not become days later on. So beside it, the days of the others are carried now.
+fn unify_as_intervals(values: Vec<TypedExpr>, interval: &DataType) -> Result<Vec<TypedExpr>> {
+    let has_elapsed = values.iter().any(is_elapsed);
+    let convert = |value: TypedExpr| {
+        let is_carried = has_elapsed && !is_elapsed(&value);
+        let value = if value.is_days() { as_duration(value)? } else { value }.cast(interval)?;
+        let value = if is_carried { carry_days(value)? } else { value };
+        Ok(if has_elapsed { value.with_nominal(DURATION) } else { value })
+    };
+    values.into_iter().map(convert).collect()
 }
 
 fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {

@@ -82,11 +82,13 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
         ("greatest" | "least", _) if args.iter().any(coerce::may_have_months) => {
             let lengths = coerce::unify_compared(args.clone())?;
             let chosen = TypedExpr::call(name, lengths.clone())?;
+            let intervals = coerce::unify(args)?;
+            let nominal = intervals[0].nominal.clone();
             let mut operands = Vec::new();
-            for (length, interval) in lengths.into_iter().zip(coerce::unify(args)?) {
+            for (length, interval) in lengths.into_iter().zip(intervals) {
                 operands.extend([length.binary(Operator::Eq, chosen.clone())?, interval]);
             }
-            TypedExpr::apply(Operation::Case, operands)
+            Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(nominal))
         }
         ("greatest" | "least", [_, ..]) => {
             let args = coerce::unify_compared(args)?;

@@ -271,6 +271,11 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
         (_, Divide, _) if has_fixed_length(&left) && has_fixed_length(&right) => {
             binary(microseconds(left)?, Divide, microseconds(right)?)
         }
+        (Interval(_) | Duration(_), Plus | Minus, Interval(_) | Duration(_))
+            if coerce::is_elapsed(&left) || coerce::is_elapsed(&right) =>
+        {
+            Ok(with_datafusion_coercion(left, operator, right)?.with_nominal(DURATION))
+        }
         _ => with_datafusion_coercion(left, operator, right),
     }
 }
@@ -305,16 +310,17 @@ pub fn with_balanced_days(length: TypedExpr) -> Result<TypedExpr> {
     TypedExpr::constant(ScalarValue::new_interval_mdn(0, days, (total % per_day) as i64))
 }
 
-/// Whether an interval differs from row to row. A count of one unit does not qualify, since its hours are elapsed time.
+/// Whether an interval differs from row to row. One whose hours are elapsed time does not qualify, such as a count of one unit.
 fn is_computed_interval(length: &TypedExpr) -> bool {
     length.storage == DataType::Interval(IntervalUnit::MonthDayNano)
         && length.value().is_none()
+        && length.nominal != DURATION
         && !matches!(&length.scalar, ScalarExpr::Apply(Operation::Call(name), _) if name == kernels::INTERVAL_OF.name())
 }
 
 /// Does for each row what [`with_balanced_days`] does for a constant. Arrow adds intervals field by field, so it takes
 /// twice 12 hours for no day, and a day less 2 hours for one.
-fn carry_days(interval: TypedExpr) -> Result<TypedExpr> {
+pub fn carry_days(interval: TypedExpr) -> Result<TypedExpr> {
     let field = |name: &str| {
         TypedExpr::call("date_part", vec![TypedExpr::constant(name)?, interval.clone()])?
             .cast(&DataType::Int64)
