@@ -16,8 +16,30 @@ went on, it exited with 0 on seeing the other's `_SUCCESS`. If the other had not
 **A request that had been sent could still add a file** (bug 140). No check in the sender can prevent that, so the next owner does. Every file, now also
 `_SUCCESS`, is a multipart upload that starts before a check of `_STARTED`. An export to a folder without `_STARTED` first lists the open uploads and
 aborts those with Tidewater's names. That costs up to five more requests, and needs the permissions `ListBucketMultipartUploads` and
-`AbortMultipartUpload`. Without them the export goes on unprotected, as it did before, which is a known issue. The tests are
+`AbortMultipartUpload`. Without them the export goes on, as described below. The tests are
 the cases of bug 140 in `tools/reproductions/output.py`, because the S3 server of the other suites cannot list uploads.
 
 **That listing failed every export to a public bucket.** It was always signed, and with `AWS_SKIP_SIGNATURE` there are no credentials to sign with. It is now sent
 unsigned, as the other requests are. The test is `an_export_to_a_public_bucket_needs_no_credentials` in `tools/reproductions/output.py`.
+
+**Without those permissions, the late file stayed and was read.** Two things now limit that.
+
+- An export that did not finish its folder itself deletes its own files if `_STARTED` names another job, or `_SUCCESS` lists others. No other job can
+  have their names: a job's file ids are random, and the hash that names rows from the client now includes the job in S3. Every export of a cluster table
+  has the same names, so such an export deletes nothing.
+- A query refuses a file with an export's name that its folder's `_SUCCESS` does not list. Skipping it would lose the rows of a file that was moved there on
+  purpose. An empty marker refuses nothing, because Spark leaves one when it appends.
+
+That costs a query one request for each export that it reads, and an export that fails or is overtaken up to three, besides the deletions. A folder into which
+files of another export were moved is refused until its `_STARTED` is removed. A deletion can stall too. If the folder is removed a second time meanwhile,
+and the *first* job's result is exported there again with the same file names, that export loses that file.
+
+**Still open:** other readers see the file until it is deleted, and for good if its client has ended. Only the store can stop a request that has been sent.
+
+| Considered | Why it was not done |
+|---|---|
+| Refusing a client that may not list uploads | It refuses exports that 0.2.0 allowed |
+| Aborting by the ids in `_STARTED` | They are removed with the folder, and a client may have no right to write outside it |
+| Completing with `If-None-Match` | The condition is on the file's own key, which is free in the new folder |
+| Completing with `If-Match` on an empty placeholder | The placeholder can arrive late itself, and a retry by 0.2.0 would take it for the finished file |
+| Uploading to a hidden name in the folder, and copying from there | A late copy would fail, as its source is removed with the folder. But every byte is copied, a single copy ends at 5 GB, every export needs the right to delete, and a late hidden file still reaches a glob. It has not been built |

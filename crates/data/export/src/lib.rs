@@ -94,6 +94,7 @@ impl ExportTask {
         self.files.iter().map(|file| file.size).sum()
     }
 
+    /// See [`tidewater_datasource::is_exported_file_name`].
     fn file_name(&self) -> String {
         format!("part-{:06}-{}.parquet", self.index, self.id)
     }
@@ -144,14 +145,6 @@ pub fn run_encoded(task: &[u8], context: &ExportContext) -> Result<Vec<u8>, Task
 
 pub fn encode_outcome(outcome: &ExportOutcome) -> Vec<u8> {
     format::encode_oldest(outcome)
-}
-
-/// Returns whether a file's name is one that an export writes. Spark's names start with `part-` too.
-pub fn is_exported_file_name(name: &str) -> bool {
-    let stem = name.strip_prefix("part-").and_then(|name| name.strip_suffix(".parquet"));
-    let is_index = |text: &str| text.len() >= 6 && text.bytes().all(|byte| byte.is_ascii_digit());
-    let is_id = |text: &str| text.parse::<FileId>().is_ok_and(|id| id.to_string() == text);
-    stem.and_then(|stem| stem.split_once('-')).is_some_and(|(index, id)| is_index(index) && is_id(id))
 }
 
 #[test]

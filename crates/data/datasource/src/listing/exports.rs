@@ -1,14 +1,16 @@
 //! Refuses the files of an unfinished export to S3: one whose root has `_STARTED`, and no `_SUCCESS`.
 //!
 //! The nearest `_STARTED` above a file decides, so a finished export stays readable inside an unfinished one.
+//! A finished export is refused if it has a file of another, which a stalled client can leave there.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tidewater_s3::{FolderListing, ListedObject, S3Error, S3ErrorKind, S3Url};
 use tidewater_types::Failure;
 
-use super::names::{STARTED_MARKER, SUCCESS_MARKER};
+use super::names::{STARTED_MARKER, SUCCESS_MARKER, exported_paths, is_exported_path};
 use super::objects::folders_of;
+use crate::parallel::parallel_map_with;
 
 /// The roots of the exports that a listing may reach into, and whether each has finished.
 #[derive(Default)]
@@ -35,10 +37,7 @@ impl ExportRoots {
             if let Some(children) = all_children {
                 return Ok(children.names.iter().any(|child| child == name));
             }
-            let location = url.to_string();
-            let bucket = location.strip_suffix(url.key()).expect("a location ends in its key");
-            let marker = S3Url::parse(&format!("{bucket}{folder}"))?.expect("it is in S3").join(name);
-            match marker.head() {
+            match marker_at(url, folder, name)?.head() {
                 Err(error) if error.kind == S3ErrorKind::Unavailable => Err(error.into_client_failure()),
                 found => Ok(found.is_ok()),
             }
@@ -68,6 +67,7 @@ impl ExportRoots {
             ))
         };
         let mut unconfirmed = HashSet::new();
+        let mut exported = BTreeMap::<_, Vec<_>>::new();
         for ListedObject { url: part, .. } in matched {
             let Some((root, &is_finished)) = self.root_of(part) else { continue };
             if !is_finished {
@@ -77,7 +77,15 @@ impl ExportRoots {
             if root.len() < prefix.len() || &part.key()[root.len()..] < SUCCESS_MARKER {
                 unconfirmed.insert(root);
             }
+            if is_exported_path(&part.key()[root.len()..]) {
+                exported.entry(root).or_default().push(part);
+            }
         }
+        parallel_map_with(
+            &Vec::from_iter(exported),
+            || (),
+            |(root, parts), ()| check_listed(url, root, parts),
+        )?;
         if unconfirmed.is_empty() {
             return Ok(());
         }
@@ -91,4 +99,29 @@ impl ExportRoots {
     fn root_of(&self, part: &S3Url) -> Option<(&String, &bool)> {
         folders_of(part.key()).filter_map(|folder| self.0.get_key_value(folder)).last()
     }
+}
+
+/// Refuses a part that the export at `root` does not list. A marker that the credentials may not read refuses nothing.
+fn check_listed(url: &S3Url, root: &str, parts: &[&S3Url]) -> Result<(), Failure> {
+    // A root that is no valid location cannot have been written by an export.
+    let Ok(marker) = marker_at(url, root, SUCCESS_MARKER) else { return Ok(()) };
+    let text = match marker.read_version() {
+        Ok((text, _)) => text,
+        Err(error) if error.kind == S3ErrorKind::Unavailable => return Err(error.into_client_failure()),
+        Err(_) => return Ok(()),
+    };
+    let Some(paths) = exported_paths(&text) else { return Ok(()) };
+    parts.iter().find(|part| !paths.contains(&part.key()[root.len()..])).map_or(Ok(()), |part| {
+        Err(Failure::invalid(format!(
+            "{part} is not listed in {marker}, so another export may have left it there: remove the file, or remove \
+             {STARTED_MARKER} if it belongs there"
+        )))
+    })
+}
+
+/// The location of a marker in a folder of the bucket of `url`.
+fn marker_at(url: &S3Url, folder: &str, name: &str) -> Result<S3Url, Failure> {
+    let location = url.to_string();
+    let bucket = location.strip_suffix(url.key()).expect("a location ends in its key");
+    Ok(S3Url::parse(&format!("{bucket}{folder}"))?.expect("it is in S3").join(name))
 }

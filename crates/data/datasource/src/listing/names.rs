@@ -1,8 +1,10 @@
 //! What the name of a file says about it: whether it is hidden, and which format it has.
 
+use std::collections::HashSet;
+
 use glob::{MatchOptions, Pattern};
 use tidewater_parquet::MAGIC;
-use tidewater_types::{Failure, InputFile, InputFormat};
+use tidewater_types::{Failure, FileId, InputFile, InputFormat};
 
 /// In S3, an export writes this marker before its files, and [`SUCCESS_MARKER`] after them.
 pub const STARTED_MARKER: &str = "_STARTED";
@@ -19,6 +21,26 @@ pub(super) struct ListedFile {
     pub file: InputFile,
     /// The path as it was given or found, without the working folder.
     pub path: String,
+}
+
+/// Returns whether a file's name is one that an export writes. Spark's names start with `part-` too.
+pub fn is_exported_file_name(name: &str) -> bool {
+    let stem = name.strip_prefix("part-").and_then(|name| name.strip_suffix(".parquet"));
+    let is_index = |text: &str| text.len() >= 6 && text.bytes().all(|byte| byte.is_ascii_digit());
+    let is_id = |text: &str| text.parse::<FileId>().is_ok_and(|id| id.to_string() == text);
+    stem.and_then(|stem| stem.split_once('-')).is_some_and(|(index, id)| is_index(index) && is_id(id))
+}
+
+/// Returns whether an export can have written a file at this path within its folder.
+pub fn is_exported_path(path: &str) -> bool {
+    let mut names = path.rsplit('/');
+    names.next().is_some_and(is_exported_file_name) && names.all(|folder| folder.contains('='))
+}
+
+/// Returns the paths that an export has listed in [`SUCCESS_MARKER`]. Spark replaces the marker when it appends to a
+/// folder, usually with an empty one, so that is no list.
+pub fn exported_paths(marker: &str) -> Option<HashSet<&str>> {
+    (!marker.is_empty() && marker.lines().all(is_exported_path)).then(|| marker.lines().collect())
 }
 
 /// As in Spark, the folder of a column whose name starts with `_` is not hidden.
