@@ -22,22 +22,19 @@ the cases of bug 140 in `tools/reproductions/output.py`, because the S3 server o
 **That listing failed every export to a public bucket.** It was always signed, and with `AWS_SKIP_SIGNATURE` there are no credentials to sign with. It is now sent
 unsigned, as the other requests are. The test is `an_export_to_a_public_bucket_needs_no_credentials` in `tools/reproductions/output.py`.
 
-**Without those permissions, the late file stayed and was read.** Two things now limit that.
+**Without those permissions, the late file was read.** A query now refuses a file with an export's name that its folder's `_SUCCESS` does not list.
+Skipping it would lose the rows of a file that was moved there on purpose. Only a marker that an export wrote in place counts, which is known by the ETag
+of a multipart upload: copying several exports into one folder leaves the last one's list, and Spark leaves an empty marker when it appends.
 
-- An export that did not finish its folder itself deletes its own files if `_STARTED` names another job, or `_SUCCESS` lists others. No other job can
-  have their names: a job's file ids are random, and the hash that names rows from the client now includes the job in S3. Every export of a cluster table
-  has the same names, so such an export deletes nothing.
-- A query refuses a file with an export's name that its folder's `_SUCCESS` does not list. Skipping it would lose the rows of a file that was moved there on
-  purpose. An empty marker refuses nothing, because Spark leaves one when it appends.
+That costs a query one request for each export that it reads. An export's folder into which files of another were moved without their marker is refused
+until its `_STARTED` is removed, and so is a copy in a store that gives copies such an ETag.
 
-That costs a query one request for each export that it reads, and an export that fails or is overtaken up to three, besides the deletions. A folder into which
-files of another export were moved is refused until its `_STARTED` is removed. A deletion can stall too. If the folder is removed a second time meanwhile,
-and the *first* job's result is exported there again with the same file names, that export loses that file.
-
-**Still open:** other readers see the file until it is deleted, and for good if its client has ended. Only the store can stop a request that has been sent.
+**Still open:** the file stays, and other readers see it. So does Tidewater if the result has no files, or its marker does not count.
+Only the store can stop a request that has been sent.
 
 | Considered | Why it was not done |
 |---|---|
+| Having the stalled export delete its late file | It was built, and lost data. The deletion can stall too, and then removes the file of a retry that has finished the folder. `If-Match` does not help, as the same bytes have the same ETag. The case is `a_stalled_export_deletes_no_file_of_its_own_retry` |
 | Refusing a client that may not list uploads | It refuses exports that 0.2.0 allowed |
 | Aborting by the ids in `_STARTED` | They are removed with the folder, and a client may have no right to write outside it |
 | Completing with `If-None-Match` | The condition is on the file's own key, which is free in the new folder |

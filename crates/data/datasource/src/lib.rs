@@ -38,8 +38,8 @@ mod text;
 pub use allowed_paths::AllowedPaths;
 pub use deletes::{EqualityDeletes, RowDeletes};
 pub use listing::{
-    STARTED_MARKER, SUCCESS_MARKER, exported_paths, is_catalog_data_file, is_exported_file_name,
-    is_exported_path, table_format_at,
+    STARTED_MARKER, SUCCESS_MARKER, is_catalog_data_file, is_exported_file_name, is_exported_path,
+    table_format_at,
 };
 pub use open::{PathOpener, modified_ns};
 pub use parallel::parallel_map_with;

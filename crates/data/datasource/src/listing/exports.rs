@@ -106,9 +106,11 @@ fn check_listed(url: &S3Url, root: &str, parts: &[&S3Url]) -> Result<(), Failure
     // A root that is no valid location cannot have been written by an export.
     let Ok(marker) = marker_at(url, root, SUCCESS_MARKER) else { return Ok(()) };
     let text = match marker.read_version() {
-        Ok((text, _)) => text,
+        // An export writes its marker as a multipart upload, whose ETag ends in `-` and the number of parts. Any other
+        // marker is an older release's or a copy, and copying several exports into one folder leaves only the last list.
+        Ok((text, etag)) if etag.contains('-') => text,
         Err(error) if error.kind == S3ErrorKind::Unavailable => return Err(error.into_client_failure()),
-        Err(_) => return Ok(()),
+        _ => return Ok(()),
     };
     let Some(paths) = exported_paths(&text) else { return Ok(()) };
     parts.iter().find(|part| !paths.contains(&part.key()[root.len()..])).map_or(Ok(()), |part| {

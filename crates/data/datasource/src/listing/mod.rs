@@ -18,9 +18,7 @@ use arrow::datatypes::Field;
 use tidewater_s3::S3Url;
 use tidewater_types::{Failure, InputFile, InputFormat};
 
-pub use self::names::{
-    STARTED_MARKER, SUCCESS_MARKER, exported_paths, is_exported_file_name, is_exported_path,
-};
+pub use self::names::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
 pub use self::table_format::{is_catalog_data_file, table_format_at};
 use crate::spec::TableSpec;
 use crate::{AllowedPaths, partition_columns};

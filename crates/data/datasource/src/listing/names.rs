@@ -39,7 +39,7 @@ pub fn is_exported_path(path: &str) -> bool {
 
 /// Returns the paths that an export has listed in [`SUCCESS_MARKER`]. Spark replaces the marker when it appends to a
 /// folder, usually with an empty one, so that is no list.
-pub fn exported_paths(marker: &str) -> Option<HashSet<&str>> {
+pub(super) fn exported_paths(marker: &str) -> Option<HashSet<&str>> {
     (!marker.is_empty() && marker.lines().all(is_exported_path)).then(|| marker.lines().collect())
 }
 

@@ -41,7 +41,7 @@ impl FileOutput {
     /// Stages the result and publishes it. Returns its files.
     pub async fn write(
         self,
-        mut result: ExportSources,
+        result: ExportSources,
         layout: &OutputLayout,
         dispatcher: &ExportDispatcher<'_>,
         progress: &dyn Fn(ByteCount),
@@ -56,8 +56,6 @@ impl FileOutput {
             Staging::Folder(folder) => StagingArea::Folder(folder.path().into()),
             Staging::S3(folder) => StagingArea::S3(folder.url().to_string()),
         };
-        let has_own_names =
-            matches!(&staging, Staging::S3(folder) if result.reserve_names(folder.owner_name()));
         let columns = layout.partition_fields();
         let (files, outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
         if let (StagingArea::Folder(folder), Ok(())) = (area, &outcome) {
@@ -72,7 +70,7 @@ impl FileOutput {
                 }
                 Staging::S3(folder) => {
                     outcome.inspect_err(|_| folder.abort(&files))?;
-                    record.publish(|| folder.commit(&files, has_own_names))?
+                    record.publish(|| folder.commit(&files))?
                 }
             }
             Ok(files)

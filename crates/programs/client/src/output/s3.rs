@@ -11,13 +11,11 @@
 //! A file's name determines its rows, so every step is idempotent. An owner that was killed at any point starts again
 //! from the first step. The attempts of a request may have different results, so a [`Fence`] guards their last two steps.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::thread;
 
 use tidewater_control::protocol::RequestFingerprint;
-use tidewater_datasource::{
-    STARTED_MARKER, SUCCESS_MARKER, exported_paths, is_exported_file_name, is_exported_path,
-};
+use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
 use tidewater_export::{StagedData, StagedFile};
 use tidewater_s3::{ListedObject, S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{Failure, FailureKind};
@@ -58,10 +56,6 @@ impl S3Folder {
 
     pub fn url(&self) -> &S3Url {
         &self.folder
-    }
-
-    pub fn owner_name(&self) -> &str {
-        &self.owner.name
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
@@ -122,31 +116,21 @@ impl S3Folder {
         format!("{}\n{}", self.owner.name, request.unwrap_or_default())
     }
 
-    /// Publishes the files, which are in the order of their paths. `has_own_names` says that no other job can
-    /// have a file at any of them.
-    pub fn commit(&self, files: &[StagedFile], has_own_names: bool) -> Result<()> {
+    /// Publishes the files, which are in the order of their paths.
+    pub fn commit(&self, files: &[StagedFile]) -> Result<()> {
         let wanted: BTreeSet<String> = files.iter().map(|file| file.path.clone()).collect();
         let paths: String = wanted.iter().map(|path| format!("{path}\n")).collect();
         // Without a request id, all attempts export one stored result.
         let fence = self.owner.digests().map(|_| Fence::new(&self.folder, self.started_header(), &paths));
-        let take_back = || {
-            if has_own_names {
-                let _ = self.remove_late_files(&wanted);
-            }
-        };
         let outcome =
             self.complete_files(files, &wanted, fence.as_ref()).and_then(|is_finished| match is_finished {
-                true => {
-                    take_back();
-                    Ok(())
-                }
+                true => Ok(()),
                 false => self.create_success_marker(&paths, fence.as_ref()),
             });
         if outcome.is_ok() {
             return outcome;
         }
         self.abort(files);
-        take_back();
         // The attempt that has overtaken this one may have finished the folder.
         let is_finished = || self.folder.join(SUCCESS_MARKER).head().is_ok() && self.check_claim().is_ok();
         if fence.is_some() && is_finished() { Ok(()) } else { outcome }
@@ -184,26 +168,6 @@ impl S3Folder {
             return Err(self.changed_by_others());
         }
         Ok(false)
-    }
-
-    /// Deletes those of the owner's files that arrived after the folder was removed and claimed again. The next export
-    /// can prevent that only if it may list and abort uploads.
-    fn remove_late_files(&self, own: &BTreeSet<String>) -> Result<()> {
-        let started = self.folder.join(STARTED_MARKER).read_version()?.0;
-        let owner = parse_started(&started).0;
-        let existing = self.list()?;
-        let marker = match existing.contains(SUCCESS_MARKER) {
-            true => self.folder.join(SUCCESS_MARKER).read_version()?.0,
-            false => String::new(),
-        };
-        let listed = match exported_paths(&marker) {
-            Some(listed) => listed,
-            // Another attempt of this job may need the files, and so may `table get` of a table that the job saved.
-            None if owner == self.owner.name || !owner.starts_with("job ") => return Ok(()),
-            None => HashSet::new(),
-        };
-        let late = Vec::from_iter(own.intersection(&existing).filter(|path| !listed.contains(path.as_str())));
-        for_each_concurrently(&late, |path| Ok(self.folder.join_path(path)?.delete()?))
     }
 
     fn create_success_marker(&self, paths: &str, fence: Option<&Fence>) -> Result<()> {

@@ -11,7 +11,6 @@ use tidewater_datasource::{ResultWriter, encode_schema};
 use tidewater_export::{ExportTask, Rewrite, StagingArea};
 use tidewater_sys::HashingWriter;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Error, Result, TableSnapshot};
 
@@ -49,18 +48,6 @@ impl OutputLayout {
 pub(super) struct ExportSources {
     pub schema: SchemaRef,
     files: Vec<ExportSource>,
-    origin: Origin,
-}
-
-/// What the ids of a result's files, and so the names of its exported files, have in common with those of others.
-#[derive(Clone, Copy, PartialEq)]
-enum Origin {
-    /// The ids are random, and only one job has them.
-    Job,
-    /// Every export of the table has them.
-    Table,
-    /// The id is a hash of the rows, which any job may have.
-    Spool,
 }
 
 struct ExportSource {
@@ -73,8 +60,7 @@ impl ExportSources {
     pub fn of_snapshot(snapshot: &TableSnapshot) -> Self {
         let files = snapshot.manifest().files.iter().zip(snapshot.source().files);
         let files = files.map(|(stored, file)| ExportSource { id: stored.id, file, rows: stored.rows });
-        let origin = if snapshot.name.is_some() { Origin::Table } else { Origin::Job };
-        Self { schema: snapshot.schema(), files: files.collect(), origin }
+        Self { schema: snapshot.schema(), files: files.collect() }
     }
 
     /// Writes rows to a temporary file, which must be kept until the export has ended.
@@ -97,16 +83,7 @@ impl ExportSources {
         let location = FileLocation::Path { path: spooled.path().to_string_lossy().into(), modified_ns };
         let file = InputFile::new(location, ByteCount(metadata.len()));
         let files = vec![ExportSource { id: FileId(hash), file, rows }];
-        Ok((spooled, Self { schema, files, origin: Origin::Spool }))
-    }
-
-    /// Gives the files names that no other job's export has, and returns whether that is possible.
-    pub fn reserve_names(&mut self, owner: &str) -> bool {
-        if self.origin == Origin::Spool {
-            self.files.iter_mut().for_each(|file| file.id.0 = xxh3_64_with_seed(owner.as_bytes(), file.id.0));
-            self.origin = Origin::Job;
-        }
-        self.origin == Origin::Job
+        Ok((spooled, Self { schema, files }))
     }
 
     pub fn into_tasks(self, layout: &OutputLayout, staging: &StagingArea) -> Vec<ExportTask> {
