@@ -24,15 +24,16 @@ attempts. A false death still costs the worker's runs.
 **How it showed.** Found while checking the fixes for 0.2.1. A leader at 8 Mbit/s declared 41 of 56 workers dead in 15 s, because the rule above acts only after the harm.
 
 **Fix.** A worker that dies does not delay the others. So when a death is due, and most of the workers that are still heard have been a second late within the last 5 s, the leader
-declares no death and transfers its leadership. If that has not worked after 1.5 s, it steps down, which needs no message. Its successor judges the silent workers.
+declares no death and transfers its leadership to a worker that is not late now. If that has not worked after 1.5 s, it steps down, which needs no message. Its successor judges the silent workers.
 No fault of a minority meets that condition, and no rule of consensus changes. Asking other workers whether they hear the suspect was not built, because the question
 and its answer would cross the same link.
 
-**Test.** `a_leader_behind_a_congested_link_gives_way_and_declares_no_live_worker_dead` in `members.rs`, and
+**Test.** `a_leader_behind_a_congested_link_gives_way_and_declares_no_live_worker_dead` and `a_leader_does_not_give_way_to_a_worker_that_has_fallen_silent` in `members.rs`, and
 `a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead` in `tools/reproductions/history_cases.py`.
 
 **Cost.** If most workers are late for another reason just as one dies, the leader changes without need, which restarts the running attempts. The other workers then learn of
-that death as they do when the leader is lost too. No format changes.
+that death after about 4 s. If the transfer fails, as when the successor has died within the last second, they learn of it after an election, which took until 7.2 s
+after the death in a simulated idle cluster. Clients get no answer during the election, and see the worker as down after it. No format changes.
 
 **What remains.** If every link is congested, endless changes of leader would let no long task end. So the fourth leader within 5 min declares deaths as before, as
 `expected_failure_no_live_worker_is_declared_dead_if_one_leader_after_another_is_congested` shows. So does a leader with only a few late connections, which it cannot tell

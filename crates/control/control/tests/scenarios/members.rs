@@ -381,6 +381,24 @@ fn a_leader_behind_a_congested_link_gives_way_and_declares_no_live_worker_dead()
     }
 }
 
+#[test]
+fn a_leader_does_not_give_way_to_a_worker_that_has_fallen_silent() {
+    for (phase, second) in (0..4).flat_map(|phase| (2..5).map(move |second| (phase * 500 * MS, second))) {
+        let mut cluster = TestCluster::new(5);
+        cluster.run_for(SECOND + phase);
+        let leader = cluster.leader().unwrap();
+        let first = (leader + 1) % 5;
+        let id = cluster.id(first);
+        cluster.crash(first);
+        (0..5).for_each(|index| cluster.machines[index].is_paused = index != leader);
+        cluster.run_for(1200 * MS);
+        cluster.machines.iter_mut().for_each(|machine| machine.is_paused = false);
+        cluster.run_for(200 * MS);
+        cluster.crash((leader + second) % 5);
+        cluster.run_until(3600 * MS, |cluster| cluster.machines[leader].known_dead.contains(&id));
+    }
+}
+
 /// This shows what is left of a known bug. See journal/bug-leader-behind-a-bad-link.md.
 #[test]
 fn expected_failure_no_live_worker_is_declared_dead_if_one_leader_after_another_is_congested() {

@@ -31,9 +31,13 @@ pub(in crate::leader) struct Congestion {
 impl Lateness {
     pub fn record(&mut self, delay: Duration, now: Duration) {
         self.delay = delay;
-        if delay >= SUSPICION_TIMEOUT {
+        if self.is_late() {
             self.last_late_at = Some(now);
         }
+    }
+
+    pub fn is_late(self) -> bool {
+        self.delay >= SUSPICION_TIMEOUT
     }
 
     pub fn is_death_due(self) -> bool {

@@ -157,7 +157,10 @@ impl Sessions {
 
     /// Whether a worker could take over as the leader.
     pub fn is_active_voter(&self, worker: WorkerId) -> bool {
-        self.get(worker).is_some_and(|it| it.is_active() && it.votes && !it.lateness.is_death_due())
+        // A death waits for a leader that gives way, so that leader must not lose time on a worker that may be dead too.
+        let is_doubtful =
+            |it: Lateness| it.is_death_due() || (it.is_late() && self.congestion.is_giving_way());
+        self.get(worker).is_some_and(|it| it.is_active() && it.votes && !is_doubtful(it.lateness))
     }
 
     /// Whether a worker is known to run the leader's build. Only such a worker gets tasks, or has its output adopted.
