@@ -13,4 +13,4 @@ The control plane ignores that news for a file that it is deleting.
 
 **Test.** `a_replica_whose_error_has_passed_is_intact_again_and_a_corrupt_one_is_not` in `crates/data/storage/tests/replicas.rs`.
 
-**Cost.** A corrupt replica that cannot be replaced is read again and again, up to its first bad page. A drain still does not wait for a file that no holder can read at that time.
+**Cost.** A corrupt replica that cannot be replaced is read again and again, up to its first bad page. A drain during the error is [another bug](bug-drain-during-a-read-error.md).

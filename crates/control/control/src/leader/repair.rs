@@ -348,7 +348,9 @@ pub(super) fn finish_drains(
     let tables = &cx.catalog.tables;
     let may_leave = |&(worker, since): &(WorkerId, CatalogVersion)| {
         let is_missed = |(_, table, file): (FileRef, &TableVersion, &TableFile)| {
-            file.is_held_by(worker) && !is_lost(sessions, file) && {
+            // A read error may pass, so a file that seems lost must keep a holder.
+            let keeps_a_holder = || file.holders().any(|holder| !members.is_draining(holder));
+            file.is_held_by(worker) && !(is_lost(sessions, file) && keeps_a_holder()) && {
                 let health = ReplicaHealth::of(cx, sessions, placement, table, file);
                 let confirmed =
                     health.intact.iter().filter(|&&it| sessions.has_confirmed_replica(it, file.id));

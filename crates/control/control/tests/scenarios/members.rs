@@ -213,6 +213,30 @@ fn a_drain_does_not_wait_for_a_file_whose_every_copy_is_corrupt() {
 }
 
 #[test]
+fn the_last_holders_of_an_unreadable_file_stay_until_it_has_been_copied() {
+    let mut cluster = TestCluster::new(6);
+    let table = cluster.put("scans", 1);
+    let file = &table.files[0];
+    let holders: Vec<_> = file.holders.iter().map(|&holder| cluster.index_of(holder)).collect();
+    for &index in &holders {
+        cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
+        cluster.inject(index, tidewater_control::ControlEvent::FileCorrupted(file.id));
+    }
+    for &holder in &file.holders {
+        assert_eq!(cluster.request(ClientRequest::Drain(holder)), ClientReply::Done);
+    }
+    cluster.run_for(60 * SECOND);
+    let last =
+        *holders.iter().find(|&&index| cluster.machines[index].removed.is_none()).expect("all have left");
+
+    cluster.machines[last].disk.files.get_mut(&file.id).unwrap().1 = true;
+    cluster.restart(last);
+    cluster
+        .run_until(60 * SECOND, |cluster| holders.iter().all(|&at| cluster.machines[at].removed.is_some()));
+    assert!(cluster.is_fully_replicated(&table));
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut cluster = TestCluster::new(1);
     assert!(matches!(cluster.request(ClientRequest::Drain(cluster.id(0))), ClientReply::Refused(_)));
