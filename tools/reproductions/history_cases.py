@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
-from harness import Cluster, case, expect, main, ok, options, sh, tidewater
+from harness import Cluster, case, expect, main, ok, options, sh, tidewater, wait
 from scans import ROLLUP, write_file
 
 
@@ -256,6 +256,37 @@ def a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead(folder):
             time.sleep(0.2)
             deaths = (folder / f"n{leader}.log").read_text().count("declared dead")
     expect(not deaths, f"only the leader's link was slow, and it declared {deaths} of the other workers dead")
+
+
+@case
+def a_read_tries_a_living_holder_that_is_shown_as_down(folder):
+    """A client reads a table from a holder that it can reach, although that holder is cut off from the leader.
+
+    See journal/bug-read-skipped-a-living-holder.md.
+    """
+    (folder / "rows.csv").write_text("k,n\n1,10\n2,20\n")
+    with Cluster(folder, 7) as cluster:
+        cluster.start()
+        cluster.ready()
+        leader = cluster.leader()
+
+        def files(n):
+            return {path.name for path in (cluster.data(n) / "files").rglob("*") if path.is_file()}
+
+        for table in (f"rows{n}" for n in range(40)):
+            before = [files(n) for n in range(7)]
+            ok(cluster.call("table", "put", table, folder / "rows.csv"))
+            holders = [n for n in range(7) if files(n) - before[n]]
+            if len(holders) == 3 and leader not in holders:
+                break
+        else:
+            raise RuntimeError("the leader holds a replica of every table")
+        lost, *living = holders
+        cluster.block([link for n in living for link in ((n, leader), (leader, n))])
+        wait(lambda: all(cluster.status().get(n, {}).get("state") == "down" for n in living), "two deaths")
+        cluster.kill(lost)
+        done = cluster.call("run", f"SELECT * FROM {table}", "--format", "csv")
+        expect(done.returncode == 0, f"the client can reach two holders, and exited with {done.returncode}: {done.stderr.strip()}")
 
 
 @case
