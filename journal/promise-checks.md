@@ -220,3 +220,28 @@ Seeds 270506, 270517 and 270518 ran them on `bdc434ae`. They found bugs 93 to 95
 - `full-catalog` waited out a new leader's leases, which hid bug 142. It no longer does.
 - `unequal-cores` finds bug 114 with the default `--rows`, and not with 200,000.
 - Bugs 96, 98, 107 to 110, 113 and 118, and those of single statements or formats, have no episode.
+
+## 2027-01-02: `d3d661b3`, with the fixes of bugs 142 to 144 and others
+
+Every worker had 64 MiB and one core. Five runs shared the machine with other work, so its load was as high as 341, and it stalled for 2 s in all. Each seed ran once.
+**No data was lost, no answer was wrong, nothing hung, and no worker exceeded its cap.** The longest call took 64 s.
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 270701 | 5 | No | A third of the episodes, once each | 2,611 | 844 | 916 | 34 | 61.8 | B4, 4.2 |
+| 270702 | 5 | No | The second third | 3,559 | 1,169 | 1,279 | 45 | 57.4 | None |
+| 270703 | 5 | No | The last third | 3,126 | 989 | 955 | 37 | 57.7 | None |
+| 270704 | 15 | Yes | `--seconds 480` | 5,355 | 1,985 | 1,825 | 94 | 58.5 | B4, 4.2 |
+| 270705 | 5 | No | `--old` with `bdc434ae`, then `storm` | 2,576 | 794 | 939 | 60 | 55.6 | 4.1 |
+| 270706 | 3 | No | `--seconds 300` | 2,453 | 805 | 912 | 20 | 55.5 | B4, 4.2 |
+
+The episodes were divided among three seeds for lack of time. Together those met every one but `upgrade`, whose stand-in release was not built. The timed runs did not meet every episode.
+`--plant` found all 26 planted errors in the history of 270701.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 270701, 270704, 270706 | 137 |
+| A read failed although one holder was alive and reachable, because a leader had just declared it dead. 0.2.0 does the same | 270705 | [174](bug-read-skipped-a-living-holder.md), which is new |
+
+The save that ends `full-catalog` succeeded (bug 142), and no job was refused for a full queue (143). Promise 4.4 held in all 736 checks. A leader gave way four times (144),
+each time while it was itself cut off or deaf. No episode has slow disks (108), passing read errors (220), or a queue that is filled by clients that give up (143).
