@@ -58,6 +58,8 @@ pub enum ControlEvent {
         file: FileId,
         owner: JobId,
     },
+    /// A stored file could not be read, for a reason that may pass. It is treated as corrupt, but a drain waits for it.
+    FileUnreadable(FileId),
     /// A stored file has failed its checksums. It stays until it is fetched again or deleted.
     FileCorrupted(FileId),
     /// A file has been deleted, or has been found missing.

@@ -105,7 +105,8 @@ impl ControlPlane {
                 self.worker.attempt_ended(cx, job, attempt, result)
             }
             ControlEvent::FileStored { file, owner } => self.worker.reconciler.stored(file, owner),
-            ControlEvent::FileCorrupted(file) => self.worker.reconciler.damaged(file),
+            ControlEvent::FileUnreadable(file) => self.worker.reconciler.damaged(file),
+            ControlEvent::FileCorrupted(file) => self.worker.reconciler.corrupted(file),
             ControlEvent::FileDeleted(file) => self.worker.reconciler.gone(file),
             ControlEvent::FetchEnded(file) => self.worker.reconciler.fetch_ended(cx, file),
             ControlEvent::CrashNoteFound { note, cause, in_data_thread } => {

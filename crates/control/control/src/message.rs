@@ -216,6 +216,9 @@ pub(crate) enum WorkerEvent {
     /// The peers of a [`WorkerCommand::CheckLinks`] that did not answer.
     #[serde(serialize_with = "Since::<11>::variant")]
     SilentPeers(Vec<WorkerId>),
+    /// Those of a draining worker's missing replicas that are corrupt or gone, and not merely unreadable. They are sorted.
+    #[serde(serialize_with = "Since::<11>::variant")]
+    LostReplicas(Vec<FileId>),
 }
 
 /// A worker's disk and memory, as last measured.

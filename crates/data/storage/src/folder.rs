@@ -37,14 +37,18 @@ pub struct ReplicaStatus {
     pub meta: ReplicaMeta,
     /// A damaged replica is still served, because its valid pages may exist nowhere else.
     pub is_damaged: bool,
+    /// Whether the damage is known to be in its bytes. Any other error may pass.
+    pub is_corrupt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplicaEvent {
     /// A valid replica has been fsynced on this worker.
     Stored(ReplicaMeta),
-    /// A replica was found to be corrupt or missing.
+    /// A replica could not be read.
     Damaged(FileId),
+    /// A damaged replica has failed a checksum, or is too short.
+    Corrupt(FileId),
     Deleted(FileId),
 }
 
@@ -85,7 +89,7 @@ impl ReplicaFolder {
                     let message = format!("it holds table files of two clusters, {first} and {cluster}");
                     return Err(io::Error::other(message));
                 }
-                inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false });
+                inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false, is_corrupt: false });
             }
         }
         // The last process may have died between a rename and its fsync.
@@ -160,7 +164,7 @@ impl ReplicaFolder {
     pub fn record_intact(&self, id: FileId) {
         let mut inventory = self.inventory.lock();
         if let Some(replica) = inventory.get_mut(&id).filter(|replica| replica.is_damaged) {
-            replica.is_damaged = false;
+            (replica.is_damaged, replica.is_corrupt) = (false, false);
             tracing::info!(file = %id, "a replica that could not be read is intact after all");
             (self.on_change)(ReplicaEvent::Stored(replica.meta));
         }
@@ -176,6 +180,12 @@ impl ReplicaFolder {
             self.is_suspect.store(true, Ordering::Relaxed);
             tracing::warn!(file = %id, %error, "a replica is damaged");
             (self.on_change)(ReplicaEvent::Damaged(id));
+        }
+        if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+            && let Some(replica) = inventory.get_mut(&id).filter(|replica| !replica.is_corrupt)
+        {
+            replica.is_corrupt = true;
+            (self.on_change)(ReplicaEvent::Corrupt(id));
         }
     }
 }
@@ -209,7 +219,7 @@ impl TempReplica {
         fs::rename(&self.path, &path)?;
         sync_folder(&self.replicas.folder)?;
         let mut inventory = self.replicas.inventory.lock();
-        inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false });
+        inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false, is_corrupt: false });
         (self.replicas.on_change)(ReplicaEvent::Stored(meta));
         Ok(())
     }

@@ -409,6 +409,7 @@ fn a_replica_whose_error_has_passed_is_intact_again_and_a_corrupt_one_is_not() {
     fs::rename(&folder, &elsewhere).unwrap();
     cluster.runtime.block_on(store.scrub_once());
     assert_eq!(cluster.damage.try_iter().count(), 2);
+    assert!(store.inventory().iter().all(|status| !status.is_corrupt));
     fs::rename(&elsewhere, &folder).unwrap();
 
     let scrubbed = store.clone();
@@ -421,4 +422,5 @@ fn a_replica_whose_error_has_passed_is_intact_again_and_a_corrupt_one_is_not() {
     }
     cluster.runtime.block_on(store.recheck_damaged());
     assert!(is_damaged(corrupt.id));
+    assert!(store.inventory().iter().all(|status| status.is_corrupt == (status.meta.id == corrupt.id)));
 }

@@ -347,6 +347,7 @@ impl Leader {
             WorkerEvent::UnlistedReplicas(files) => self.repair.set_unlisted(worker, files),
             WorkerEvent::SilentPeers(peers) => self.jobs.link_check.record(worker, peers),
             WorkerEvent::Crashed(report) => self.jobs.crash_reports.add(cx, worker, report),
+            WorkerEvent::LostReplicas(files) => self.sessions.set_lost(worker, files),
             WorkerEvent::MissingReplicas(files) => {
                 self.sessions.set_missing(worker, files);
                 self.repair.mark_dirty();

@@ -348,9 +348,10 @@ pub(super) fn finish_drains(
     let tables = &cx.catalog.tables;
     let may_leave = |&(worker, since): &(WorkerId, CatalogVersion)| {
         let is_missed = |(_, table, file): (FileRef, &TableVersion, &TableFile)| {
-            // A read error may pass, so a file that seems lost must keep a holder.
+            // A read error may pass, so only a replica that is corrupt or gone may leave, and the file must keep a holder.
+            let is_useless = || sessions.get(worker).is_some_and(|session| session.has_lost(file.id));
             let keeps_a_holder = || file.holders().any(|holder| !members.is_draining(holder));
-            file.is_held_by(worker) && !(is_lost(sessions, file) && keeps_a_holder()) && {
+            file.is_held_by(worker) && !(is_useless() && is_lost(sessions, file) && keeps_a_holder()) && {
                 let health = ReplicaHealth::of(cx, sessions, placement, table, file);
                 let confirmed =
                     health.intact.iter().filter(|&&it| sessions.has_confirmed_replica(it, file.id));
@@ -368,7 +369,7 @@ pub(super) fn finish_drains(
     }
 }
 
-/// Whether every holder is up, and has reported that it has no replica, or a corrupt one that it cannot replace.
+/// Whether every holder is up, and has reported that it has no replica, or a damaged one that it cannot replace.
 fn is_lost(sessions: &Sessions, file: &TableFile) -> bool {
     file.holders().all(|holder| sessions.get(holder).is_some_and(|session| session.is_missing(file.id)))
 }

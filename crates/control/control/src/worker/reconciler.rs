@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileId, JobId, WorkerId};
 
 use crate::catalog::{Catalog, FileRef, TableFile};
@@ -60,6 +61,7 @@ pub(crate) struct ReplicaReconciler {
     /// comes before all others, so that a report of limited size leaves out no table.
     absent: Vec<FileId>,
     reported_missing: Vec<FileId>,
+    reported_lost: Vec<FileId>,
     reported_unlisted: Vec<FileId>,
     reported_received: BTreeSet<(FileId, CatalogVersion)>,
 }
@@ -68,6 +70,8 @@ struct HeldReplica {
     owner: JobId,
     state: FileState,
     is_intact: bool,
+    /// Whether it is damaged for good, and not by an error that may pass.
+    is_corrupt: bool,
     /// Whether the catalog lists this worker as a holder or a move's target. Each sweep recomputes it.
     is_listed: bool,
     /// Whether a table has this file and fewer than two of its holders are up. Each sweep recomputes it.
@@ -104,6 +108,7 @@ impl ReplicaReconciler {
                 owner,
                 state: FileState::New(self.arrivals),
                 is_intact: true,
+                is_corrupt: false,
                 is_listed: false,
                 is_under_replicated: false,
             },
@@ -118,6 +123,11 @@ impl ReplicaReconciler {
     pub fn damaged(&mut self, file: FileId) {
         self.files.entry(file).and_modify(|local| local.is_intact = false);
         self.has_changed = true;
+    }
+
+    pub fn corrupted(&mut self, file: FileId) {
+        self.files.entry(file).and_modify(|local| local.is_corrupt = true);
+        self.damaged(file);
     }
 
     pub fn gone(&mut self, file: FileId) {
@@ -151,6 +161,7 @@ impl ReplicaReconciler {
     ) {
         (self.is_query_pending, self.has_changed) = (false, true);
         self.reported_missing.clear();
+        self.reported_lost.clear();
         self.reported_unlisted.clear();
         self.reported_received.clear();
         self.compare(cx, down);
@@ -262,6 +273,19 @@ impl ReplicaReconciler {
         }
     }
 
+    /// Tells the leader which missing replicas this worker's drain need not wait for.
+    fn report_lost(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
+        if !cx.catalog.members.is_draining(cx.me) || cx.consensus.cluster_version() < FormatVersion::V11 {
+            return;
+        }
+        let is_lost = |file: &FileId| self.files.get(file).is_none_or(|local| local.is_corrupt);
+        let lost: Vec<_> = self.reported_missing.iter().copied().filter(is_lost).collect();
+        if lost != self.reported_lost {
+            self.reported_lost.clone_from(&lost);
+            events.push(WorkerEvent::LostReplicas(lost));
+        }
+    }
+
     fn mark_under_replicated(&mut self, cx: &ControlContext, down: &BTreeSet<WorkerId>) {
         self.files.values_mut().for_each(|local| local.is_under_replicated = false);
         if self.files.values().all(|local| local.is_listed) {
@@ -281,6 +305,7 @@ impl ReplicaReconciler {
         }
         self.reported_received = received;
         self.report_missing(events);
+        self.report_lost(cx, events);
         let kept = self.files.iter().filter(|(_, local)| local.is_under_replicated && !local.is_listed);
         let unlisted: Vec<FileId> =
             kept.map(|(&file, _)| file).filter(|&file| self.has(file)).take(MAX_REPORTED_FILES).collect();

@@ -237,6 +237,37 @@ fn the_last_holders_of_an_unreadable_file_stay_until_it_has_been_copied() {
 }
 
 #[test]
+fn a_drain_waits_for_an_unreadable_replica_until_it_is_copied_or_proves_corrupt() {
+    use tidewater_control::ControlEvent::{FileCorrupted, FileUnreadable};
+    for error_passes in [true, false] {
+        let mut cluster = TestCluster::new(5);
+        let table = cluster.put("scans", 1);
+        let file = &table.files[0];
+        let holders: Vec<_> = file.holders.iter().map(|&holder| cluster.index_of(holder)).collect();
+        let leaver = holders[0];
+        for &index in &holders {
+            cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
+            cluster.inject(
+                index,
+                if index == leaver { FileUnreadable(file.id) } else { FileCorrupted(file.id) },
+            );
+        }
+        assert_eq!(cluster.request(ClientRequest::Drain(file.holders[0])), ClientReply::Done);
+        cluster.run_for(60 * SECOND);
+        assert_eq!(cluster.machines[leaver].removed, None);
+
+        if error_passes {
+            cluster.machines[leaver].disk.files.get_mut(&file.id).unwrap().1 = true;
+            cluster.restart(leaver);
+        } else {
+            cluster.inject(leaver, FileCorrupted(file.id));
+        }
+        cluster.run_until(60 * SECOND, |cluster| cluster.machines[leaver].removed == Some(true));
+        assert!(!error_passes || cluster.is_fully_replicated(&table));
+    }
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut cluster = TestCluster::new(1);
     assert!(matches!(cluster.request(ClientRequest::Drain(cluster.id(0))), ClientReply::Refused(_)));

@@ -85,6 +85,8 @@ pub(super) struct Session {
     pub stopping: BTreeSet<(JobId, AttemptId)>,
     /// The files that the worker should hold and does not, sorted by id.
     missing: Vec<FileId>,
+    /// Those of them that a draining worker knows to be corrupt or gone, sorted by id.
+    lost: Vec<FileId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -128,6 +130,10 @@ impl Session {
 
     pub fn is_missing(&self, file: FileId) -> bool {
         self.missing.binary_search(&file).is_ok()
+    }
+
+    pub fn has_lost(&self, file: FileId) -> bool {
+        self.lost.binary_search(&file).is_ok()
     }
 }
 
@@ -271,6 +277,12 @@ impl Sessions {
     pub fn set_missing(&mut self, worker: WorkerId, files: Vec<FileId>) {
         if let Some(session) = self.sessions.get_mut(&worker) {
             session.missing = files;
+        }
+    }
+
+    pub fn set_lost(&mut self, worker: WorkerId, files: Vec<FileId>) {
+        if let Some(session) = self.sessions.get_mut(&worker) {
+            session.lost = files;
         }
     }
 
@@ -497,6 +509,7 @@ impl Sessions {
             attempts: BTreeSet::new(),
             stopping: BTreeSet::new(),
             missing: Vec::new(),
+            lost: Vec::new(),
         };
         self.sessions.insert(worker, session);
         self.send(worker, WorkerCommand::Open { down: self.liveness.reported_dead().collect() });
