@@ -30,7 +30,7 @@ const EDITS: [(&str, &str); 18] = [
     ),
     (" = Heartbeat {", "uptime: cx.uptime,"),
     (
-        "    UnlistedReplicas(Vec<FileId>),",
+        "    LostReplicas(Vec<FileId>),",
         r#"#[serde(serialize_with = "@::Since::<$N>::variant")] Greeting(WorkerId),"#,
     ),
     (
