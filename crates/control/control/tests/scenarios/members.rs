@@ -213,6 +213,61 @@ fn a_drain_does_not_wait_for_a_file_whose_every_copy_is_corrupt() {
 }
 
 #[test]
+fn the_last_holders_of_an_unreadable_file_stay_until_it_has_been_copied() {
+    let mut cluster = TestCluster::new(6);
+    let table = cluster.put("scans", 1);
+    let file = &table.files[0];
+    let holders: Vec<_> = file.holders.iter().map(|&holder| cluster.index_of(holder)).collect();
+    for &index in &holders {
+        cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
+        cluster.inject(index, tidewater_control::ControlEvent::FileCorrupted(file.id));
+    }
+    for &holder in &file.holders {
+        assert_eq!(cluster.request(ClientRequest::Drain(holder)), ClientReply::Done);
+    }
+    cluster.run_for(60 * SECOND);
+    let last =
+        *holders.iter().find(|&&index| cluster.machines[index].removed.is_none()).expect("all have left");
+
+    cluster.machines[last].disk.files.get_mut(&file.id).unwrap().1 = true;
+    cluster.restart(last);
+    cluster
+        .run_until(60 * SECOND, |cluster| holders.iter().all(|&at| cluster.machines[at].removed.is_some()));
+    assert!(cluster.is_fully_replicated(&table));
+}
+
+#[test]
+fn a_drain_waits_for_an_unreadable_replica_until_it_is_copied_or_proves_corrupt() {
+    use tidewater_control::ControlEvent::{FileCorrupted, FileUnreadable};
+    for error_passes in [true, false] {
+        let mut cluster = TestCluster::new(5);
+        let table = cluster.put("scans", 1);
+        let file = &table.files[0];
+        let holders: Vec<_> = file.holders.iter().map(|&holder| cluster.index_of(holder)).collect();
+        let leaver = holders[0];
+        for &index in &holders {
+            cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
+            cluster.inject(
+                index,
+                if index == leaver { FileUnreadable(file.id) } else { FileCorrupted(file.id) },
+            );
+        }
+        assert_eq!(cluster.request(ClientRequest::Drain(file.holders[0])), ClientReply::Done);
+        cluster.run_for(60 * SECOND);
+        assert_eq!(cluster.machines[leaver].removed, None);
+
+        if error_passes {
+            cluster.machines[leaver].disk.files.get_mut(&file.id).unwrap().1 = true;
+            cluster.restart(leaver);
+        } else {
+            cluster.inject(leaver, FileCorrupted(file.id));
+        }
+        cluster.run_until(60 * SECOND, |cluster| cluster.machines[leaver].removed == Some(true));
+        assert!(!error_passes || cluster.is_fully_replicated(&table));
+    }
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut cluster = TestCluster::new(1);
     assert!(matches!(cluster.request(ClientRequest::Drain(cluster.id(0))), ClientReply::Refused(_)));
@@ -378,6 +433,24 @@ fn a_leader_behind_a_congested_link_gives_way_and_declares_no_live_worker_dead()
         cluster.run_for(10 * SECOND);
         let mut dead = cluster.deaths.iter().map(|&(_, id)| cluster.index_of(id));
         assert!(dead.all(|index| index == leader || Some(index) == crashed), "{:?}", cluster.deaths);
+    }
+}
+
+#[test]
+fn a_leader_does_not_give_way_to_a_worker_that_has_fallen_silent() {
+    for (phase, second) in (0..4).flat_map(|phase| (2..5).map(move |second| (phase * 500 * MS, second))) {
+        let mut cluster = TestCluster::new(5);
+        cluster.run_for(SECOND + phase);
+        let leader = cluster.leader().unwrap();
+        let first = (leader + 1) % 5;
+        let id = cluster.id(first);
+        cluster.crash(first);
+        (0..5).for_each(|index| cluster.machines[index].is_paused = index != leader);
+        cluster.run_for(1200 * MS);
+        cluster.machines.iter_mut().for_each(|machine| machine.is_paused = false);
+        cluster.run_for(200 * MS);
+        cluster.crash((leader + second) % 5);
+        cluster.run_until(3600 * MS, |cluster| cluster.machines[leader].known_dead.contains(&id));
     }
 }
 

@@ -15,8 +15,8 @@ use std::collections::BTreeSet;
 use std::thread;
 
 use tidewater_control::protocol::RequestFingerprint;
-use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
-use tidewater_export::{StagedData, StagedFile, is_exported_file_name};
+use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
+use tidewater_export::{StagedData, StagedFile};
 use tidewater_s3::{ListedObject, S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{Failure, FailureKind};
 
@@ -188,13 +188,13 @@ impl S3Folder {
     /// Returns the files of the owner's other results. If the folder has anything that the owner cannot have written,
     /// such as the marker of an export below it, no file is known to be the owner's.
     fn stale_files(&self, existing: &BTreeSet<String>, wanted: &BTreeSet<String>) -> Result<Vec<String>> {
-        let is_exported = |path: &String| {
-            let mut names = path.rsplit('/');
-            names.next().is_some_and(is_exported_file_name) && names.all(|folder| folder.contains('='))
-        };
         let stale =
             Vec::from_iter(existing.difference(wanted).filter(|path| *path != STARTED_MARKER).cloned());
-        if stale.iter().all(is_exported) { Ok(stale) } else { Err(self.changed_by_others()) }
+        if stale.iter().all(|path| is_exported_path(path)) {
+            Ok(stale)
+        } else {
+            Err(self.changed_by_others())
+        }
     }
 
     fn changed_by_others(&self) -> Error {

@@ -85,6 +85,8 @@ pub(super) struct Session {
     pub stopping: BTreeSet<(JobId, AttemptId)>,
     /// The files that the worker should hold and does not, sorted by id.
     missing: Vec<FileId>,
+    /// Those of them that a draining worker knows to be corrupt or gone, sorted by id.
+    lost: Vec<FileId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,6 +131,10 @@ impl Session {
     pub fn is_missing(&self, file: FileId) -> bool {
         self.missing.binary_search(&file).is_ok()
     }
+
+    pub fn has_lost(&self, file: FileId) -> bool {
+        self.lost.binary_search(&file).is_ok()
+    }
 }
 
 impl Sessions {
@@ -157,7 +163,10 @@ impl Sessions {
 
     /// Whether a worker could take over as the leader.
     pub fn is_active_voter(&self, worker: WorkerId) -> bool {
-        self.get(worker).is_some_and(|it| it.is_active() && it.votes && !it.lateness.is_death_due())
+        // A death waits for a leader that gives way, so that leader must not lose time on a worker that may be dead too.
+        let is_doubtful =
+            |it: Lateness| it.is_death_due() || (it.is_late() && self.congestion.is_giving_way());
+        self.get(worker).is_some_and(|it| it.is_active() && it.votes && !is_doubtful(it.lateness))
     }
 
     /// Whether a worker is known to run the leader's build. Only such a worker gets tasks, or has its output adopted.
@@ -271,6 +280,12 @@ impl Sessions {
     pub fn set_missing(&mut self, worker: WorkerId, files: Vec<FileId>) {
         if let Some(session) = self.sessions.get_mut(&worker) {
             session.missing = files;
+        }
+    }
+
+    pub fn set_lost(&mut self, worker: WorkerId, files: Vec<FileId>) {
+        if let Some(session) = self.sessions.get_mut(&worker) {
+            session.lost = files;
         }
     }
 
@@ -497,6 +512,7 @@ impl Sessions {
             attempts: BTreeSet::new(),
             stopping: BTreeSet::new(),
             missing: Vec::new(),
+            lost: Vec::new(),
         };
         self.sessions.insert(worker, session);
         self.send(worker, WorkerCommand::Open { down: self.liveness.reported_dead().collect() });
