@@ -12,8 +12,9 @@ instant as the origin and a TIMESTAMP_NTZ as the value, a bin could start after 
 
 **Months.** DataFusion counts them in UTC, where midnight of 1 March in Oslo is on 28 February, so monthly bins began on the 29th. An instant as the origin had
 always done so, and the fix spread it to the other kinds. With an origin, bins of months are now found in local time. Other strides remain
-fixed lengths of time, as with an origin in DuckDB's `time_bucket`.
+fixed lengths of time, as with an origin in DuckDB's `time_bucket`. A boundary in the hour that the clocks skip or repeat then gave a bin
+that began after its value, so the nearest boundary is now compared with the value as an instant.
 
 **Test.** `crates/programs/cli/tests/slt/dates.slt`.
 
-**Cost.** None.
+**Cost.** Outside UTC, bins of months with an origin are computed up to three times for each row.

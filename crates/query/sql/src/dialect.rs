@@ -114,18 +114,13 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
                 DataType::Utf8 | DataType::Date32 => time.clone().cast(&instant(fine)),
                 _ => Ok(time.clone()),
             };
+            let time = in_session(time)?;
+            let origin = in_session(origin)?;
             // It would also count months in UTC, where the first of a month may be the 28th of the one before.
-            let is_by_calendar = !time_zone::is_utc() && has_months(stride);
-            let binned = |time: &TypedExpr| {
-                let time = in_session(time)?;
-                match time.storage {
-                    DataType::Timestamp(unit, _) if is_by_calendar => {
-                        time.cast(&DataType::Timestamp(unit, None))
-                    }
-                    _ => Ok(time),
-                }
-            };
-            call_with_corrections(function, vec![stride.clone(), binned(time)?, binned(origin)?])
+            if !time_zone::is_utc() && has_months(stride) && is_instant(&time.storage) {
+                return bin_of_local_months(function, stride, time, origin);
+            }
+            call_with_corrections(function, vec![stride.clone(), time, origin])
         }
         ("to_date", [time]) => coerce::cast(time.clone(), &DataType::Date32, OnFailure::Error),
         ("to_timestamp", [time]) if !has_nanoseconds(&time.storage) => {
@@ -192,6 +187,30 @@ fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
         && (args[0].storage.is_numeric()
             || matches!(args[0].storage, DataType::Timestamp(_, Some(_)))
             || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
+}
+
+/// Local times are out of order around a change of the clocks. So this takes the bins of the day after and of the day
+/// before, which differ only near a boundary, and compares that boundary with the time as instants.
+fn bin_of_local_months(
+    function: &ScalarUDF,
+    stride: &TypedExpr,
+    time: TypedExpr,
+    origin: TypedExpr,
+) -> Result<TypedExpr> {
+    let local = |time: &TypedExpr| match time.storage {
+        DataType::Timestamp(unit, _) => time.clone().cast(&DataType::Timestamp(unit, None)),
+        _ => Ok(time.clone()),
+    };
+    let bin_after_days = |days| {
+        let days = TypedExpr::constant(ScalarValue::new_interval_mdn(0, days, 0))?;
+        let shifted = local(&time)?.binary(Operator::Plus, days)?;
+        call_with_corrections(function, vec![stride.clone(), shifted, local(&origin)?])
+    };
+    let later = bin_after_days(1)?;
+    let earlier = bin_after_days(-1)?;
+    let nominal = later.nominal.clone();
+    let has_begun = binary(later.clone(), Operator::LtEq, time)?;
+    Ok(TypedExpr::apply(Operation::Case, vec![has_begun, later, earlier])?.with_nominal(nominal))
 }
 
 fn has_months(stride: &TypedExpr) -> bool {
