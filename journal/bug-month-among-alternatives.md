@@ -13,4 +13,5 @@ the clocks (bug 209). It now stays elapsed time, also in a sum with an interval.
 
 **Test.** `dates` in `crates/programs/cli/tests/slt`.
 
-**Cost.** Such a value cannot be returned or multiplied, like any other interval that may have months.
+**Cost.** Such a value cannot be returned or multiplied, like any other interval that may have months. Nor can a field be extracted from it, and a duration
+of over 292 years beside a month overflows.
