@@ -429,7 +429,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 151 | [A job with joins can outlast the promised time bound](bug-joins-and-the-time-bound.md), which is open |
 | 152 | [A job stalls while the workers restart in turn](bug-workers-that-restart-in-turn.md), which is open |
 | 185 | [A long job fails if links time out faster than exclusions end](bug-intermittent-broken-links.md), which is open |
-| 174 | [A read skips a living holder that is shown as down](bug-read-skipped-a-living-holder.md), which is open |
+| 174 | [A read skipped a living holder that was shown as down](bug-read-skipped-a-living-holder.md) |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
 | 153 | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |

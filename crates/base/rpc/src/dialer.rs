@@ -128,6 +128,23 @@ impl Dialer {
         }
     }
 
+    pub fn is_dead(&self, worker: WorkerId) -> bool {
+        self.0.directory.borrow().dead.contains(&worker)
+    }
+
+    /// Returns a dialer with its own pool and a copy of the directory, in which no worker is marked dead.
+    pub fn ignoring_deaths(&self) -> Self {
+        let directory = self.0.directory.borrow();
+        let addresses = directory.addresses.clone();
+        Self(Arc::new(DialerState {
+            directory: watch::Sender::new(Directory { me: directory.me, addresses, dead: HashSet::new() }),
+            pool: Mutex::default(),
+            rate_limiters: self.0.rate_limiters.clone(),
+            totals: self.0.totals.clone(),
+            credentials: self.0.credentials.clone(),
+        }))
+    }
+
     /// Sends a request on a pooled or new connection, and waits for the first byte of the response.
     ///
     /// A pooled connection may have been closed by the peer. The request is then repeated on a new connection, so

@@ -24,7 +24,7 @@ use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, Service};
 use tidewater_sys::{ALIGN, DirectFile, align_down};
 use tidewater_types::{FileId, TaskError, WorkerId};
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::buffers::TransferBuffers;
 use crate::candidates::Candidates;
@@ -42,6 +42,8 @@ const DEPRIORITIZE_TIME: Duration = Duration::from_secs(30);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// The time that holders which are marked dead have to show that they are not.
+const DEAD_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
 
 const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
 
@@ -199,6 +201,33 @@ impl ReplicaClient {
         let mut candidates = Candidates::new(file, holders);
         self.runtime.block_on(self.read(&mut candidates, bytes.start, &mut buffer[position.clone()]))?;
         Ok(position)
+    }
+
+    /// Returns those of `holders` that are marked dead, and that [`Self::read_at`] therefore does not ask.
+    pub fn marked_dead(&self, holders: &[WorkerId]) -> Vec<WorkerId> {
+        holders.iter().copied().filter(|&holder| self.dialer.is_dead(holder)).collect()
+    }
+
+    /// Like [`Self::read_at`], for holders that are marked dead but may only be cut off from the leader. It reads only
+    /// from one that has just answered, so that those which are dead or hung cost little time.
+    pub fn read_from_marked_dead(
+        &self,
+        file: FileId,
+        holders: &[WorkerId],
+        bytes: Range<u64>,
+        buffer: &mut [u8],
+    ) -> Option<Range<usize>> {
+        let reader = Self::new(self.dialer.ignoring_deaths(), self.runtime.clone());
+        let mut candidates = Candidates::new(file, holders);
+        loop {
+            let asking =
+                async { timeout(DEAD_HOLDER_TIMEOUT, reader.first_to_answer(&mut candidates, 0..0)).await };
+            let holder = self.runtime.block_on(asking).ok()?.ok()?.0.peer();
+            match reader.read_at(file, &[holder], bytes.clone(), buffer) {
+                Ok(position) => return Some(position),
+                Err(_) => candidates.holders.retain(|&other| other != holder),
+            }
+        }
     }
 
     /// Asks the live workers other than `known` for a replica of the file, and returns one that has it. A file never
