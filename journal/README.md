@@ -372,6 +372,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 173 | [A busy gateway held more memory than documented](bug-gateway-kept-freed-memory.md) |
 | 220 | [A passing read error kept a file from being copied, and a drain then lost it](bug-passing-error-lost-a-table.md) |
 | 222, 223 | [A drain during a read error took the last replica away](bug-drain-during-a-read-error.md) |
+| 224 | [`cluster remove` took the last intact replica away](bug-remove-took-the-last-intact-replica.md) |
 | 158 | [Local times were written to a Delta table as if they were in UTC](bug-delta-local-times-as-utc.md) |
 | 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
 | 163 | [A guarded condition no longer shrank a dimension](bug-guards-kept-a-dimension-large.md) |

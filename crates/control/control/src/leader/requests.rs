@@ -396,8 +396,23 @@ impl RequestHandler<'_> {
             return Err(Failure::invalid(format!("{worker} is not down: drain it instead")));
         }
         let tables = &cx.catalog.tables;
-        let mut only_here = tables.files().filter(|(_, _, file)| file.holders().eq([worker]));
-        if let Some(name) = only_here.find_map(|(at, ..)| tables.name_of(at.version)) {
+        let sessions = &self.sessions;
+        // Another holder that is down may return, and stays listed until its own removal is checked.
+        let keeps = |holder, file| {
+            holder != worker
+                && (sessions.liveness.down_since(holder).is_some()
+                    || sessions.has_confirmed_replica(holder, file))
+        };
+        let mut only_here = tables.files().filter(|(_, _, file)| {
+            file.is_held_by(worker) && !file.holders().any(|holder| keeps(holder, file.id))
+        });
+        if let Some((name, file)) =
+            only_here.find_map(|(at, _, file)| Some((tables.name_of(at.version)?, file)))
+        {
+            // A holder has yet to say which replicas it lacks.
+            if file.holders().any(|holder| sessions.has_replica(holder, file.id)) {
+                return Ok(RequestAction::Busy);
+            }
             return Err(refusal(format!(
                 "{worker} has the last replica of part of table {name}: bring it back, or drop the table first"
             )));

@@ -268,6 +268,29 @@ fn a_drain_waits_for_an_unreadable_replica_until_it_is_copied_or_proves_corrupt(
 }
 
 #[test]
+fn a_dead_worker_cannot_be_removed_if_the_other_holders_have_lost_their_replicas() {
+    let mut cluster = TestCluster::new(5);
+    let table = cluster.put("scans", 1);
+    let file = &table.files[0];
+    let holders: Vec<_> = file.holders.iter().map(|&holder| cluster.index_of(holder)).collect();
+    cluster.crash(holders[0]);
+    for &index in &holders[1..] {
+        cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
+        cluster.inject(index, tidewater_control::ControlEvent::FileCorrupted(file.id));
+    }
+    cluster.run_for(60 * SECOND);
+    let reply = cluster.request(ClientRequest::Remove(file.holders[0]));
+    assert!(format!("{reply:?}").contains("has the last replica of part of table scans"), "{reply:?}");
+
+    cluster.restart(holders[0]);
+    cluster.run_for(60 * SECOND);
+    assert!(cluster.is_fully_replicated(&table));
+    cluster.crash(holders[0]);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.request(ClientRequest::Remove(file.holders[0])), ClientReply::Done);
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut cluster = TestCluster::new(1);
     assert!(matches!(cluster.request(ClientRequest::Drain(cluster.id(0))), ClientReply::Refused(_)));
