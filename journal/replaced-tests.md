@@ -29,3 +29,5 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `damage_to_an_eviction_file_costs_a_recomputation`, and the other two faults in `eviction.rs` | They chose their victim in advance. On a busy machine it could get so few tasks that it never evicted, or only after its first file had been read, so the job rightly redid nothing. The victim is now the first to evict, and for damage that may be the leader. Workload, damage and assertions are unchanged | As strict |
 | `rows_are_written_at_most_once_and_the_files_go_with_the_job` | It estimated the runs as 1.5 times the shuffled bytes, which holds only if all three workers do equal shares. It now adds up the stages' `run_bytes`, which are the same 429 MB then. Its limits are unchanged | As strict |
 | `a_job_that_waits_for_room_is_overtaken_only_by_small_plans` and `the_files_of_a_cluster_table_count_towards_a_waiting_plan` | Their waiter asks twice, 1 s apart, as a real client does. The leader cannot tell one that has asked once from one that has [given up](bug-full-queue.md) (bug 143). A second reader found the plans, the limits and every expected refusal unchanged | As strict from the second try on. They ask for less before it, when a job can now be overtaken |
+| The reproduction of bug 222 | It left a file with one holder by a removal that is now refused (bug 224), and drains that holder instead. It still fails without the fix of 222 | As strict |
+| The S3 server of `tools/reproductions/output.py` | An object from a multipart upload has a suffix in its ETag, as in S3 (bug 140) | As strict |
