@@ -245,3 +245,29 @@ The episodes were divided among three seeds for lack of time. Together those met
 
 The save that ends `full-catalog` succeeded (bug 142), and no job was refused for a full queue (143). Promise 4.4 held in all 736 checks. A leader gave way four times (144),
 each time while it was itself cut off or deaf. No episode has slow disks (108), passing read errors (220), or a queue that is filled by clients that give up (143).
+
+## 2027-01-02: `07b4a88c`, with the fixes of bugs 174, 209 and 222 to 224
+
+Every worker had 64 MiB and one core. The machine's load was as high as 81, and it never stalled.
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 270705 | 5 | No | `--old` with `bdc434ae`, then `storm`. It first showed bug 174 | 3,493 | 1,303 | 1,258 | 62 | 54.8 | None |
+
+| Fuzzer, for 100 s | Seed | Right | Differences |
+|---|---|---|---|
+| Statements | 270811 | 1,572 | One, a scalar subquery of several rows. Spark also fails on that query, with a small table that gives it two |
+| Engine | 270812 | 64 | None |
+| Delta and Iceberg | 270814 | 131 | None |
+
+No episode exports to S3. So 64 exports to a stand-in for it were killed at a random moment and repeated, on 5 workers without TLS, during 6 drains, 4 removals and 4 kills.
+Every repetition succeeded with the right count and sum, and no read accepted a partial folder.
+
+**Variants of the last fixes found a wrong answer, which 0.2.0 gives too.**
+
+| Fix | Variants | Result |
+|---|---|---|
+| `a5576952` (209) | 235 alternatives and sums of intervals | 8 were an hour off, where days meet a difference of instants before any month does. In Oslo, with `a` at noon on 27 March 2027 and `b` 49 hours later, `a + least(INTERVAL 2 DAYS, b - a)` is 13:00. Spark and DuckDB give noon |
+| `f9cdddf5` | 75,687 monthly and quarterly bins in 7 zones, against Python's `zoneinfo` | All held |
+| `5b1f4dc1` (224) | The other holder's replica is corrupt or gone, and that holder is up, restarted or down | The removal is refused unless that holder is down too. It is then accepted, and the table is lost if the removed worker's disk is erased. Ordinary removals succeed |
+| `5a3f5ba3` (174) | Holders that are shown as down are also paused, or have flipped bits | Reads were exact, and failed in 2 s if all holders were away. One failed when each of the two had a different bad page, until the partition healed |
