@@ -1,6 +1,6 @@
 # Damaged statistics in a Parquet footer lose rows through pruning
 
-Found while checking the fixes for 0.2.1.
+Bug 166, found while checking the fixes for 0.2.1.
 
 **How it showed.** With one flipped bit in a row group's maximum, a filter missed rows of that row group, and the job succeeded.
 

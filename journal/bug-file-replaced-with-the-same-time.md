@@ -1,6 +1,6 @@
 # A file that is replaced by one of the same size and time is not noticed
 
-Found while checking the fixes for 0.2.1.
+Bug 165, found while checking the fixes for 0.2.1.
 
 **How it showed.** A job read a file that had been replaced after it was listed, and succeeded.
 

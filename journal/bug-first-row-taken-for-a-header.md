@@ -1,6 +1,6 @@
 # A CSV file with no header could lose its first row
 
-Found while checking the fixes for 0.2.1.
+Bug 167, found while checking the fixes for 0.2.1.
 
 **How it showed.** In files that start `N/A,5.5`, `007,x`, `1,x` above `A2,y`, or `x,` above `y,1`, the first row became the names of the columns.
 

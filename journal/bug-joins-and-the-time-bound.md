@@ -11,3 +11,5 @@ input. The promise could only be kept by failing jobs that advance steadily and 
 That is worse than the bug. Such a job still ends within its longer bound, and can be cancelled.
 
 **Test.** `a_join_does_not_lengthen_the_time_bound` in `crates/query/exec/tests/jobs/main.rs` is expected to fail.
+
+**Cost.** None, as there is no fix.

@@ -19,4 +19,4 @@ With the type given, all three other readers parse each of the names with an off
 **Test.** `the_name_of_an_instant_has_an_offset_unless_the_folder_has_none` in `crates/programs/cli/tests/storage/publishing.rs`.
 
 **Cost.** Spark infers STRING for the column, where it inferred TIMESTAMP: it infers a timestamp from no name that has an offset. A client of 0.2.0
-does not recognize the new names when it replaces partitions. Hive was not tried.
+does not recognize the new names when it replaces partitions, so it adds a second folder for the same time, as in [bug 20](bug-partition-spelled-differently.md). Hive was not tried.

@@ -1,6 +1,6 @@
 # A passing read error kept a file from being copied, and a drain then lost it
 
-Found while checking the fixes for 0.2.1.
+Bug 220, found while checking the fixes for 0.2.1.
 
 **How it showed.** The only replica of a file could not be read for a moment. Queries went on to read it, but workers that joined got no copy.
 A drain of its holder then ended at once, and the table could no longer be read.

@@ -1,6 +1,6 @@
 # A slow export to S3 took another job's folder for its own
 
-Found while checking the fixes for 0.2.1.
+Bug 140, found while checking the fixes for 0.2.1.
 
 **How it showed.** An export stalled. Its folder was removed, as the refusal of a second job advises, and that job then wrote there. When the first
 went on, it exited with 0 on seeing the other's `_SUCCESS`. If the other had not finished yet, the first deleted its files.

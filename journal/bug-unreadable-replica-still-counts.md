@@ -13,4 +13,4 @@ read.
 **Test.** `any_lasting_error_is_damage_and_a_request_out_of_range_is_not` in `crates/data/storage/tests/replicas.rs`.
 
 **Cost.** A replica that was unreadable only for a while is copied again. If it is the file's only one, it is still read, but counts as damaged until
-its worker restarts.
+[its worker has read it again](bug-passing-error-lost-a-table.md).

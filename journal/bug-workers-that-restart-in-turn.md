@@ -10,3 +10,5 @@ Bug 152, found by [the distributed audit](audit-runs.md). It is open.
 of its runs, which is a change to the shuffle's protocol. That has not been tried.
 
 **Test.** `a_job_ends_while_the_workers_restart_in_turn` in `crates/control/control/tests/scenarios/jobs.rs` is expected to fail.
+
+**Cost.** None, as there is no fix.
