@@ -39,4 +39,38 @@ Only the store can stop a request that has been sent.
 | Aborting by the ids in `_STARTED` | They are removed with the folder, and a client may have no right to write outside it |
 | Completing with `If-None-Match` | The condition is on the file's own key, which is free in the new folder |
 | Completing with `If-Match` on an empty placeholder | The placeholder can arrive late itself, and a retry by 0.2.0 would take it for the finished file |
-| Uploading to a hidden name in the folder, and copying from there | A late copy would fail, as its source is removed with the folder. But every byte is copied, a single copy ends at 5 GB, every export needs the right to delete, and a late hidden file still reaches a glob. It has not been built |
+| Uploading to a hidden name in the folder, and copying from there | It was built, and gave wrong answers where there are none now, because nothing can stop a copy that has begun. See below |
+
+## The trial of hidden names
+
+**What was built.** Each attempt uploaded to a new name, `.tidewater-upload-RANDOM`, in the folder. The client completed those uploads, checked `_STARTED`,
+copied each file to its name with `CopyObject`, and deleted the hidden files after `_SUCCESS`. An attempt that took over from another result aborted that
+one's uploads and deleted its hidden files. In one variant every export did so, and in the other only a client that may not list uploads.
+
+**The run.** The S3 server of `tools/reproductions/output.py` was given a copy that reads its source and then writes its destination. The request that
+makes the first export's file visible was held: a completion until it takes effect, and a copy either before or after it has read its source. Meanwhile a
+second export ran to its end, and then DuckDB summed the folder's `*.parquet`. The first export had the value 100 and the second 7, so the right sum is 7.
+In the last two rows the folder was not removed, and the second export was a retry of the same request, with a `now()` column and the same value, 7.
+
+| May list uploads | Without copies | Always copying: held before, after the read | Copying only without the permission: before, after |
+|---|---|---|---|
+| Both clients | 7 | 7, **107** | 7, 7 |
+| Only the second | 7 | 7, **107** | 7, **107** |
+| Only the first | 107 | 7, 107 | 107, 107 |
+| Neither | 107 | 7, 107 | 7, 107 |
+| A retry, which may | 7 | 7, **14** | 7, 7 |
+| A retry, which may not | 7 | 7, **14** | 7, **14** |
+
+The sums in bold are new wrong answers. Those of 14 are [bug 54](bug-slow-attempt-doubles-rows.md) again: nobody removed anything, and both clients exited with 0.
+With every export copying, the two open cases held, but only because they stall the first completion, which was then that of a hidden file.
+
+**Why.** The request that publishes a file is either a completion, which an abort stops but a removal does not, or a copy, which a removal stops only
+until it has read its source, and which cannot be aborted. A multipart copy, which a file over 5 GB needs, ends in a completion. So copying narrows the bug for
+clients without the permission, closes it for none, and takes away the protection that the others have. Not copying with `--request-id` would spare the retries,
+and leave the second row.
+
+The trial also failed the export of a client that may read only the markers, which succeeds now. A client that may not delete left every file there twice.
+
+**What the run assumes.** In that server, an abort stops a completion until it has taken effect, as the existing fixes assume too. SeaweedFS's source shows such a copy:
+it looks the source up first, and locks and checks only the destination when it commits. Nothing was run against it or against Amazon's S3. In a store that
+checks the source again as it commits, the sums would be those of a copy that is held before the read, but a client cannot tell that it has such a store.
