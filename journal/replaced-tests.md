@@ -31,3 +31,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `a_job_that_waits_for_room_is_overtaken_only_by_small_plans` and `the_files_of_a_cluster_table_count_towards_a_waiting_plan` | Their waiter asks twice, 1 s apart, as a real client does. The leader cannot tell one that has asked once from one that has [given up](bug-full-queue.md) (bug 143). A second reader found the plans, the limits and every expected refusal unchanged | As strict from the second try on. They ask for less before it, when a job can now be overtaken |
 | The reproduction of bug 222 | It left a file with one holder by a removal that is now refused (bug 224), and drains that holder instead. It still fails without the fix of 222 | As strict |
 | The S3 server of `tools/reproductions/output.py` | An object from a multipart upload has a suffix in its ETag, as in S3 (bug 140) | As strict |
+| The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bug-audit-measured-itself.md) | As strict |

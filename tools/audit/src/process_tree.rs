@@ -71,7 +71,11 @@ impl MemoryWatch {
 /// Raises `peak_bytes` to the tree's current memory. Shared pages and program text count once.
 fn sample(pid: u32, peak_bytes: &AtomicU64) {
     // Until a new child has executed its program, it shows its parent's command line and all its parent's pages.
+    // That includes the root process, because `posix_spawn` can return before the kernel has replaced its pages.
     let command_line = read(pid, "cmdline");
+    if command_line == read(std::process::id(), "cmdline") {
+        return;
+    }
     let mut process_tree = descendants(pid);
     process_tree.retain(|&child| {
         let its_line = read(child, "cmdline");
@@ -177,6 +181,14 @@ mod tests {
     use std::process::{Command, Stdio};
 
     use super::*;
+
+    #[test]
+    fn a_process_that_still_shows_the_pages_of_the_watcher_is_not_measured() {
+        // A child cannot be held in that state, but this process looks the same in `/proc`.
+        let peak_bytes = AtomicU64::new(0);
+        sample(std::process::id(), &peak_bytes);
+        assert_eq!(peak_bytes.into_inner(), 0);
+    }
 
     #[test]
     fn the_memory_of_children_is_added_up() {
