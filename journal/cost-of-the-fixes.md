@@ -2,16 +2,25 @@
 
 Each bug's entry has the cost of its own fix. This one has their sum on the main job.
 
-`3826d5c9` and `bdc434ae` ran the rollup in turn, three times each after one run to warm up, on an otherwise idle machine. The input was
-192 million rows (5.1 GiB), on 8 workers of 64 MiB and 8 cores. Each run saved its result and exported it to a folder, and every answer was exact.
+`c5401879` and `bdc434ae` ran the rollup in turn, three times each, on 8 cores of an otherwise idle AMD EPYC VM. The input was 384 million rows, 20.6 times the memory of
+the 8 workers of 64 MiB. Each run began with a cold cache, had its workers in cgroups, and saved its result. It was then repeated, and lost a worker at 60% of the clean run's time.
+Every such result was exact, and no worker exceeded its cap.
 
-| | `bdc434ae` | `3826d5c9` |
-|---|---|---|
-| Seconds | 4.82, 5.71, 6.39 | 5.09, 5.92, 6.29 |
-| Peak memory of a worker, MiB | 48.7 to 48.9 | 49.2 to 50.3 |
+The plug-in ran the same query on the same cores with `bench/spark_plugin.py`, Spark 4.3 and the default memory for its worker. All twelve of its results had the same digest.
 
-The medians differ by 4%, which is less than the runs of either commit differ from each other. A night with losses, a larger cluster and the Spark plug-in have
-not been timed again. These costs do not show in this run:
+| | `bdc434ae` | `c5401879` | Ratio of the medians |
+|---|---|---|---|
+| Clean, seconds | 12.05, 12.58, 12.66 | 11.63, 12.72, 13.65 | 1.01 |
+| With a worker lost | 14.82, 15.08, 15.49 | 15.77, 16.93, 17.02 | 1.12 |
+| The plug-in, first query | 16.6, 17.2, 18.6 | 18.2, 18.3, 18.8 | 1.06 |
+| The plug-in, second query | 12.9, 13.0, 13.3 | 12.8, 15.0, 15.2 | 1.15 |
+| Shuffled with a worker lost, GB | 6.82 to 6.97 | 6.78 to 6.83 | 0.99 |
+| Peak memory of a worker, MiB | 54.1 to 54.2 | 50.8 to 51.3 | 0.94 |
+
+A clean run costs no more than the runs differ from each other. A run with a loss was slower each time, and which fix causes that was not traced. The peaks are by the measure of 0.2.0,
+which [leaves out some code](bug-unshared-code-exceeded-the-cap.md). An earlier comparison, of `3826d5c9` on half as many rows in a warm cache, gave medians of 5.92 s against 5.71.
+
+Separate machines have not been timed again. These costs show only in part, or not at all:
 
 - [An export to a file system is read back](bug-exported-pages-without-checksums.md) by the client, which matters for a large result.
 - [The plug-in shuffles each result](bug-spark-overwrite.md), and [reads every footer first](bug-spark-contradicting-schema.md).
