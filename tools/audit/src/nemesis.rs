@@ -272,6 +272,12 @@ impl<'a> Nemesis<'a> {
         let mut outcome = Ok(());
         wait_until(RECOVERY_TIMEOUT, || {
             outcome = self.workload.caller.run_checked(&["cluster", verb, &worker.id]).map(drop);
+            // The episode's other faults may have hit the other holders of a file. The worker must then stay.
+            let must_stay =
+                |error: &io::Error| error.to_string().contains("may have the last intact replica");
+            if self.injected.len() > 1 && outcome.as_ref().is_err_and(must_stay) {
+                outcome = Ok(());
+            }
             outcome.is_ok()
         });
         outcome

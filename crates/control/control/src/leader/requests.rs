@@ -397,14 +397,10 @@ impl RequestHandler<'_> {
         }
         let tables = &cx.catalog.tables;
         let sessions = &self.sessions;
-        // Another holder that is down may return, and stays listed until its own removal is checked.
-        let keeps = |holder, file| {
-            holder != worker
-                && (sessions.liveness.down_since(holder).is_some()
-                    || sessions.has_confirmed_replica(holder, file))
-        };
+        // Another holder that is down does not count, because its replica may be corrupt or gone.
         let mut only_here = tables.files().filter(|(_, _, file)| {
-            file.is_held_by(worker) && !file.holders().any(|holder| keeps(holder, file.id))
+            file.is_held_by(worker)
+                && !file.holders().any(|holder| sessions.has_confirmed_replica(holder, file.id))
         });
         if let Some((name, file)) =
             only_here.find_map(|(at, _, file)| Some((tables.name_of(at.version)?, file)))
@@ -412,6 +408,14 @@ impl RequestHandler<'_> {
             // A holder has yet to say which replicas it lacks.
             if file.holders().any(|holder| sessions.has_replica(holder, file.id)) {
                 return Ok(RequestAction::Busy);
+            }
+            let is_down_too =
+                |&holder: &WorkerId| holder != worker && sessions.liveness.down_since(holder).is_some();
+            if let Some(other) = file.holders().find(is_down_too) {
+                return Err(refusal(format!(
+                    "{worker} may have the last intact replica of part of table {name}, because {other} is down too: \
+                     bring one of them back, or drop the table first"
+                )));
             }
             return Err(refusal(format!(
                 "{worker} has the last replica of part of table {name}: bring it back, or drop the table first"

@@ -1,7 +1,7 @@
 //! Tests of workers that die, pause, join and leave.
 
 use tidewater_control::protocol::{ClientReply, ClientRequest, WorkerLiveness};
-use tidewater_types::{JobState, TaskDescription};
+use tidewater_types::{JobState, TaskDescription, WorkerId};
 
 use crate::client::plan;
 use crate::cluster::{Disk, MS, SECOND, TestCluster};
@@ -288,6 +288,47 @@ fn a_dead_worker_cannot_be_removed_if_the_other_holders_have_lost_their_replicas
     cluster.crash(holders[0]);
     cluster.run_for(60 * SECOND);
     assert_eq!(cluster.request(ClientRequest::Remove(file.holders[0])), ClientReply::Done);
+}
+
+fn check_removal_is_refused(cluster: &mut TestCluster, worker: WorkerId) {
+    let reply = cluster.request(ClientRequest::Remove(worker));
+    assert!(format!("{reply:?}").contains("last intact replica of part of table scans"), "{reply:?}");
+}
+
+#[test]
+fn a_holder_that_is_down_does_not_allow_the_removal_of_another() {
+    let mut cluster = TestCluster::new(7);
+    let table = cluster.put("scans", 1);
+    let file = &table.files[0];
+    let holders: Vec<_> = file.holders.iter().map(|&holder| cluster.index_of(holder)).collect();
+    holders.iter().for_each(|&index| cluster.crash(index));
+    for &index in &holders[1..] {
+        cluster.machines[index].disk.files.remove(&file.id);
+    }
+    cluster.run_for(60 * SECOND);
+    check_removal_is_refused(&mut cluster, file.holders[0]);
+    cluster.restart(holders[1]);
+    cluster.run_for(60 * SECOND);
+    check_removal_is_refused(&mut cluster, file.holders[0]);
+
+    cluster.restart(holders[0]);
+    cluster.run_for(60 * SECOND);
+    assert!(cluster.is_fully_replicated(&table));
+    assert_eq!(cluster.request(ClientRequest::Remove(file.holders[2])), ClientReply::Done);
+}
+
+#[test]
+fn all_the_holders_of_a_file_can_be_removed_once_its_table_is_dropped() {
+    let mut cluster = TestCluster::new(7);
+    let holders = cluster.put("scans", 1).files.remove(0).holders;
+    holders.iter().for_each(|&holder| cluster.crash(cluster.index_of(holder)));
+    cluster.run_for(60 * SECOND);
+    holders.iter().for_each(|&holder| check_removal_is_refused(&mut cluster, holder));
+    let drop = cluster.drop_request("scans");
+    assert_eq!(cluster.request(drop), ClientReply::Done);
+    for holder in holders {
+        assert_eq!(cluster.request(ClientRequest::Remove(holder)), ClientReply::Done);
+    }
 }
 
 #[test]
