@@ -12,7 +12,14 @@ an export waits for the next renewal of its lease and tries again.
 an empty read, and the range is read only from one that has. A file never changes, so any replica of it will do. Workers are unchanged: a job's tasks still do not read
 from a worker that is shown as down.
 
-**Test.** `a_read_tries_a_living_holder_that_is_shown_as_down` in `tools/reproductions/history_cases.py`.
+The first fix read from one such holder at a time, and asked only those that the file had when its table was opened. So a read still failed if two holders had different bad pages,
+or if the file had moved to workers that were shown as down. The client now asks every worker that is shown as down, known holders first. It reads from all that have answered
+together, and adds the live holders once that has failed, so it is enough that each page is intact on one of them.
 
-**Cost.** A read whose holders hang, or drop packets, fails 2 s later. One whose holder hangs just after it has answered waits for the usual timeout of a transfer.
+**Test.** `a_read_tries_a_living_holder_that_is_shown_as_down` in `tools/reproductions/history_cases.py`, `holders_that_are_shown_as_down_make_up_for_each_others_bad_pages` and
+`a_reader_follows_replicas_to_workers_that_are_shown_as_down` in `tools/reproductions/saved.py`, and
+`workers_that_are_marked_dead_serve_a_moved_file_and_make_up_for_bad_pages` in `crates/data/storage/tests/replicas.rs`.
+
+**Cost.** A read that nobody can serve fails 2 s later if a worker that is shown as down hangs or drops packets, plus 0.1 s for each worker that is shown as down.
+One whose holder hangs just after it has answered waits for the usual timeout of a transfer.
 Each range that is read in this way first asks the other workers, and opens new connections.

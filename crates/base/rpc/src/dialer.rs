@@ -128,8 +128,8 @@ impl Dialer {
         }
     }
 
-    pub fn is_dead(&self, worker: WorkerId) -> bool {
-        self.0.directory.borrow().dead.contains(&worker)
+    pub fn dead_workers(&self) -> HashSet<WorkerId> {
+        self.0.directory.borrow().dead.clone()
     }
 
     /// Returns a dialer with its own pool and a copy of the directory, in which no worker is marked dead.

@@ -10,7 +10,7 @@
 //! - A holder refuses a range, or closes the connection, at its first bad page. The range is then read in smaller pieces,
 //!   so a read succeeds if each page is intact on some holder.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -42,7 +42,7 @@ const DEPRIORITIZE_TIME: Duration = Duration::from_secs(30);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
-/// The time that holders which are marked dead have to show that they are not.
+/// The least time that holders which are marked dead have to show that they are not.
 const DEAD_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
 
 const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
@@ -203,30 +203,39 @@ impl ReplicaClient {
         Ok(position)
     }
 
-    /// Returns those of `holders` that are marked dead, and that [`Self::read_at`] therefore does not ask.
-    pub fn marked_dead(&self, holders: &[WorkerId]) -> Vec<WorkerId> {
-        holders.iter().copied().filter(|&holder| self.dialer.is_dead(holder)).collect()
+    /// Returns the workers that are marked dead, and that [`Self::read_at`] and [`Self::find_holder`] therefore do not ask.
+    pub fn marked_dead(&self) -> HashSet<WorkerId> {
+        self.dialer.dead_workers()
     }
 
-    /// Like [`Self::read_at`], for holders that are marked dead but may only be cut off from the leader. It reads only
-    /// from one that has just answered, so that those which are dead or hung cost little time.
+    /// Like [`Self::read_at`], with the help of workers that are marked `dead` but may only be cut off from the leader.
+    /// The file may have moved to any of them. It reads only from workers that have just answered, so that those which
+    /// are dead or hung cost little time.
     pub fn read_from_marked_dead(
         &self,
         file: FileId,
         holders: &[WorkerId],
+        dead: &HashSet<WorkerId>,
         bytes: Range<u64>,
         buffer: &mut [u8],
     ) -> Option<Range<usize>> {
         let reader = Self::new(self.dialer.ignoring_deaths(), self.runtime.clone());
-        let mut candidates = Candidates::new(file, holders);
+        let (mut first, mut live): (Vec<_>, Vec<_>) =
+            holders.iter().partition(|holder| dead.contains(holder));
+        first.extend(dead.iter().filter(|worker| !holders.contains(worker)));
+        let mut candidates = Candidates::new(file, &first);
+        let mut answered = Vec::new();
         loop {
-            let asking =
-                async { timeout(DEAD_HOLDER_TIMEOUT, reader.first_to_answer(&mut candidates, 0..0)).await };
+            let limit = DEAD_HOLDER_TIMEOUT + HEDGE_DELAY * candidates.holders.len() as u32;
+            let asking = async { timeout(limit, reader.first_to_answer(&mut candidates, 0..0)).await };
             let holder = self.runtime.block_on(asking).ok()?.ok()?.0.peer();
-            match reader.read_at(file, &[holder], bytes.clone(), buffer) {
-                Ok(position) => return Some(position),
-                Err(_) => candidates.holders.retain(|&other| other != holder),
+            answered.push(holder);
+            if let Ok(position) = reader.read_at(file, &answered, bytes.clone(), buffer) {
+                return Some(position);
             }
+            // The page that is bad here may be intact on a live holder that has other bad pages.
+            candidates.holders.retain(|&other| other != holder);
+            candidates.holders.append(&mut live);
         }
     }
 

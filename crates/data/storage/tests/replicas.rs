@@ -368,6 +368,27 @@ fn replicas_with_different_bad_pages_are_read_and_repaired() {
 }
 
 #[test]
+fn workers_that_are_marked_dead_serve_a_moved_file_and_make_up_for_bad_pages() {
+    // The workers that are marked dead, and the holders that the reader knows of.
+    for (dead, known) in
+        [(&[1, 2][..], &[1, 2][..]), (&[2], &[1, 2]), (&[1, 2, 3], &[4]), (&[1, 2], &[FROZEN.0])]
+    {
+        let cluster = Cluster::new(4);
+        let bytes = content(1_000_000);
+        let file = save(&cluster.stores[0], &bytes, &[2]).unwrap();
+        cluster.flip_a_bit(1, 20_000);
+        cluster.flip_a_bit(2, 900_000);
+        workers(dead).into_iter().chain([FROZEN]).for_each(|worker| cluster.client.set_dead(worker, true));
+        cluster.download(&file, known).unwrap_err();
+        let client = cluster.replica_client();
+        let mut read = vec![0; bytes.len()];
+        let (holders, dead) = (workers(known), client.marked_dead());
+        client.read_from_marked_dead(file.id, &holders, &dead, 0..file.size.0, &mut read).unwrap();
+        assert!(read == bytes, "{dead:?} and {known:?}");
+    }
+}
+
+#[test]
 fn a_page_that_is_bad_everywhere_is_not_repaired_and_replaces_nothing() {
     let cluster = Cluster::new(2);
     let file = save(&cluster.stores[0], &content(1_000_000), &[2]).unwrap();

@@ -27,20 +27,23 @@ struct ReplicaFile {
 
 impl ReadAt for ReplicaFile {
     /// A lease keeps a file, but not where it is. So when no known holder serves it, the other workers are asked.
-    /// The holders that are shown as down come last.
+    /// The workers that are shown as down come last.
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
         let mut holders = self.holders.lock().clone();
         // A holder may be shown as down before the read, after it, or both.
-        let mut down = self.replicas.marked_dead(&holders);
+        let mut down = self.replicas.marked_dead();
         loop {
             let error = match self.replicas.read_at(self.id, &holders, bytes.clone(), buffer) {
                 Err(error @ TaskError::FileUnreadable { .. }) => error,
                 outcome => return outcome,
             };
-            down.extend(self.replicas.marked_dead(&holders));
+            down.extend(self.replicas.marked_dead());
             let Some(found) = self.replicas.find_holder(self.id, &holders) else {
-                holders.retain(|holder| down.contains(holder));
-                return self.replicas.read_from_marked_dead(self.id, &holders, bytes, buffer).ok_or(error);
+                down.extend(self.replicas.marked_dead());
+                return self
+                    .replicas
+                    .read_from_marked_dead(self.id, &holders, &down, bytes, buffer)
+                    .ok_or(error);
             };
             holders.insert(0, found);
             self.holders.lock().clone_from(&holders);
