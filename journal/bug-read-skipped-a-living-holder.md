@@ -22,4 +22,5 @@ together, and adds the live holders once that has failed, so it is enough that e
 
 **Cost.** A read that nobody can serve fails 2 s later if a worker that is shown as down hangs or drops packets, plus 0.1 s for each worker that is shown as down.
 One whose holder hangs just after it has answered waits for the usual timeout of a transfer.
-Each range that is read in this way first asks the other workers, and opens new connections.
+Each range that is read in this way first asks the other workers, and opens new connections. If the file has moved, each range also waits up to 0.1 s for each silent
+worker that is shown as down. With 300 of those, a range of a moved file took 19 s, one of a known holder 5 ms, and a failure 32 s.
