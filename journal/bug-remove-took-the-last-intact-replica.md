@@ -10,9 +10,10 @@ Bug 224, found while checking the fix for [bug 223](bug-drain-during-a-read-erro
 
 The first fix still counted another holder that was down, because it may return. But its replica may be corrupt or gone, and [the table was then lost](promise-checks.md) once the
 removed worker's disk was erased. If all the holders of a file are down, none of them can now be removed until one returns or the table is dropped. The last of them never could.
-The soak of `tidewater-audit` accepts this refusal in an episode of several faults.
+The soak of `tidewater-audit` accepts this refusal only in an episode whose faults can take out all three holders of a file.
 
 A holder confirms a replica that it has and does not know to be damaged. The removal reads no data, so damage that neither a read, a repair nor the scrub has found yet does not stop it.
+That takes a fault on every holder of the file, which no promise covers. A removal deletes nothing, and the table could be read again once the removed worker was started with its folder.
 
 **Test.** `a_dead_worker_cannot_be_removed_if_the_other_holders_have_lost_their_replicas`, `a_holder_that_is_down_does_not_allow_the_removal_of_another` and
 `all_the_holders_of_a_file_can_be_removed_once_its_table_is_dropped` in `crates/control/control/tests/scenarios/members.rs`, and

@@ -30,4 +30,5 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `rows_are_written_at_most_once_and_the_files_go_with_the_job` | It estimated the runs as 1.5 times the shuffled bytes, which holds only if all three workers do equal shares. It now adds up the stages' `run_bytes`, which are the same 429 MB then. Its limits are unchanged | As strict |
 | `a_job_that_waits_for_room_is_overtaken_only_by_small_plans` and `the_files_of_a_cluster_table_count_towards_a_waiting_plan` | Their waiter asks twice, 1 s apart, as a real client does. The leader cannot tell one that has asked once from one that has [given up](bug-full-queue.md) (bug 143). A second reader found the plans, the limits and every expected refusal unchanged | As strict from the second try on. They ask for less before it, when a job can now be overtaken |
 | The reproduction of bug 222 | It left a file with one holder by a removal that is now refused (bug 224), and drains that holder instead. It still fails without the fix of 222 | As strict |
+| A removal in the soak of `tidewater-audit` | It had to succeed. It must now be refused if no holder of a file is up (bug 224), so the soak accepts that one refusal if at least three faults can take holders out, which needs seven workers. The worker then returns as the member that it was. At first any second fault excused it, so a program that refused every removal passed beside one kill. It now fails. On seven workers, two of six chosen episodes met the refusal, and recovered with no violation | As strict with up to two such faults. With more it asks for less, and the old one was wrong |
 | The S3 server of `tools/reproductions/output.py` | An object from a multipart upload has a suffix in its ETag, as in S3 (bug 140) | As strict |

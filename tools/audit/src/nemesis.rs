@@ -272,15 +272,21 @@ impl<'a> Nemesis<'a> {
         let mut outcome = Ok(());
         wait_until(RECOVERY_TIMEOUT, || {
             outcome = self.workload.caller.run_checked(&["cluster", verb, &worker.id]).map(drop);
-            // The episode's other faults may have hit the other holders of a file. The worker must then stay.
             let must_stay =
                 |error: &io::Error| error.to_string().contains("may have the last intact replica");
-            if self.injected.len() > 1 && outcome.as_ref().is_err_and(must_stay) {
+            if self.may_hit_all_holders() && outcome.as_ref().is_err_and(must_stay) {
                 outcome = Ok(());
             }
             outcome.is_ok()
         });
         outcome
+    }
+
+    /// Whether the faults can leave a file without a holder that is up and has it. A removal must then be refused.
+    fn may_hit_all_holders(&self) -> bool {
+        use Fault::*;
+        let harmless = self.machines_with(&[Join, Drain, KillExecutors, SlowProcessor, SlowLink, SlowDisk]);
+        self.injected.len() - harmless.len() >= DEFAULT_COPIES
     }
 
     fn hold(&mut self, episode: &Episode) -> io::Result<()> {
