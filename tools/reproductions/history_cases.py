@@ -258,6 +258,22 @@ def a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead(folder):
     expect(not deaths, f"only the leader's link was slow, and it declared {deaths} of the other workers dead")
 
 
+def put_beside(cluster, leader, rows):
+    """Saves a table of one file that the leader does not hold. Returns its name and its three holders."""
+    workers = range(len(cluster.addresses))
+
+    def files(n):
+        return {path.name for path in (cluster.data(n) / "files").rglob("*") if path.is_file()}
+
+    for table in (f"rows{n}" for n in range(40)):
+        before = [files(n) for n in workers]
+        ok(cluster.call("table", "put", table, rows))
+        holders = [n for n in workers if files(n) - before[n]]
+        if len(holders) == 3 and leader not in holders:
+            return table, holders
+    raise RuntimeError("the leader holds a replica of every table")
+
+
 @case
 def a_read_tries_a_living_holder_that_is_shown_as_down(folder):
     """A client reads a table from a holder that it can reach, although that holder is cut off from the leader.
@@ -269,24 +285,32 @@ def a_read_tries_a_living_holder_that_is_shown_as_down(folder):
         cluster.start()
         cluster.ready()
         leader = cluster.leader()
-
-        def files(n):
-            return {path.name for path in (cluster.data(n) / "files").rglob("*") if path.is_file()}
-
-        for table in (f"rows{n}" for n in range(40)):
-            before = [files(n) for n in range(7)]
-            ok(cluster.call("table", "put", table, folder / "rows.csv"))
-            holders = [n for n in range(7) if files(n) - before[n]]
-            if len(holders) == 3 and leader not in holders:
-                break
-        else:
-            raise RuntimeError("the leader holds a replica of every table")
+        table, holders = put_beside(cluster, leader, folder / "rows.csv")
         lost, *living = holders
         cluster.block([link for n in living for link in ((n, leader), (leader, n))])
         wait(lambda: all(cluster.status().get(n, {}).get("state") == "down" for n in living), "two deaths")
         cluster.kill(lost)
         done = cluster.call("run", f"SELECT * FROM {table}", "--format", "csv")
         expect(done.returncode == 0, f"the client can reach two holders, and exited with {done.returncode}: {done.stderr.strip()}")
+
+
+@case
+def a_job_reads_from_holders_that_only_the_leader_cannot_reach(folder):
+    """A job reads a table whose holders are alive and reach every worker but the leader (4.1).
+
+    The leader keeps a majority, so it stays, and declares the holders dead. Every worker then fails its calls to them
+    without sending them. Let tasks try such holders, as the client does, or let the leader give way to a worker that hears them.
+    """
+    (folder / "rows.csv").write_text("k,n\n1,10\n2,20\n")
+    with Cluster(folder, 7) as cluster:
+        cluster.start()
+        cluster.ready()
+        leader = cluster.leader()
+        table, holders = put_beside(cluster, leader, folder / "rows.csv")
+        cluster.block([link for n in holders for link in ((n, leader), (leader, n))])
+        wait(lambda: cluster.leader() != leader or all(cluster.status().get(n, {}).get("state") == "down" for n in holders), "three deaths")
+        done = cluster.call("run", f"SELECT k, sum(n) FROM {table} GROUP BY k", "--format", "csv")
+        expect(done.returncode == 0, f"only the leader's links are broken, and the query exited with {done.returncode}: {done.stderr.strip()[-250:]}")
 
 
 @case
