@@ -271,3 +271,33 @@ Every repetition succeeded with the right count and sum, and no read accepted a 
 | `f9cdddf5` | 75,687 monthly and quarterly bins in 7 zones, against Python's `zoneinfo` | All held |
 | `5b1f4dc1` (224) | The other holder's replica is corrupt or gone, and that holder is up, restarted or down | The removal is refused unless that holder is down too. It is then accepted, and the table is lost if the removed worker's disk is erased. Ordinary removals succeed |
 | `5a3f5ba3` (174) | Holders that are shown as down are also paused, or have flipped bits | Reads were exact, and failed in 2 s if all holders were away. One failed when each of the two had a different bad page, until the partition healed |
+
+## 2027-01-02: `c5401879`
+
+Every worker had 64 MiB and one core. The machine's load was as high as 337, and it stalled for at most 1 s in a run. Each seed ran once.
+**No data was lost, no answer was wrong, and nothing hung.** No worker of a release build exceeded its cap.
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 270901 | 5 | No | A third of the episodes, once each | 2,895 | 861 | 972 | 36 | 55.8 | B4, 4.2 |
+| 270902 | 5 | No | The second third | 3,194 | 1,136 | 1,079 | 41 | 62.3 | None |
+| 270903 | 5 | No | The last third | 2,871 | 942 | 949 | 33 | 60.1 | None |
+| 270904 | 15 | Yes | `--seconds 360` | 3,481 | 1,170 | 1,109 | 34 | 54.3 | B4, 4.2 |
+| 270905 | 3 | Yes | `--seconds 300` | 744 | 305 | 245 | 42 | 62.0 | None |
+| 270906 | 5 | No | `--old` with `bdc434ae`, then `storm` | 2,430 | 838 | 877 | 44 | 56.5 | None |
+| 270907 | 5 | No | `upgrade` twice, with the stand-in of `next-release --quick` | 707 | 257 | 258 | 28 | 64.2 | B3, 3.1 |
+| 270908 | 15 | Yes | `storm`, `chaos`, `lasting` and `rolling`, which 270904 did not meet | 2,888 | 964 | 1,065 | 68 | 54.5 | 1.8, 4.1 |
+| 270909 | 3 | Yes | Seven episodes that 270905 did not meet | 2,812 | 1,059 | 969 | 28 | 54.8 | None |
+
+The first three seeds and 270907 together met every episode. The longest call, a wide query in `full-queue` on three workers, took 186 s, within the bound of 4.3.
+`--plant` found all 26 planted errors in the history of 270902.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 270901, 270904 | 137 |
+| Six jobs failed while the leader alone was cut off from six workers, among them all holders of some files. 0.2.0 fails in the same case | 270908 | [230](bug-leader-cut-off-from-the-holders.md), which is new |
+| A worker held 64.2 MiB while it ran the stand-in, which was not optimised. In one rollup, that build's workers and executors mapped 36 to 41 MiB of files, and the release's 10 to 23, counting shared pages twice. An optimised stand-in was not tried | 270907 | Probably none |
+
+**The audit's own reproductions ran unchanged on this commit, each once.** Of their 145 cases, for 134 bugs, 144 held and none failed to be set up. The other showed bug 137.
+Bugs 11, 33 and 107 have only tests in Rust. The audit's patches were not applied, but the project's five tests of the same names passed.
+The audit's cases also hold for bugs of which a part is open, such as 35, 36, 106 and 108, so the known issues stand.
