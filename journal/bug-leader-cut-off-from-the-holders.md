@@ -1,6 +1,6 @@
 # A job fails while the leader alone is cut off from a file's holders
 
-Bug 230, which is open. It was found by [the history checker](promise-checks.md) with seed 270908. 0.2.0 has it too.
+Bug 231, which is open. It was found by [the history checker](promise-checks.md) with seed 270908. 0.2.0 has it too.
 
 **How it showed.** The leader of 15 workers lost its links to six of them for a minute. Every worker ran, and the other 14 reached each other. Six jobs failed, each after
 22 to 28 s: "no replica of file … could be read". Nothing was lost, and no answer was wrong. That breaks promises 4.1 and 1.8.
