@@ -88,6 +88,8 @@ pub struct DeltaCommit<'a> {
     pub is_in_utc: bool,
     /// If the commit may only create the table, this is how it fails once another writer has done so.
     pub if_table_exists: Option<Failure>,
+    /// If the commit may only fill partitions that have no files, this is how it fails if one has.
+    pub if_partition_exists: Option<Failure>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -290,9 +292,12 @@ impl DeltaWriter {
             },
             Some(snapshot) => {
                 let mut update = self.begin_update(snapshot, committer).map_err(failure)?;
-                if self.replaces_partitions {
+                if self.replaces_partitions || commit.if_partition_exists.is_some() {
                     self.check_local_times(snapshot, commit)?;
-                    self.remove_partitions(&mut update, snapshot, commit).map_err(failure)?;
+                    let has_files = self.remove_partitions(&mut update, snapshot, commit).map_err(failure)?;
+                    if let (Some(failure), true) = (&commit.if_partition_exists, has_files) {
+                        return Err(failure.clone());
+                    }
                 }
                 self.send(update, commit, added)
             }
@@ -376,13 +381,13 @@ impl DeltaWriter {
         Ok(times)
     }
 
-    /// Removes every file in the partitions that the commit has files for.
+    /// Removes every file in the partitions that the commit has files for. Returns whether there was any.
     fn remove_partitions(
         &self,
         update: &mut Transaction,
         snapshot: &SnapshotRef,
         commit: &DeltaCommit,
-    ) -> KernelResult<()> {
+    ) -> KernelResult<bool> {
         let schema = snapshot.schema();
         let columns: Vec<_> =
             commit.layout.partition_by.iter().filter_map(|name| schema.field(name)).collect();
@@ -392,6 +397,7 @@ impl DeltaWriter {
             .map(|file| partition_key(&columns, file.partition.iter().map(Option::as_ref)));
         let replaced = replaced.collect::<KernelResult<BTreeSet<_>>>()?;
 
+        let mut has_removed = false;
         let scan = snapshot.clone().scan_builder().build()?;
         for metadata in scan.scan_metadata(&*self.table.engine)? {
             let metadata = metadata?;
@@ -408,9 +414,10 @@ impl DeltaWriter {
             }
             if selection.contains(&true) {
                 update.remove_files(FilteredEngineData::try_new(rows, selection)?);
+                has_removed = true;
             }
         }
-        Ok(())
+        Ok(has_removed)
     }
 
     /// Describes the files in the form that [`Transaction::add_files`] takes.

@@ -623,6 +623,58 @@ fn the_lengths_of_a_delta_tables_strings_are_enforced() {
 }
 
 #[test]
+fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone() {
+    let writer = Writer::new();
+    // `rm -r out/*` removes the data too. The newer rows are replaced in one case, and added to in the other.
+    for (name, deleted, mode) in [("all", "", REPLACE_DAYS), ("log", "_delta_log", "--partition-by day")] {
+        let output = writer.server.path(name);
+        let write = |id: &str, day: &str, n: u32| {
+            writer.write(
+                &one_row(day, n),
+                &output,
+                &format!("--output-format delta {mode} --request-id {id}"),
+            )
+        };
+        write("old", "1", 100).succeeded();
+        write("other", "2", 200).succeeded();
+        // This is what release 0.2.0 leaves, or a client that is killed after its commit.
+        for receipt in names_in(&output).iter().filter(|name| name.starts_with('.')) {
+            fs::remove_dir(format!("{output}/{receipt}")).unwrap();
+        }
+        write("old", "1", 100).ended_with(0, "nothing is written again");
+        write("third", "3", 300).succeeded();
+        for name in names_in(&output).iter().filter(|it| !it.starts_with('.') && it.starts_with(deleted)) {
+            fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+        }
+
+        write("new", "1", 7).succeeded();
+        write("old", "1", 100).ended_with(1, "may be newer");
+        assert_eq!(writer.totals(&output), ["1,7"]);
+        // A rerun fills a partition that has no rows, once.
+        write("other", "2", 200).succeeded();
+        write("other", "2", 200).ended_with(0, "nothing is written again");
+        write("newer", "3", 8).succeeded();
+        write("third", "3", 300).ended_with(1, "may be newer");
+        assert_eq!(writer.totals(&output), ["1,7", "2,200", "3,8"]);
+    }
+}
+
+#[test]
+fn a_retry_from_when_a_folder_was_a_delta_table_leaves_newer_partitions_alone() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write =
+        |n: u32, flags: &str| writer.write(&one_row("1", n), &output, &format!("{REPLACE_DAYS} {flags}"));
+    write(100, "--output-format delta --request-id old").succeeded();
+    for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
+        fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+    }
+    write(7, "--request-id new").succeeded();
+    assert_ne!(write(100, "--request-id old").code, Some(0));
+    assert_eq!(writer.totals(&output), ["1,7"]);
+}
+
+#[test]
 fn a_delta_tables_timestamps_are_converted_in_the_sessions_zone() {
     let cluster = Cluster::start(1);
     // The clocks skip the second time, and repeat the third.

@@ -2,6 +2,9 @@
 //!
 //! Readers see only the files that the log lists. So an export that never commits changes nothing, and `VACUUM` removes
 //! what a killed client has left.
+//!
+//! The log says which jobs have committed, but `rm -r table/*` removes it. So on a file system a request also leaves a
+//! hidden receipt, after its commit. A job that has a receipt and no commit is older than the table that is there now.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -81,6 +84,10 @@ impl DeltaTable {
         {
             return Err(failure);
         }
+        if committed_version.and_then(digests_in).is_some() {
+            // The attempt that committed may have been killed before its receipt. This one may lack the right to write.
+            _ = record_commit(path, &owner);
+        }
         Ok(Self { path: path.into(), writer, transaction_id, owner, committed_version })
     }
 
@@ -146,18 +153,23 @@ impl DeltaTable {
             files: &files.iter().map(data_file).collect::<Vec<_>>(),
             is_in_utc,
             if_table_exists: late_retry_failure(&self.path, &self.owner),
+            if_partition_exists: rerun_failure(&self.path, &self.owner),
         });
         if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
             remove_folder(folder);
         }
         match outcome {
-            Ok(CommitOutcome::Committed) => Ok(()),
-            Ok(CommitOutcome::Skipped { transaction_version }) => self.check_request(transaction_version),
-            Err(CommitError::Failed(failure)) => Err(failure.into()),
+            Ok(CommitOutcome::Committed) => {}
+            Ok(CommitOutcome::Skipped { transaction_version }) => self.check_request(transaction_version)?,
+            Err(CommitError::Failed(failure)) => return Err(failure.into()),
             Err(CommitError::Unknown(failure)) => {
-                Err(Error::CommitUnknown(format!("{failure}. {}", self.how_to_repeat())))
+                return Err(Error::CommitUnknown(format!("{failure}. {}", self.how_to_repeat())));
             }
         }
+        if self.owner.digests().is_none() {
+            return Ok(());
+        }
+        record_commit(&self.path, &self.owner).map_err(|error| Error::unknown(&self.path, error))
     }
 
     fn how_to_repeat(&self) -> String {
@@ -175,7 +187,7 @@ impl DeltaTable {
 /// A job that wrote to the folder before it was a table may only create the table. One that exists may have the job's
 /// rows already, or newer ones, and its log would not say so.
 fn late_retry_failure(path: &Path, owner: &Owner) -> Option<Failure> {
-    Receipts::list(path).is_ok_and(|it| it.has_any(owner)).then(|| {
+    Receipts::list(path).is_ok_and(|it| it.has_written_plain_files(owner)).then(|| {
         Failure::invalid(format!(
             "{} wrote to {} before that became a Delta table, whose rows may be newer: use a new request id to \
              write there again",
@@ -183,6 +195,26 @@ fn late_retry_failure(path: &Path, owner: &Owner) -> Option<Failure> {
             path.display()
         ))
     })
+}
+
+/// A job whose commit is no longer in the log may only fill partitions that have no rows.
+fn rerun_failure(path: &Path, owner: &Owner) -> Option<Failure> {
+    Receipts::list(path).is_ok_and(|it| it.has_any(owner)).then(|| {
+        Failure::invalid(format!(
+            "{} wrote to {} before, which the table's log no longer shows, and the rows that its partitions have now \
+             may be newer: use a new request id to write there again",
+            owner.name,
+            path.display()
+        ))
+    })
+}
+
+/// S3 gets no receipts, since whatever empties a prefix removes hidden names too.
+fn record_commit(path: &Path, owner: &Owner) -> io::Result<()> {
+    match S3Url::parse(&path.to_string_lossy()) {
+        Ok(None) => receipts::record_delta_commit(path, owner),
+        _ => Ok(()),
+    }
 }
 
 fn digests_in(transaction_version: i64) -> Option<Digests> {

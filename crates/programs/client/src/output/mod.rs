@@ -68,8 +68,8 @@ enum Storage {
 }
 
 impl OutputLocation {
-    /// Checks that the place is available, and changes nothing. `owner` describes what will be written, such as
-    /// "job 7". The same owner may return to the place, and never writes there twice.
+    /// Checks that the place is available, and changes nothing that a reader sees. `owner` describes what will be
+    /// written, such as "job 7". The same owner may return to the place, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
         let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
         let owner = Owner::new(owner);

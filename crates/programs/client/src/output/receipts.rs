@@ -6,6 +6,7 @@
 //!     intended/PARTITION/FILE/
 //!     finished/PARTITION/FILE/
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.emptied/   the job's rows were deleted with all others
+//! .tidewater-written-by-job-ID.NUMBER.delta/                     the job has committed to a Delta table here
 //! PARTITION/.tidewater-rerun-NUMBER/                             such a job has written this partition again
 //! ```
 //!
@@ -36,6 +37,7 @@ use crate::{Error, Result};
 pub(crate) const PREFIX: &str = ".tidewater-written-by-";
 const PENDING_SUFFIX: &str = ".pending";
 const EMPTIED_SUFFIX: &str = ".emptied";
+const DELTA_SUFFIX: &str = ".delta";
 const RERUN_PREFIX: &str = ".tidewater-rerun-";
 const INTENDED: &str = "intended";
 const FINISHED: &str = "finished";
@@ -46,6 +48,15 @@ enum State {
     Pending,
     Finished,
     Emptied,
+    /// It matters only once the table's log is gone, so an export of plain files treats it like `Emptied`.
+    Delta,
+}
+
+impl State {
+    /// Whether the job's rows may be among the plain files that the folder has now.
+    fn is_current(self) -> bool {
+        matches!(self, Self::Pending | Self::Finished)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -98,11 +109,15 @@ impl Receipt {
 
     fn parse(name: &str) -> Option<Self> {
         let name = name.strip_prefix(PREFIX)?;
-        let (stem, state) = match (name.strip_suffix(PENDING_SUFFIX), name.strip_suffix(EMPTIED_SUFFIX)) {
-            (Some(stem), _) => (stem, State::Pending),
-            (_, Some(stem)) => (stem, State::Emptied),
-            _ => (name, State::Finished),
-        };
+        let suffixes = [
+            (PENDING_SUFFIX, State::Pending),
+            (EMPTIED_SUFFIX, State::Emptied),
+            (DELTA_SUFFIX, State::Delta),
+        ];
+        let (stem, state) = suffixes
+            .into_iter()
+            .find_map(|(suffix, state)| Some((name.strip_suffix(suffix)?, state)))
+            .unwrap_or((name, State::Finished));
         let (job, number) = stem.rsplit_once('.')?;
         let (owner, digests) = match job.split_once('.') {
             Some((owner, digests)) => (owner, Some(parse_digests(digests, '-')?)),
@@ -118,6 +133,7 @@ impl Receipt {
             State::Pending => PENDING_SUFFIX,
             State::Finished => "",
             State::Emptied => EMPTIED_SUFFIX,
+            State::Delta => DELTA_SUFFIX,
         };
         format!("{PREFIX}{owner}{}.{}{suffix}", digests.unwrap_or_default(), self.number)
     }
@@ -130,6 +146,20 @@ impl Receipt {
 /// Creates the receipt of a finished export in a new folder. The caller syncs the folder.
 pub(super) fn create_first(folder: &Path, owner: &Owner) -> io::Result<()> {
     fs::create_dir(folder.join(Receipt::new(owner, FIRST_NUMBER, State::Finished).name()))
+}
+
+/// Durably records that the owner has committed to the Delta table in a folder, unless it has a receipt there. This takes
+/// no lock, because no plain files are exported to a table, and equal numbers do no harm.
+pub(super) fn record_delta_commit(folder: &Path, owner: &Owner) -> io::Result<()> {
+    let receipts = Receipts::list(folder)?;
+    if receipts.has_any(owner) {
+        return Ok(());
+    }
+    let receipt = Receipt { digests: None, ..Receipt::new(owner, receipts.number(owner), State::Delta) };
+    match fs::create_dir(receipts.path(&receipt)) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+        _ => sync_folder(folder),
+    }
 }
 
 /// Locks the folder that has this path. Only the holder of the lock changes its receipts, or puts another in its place.
@@ -193,6 +223,10 @@ impl Receipts {
         self.of(owner).next().is_some()
     }
 
+    pub fn has_written_plain_files(&self, owner: &Owner) -> bool {
+        self.of(owner).any(|receipt| receipt.state != State::Delta)
+    }
+
     pub fn has_finished(&self, owner: &Owner) -> bool {
         self.of(owner).any(|receipt| receipt.state == State::Finished)
     }
@@ -208,7 +242,7 @@ impl Receipts {
         if self.has_lasting_digest(owner) {
             return Ok(());
         }
-        let mut current = self.of(owner).filter(|receipt| receipt.state != State::Emptied);
+        let mut current = self.of(owner).filter(|receipt| receipt.state.is_current());
         current.try_for_each(|receipt| owner.check(&place, receipt.digests))
     }
 
@@ -220,7 +254,7 @@ impl Receipts {
     }
 
     pub fn rerun(&self, owner: &Owner) -> Option<Rerun> {
-        let receipt = self.of(owner).find(|receipt| receipt.state == State::Emptied)?;
+        let receipt = self.of(owner).find(|receipt| !receipt.state.is_current())?;
         let is_same_request = owner.check(&self.folder.display(), receipt.digests).is_ok();
         Some(Rerun { number: receipt.number, is_same_request })
     }
@@ -231,7 +265,7 @@ impl Receipts {
         if self.has_data {
             return Ok(());
         }
-        let stale = Vec::from_iter(self.receipts.iter().filter(|it| it.state != State::Emptied));
+        let stale = Vec::from_iter(self.receipts.iter().filter(|it| it.state.is_current()));
         // The folder must never be empty, or another client could rename a new one over it, and get past the lock.
         stale.iter().try_for_each(|it| fs::create_dir_all(self.path(&it.emptied())))?;
         sync_folder(&self.folder)?;
