@@ -375,6 +375,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 222, 223 | [A drain during a read error took the last replica away](bug-drain-during-a-read-error.md) |
 | 224 | [`cluster remove` took the last intact replica away](bug-remove-took-the-last-intact-replica.md) |
 | 158 | [Local times were written to a Delta table as if they were in UTC](bug-delta-local-times-as-utc.md) |
+| 241 | [`job wait` took the local times of an old client's job to be in UTC](bug-job-of-an-old-client-taken-for-utc.md) |
 | 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
 | 163 | [A guarded condition no longer shrank a dimension](bug-guards-kept-a-dimension-large.md) |
 | 164 | [A guarded equality was no longer a join's key](bug-guards-made-a-join-quadratic.md) |

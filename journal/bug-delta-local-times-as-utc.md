@@ -12,5 +12,5 @@ before, with exit code 0. A cast in the query gave midnight. An instant could no
 
 **Test.** `a_delta_tables_timestamps_are_converted_in_the_sessions_zone` in `crates/programs/cli/tests/storage/publishing.rs`.
 
-**Cost.** Workers of 0.2.0 get no such tasks. `job wait` refuses to turn local times into instants once the cluster has forgotten the job's text, and takes a job
-that a client of 0.2.0 submitted to be in UTC.
+**Cost.** Workers of 0.2.0 get no such tasks. `job wait` refuses to turn local times into instants once the cluster has forgotten the job's text, and
+[for a job that a client of 0.2.0 submitted](bug-job-of-an-old-client-taken-for-utc.md).

@@ -1,6 +1,6 @@
 //! The tables and settings that a statement is planned with.
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_datasource::AllowedPaths;
 use tidewater_types::JobReport;
 
@@ -11,20 +11,20 @@ use crate::{Client, Planner, Result, TableSnapshot};
 pub const UTC: &str = "UTC";
 const SET_TIME_ZONE: &str = "SET TIME ZONE '";
 
-/// The text that a statement's jobs show. Outside UTC it starts by setting the zone, which [`time_zone_of`] reads back.
-pub(crate) fn job_text(sql: String, time_zone: Option<&str>) -> String {
-    match time_zone.filter(|zone| !zone.eq_ignore_ascii_case(UTC)) {
+/// The text that a statement's jobs show. Outside UTC, or if an export of the result may need the zone, it starts by
+/// setting the zone, which [`time_zone_of`] reads back.
+pub(crate) fn job_text(sql: &str, time_zone: Option<&str>, result: &Schema) -> String {
+    let has_timestamps = result.fields().iter().any(|it| matches!(it.data_type(), DataType::Timestamp(..)));
+    match time_zone.filter(|zone| !zone.eq_ignore_ascii_case(UTC)).or(has_timestamps.then_some(UTC)) {
         Some(zone) => format!("{SET_TIME_ZONE}{zone}'; {sql}"),
-        None => sql,
+        None => sql.into(),
     }
 }
 
-/// Returns the zone that a job which has ended was planned in, unless the cluster has forgotten the job's text.
+/// Returns the zone that a job which has ended was planned in, if its text says so. The cluster may have forgotten the
+/// text, and a client of release 0.2.0 names no zone in it, whichever it used.
 pub fn time_zone_of(job: &JobReport) -> Option<&str> {
-    match job.sql.strip_prefix(SET_TIME_ZONE) {
-        Some(rest) => Some(rest.split_once('\'')?.0),
-        None => (!job.sql.is_empty()).then_some(UTC),
-    }
+    Some(job.sql.strip_prefix(SET_TIME_ZONE)?.split_once('\'')?.0)
 }
 
 /// What a statement may refer to, apart from the cluster's tables.
@@ -59,4 +59,12 @@ impl QueryEnvironment {
         snapshot.close().await;
         Ok(schema)
     }
+}
+
+#[test]
+fn a_job_whose_text_names_no_zone_is_not_taken_to_be_in_utc() {
+    let job = |sql: &str| JobReport { sql: sql.into(), ..JobReport::default() };
+    // Release 0.2.0 sends such a text in every zone.
+    assert_eq!(time_zone_of(&job("SELECT max(at) FROM t")), None);
+    assert_eq!(time_zone_of(&job("SET TIME ZONE 'UTC'; SELECT max(at) FROM t")), Some(UTC));
 }

@@ -700,6 +700,21 @@ fn a_delta_tables_timestamps_are_converted_in_the_sessions_zone() {
 }
 
 #[test]
+fn job_wait_converts_the_local_times_of_a_job_in_utc() {
+    let cluster = Cluster::start(1);
+    fs::write(cluster.path("t.csv"), "at\n2027-01-01 00:00:00\n").unwrap();
+    let table = format!("t={}", cluster.path("t.csv"));
+    let output = cluster.path("delta");
+    let create = "SELECT '2027-01-01'::TIMESTAMPTZ AS day, 1::BIGINT AS n";
+    cluster.run(&["run", create, "--output", &output, "--output-format", "delta"]).succeeded();
+    let sql = "SELECT t.at AS day, count(*) AS n FROM t GROUP BY t.at";
+    let job = cluster.run(&["run", sql, "--table", &table, "--detach"]).succeeded().stdout;
+    cluster.run(&["job", "wait", job.trim(), "--output", &output]).succeeded();
+    let totals = cluster.run(&["run", TOTALS, "--table", &format!("t={output}"), "--format", "csv"]);
+    assert_eq!(totals.succeeded().stdout, "day,n\n2027-01-01T00:00:00Z,2\n");
+}
+
+#[test]
 fn outside_utc_a_delta_partition_whose_zone_is_unknown_is_neither_replaced_nor_doubled() {
     let writer = Writer::new();
     let output = writer.server.path("delta");

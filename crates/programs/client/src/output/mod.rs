@@ -201,8 +201,9 @@ impl OutputLocation {
                 (DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => {
                     self.time_zone.as_deref().ok_or_else(|| {
                         Failure::invalid(format!(
-                            "the output has \"{}\" as an instant, and the cluster has forgotten the time zone of the \
-                             job's local times: repeat the original command",
+                            "the output has \"{}\" as an instant, and the cluster does not know the time zone of the \
+                             job's local times, since the job is old or is from a client of 0.2.0: repeat the \
+                             original command",
                             to.name()
                         ))
                     })?

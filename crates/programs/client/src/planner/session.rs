@@ -79,7 +79,6 @@ impl PlannerSession {
     ) -> Result<(Self, BoundStatement), Failure> {
         let BindRequest { sql, tables, allowed, listing, time_zone } = request;
         let mut inputs = Vec::new();
-        let job_text = job_text(sql.clone(), time_zone.as_deref());
         let mut catalog = PlanningCatalog { tables: Vec::new(), listing, time_zone };
         for (name, source) in tables {
             let mut input = match source {
@@ -97,6 +96,7 @@ impl PlannerSession {
             inputs.push(input);
         }
         let plan = QueryPlan::new(&sql, catalog.clone())?;
+        let job_text = job_text(&sql, catalog.time_zone.as_deref(), &plan.result_schema());
         let sampled = (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
         for table in tidewater_sql::tables_read_whole(&sql, catalog, sampled)? {
             inputs[table].table.refuse_other_columns();
