@@ -346,6 +346,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 111 | [The code that only the worker runs was not counted, and took it over its cap](bug-unshared-code-exceeded-the-cap.md) |
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
+| 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |
 | 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |
 | 119, 157 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |

@@ -197,15 +197,21 @@ pub(crate) fn is_known_empty(path: &str) -> bool {
         Some(wildcard) => path[..wildcard].rsplit_once('/').map_or(".", |(folder, _)| folder),
         None => path,
     };
+    // A listing skips names that start with a dot, such as Spark's `.crc` files, unless a part of a glob does too.
+    let may_read_hidden = path.find(WILDCARDS).is_some_and(|wildcard| {
+        let start = path[..wildcard].rfind('/').map_or(0, |slash| slash + 1);
+        path[start..].split('/').any(|part| part.starts_with('.'))
+    });
+    let ignored_prefix = if may_read_hidden { RECEIPT_PREFIX } else { "." };
     match S3Url::parse(folder) {
         Ok(Some(url)) => {
             url.list().is_ok_and(|listed| listed.is_empty())
                 && url.head().is_err_and(|error| error.kind != tidewater_s3::S3ErrorKind::Unavailable)
         }
         Ok(None) => match std::fs::read_dir(folder) {
-            // `rm -r folder/*` leaves the receipts of exports. Any other hidden name may be one that a glob reads.
+            // `rm -r folder/*` leaves hidden names, among them the receipts of exports.
             Ok(mut entries) => entries.all(|entry| {
-                entry.is_ok_and(|it| it.file_name().to_string_lossy().starts_with(RECEIPT_PREFIX))
+                entry.is_ok_and(|it| it.file_name().to_string_lossy().starts_with(ignored_prefix))
             }),
             Err(error) => error.kind() == ErrorKind::NotFound,
         },

@@ -779,6 +779,26 @@ fn the_receipt_of_an_emptied_folder_does_not_count_as_its_contents() {
 }
 
 #[test]
+fn a_retry_gets_its_job_if_only_hidden_files_are_left_of_its_input() {
+    let cluster = Cluster::start(1);
+    let folder = cluster.path("in");
+    fs::create_dir(&folder).unwrap();
+    fs::write(format!("{folder}/.day.csv.crc"), "crc").unwrap();
+    for path in [folder.clone(), format!("{folder}/*.csv")] {
+        let table = format!("t={path}");
+        let run =
+            || cluster.run(&["run", TOTALS, "--table", &table, "--request-id", &path, "--format", "csv"]);
+        let file = format!("{folder}/day.csv");
+        fs::write(&file, "day,n\n1,10\n").unwrap();
+        run().succeeded();
+        fs::write(&file, "day,amount\n2,200\n").unwrap();
+        run().ended_with(2, "already belongs to job");
+        fs::remove_file(&file).unwrap();
+        assert_eq!(run().succeeded().stdout, "day,n\n1,10\n");
+    }
+}
+
+#[test]
 fn the_umask_of_the_workers_does_not_hide_an_export() {
     let root = scratch();
     let path = |name: &str| root.path().join(name).to_str().unwrap().to_owned();
