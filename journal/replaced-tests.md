@@ -23,6 +23,7 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `hung-output`, `moving-replicas` and `full-catalog`, in `tools/history` | The first two have more data, because 0.2.0 passed them, and `moving-replicas` needs five workers. The third lost a sleep that hid bug 142 | Stricter |
 | `a_gateway_stays_near_its_documented_size_after_many_queries` | It also checks the size after a fixed number of reads, because a busy machine ran too few to show bug 173 | Stricter |
 | `a_worker_exits_after_sigterm_although_its_disk_hangs_within_a_request` | Once it has its outcome, it lets the stopped FUSE server go on. Otherwise the cleanup could wait for ever | As strict: its steps and its assertion are the same |
+| `a_worker_whose_disk_hangs_exits_after_sigterm` | It could stop the FUSE server within a request, which is [the open part of bug 106](bug-hung-disk-ignored-sigterm.md) and has the case above. If the kernel counts an unanswered request at the stop, the server now goes on, and is stopped again. A process that wrote and synced in a loop could not be killed after 98 of 150 stops before, and after none of 150 now. Workload, waits and assertion are unchanged, and it still fails on 0.2.0 | As strict |
 | `a_delta_partition_time_from_a_writer_in_utc_is_read_in_any_time_zone` | It now expects a refusal. [No answer is right for every writer](bug-delta-partition-time-without-offset.md) (bug 83) | It asks for less, and the old one was wrong |
 | `a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header` | It lost `Oslo,red` above `Bergen,blue` and `Oslo,green` for a while, and has that input again, with more (bug 167) | Stricter |
 | `a_header_that_has_something_of_a_row_is_still_a_header` | `key,value` above `name,x` and `key,y` now has 101 rows. With two, it has the same form as the `Oslo,red` above, so no reader can pass both, and a refusal is safer than a lost row. The other test now checks that refusal | It asks for less, and the old one was wrong. The short file, which 0.2.0 read, needs `header=true` |
