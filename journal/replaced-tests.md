@@ -1,7 +1,7 @@
 # Tests that were replaced or changed for 0.2.1
 
 Someone other than its author read each of these changes, and every other difference in the tests of `bdc434ae`, and in the reproductions and the checkers since `a68e3367`.
-No limit was raised, no seed was dropped, and no case of the audit had its steps or its assertions changed. Changes that only follow a new signature are left out.
+No limit was raised, no seed was dropped, and no case of the audit had its steps or its assertions changed, but for the moment at which the disk of bug 106 hangs. Changes that only follow a new signature are left out.
 
 | Test | Change, and its reason | Verdict |
 |---|---|---|
