@@ -90,6 +90,8 @@ pub struct DeltaCommit<'a> {
     pub if_table_exists: Option<Failure>,
     /// If the commit may only fill partitions that have no files, this is how it fails if one has.
     pub if_partition_exists: Option<Failure>,
+    /// That limit does not apply while the table has no more versions than this.
+    pub older_versions: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -292,10 +294,14 @@ impl DeltaWriter {
             },
             Some(snapshot) => {
                 let mut update = self.begin_update(snapshot, committer).map_err(failure)?;
-                if self.replaces_partitions || commit.if_partition_exists.is_some() {
+                let if_partition_exists = commit
+                    .if_partition_exists
+                    .as_ref()
+                    .filter(|_| snapshot.version() >= commit.older_versions);
+                if self.replaces_partitions || if_partition_exists.is_some() {
                     self.check_local_times(snapshot, commit)?;
                     let has_files = self.remove_partitions(&mut update, snapshot, commit).map_err(failure)?;
-                    if let (Some(failure), true) = (&commit.if_partition_exists, has_files) {
+                    if let (Some(failure), true) = (if_partition_exists, has_files) {
                         return Err(failure.clone());
                     }
                 }

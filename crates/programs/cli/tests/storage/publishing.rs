@@ -660,6 +660,61 @@ fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone()
 }
 
 #[test]
+fn the_requests_of_a_deleted_delta_table_can_be_run_again_in_their_order() {
+    let writer = Writer::new();
+    let modes =
+        [("added", "", "1,111"), ("all", "--replace-partitions", "1,100"), ("days", REPLACE_DAYS, "1,100")];
+    for (name, mode, total) in modes {
+        let output = writer.server.path(name);
+        let flags = format!("--output-format delta {mode}");
+        let write = |n: u32| writer.write(&one_row("1", n), &output, &format!("{flags} --request-id {n}"));
+        let start_again_with = |n: u32| {
+            for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
+                fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+            }
+            write(n).succeeded();
+        };
+        for n in [1, 10, 100] {
+            write(n).succeeded();
+        }
+        start_again_with(1);
+        write(10).succeeded();
+        write(100).succeeded();
+        assert_eq!(writer.totals(&output), [total]);
+
+        // Neither a later request nor a writer without a receipt is written over.
+        start_again_with(10);
+        write(1).ended_with(1, "may be newer");
+        writer.write(&one_row("1", 7), &output, &flags).succeeded();
+        write(100).ended_with(1, "may be newer");
+    }
+}
+
+#[test]
+fn a_receipt_that_a_retry_adds_does_not_order_the_reruns_of_a_delta_table() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write = |n: u32| {
+        let flags = format!("--output-format delta {REPLACE_DAYS} --request-id {n}");
+        writer.write(&one_row("1", n), &output, &flags)
+    };
+    let delete = |is_hidden: bool| {
+        for name in names_in(&output).iter().filter(|name| name.starts_with('.') == is_hidden) {
+            fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+        }
+    };
+    write(1).succeeded();
+    delete(true);
+    write(2).succeeded();
+    write(1).ended_with(0, "nothing is written again");
+    for (first, second) in [(2, 1), (1, 2)] {
+        delete(false);
+        write(first).succeeded();
+        write(second).ended_with(1, "may be newer");
+    }
+}
+
+#[test]
 fn a_retry_from_when_a_folder_was_a_delta_table_leaves_newer_partitions_alone() {
     let writer = Writer::new();
     let output = writer.server.path("out");

@@ -6,6 +6,7 @@
 //! The log says which jobs have committed, but `rm -r table/*` removes it. So on a file system a request also leaves a
 //! hidden receipt, after its commit. A job that has a receipt and no commit is older than the table that is there now.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -76,7 +77,7 @@ impl DeltaTable {
                 "the output folder {path} is not empty, and is not a Delta table"
             )));
         }
-        let transaction_id = format!("Tidewater {}", owner.name);
+        let transaction_id = transaction_id(&owner.name);
         let committed_version = writer.transaction_version(&transaction_id)?;
         if writer.exists()
             && committed_version.is_none()
@@ -86,7 +87,7 @@ impl DeltaTable {
         }
         if committed_version.and_then(digests_in).is_some() {
             // The attempt that committed may have been killed before its receipt. This one may lack the right to write.
-            _ = record_commit(path, &owner);
+            _ = record_commit(path, &owner, true);
         }
         Ok(Self { path: path.into(), writer, transaction_id, owner, committed_version })
     }
@@ -154,6 +155,7 @@ impl DeltaTable {
             is_in_utc,
             if_table_exists: late_retry_failure(&self.path, &self.owner),
             if_partition_exists: rerun_failure(&self.path, &self.owner),
+            older_versions: older_versions(&self.path, &self.owner),
         });
         if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
             remove_folder(folder);
@@ -169,7 +171,7 @@ impl DeltaTable {
         if self.owner.digests().is_none() {
             return Ok(());
         }
-        record_commit(&self.path, &self.owner).map_err(|error| Error::unknown(&self.path, error))
+        record_commit(&self.path, &self.owner, false).map_err(|error| Error::unknown(&self.path, error))
     }
 
     fn how_to_repeat(&self) -> String {
@@ -197,7 +199,7 @@ fn late_retry_failure(path: &Path, owner: &Owner) -> Option<Failure> {
     })
 }
 
-/// A job whose commit is no longer in the log may only fill partitions that have no rows.
+/// A job whose commit is no longer in the log may only fill partitions that have no rows, unless all rows are older.
 fn rerun_failure(path: &Path, owner: &Owner) -> Option<Failure> {
     Receipts::list(path).is_ok_and(|it| it.has_any(owner)).then(|| {
         Failure::invalid(format!(
@@ -209,10 +211,30 @@ fn rerun_failure(path: &Path, owner: &Owner) -> Option<Failure> {
     })
 }
 
+/// Counts the table's versions, from the first on, that were committed by jobs which first wrote here before the owner
+/// did. The count ends at a version that cannot be read.
+fn older_versions(path: &Path, owner: &Owner) -> u64 {
+    let receipts = Receipts::list(path).unwrap_or_default();
+    let older: HashSet<_> = receipts.jobs_before(owner).map(transaction_id).collect();
+    let names_older_job = |line: &str| {
+        let id = line.strip_prefix(r#"{"txn":{"appId":""#).and_then(|rest| rest.split_once('"'));
+        id.is_some_and(|(id, _)| older.contains(id))
+    };
+    let is_older = |version: &u64| {
+        fs::read_to_string(path.join(LOG_FOLDER).join(format!("{version:020}.json")))
+            .is_ok_and(|commit| commit.lines().any(names_older_job))
+    };
+    (0..older.len() as u64).take_while(is_older).count() as u64
+}
+
+fn transaction_id(job: &str) -> String {
+    format!("Tidewater {job}")
+}
+
 /// S3 gets no receipts, since whatever empties a prefix removes hidden names too.
-fn record_commit(path: &Path, owner: &Owner) -> io::Result<()> {
+fn record_commit(path: &Path, owner: &Owner, is_late: bool) -> io::Result<()> {
     match S3Url::parse(&path.to_string_lossy()) {
-        Ok(None) => receipts::record_delta_commit(path, owner),
+        Ok(None) => receipts::record_delta_commit(path, owner, is_late),
         _ => Ok(()),
     }
 }

@@ -42,6 +42,8 @@ const RERUN_PREFIX: &str = ".tidewater-rerun-";
 const INTENDED: &str = "intended";
 const FINISHED: &str = "finished";
 const FIRST_NUMBER: u64 = 1;
+/// The number of a Delta commit whose receipt was added later, when other jobs may have followed it.
+const UNKNOWN_NUMBER: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -150,12 +152,13 @@ pub(super) fn create_first(folder: &Path, owner: &Owner) -> io::Result<()> {
 
 /// Durably records that the owner has committed to the Delta table in a folder, unless it has a receipt there. This takes
 /// no lock, because no plain files are exported to a table, and equal numbers do no harm.
-pub(super) fn record_delta_commit(folder: &Path, owner: &Owner) -> io::Result<()> {
+pub(super) fn record_delta_commit(folder: &Path, owner: &Owner, is_late: bool) -> io::Result<()> {
     let receipts = Receipts::list(folder)?;
     if receipts.has_any(owner) {
         return Ok(());
     }
-    let receipt = Receipt { digests: None, ..Receipt::new(owner, receipts.number(owner), State::Delta) };
+    let number = if is_late { UNKNOWN_NUMBER } else { receipts.number(owner) };
+    let receipt = Receipt { digests: None, ..Receipt::new(owner, number, State::Delta) };
     match fs::create_dir(receipts.path(&receipt)) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
         _ => sync_folder(folder),
@@ -221,6 +224,13 @@ impl Receipts {
 
     pub fn has_any(&self, owner: &Owner) -> bool {
         self.of(owner).next().is_some()
+    }
+
+    /// Names the jobs that are known to have written here before the owner first did. It is empty if the owner never has.
+    pub fn jobs_before(&self, owner: &Owner) -> impl Iterator<Item = &str> {
+        let own = self.of(owner).map(|it| it.number).filter(|&number| number != UNKNOWN_NUMBER).min();
+        let earlier = FIRST_NUMBER..own.unwrap_or(FIRST_NUMBER);
+        self.receipts.iter().filter(move |it| earlier.contains(&it.number)).map(|it| it.owner.as_str())
     }
 
     pub fn has_written_plain_files(&self, owner: &Owner) -> bool {
