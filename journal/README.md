@@ -237,6 +237,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 3 | [An old disk voted at once if the other workers' disks had been replaced since](bug-old-disk-among-replaced-workers.md) |
 | 4 | [Replicas that came to share a failure domain were never moved apart](bug-replicas-in-one-failure-domain.md) |
 | 5 | [A late retry put old partitions back over newer ones](bug-late-retry-replaces-newer-partitions.md) |
+| 240 | [A late retry replaced newer rows of a Delta table that had been deleted and made again](bug-late-retry-into-a-deleted-delta-table.md) |
 | 6 | [`--replace-partitions` deleted live files of Delta, Hudi and Structured Streaming tables](bug-replacing-partitions-of-a-table-format.md) |
 | 7 | [The client deleted the data files of a Delta commit that was stored](bug-delta-files-deleted-after-commit.md) |
 | 8 | [A closed pipe gave exit code 0 although the work was not done](bug-closed-pipe.md) |
@@ -346,6 +347,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The audit took its own memory for a worker's](bug-audit-measured-itself.md) |
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
+| 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |
 | 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |
 | 119, 157 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
@@ -375,6 +377,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 222, 223 | [A drain during a read error took the last replica away](bug-drain-during-a-read-error.md) |
 | 224 | [`cluster remove` took the last intact replica away](bug-remove-took-the-last-intact-replica.md) |
 | 158 | [Local times were written to a Delta table as if they were in UTC](bug-delta-local-times-as-utc.md) |
+| 241 | [`job wait` took the local times of an old client's job to be in UTC](bug-job-of-an-old-client-taken-for-utc.md) |
 | 139 | [A timestamp in the name of an exported partition had no offset](bug-partition-time-without-offset.md) |
 | 163 | [A guarded condition no longer shrank a dimension](bug-guards-kept-a-dimension-large.md) |
 | 164 | [A guarded equality was no longer a join's key](bug-guards-made-a-join-quadratic.md) |

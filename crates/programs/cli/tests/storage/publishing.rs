@@ -623,6 +623,113 @@ fn the_lengths_of_a_delta_tables_strings_are_enforced() {
 }
 
 #[test]
+fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone() {
+    let writer = Writer::new();
+    // `rm -r out/*` removes the data too. The newer rows are replaced in one case, and added to in the other.
+    for (name, deleted, mode) in [("all", "", REPLACE_DAYS), ("log", "_delta_log", "--partition-by day")] {
+        let output = writer.server.path(name);
+        let write = |id: &str, day: &str, n: u32| {
+            writer.write(
+                &one_row(day, n),
+                &output,
+                &format!("--output-format delta {mode} --request-id {id}"),
+            )
+        };
+        write("old", "1", 100).succeeded();
+        write("other", "2", 200).succeeded();
+        // This is what release 0.2.0 leaves, or a client that is killed after its commit.
+        for receipt in names_in(&output).iter().filter(|name| name.starts_with('.')) {
+            fs::remove_dir(format!("{output}/{receipt}")).unwrap();
+        }
+        write("old", "1", 100).ended_with(0, "nothing is written again");
+        write("third", "3", 300).succeeded();
+        for name in names_in(&output).iter().filter(|it| !it.starts_with('.') && it.starts_with(deleted)) {
+            fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+        }
+
+        write("new", "1", 7).succeeded();
+        write("old", "1", 100).ended_with(1, "may be newer");
+        assert_eq!(writer.totals(&output), ["1,7"]);
+        // A rerun fills a partition that has no rows, once.
+        write("other", "2", 200).succeeded();
+        write("other", "2", 200).ended_with(0, "nothing is written again");
+        write("newer", "3", 8).succeeded();
+        write("third", "3", 300).ended_with(1, "may be newer");
+        assert_eq!(writer.totals(&output), ["1,7", "2,200", "3,8"]);
+    }
+}
+
+#[test]
+fn the_requests_of_a_deleted_delta_table_can_be_run_again_in_their_order() {
+    let writer = Writer::new();
+    let modes =
+        [("added", "", "1,111"), ("all", "--replace-partitions", "1,100"), ("days", REPLACE_DAYS, "1,100")];
+    for (name, mode, total) in modes {
+        let output = writer.server.path(name);
+        let flags = format!("--output-format delta {mode}");
+        let write = |n: u32| writer.write(&one_row("1", n), &output, &format!("{flags} --request-id {n}"));
+        let start_again_with = |n: u32| {
+            for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
+                fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+            }
+            write(n).succeeded();
+        };
+        for n in [1, 10, 100] {
+            write(n).succeeded();
+        }
+        start_again_with(1);
+        write(10).succeeded();
+        write(100).succeeded();
+        assert_eq!(writer.totals(&output), [total]);
+
+        // Neither a later request nor a writer without a receipt is written over.
+        start_again_with(10);
+        write(1).ended_with(1, "may be newer");
+        writer.write(&one_row("1", 7), &output, &flags).succeeded();
+        write(100).ended_with(1, "may be newer");
+    }
+}
+
+#[test]
+fn a_receipt_that_a_retry_adds_does_not_order_the_reruns_of_a_delta_table() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write = |n: u32| {
+        let flags = format!("--output-format delta {REPLACE_DAYS} --request-id {n}");
+        writer.write(&one_row("1", n), &output, &flags)
+    };
+    let delete = |is_hidden: bool| {
+        for name in names_in(&output).iter().filter(|name| name.starts_with('.') == is_hidden) {
+            fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+        }
+    };
+    write(1).succeeded();
+    delete(true);
+    write(2).succeeded();
+    write(1).ended_with(0, "nothing is written again");
+    for (first, second) in [(2, 1), (1, 2)] {
+        delete(false);
+        write(first).succeeded();
+        write(second).ended_with(1, "may be newer");
+    }
+}
+
+#[test]
+fn a_retry_from_when_a_folder_was_a_delta_table_leaves_newer_partitions_alone() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write =
+        |n: u32, flags: &str| writer.write(&one_row("1", n), &output, &format!("{REPLACE_DAYS} {flags}"));
+    write(100, "--output-format delta --request-id old").succeeded();
+    for name in names_in(&output).iter().filter(|name| !name.starts_with('.')) {
+        fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+    }
+    write(7, "--request-id new").succeeded();
+    assert_ne!(write(100, "--request-id old").code, Some(0));
+    assert_eq!(writer.totals(&output), ["1,7"]);
+}
+
+#[test]
 fn a_delta_tables_timestamps_are_converted_in_the_sessions_zone() {
     let cluster = Cluster::start(1);
     // The clocks skip the second time, and repeat the third.
@@ -645,6 +752,21 @@ fn a_delta_tables_timestamps_are_converted_in_the_sessions_zone() {
     cluster.run(&["job", "wait", job.trim(), "--output", &output]).succeeded();
     let copies = run(&output, "SELECT sum(n) AS copies FROM t GROUP BY instant, wall", &["--format", "csv"]);
     assert_eq!(copies, "copies\n3\n3\n3\n");
+}
+
+#[test]
+fn job_wait_converts_the_local_times_of_a_job_in_utc() {
+    let cluster = Cluster::start(1);
+    fs::write(cluster.path("t.csv"), "at\n2027-01-01 00:00:00\n").unwrap();
+    let table = format!("t={}", cluster.path("t.csv"));
+    let output = cluster.path("delta");
+    let create = "SELECT '2027-01-01'::TIMESTAMPTZ AS day, 1::BIGINT AS n";
+    cluster.run(&["run", create, "--output", &output, "--output-format", "delta"]).succeeded();
+    let sql = "SELECT t.at AS day, count(*) AS n FROM t GROUP BY t.at";
+    let job = cluster.run(&["run", sql, "--table", &table, "--detach"]).succeeded().stdout;
+    cluster.run(&["job", "wait", job.trim(), "--output", &output]).succeeded();
+    let totals = cluster.run(&["run", TOTALS, "--table", &format!("t={output}"), "--format", "csv"]);
+    assert_eq!(totals.succeeded().stdout, "day,n\n2027-01-01T00:00:00Z,2\n");
 }
 
 #[test]
@@ -709,6 +831,26 @@ fn the_receipt_of_an_emptied_folder_does_not_count_as_its_contents() {
     fs::remove_file(format!("{folder}/{}", names_in(&folder).pop().unwrap())).unwrap();
     second().ended_with(0, "nothing new runs");
     cluster.run(&["run", "SELECT 1 AS n", "--output", &folder, "--output-format", "delta"]).succeeded();
+}
+
+#[test]
+fn a_retry_gets_its_job_if_only_hidden_files_are_left_of_its_input() {
+    let cluster = Cluster::start(1);
+    let folder = cluster.path("in");
+    fs::create_dir(&folder).unwrap();
+    fs::write(format!("{folder}/.day.csv.crc"), "crc").unwrap();
+    for path in [folder.clone(), format!("{folder}/*.csv")] {
+        let table = format!("t={path}");
+        let run =
+            || cluster.run(&["run", TOTALS, "--table", &table, "--request-id", &path, "--format", "csv"]);
+        let file = format!("{folder}/day.csv");
+        fs::write(&file, "day,n\n1,10\n").unwrap();
+        run().succeeded();
+        fs::write(&file, "day,amount\n2,200\n").unwrap();
+        run().ended_with(2, "already belongs to job");
+        fs::remove_file(&file).unwrap();
+        assert_eq!(run().succeeded().stdout, "day,n\n1,10\n");
+    }
 }
 
 #[test]

@@ -68,8 +68,8 @@ enum Storage {
 }
 
 impl OutputLocation {
-    /// Checks that the place is available, and changes nothing. `owner` describes what will be written, such as
-    /// "job 7". The same owner may return to the place, and never writes there twice.
+    /// Checks that the place is available, and changes nothing that a reader sees. `owner` describes what will be
+    /// written, such as "job 7". The same owner may return to the place, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
         let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
         let owner = Owner::new(owner);
@@ -201,8 +201,9 @@ impl OutputLocation {
                 (DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => {
                     self.time_zone.as_deref().ok_or_else(|| {
                         Failure::invalid(format!(
-                            "the output has \"{}\" as an instant, and the cluster has forgotten the time zone of the \
-                             job's local times: repeat the original command",
+                            "the output has \"{}\" as an instant, and the cluster does not know the time zone of the \
+                             job's local times, since the job is old or is from a client of 0.2.0: repeat the \
+                             original command",
                             to.name()
                         ))
                     })?
