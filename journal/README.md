@@ -345,6 +345,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 114 | [One worker with more cores failed jobs that the others could run](bug-worker-with-more-cores.md) |
 | 111 | [The code that only the worker runs was not counted, and took it over its cap](bug-unshared-code-exceeded-the-cap.md) |
 |  | [The audit took its own memory for a worker's](bug-audit-measured-itself.md) |
+|  | [A test of the plug-in could take another thread for a worker that had ended](bug-reused-process-id-in-a-test.md) |
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |

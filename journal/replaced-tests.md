@@ -34,3 +34,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | A removal in the soak of `tidewater-audit` | It had to succeed. It must now be refused if no holder of a file is up (bug 224), so the soak accepts that one refusal if at least three faults can take holders out, which needs seven workers. The worker then returns as the member that it was. At first any second fault excused it, so a program that refused every removal passed beside one kill. It now fails. On seven workers, two of six chosen episodes met the refusal, and recovered with no violation | As strict with up to two such faults. With more it asks for less, and the old one was wrong |
 | The S3 server of `tools/reproductions/output.py` | An object from a multipart upload has a suffix in its ETag, as in S3 (bug 140) | As strict |
 | The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bug-audit-measured-itself.md) | As strict |
+| `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bug-reused-process-id-in-a-test.md) | As strict |

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -34,8 +35,9 @@ def executor_of(worker):
     return int(Path(f"/proc/{worker}/stat").read_text().rpartition(")")[2].split()[1])
 
 
-def is_alive(pid):
-    return Path(f"/proc/{pid}/exe").exists()
+def is_alive(pidfd):
+    """A process id would not do: a busy machine gives it to another thread within seconds."""
+    return not select.select([pidfd], [], [], 0)[0]
 
 
 class Client:
@@ -75,13 +77,14 @@ def test_workers_survive_the_loss_of_processes_and_end_with_spark(start_spark, s
             eventually("all workers to be up", lambda: client.states() == ["up"] * EXECUTORS)
             addresses = choose(client.run("cluster", "status")["workers"])
             victims = [pid for pid, options in workers().items() if options["--listen"] in addresses]
+            pidfds = list(map(os.pidfd_open, victims))
             with ThreadPoolExecutor() as threads:
                 query = threads.submit(rollup)
                 eventually("the job to start", lambda: "running" in client.jobs())
                 for victim in victims:
                     os.kill(executor_of(victim), signal.SIGKILL)
                 assert query.result() == expected
-            assert victims and not any(map(is_alive, victims))
+            assert victims and not any(map(is_alive, pidfds))
 
         eventually("all workers to start", lambda: len(workers()) == EXECUTORS)
         runtime_folders = [Path(options["--runtime-dir"]) for options in workers().values()]
@@ -100,7 +103,7 @@ def test_workers_survive_the_loss_of_processes_and_end_with_spark(start_spark, s
 
         run_while_killing(lambda members: [member["address"] for member in members[1:]])
         assert client.jobs() == ["succeeded"], "without a majority, the job runs again on a new cluster"
-        last = list(workers())
+        last = list(map(os.pidfd_open, workers()))
     finally:
         spark.stop()
     eventually("the workers to end", lambda: not any(map(is_alive, last)))
