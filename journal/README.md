@@ -382,6 +382,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 208 | [A month beside a day in a CASE was 30 days](bug-month-among-alternatives.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
 | 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
+| 250 | [A condition that was NULL did not guard the next one](bug-null-guarded-nothing.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 | 27, 45 | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |

@@ -26,6 +26,7 @@ use crate::footprint::Temporaries;
 use crate::query::AggregateQuery;
 use crate::query::{ColumnDef, NamedExpr};
 use crate::scalar::ScalarExpr;
+use crate::short_circuit::as_filter;
 use crate::string_conditions::StringConditions;
 
 /// A slice of a single row gets a larger budget, by this many times the size of that row.
@@ -64,6 +65,11 @@ impl RowEvaluator {
         outputs: &[NamedExpr],
     ) -> Result<Self, Failure> {
         Ok(Self { operator: FilterProject::new(input, filter, outputs.iter())?, key_count: outputs.len() })
+    }
+
+    /// An evaluator whose only key is true for the rows that pass a condition, and false or NULL for the others.
+    pub fn testing(input: &[ColumnDef], condition: &NamedExpr) -> Result<Self, Failure> {
+        Ok(Self { operator: FilterProject::testing(input, condition)?, key_count: 1 })
     }
 
     fn with_filter(query: &AggregateQuery, filter: Option<&NamedExpr>) -> Result<Self, Failure> {
@@ -201,6 +207,11 @@ impl ScalarEvaluator {
         FilterProject::new(input, None, [expr].into_iter()).map(Self)
     }
 
+    /// See [`RowEvaluator::testing`].
+    pub fn testing(input: &[ColumnDef], condition: &NamedExpr) -> Result<Self, Failure> {
+        FilterProject::testing(input, condition).map(Self)
+    }
+
     pub fn evaluate(&self, count: usize, columns: Vec<ArrayRef>) -> Result<ArrayRef, Failure> {
         let slices = self.0.slices(count, columns).collect::<Result<Vec<_>, _>>()?;
         concat(&Vec::from_iter(slices.iter().map(|(_, outputs)| &*outputs[0]))).map_err(schema_mismatch)
@@ -249,8 +260,14 @@ impl FilterProject {
         outputs.clone().for_each(|output| output.scalar.mark_columns(&mut needed));
         let mut filter_reads = vec![false; input.len()];
         filter.inspect(|filter| filter.scalar.mark_columns(&mut filter_reads));
-        let filter = filter.map(|filter| Projection::new(input, [filter].into_iter())).transpose()?;
+        let filter =
+            filter.map(|filter| Projection::new(input, [filter].into_iter())?.into_filter()).transpose()?;
         Ok(Self { filter, filter_reads, outputs: Projection::new(input, outputs)?, needed })
+    }
+
+    fn testing(input: &[ColumnDef], condition: &NamedExpr) -> Result<Self, Failure> {
+        let operator = Self::new(input, None, [condition].into_iter())?;
+        Ok(Self { outputs: operator.outputs.into_filter()?, ..operator })
     }
 
     /// Yields at least one slice, even for no rows. The slice length halves when the budget is exceeded, and
@@ -375,6 +392,17 @@ impl Projection {
                 .map_err(|error| Failure::internal(format!("cannot compile {}: {error}", column.name))),
         });
         Ok(Self { outputs: outputs.collect::<Result<_, _>>()?, operands, conditions, temporaries })
+    }
+
+    /// The outputs are conditions whose reader takes NULL for false.
+    fn into_filter(mut self) -> Result<Self, Failure> {
+        for output in &mut self.outputs {
+            if let CompiledOutput::Computed(compiled, column) = output {
+                *compiled = as_filter(compiled.clone())
+                    .map_err(|error| Failure::internal(format!("cannot compile {}: {error}", column.name)))?;
+            }
+        }
+        Ok(self)
     }
 
     fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>, EvaluationError> {

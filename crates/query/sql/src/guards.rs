@@ -110,6 +110,12 @@ pub fn guarded(guards: impl IntoIterator<Item = Expr>, value: Expr) -> Result<Ex
     }
 }
 
+/// Like [`guarded`], for conditions of a filter or a join, of which one that is NULL also guards the later ones.
+pub fn guarded_key(mut guards: Vec<Expr>, value: Expr) -> Result<Expr> {
+    let last = guards.pop();
+    guarded(guards.into_iter().map(Expr::is_true).chain(last), value)
+}
+
 /// Joins conditions by AND in their order. The tree is balanced, because a long CASE has more guards than an expression
 /// may have levels.
 fn all_of(mut conditions: Vec<Expr>) -> Option<Expr> {
@@ -156,6 +162,26 @@ pub struct SubqueryGuards<'a> {
 impl SubqueryGuards<'_> {
     pub fn apply(&self, expr: Expr) -> Result<Expr> {
         self.rewrite(expr, &[])
+    }
+
+    /// Like [`Self::apply`], for a condition of which it only matters whether it is true.
+    pub fn apply_to_filter(&self, condition: Expr) -> Result<Expr> {
+        self.filter(condition, &[])
+    }
+
+    fn filter(&self, condition: Expr, guards: &[Expr]) -> Result<Expr> {
+        if !contains_subquery(&condition) {
+            return Ok(condition);
+        }
+        let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) = condition
+        else {
+            return self.rewrite(condition, guards);
+        };
+        let left = self.filter(*left, guards)?;
+        let is_undecided = if op == Operator::And { Expr::is_true } else { Expr::is_not_true };
+        let own = split_binary(&left, op).into_iter().cloned().map(is_undecided);
+        let right = self.filter(*right, &Vec::from_iter(guards.iter().cloned().chain(own)))?;
+        Ok(Expr::BinaryExpr(BinaryExpr::new(left.into(), op, right.into())))
     }
 
     fn rewrite(&self, mut expr: Expr, guards: &[Expr]) -> Result<Expr> {

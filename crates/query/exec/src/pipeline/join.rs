@@ -52,9 +52,7 @@ impl HashJoin {
         table: Arc<JoinTable>,
     ) -> Result<Self, Failure> {
         let columns = [input, &dimension.payload].concat();
-        let condition = join.condition.as_ref().map(std::slice::from_ref);
-        let condition =
-            condition.map(|outputs| RowEvaluator::projecting(&columns, None, outputs)).transpose()?;
+        let condition = join.condition.as_ref().map(|it| RowEvaluator::testing(&columns, it)).transpose()?;
         Ok(Self {
             kind: join.kind,
             keys: join.keys.clone(),

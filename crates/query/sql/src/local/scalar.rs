@@ -46,6 +46,24 @@ impl Value {
         typed.into_iter().zip(values).map(|(typed, value)| operands.wrap(typed, &value.name)).collect()
     }
 
+    /// Returns an expression that is true for the same rows as this condition, and false or NULL for the others.
+    pub fn into_filter(mut self) -> Result<Expr> {
+        if let Expr::ScalarFunction(call) = &mut self.expr
+            && let Some(LoweredFunction { input, expr, signature, .. }) = call.func.inner().downcast_ref()
+        {
+            let evaluator = ScalarEvaluator::testing(input, expr)
+                .map_err(|failure| DataFusionError::External(failure.into()))?;
+            let function = LoweredFunction {
+                input: input.clone(),
+                expr: expr.clone(),
+                evaluator,
+                signature: signature.clone(),
+            };
+            call.func = Arc::new(function.into());
+        }
+        Ok(self.expr)
+    }
+
     /// Casts two values to the type in which they are compared.
     pub fn compared(left: Self, right: Self) -> Result<[Self; 2]> {
         let both = Self::map_all(&[left, right], coerce::unify_compared)?;
@@ -121,12 +139,13 @@ impl Operands {
         };
         let evaluator = ScalarEvaluator::new(&input, &expr)
             .map_err(|failure| DataFusionError::External(failure.into()))?;
-        let function = ScalarUDF::from(LoweredFunction { expr, evaluator, signature });
+        let function = ScalarUDF::from(LoweredFunction { input, expr, evaluator, signature });
         Ok(function.call(read.iter().map(|&position| self.values[position].expr.clone()).collect()))
     }
 }
 
 struct LoweredFunction {
+    input: Vec<ColumnDef>,
     expr: NamedExpr,
     evaluator: ScalarEvaluator,
     signature: Signature,

@@ -14,7 +14,7 @@ use datafusion_expr::{BinaryExpr, Expr, Operator, lit, when};
 use tidewater_expr::JoinKind;
 
 use super::rows::{Input, JoinedRows, Rows, define};
-use crate::guards::{fails, guarded, select_guards};
+use crate::guards::{fails, guarded, guarded_key, select_guards};
 use crate::lower::{ExprLowerer, typed_literal};
 
 /// One term of an AND.
@@ -234,7 +234,7 @@ fn take_keys(
             || pair_guards.iter().any(|it| sides.iter().all(|side| !reads_only(it, side)));
         let mut side = |value: &Expr, other: &Expr, is_probe: bool| {
             let is_own = |it: &Expr| reads_only(it, sides[usize::from(!is_probe)]);
-            let own = guarded(select_guards(guards.iter().copied(), is_own, can_fail), value.clone())?;
+            let own = guarded_key(select_guards(guards.iter().copied(), is_own, can_fail), value.clone())?;
             if !needs_check {
                 return Ok(own);
             }

@@ -237,7 +237,9 @@ fn guard_subqueries(
     let mut plan = plan.clone();
     match &mut plan {
         LogicalPlan::Projection(projection) => guard_all(&mut projection.expr)?,
-        LogicalPlan::Filter(filter) => guard_all(std::slice::from_mut(&mut filter.predicate))?,
+        LogicalPlan::Filter(filter) => {
+            filter.predicate = guards.apply_to_filter(std::mem::take(&mut filter.predicate))?
+        }
         LogicalPlan::Aggregate(aggregate) => {
             guard_all(&mut aggregate.group_expr)?;
             guard_all(&mut aggregate.aggr_expr)?;

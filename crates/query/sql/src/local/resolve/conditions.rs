@@ -13,13 +13,13 @@ use datafusion_expr::{BinaryExpr, Expr, Operator, binary_expr};
 
 use super::{Columns, Resolver};
 use crate::coerce;
-use crate::guards::{guarded, select_guards};
+use crate::guards::{guarded_key, select_guards};
 use crate::local::scalar::Value;
 use crate::pushdown::contains_subquery;
 
 impl Resolver<'_> {
     pub(super) fn condition(&mut self, condition: &Expr, columns: &Columns, is_join: bool) -> Result<Expr> {
-        let condition = self.guard_subqueries(condition, columns)?;
+        let condition = self.with_guards(columns, |guards| guards.apply_to_filter(condition.clone()))?;
         let mut together = Vec::new();
         let mut separate = Vec::new();
         // The separate conjuncts so far that a later one can repeat, and all that it can.
@@ -65,7 +65,7 @@ impl Resolver<'_> {
     }
 
     fn truth_value(&mut self, term: &Expr, columns: &Columns) -> Result<Expr> {
-        Ok(self.guarded_value(term, columns)?.map(coerce::condition)?.expr)
+        self.guarded_value(term, columns)?.map(coerce::condition)?.into_filter()
     }
 
     /// Each side gets the guards that read no other relations than it does.
@@ -74,7 +74,7 @@ impl Resolver<'_> {
             let relations = relations_of(value);
             let is_own = |guard: &Expr| relations_of(guard).is_subset(&relations);
             let value =
-                guarded(select_guards(guards, is_own, |it| self.can_fail(it, columns)), value.clone())?;
+                guarded_key(select_guards(guards, is_own, |it| self.can_fail(it, columns)), value.clone())?;
             self.guarded_value(&value, columns)
         };
         Value::compared(side(&key.left)?, side(&key.right)?)

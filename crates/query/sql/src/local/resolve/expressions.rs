@@ -70,7 +70,7 @@ impl Resolver<'_> {
     }
 
     pub(super) fn value(&mut self, expr: &Expr, columns: &Columns) -> Result<Value> {
-        self.guarded_value(&self.guard_subqueries(expr, columns)?, columns)
+        self.guarded_value(&self.with_guards(columns, |guards| guards.apply(expr.clone()))?, columns)
     }
 
     /// Resolves an expression whose subqueries have their guards.
@@ -112,10 +112,14 @@ impl Resolver<'_> {
         over_operands.is_ok_and(|expr| operands.lowerer(self.context).can_fail(&expr.data))
     }
 
-    pub(super) fn guard_subqueries(&self, expr: &Expr, columns: &Columns) -> Result<Expr> {
+    pub(super) fn with_guards(
+        &self,
+        columns: &Columns,
+        apply: impl FnOnce(SubqueryGuards) -> Result<Expr>,
+    ) -> Result<Expr> {
         let can_fail = |value: &Expr| self.can_fail(value, columns);
         let is_lazy = |subquery: &Subquery| self.is_loop(subquery);
-        SubqueryGuards { input: &columns.schema, can_fail: &can_fail, is_lazy: &is_lazy }.apply(expr.clone())
+        apply(SubqueryGuards { input: &columns.schema, can_fail: &can_fail, is_lazy: &is_lazy })
     }
 
     /// Replaces the columns and subqueries in an expression by columns of `operands`.
