@@ -114,6 +114,15 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
                 DataType::Utf8 | DataType::Date32 => time.clone().cast(&instant(fine)),
                 _ => Ok(time.clone()),
             };
+            // Bins of fixed length would drift by an hour against local times when the clocks change.
+            let is_local = matches!(time.storage, DataType::Date32 | DataType::Timestamp(_, None));
+            if is_local && !time_zone::is_utc() && !has_months(stride) {
+                let local = |time: &TypedExpr| match time.storage {
+                    DataType::Timestamp(unit, _) => time.clone().cast(&DataType::Timestamp(unit, None)),
+                    _ => time.clone().cast(&DataType::Timestamp(fine, None)),
+                };
+                return call_with_corrections(function, vec![stride.clone(), local(time)?, local(origin)?]);
+            }
             let time = in_session(time)?;
             let origin = in_session(origin)?;
             // It would also count months in UTC, where the first of a month may be the 28th of the one before.
