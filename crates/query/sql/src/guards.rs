@@ -111,9 +111,28 @@ pub fn guarded(guards: impl IntoIterator<Item = Expr>, value: Expr) -> Result<Ex
 }
 
 /// Like [`guarded`], for conditions of a filter or a join, of which one that is NULL also guards the later ones.
-pub fn guarded_key(mut guards: Vec<Expr>, value: Expr) -> Result<Expr> {
-    let last = guards.pop();
-    guarded(guards.into_iter().map(Expr::is_true).chain(last), value)
+pub fn guarded_key(guards: Vec<Expr>, value: Expr) -> Result<Expr> {
+    guarded(filter_terms(guards.iter().collect()), value)
+}
+
+/// Rewrites the terms of a filter's AND so that a NULL guards the later ones wherever they are repeated.
+fn filter_terms(terms: Vec<&Expr>) -> Vec<Expr> {
+    let mut terms = Vec::from_iter(terms.into_iter().map(repeat_filter));
+    let last = terms.pop();
+    terms.into_iter().map(Expr::is_true).chain(last).collect()
+}
+
+/// The result is true for the same rows as the condition.
+fn repeat_filter(condition: &Expr) -> Expr {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { op: Operator::And, .. }) => {
+            all_of(filter_terms(split_binary(condition, Operator::And))).expect("an AND has terms")
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            repeat_filter(left).or(repeat_filter(right))
+        }
+        _ => condition.clone(),
+    }
 }
 
 /// Joins conditions by AND in their order. The tree is balanced, because a long CASE has more guards than an expression
@@ -179,7 +198,7 @@ impl SubqueryGuards<'_> {
         };
         let left = self.filter(*left, guards)?;
         let is_undecided = if op == Operator::And { Expr::is_true } else { Expr::is_not_true };
-        let own = split_binary(&left, op).into_iter().cloned().map(is_undecided);
+        let own = split_binary(&left, op).into_iter().map(repeat_filter).map(is_undecided);
         let right = self.filter(*right, &Vec::from_iter(guards.iter().cloned().chain(own)))?;
         Ok(Expr::BinaryExpr(BinaryExpr::new(left.into(), op, right.into())))
     }
