@@ -81,6 +81,7 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
     })?;
     let _ = ast::visit_expressions_mut(&mut statements, |expr| {
         precedence::regroup(expr);
+        precedence::lift_not(expr);
         ControlFlow::<()>::Continue(())
     });
     count_nodes(&statements)?;

@@ -1,4 +1,4 @@
-//! Spark's precedence of the arithmetic, bitwise and string operators.
+//! Spark's precedence of the arithmetic, bitwise and string operators, and of NOT before EXISTS.
 //!
 //! The parser binds `||` as tightly as `*`, and `&` more tightly than a shift. Since strings are cast to numbers,
 //! `'1' || 2 * 3` would then be 36 where Spark gives '16'. Parentheses are nodes of their own, so a chain of
@@ -7,7 +7,7 @@
 use std::iter::Peekable;
 use std::vec::IntoIter;
 
-use datafusion_sql::sqlparser::ast::{BinaryOperator, Expr, Value};
+use datafusion_sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator, Value};
 
 /// A higher precedence binds more tightly. All of these operators are left-associative.
 fn precedence(operator: &BinaryOperator) -> Option<u8> {
@@ -36,6 +36,41 @@ pub fn regroup(expr: &mut Expr) {
         let first = flatten(std::mem::replace(expr, Expr::value(Value::Null)), &mut rest);
         *expr = group(first, &mut rest.into_iter().peekable(), 0);
     }
+}
+
+/// The parser takes `NOT EXISTS (…)` for one operand, but `NOT EXISTS (…) IS NULL` negates the whole test.
+/// This must be called for each expression, bottom-up.
+pub fn lift_not(expr: &mut Expr) {
+    let first = match expr {
+        Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => return,
+        Expr::BinaryOp { left: first, .. }
+        | Expr::AnyOp { left: first, .. }
+        | Expr::AllOp { left: first, .. }
+        | Expr::IsNull(first)
+        | Expr::IsNotNull(first)
+        | Expr::IsTrue(first)
+        | Expr::IsNotTrue(first)
+        | Expr::IsFalse(first)
+        | Expr::IsNotFalse(first)
+        | Expr::IsUnknown(first)
+        | Expr::IsNotUnknown(first)
+        | Expr::IsDistinctFrom(first, _)
+        | Expr::IsNotDistinctFrom(first, _)
+        | Expr::InList { expr: first, .. }
+        | Expr::InSubquery { expr: first, .. }
+        | Expr::Between { expr: first, .. } => first,
+        _ => return,
+    };
+    match &mut **first {
+        Expr::Exists { negated: negated @ true, .. } => *negated = false,
+        // Without parentheses, only this function puts a NOT there.
+        Expr::UnaryOp { op: UnaryOperator::Not, expr: operand } => {
+            **first = std::mem::replace(&mut **operand, Expr::value(Value::Null))
+        }
+        _ => return,
+    }
+    let test = std::mem::replace(expr, Expr::value(Value::Null));
+    *expr = Expr::UnaryOp { op: UnaryOperator::Not, expr: test.into() };
 }
 
 /// Gives a chain's first operand, and appends each operator with the operand that follows it.
