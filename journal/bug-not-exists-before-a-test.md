@@ -1,6 +1,6 @@
 # NOT bound too tightly before EXISTS
 
-Bug 252, found by comparing random conditions with DuckDB.
+Bug 253, found by comparing random conditions with DuckDB.
 
 **How it showed.** `WHERE NOT EXISTS (…) IS NOT DISTINCT FROM flag` lost the rows whose `flag` was NULL. `IS NULL`, `IN`, `BETWEEN` and `<` after
 `NOT EXISTS (…)` could be wrong too.
