@@ -387,6 +387,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 208 | [A month beside a day in a CASE was 30 days](bug-month-among-alternatives.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
 | 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
+| 250 | [A condition that was NULL did not guard the next one](bug-null-guarded-nothing.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 | 27, 45 | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |
@@ -447,4 +448,6 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 156 | [A timestamp parameter without a zone became an instant](bug-local-time-parameter.md) |
 | 190 | [The plug-in listed a table's files earlier than Spark does](bug-spark-moment-of-listing.md) |
 | 191 | [`date_bin` read a time without a zone in UTC](bug-origin-of-date-bin.md) |
+| 251 | [`date_bin` put a summer Monday in the week before](bug-bins-of-local-times.md) |
+| 253 | [NOT bound too tightly before EXISTS](bug-not-exists-before-a-test.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

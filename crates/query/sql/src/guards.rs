@@ -110,6 +110,31 @@ pub fn guarded(guards: impl IntoIterator<Item = Expr>, value: Expr) -> Result<Ex
     }
 }
 
+/// Like [`guarded`], for conditions of a filter or a join, of which one that is NULL also guards the later ones.
+pub fn guarded_key(guards: Vec<Expr>, value: Expr) -> Result<Expr> {
+    guarded(filter_terms(guards.iter().collect()), value)
+}
+
+/// Rewrites the terms of a filter's AND so that a NULL guards the later ones wherever they are repeated.
+fn filter_terms(terms: Vec<&Expr>) -> Vec<Expr> {
+    let mut terms = Vec::from_iter(terms.into_iter().map(repeat_filter));
+    let last = terms.pop();
+    terms.into_iter().map(Expr::is_true).chain(last).collect()
+}
+
+/// The result is true for the same rows as the condition.
+fn repeat_filter(condition: &Expr) -> Expr {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { op: Operator::And, .. }) => {
+            all_of(filter_terms(split_binary(condition, Operator::And))).expect("an AND has terms")
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            repeat_filter(left).or(repeat_filter(right))
+        }
+        _ => condition.clone(),
+    }
+}
+
 /// Joins conditions by AND in their order. The tree is balanced, because a long CASE has more guards than an expression
 /// may have levels.
 fn all_of(mut conditions: Vec<Expr>) -> Option<Expr> {
@@ -156,6 +181,26 @@ pub struct SubqueryGuards<'a> {
 impl SubqueryGuards<'_> {
     pub fn apply(&self, expr: Expr) -> Result<Expr> {
         self.rewrite(expr, &[])
+    }
+
+    /// Like [`Self::apply`], for a condition of which it only matters whether it is true.
+    pub fn apply_to_filter(&self, condition: Expr) -> Result<Expr> {
+        self.filter(condition, &[])
+    }
+
+    fn filter(&self, condition: Expr, guards: &[Expr]) -> Result<Expr> {
+        if !contains_subquery(&condition) {
+            return Ok(condition);
+        }
+        let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) = condition
+        else {
+            return self.rewrite(condition, guards);
+        };
+        let left = self.filter(*left, guards)?;
+        let is_undecided = if op == Operator::And { Expr::is_true } else { Expr::is_not_true };
+        let own = split_binary(&left, op).into_iter().map(repeat_filter).map(is_undecided);
+        let right = self.filter(*right, &Vec::from_iter(guards.iter().cloned().chain(own)))?;
+        Ok(Expr::BinaryExpr(BinaryExpr::new(left.into(), op, right.into())))
     }
 
     fn rewrite(&self, mut expr: Expr, guards: &[Expr]) -> Result<Expr> {
