@@ -3,6 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::io;
 use std::ops::Range;
+use std::sync::Once;
 use std::time::{Duration, Instant};
 
 use crate::{align_down, align_up};
@@ -198,9 +199,23 @@ pub fn raise_open_file_limit() {
 pub fn limit_fault_around() {
     let _turn = wait_for_turn_to_split();
     for segment in loaded_segments().iter().filter(|segment| segment.kind == libc::PT_LOAD) {
-        split_mapping(align_down(segment.file_backed.start)..align_up(segment.file_backed.end));
+        split_mapping(segment, FAULT_AROUND_BYTES, libc::MADV_NOHUGEPAGE);
     }
     release_program_text();
+}
+
+/// Halves what a page fault maps after [`limit_fault_around`], for the rest of the process's life. Less of the code that
+/// never runs is then resident, but the process has twice as many mappings, and takes more faults.
+pub fn halve_fault_around() {
+    static HALVED: Once = Once::new();
+    HALVED.call_once(|| {
+        let _turn = wait_for_turn_to_split();
+        for segment in loaded_segments().iter().filter(|it| it.kind == libc::PT_LOAD && !it.is_writable) {
+            // A core dump leaves these pages out in any case, since the file has them.
+            split_mapping(segment, FAULT_AROUND_BYTES / 2, libc::MADV_DONTDUMP);
+        }
+        release_program_text();
+    });
 }
 
 /// Splitting a mapping takes a kernel lock that all processes of the program share, and its waiters spin. A
@@ -217,12 +232,15 @@ fn wait_for_turn_to_split() -> Option<File> {
     Some(program)
 }
 
-fn split_mapping(addresses: Range<u64>) {
-    let stride = 2 * FAULT_AROUND_BYTES;
+/// Gives the `advice` for every second piece of the segment.
+fn split_mapping(segment: &ElfSegment, piece_bytes: u64, advice: libc::c_int) {
+    let addresses = align_down(segment.file_backed.start)..align_up(segment.file_backed.end);
+    let stride = 2 * piece_bytes;
     for start in (addresses.start.next_multiple_of(stride)..addresses.end).step_by(stride as usize) {
-        let length = FAULT_AROUND_BYTES.min(addresses.end - start);
-        // SAFETY: this advice changes no contents. A kernel without huge pages refuses it, and has no large folios.
-        unsafe { libc::madvise(start as *mut _, length as usize, libc::MADV_NOHUGEPAGE) };
+        let length = piece_bytes.min(addresses.end - start);
+        // SAFETY: neither advice changes any contents. A kernel without huge pages refuses the one about them, and has
+        // no large folios.
+        unsafe { libc::madvise(start as *mut _, length as usize, advice) };
     }
 }
 

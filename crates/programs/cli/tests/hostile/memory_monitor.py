@@ -39,6 +39,10 @@ def allocation_limit_kib(executor):
     return int(limit[1]) // 1024 if limit else 0
 
 
+def highest_limit_kib(executors):
+    return max(map(allocation_limit_kib, executors), default=0)
+
+
 def is_alive(pid):
     return kib(pid, "status", "VmHWM") > 0
 
@@ -81,7 +85,7 @@ class MemoryMonitor:
         private = sum(kib(process, "smaps_rollup", "Pss_Anon") for process in family)
         shared = sum(kib(process, "status", "RssShmem") for process in tasks)
         texts = [kib(process, "status", "RssFile") for process in family]
-        limit = max(map(allocation_limit_kib, tasks), default=0)
+        limit = highest_limit_kib(tasks)
         # Shared memory counts against an executor's limit.
         allowed_data = limit + kib(pid, "status", "RssAnon") if limit else 0
         self.task_mib = max([self.task_mib, *(kib(task, "status", "VmData") / 1024 for task in tasks)])
@@ -92,7 +96,11 @@ class MemoryMonitor:
             if limit:
                 # Shared memory may have been touched or released meanwhile, and must not be taken for code.
                 code = min(mapped - shared, sum(texts))
-                self.allowed_mib = max(self.allowed_mib, (allowed_data + max(code, *texts)) / 1024)
+                # A job with more code lowers the limit before it runs that code. If one began during the count, its
+                # pages must not be added to the earlier limit.
+                lowered_by = max(0, limit - (highest_limit_kib(tasks) or limit))
+                allowed = allowed_data + max(code - lowered_by, *texts)
+                self.allowed_mib = max(self.allowed_mib, allowed / 1024)
 
     def note(self, sizes_kib):
         self.peak_mib = max(self.peak_mib, max(sizes_kib) / 1024)

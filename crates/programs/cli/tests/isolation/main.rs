@@ -101,6 +101,24 @@ fn a_task_that_needs_more_than_its_share_gets_the_whole_workers_memory() {
     }
 }
 
+/// A page fault maps at most one mapping. See `journal/bug-no-margin-for-code.md`.
+#[test]
+fn the_smallest_workers_executor_maps_its_code_in_pieces_of_32_kib() {
+    let cluster = Cluster::with_memory(1, "48MiB");
+    let worker = cluster.leader().pid.unwrap();
+    let mut sizes = eventually("an idle executor", || {
+        check_good_query(&cluster);
+        let maps = fs::read_to_string(format!("/proc/{}/maps", descendants(worker).pop()?)).ok()?;
+        let ranges = maps.lines().filter_map(|line| line.split_once(" r-xp ")?.0.split_once('-'));
+        let address = |digits| u64::from_str_radix(digits, 16).unwrap();
+        let sizes: Vec<_> = ranges.map(|(start, end)| address(end) - address(start)).collect();
+        (!sizes.is_empty()).then_some(sizes)
+    });
+    // The pieces at the ends of a file may have other sizes.
+    sizes.sort_unstable();
+    assert_eq!(sizes[sizes.len() * 9 / 10], 32 << 10);
+}
+
 #[test]
 fn a_task_that_crashes_on_the_only_worker_fails_its_job() {
     let cluster = Cluster::start(1);

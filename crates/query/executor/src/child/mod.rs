@@ -27,6 +27,8 @@ use crate::protocol::{ExecutorCall, ExecutorSetup, Launch, LaunchTask, SharedLay
 const EXPORT_PROGRAM_TEXT: ByteCount = ByteCount::mib(10);
 /// Above this, a small worker does not keep both the code that builds a query's expressions and the code that runs them.
 const MUCH_PROGRAM_TEXT: ByteCount = ByteCount::mib(6);
+/// Below this, a worker has no memory to spare for code that is mapped but never runs, whatever the query.
+const SMALL_TASK: ByteCount = ByteCount::mib(32);
 
 /// A kind of job other than a query, which the program adds to its executors.
 ///
@@ -119,6 +121,13 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                 process::limit_private_memory(job.allocation_limit(limit).0)
                     .expect("a soft limit can be changed");
                 let has_much_code = memory.must_unmap_code && job.program_text() > MUCH_PROGRAM_TEXT;
+                if has_much_code || memory.task < SMALL_TASK {
+                    process::halve_fault_around();
+                }
+                if has_much_code && is_new_plan {
+                    // The last job's spare pages may be more than this limit, which stops only new allocations.
+                    tidewater_sys::release_retained_pages();
+                }
                 if has_much_code {
                     process::release_program_text();
                 }
