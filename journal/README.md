@@ -432,7 +432,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 152 | [A job stalls while the workers restart in turn](bug-workers-that-restart-in-turn.md), which is open |
 | 185 | [A long job fails if links time out faster than exclusions end](bug-intermittent-broken-links.md), which is open |
 | 174 | [A read skipped a living holder that was shown as down](bug-read-skipped-a-living-holder.md) |
-| 231 | [A job fails while the leader alone is cut off from a file's holders](bug-leader-cut-off-from-the-holders.md), which is open |
+| 231 | [A job fails while the leader alone is cut off from a file's holders](bug-leader-cut-off-from-the-holders.md) |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
 | 153 | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |

@@ -9,8 +9,8 @@ Bug 174, found by [the history checker](promise-checks.md) with seed 270705. 0.2
 an export waits for the next renewal of its lease and tries again.
 
 **Fix.** When no other worker serves a range, the client asks the file's holders that are shown as down, through a dialer that ignores deaths. They have 2 s to answer
-an empty read, and the range is read only from one that has. A file never changes, so any replica of it will do. Workers are unchanged: a job's tasks still do not read
-from a worker that is shown as down.
+an empty read, and the range is read only from one that has. A file never changes, so any replica of it will do. A job's tasks do the same
+since the fix of [bug 231](bug-leader-cut-off-from-the-holders.md).
 
 The first fix read from one such holder at a time, and asked only those that the file had when its table was opened. So a read still failed if two holders had different bad pages,
 or if the file had moved to workers that were shown as down. The client now asks every worker that is shown as down, known holders first. It reads from all that have answered

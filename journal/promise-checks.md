@@ -295,7 +295,7 @@ The first three seeds and 270907 together met every episode. The longest call, a
 | What was broken | Seeds | Bug |
 |---|---|---|
 | A bare majority stopped after a reboot | 270901, 270904 | 137 |
-| Six jobs failed while the leader alone was cut off from six workers, among them all holders of some files. 0.2.0 fails in the same case | 270908 | [231](bug-leader-cut-off-from-the-holders.md), which is new |
+| Six jobs failed while the leader alone was cut off from six workers, among them all holders of some files. 0.2.0 fails in the same case | 270908 | [231](bug-leader-cut-off-from-the-holders.md), which is new, and has since been fixed |
 | A worker held 64.2 MiB while it ran the stand-in, which was not optimised. In one rollup, that build's workers and executors mapped 36 to 41 MiB of files, and the release's 10 to 23, counting shared pages twice. An optimised stand-in was not tried | 270907 | Probably none |
 
 **The audit's own reproductions ran unchanged on this commit, each once.** Of their 145 cases, for 134 bugs, 144 held and none failed to be set up. The other showed bug 137.

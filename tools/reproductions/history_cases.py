@@ -298,8 +298,7 @@ def a_read_tries_a_living_holder_that_is_shown_as_down(folder):
 def a_job_reads_from_holders_that_only_the_leader_cannot_reach(folder):
     """A job reads a table whose holders are alive and reach every worker but the leader (4.1).
 
-    The leader keeps a majority, so it stays, and declares the holders dead. Every worker then fails its calls to them
-    without sending them. Let tasks try such holders, as the client does, or let the leader give way to a worker that hears them.
+    See journal/bug-leader-cut-off-from-the-holders.md.
     """
     (folder / "rows.csv").write_text("k,n\n1,10\n2,20\n")
     with Cluster(folder, 7) as cluster:
@@ -311,6 +310,7 @@ def a_job_reads_from_holders_that_only_the_leader_cannot_reach(folder):
         wait(lambda: cluster.leader() != leader or all(cluster.status().get(n, {}).get("state") == "down" for n in holders), "three deaths")
         done = cluster.call("run", f"SELECT k, sum(n) FROM {table} GROUP BY k", "--format", "csv")
         expect(done.returncode == 0, f"only the leader's links are broken, and the query exited with {done.returncode}: {done.stderr.strip()[-250:]}")
+        expect(sorted(done.stdout.split()[1:]) == ["1,10", "2,20"], f"the query returned {done.stdout!r}")
 
 
 @case

@@ -44,6 +44,8 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// The least time that holders which are marked dead have to show that they are not.
 const DEAD_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time for which a worker reuses its connections to holders that are marked dead, and its copy of their addresses.
+const LAST_RESORT_LIFETIME: Duration = Duration::from_secs(10);
 
 const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
 
@@ -53,12 +55,14 @@ pub struct ReplicaClient {
     pub(crate) dialer: Dialer,
     pub(crate) runtime: Handle,
     deprioritized: Arc<Mutex<HashMap<WorkerId, Instant>>>,
+    /// The client that [`Self::read_from_marked_dead_holders`] has used lately.
+    last_resort: Arc<Mutex<Option<Self>>>,
 }
 
 impl ReplicaClient {
     /// `runtime` must be the runtime that owns the dialer's connections.
     pub fn new(dialer: Dialer, runtime: Handle) -> Self {
-        Self { dialer, runtime, deprioritized: Arc::default() }
+        Self { dialer, runtime, deprioritized: Arc::default(), last_resort: Arc::default() }
     }
 
     /// Stores a file on all the holders at once, and returns when each has fsynced it. `read_at` fills a
@@ -219,7 +223,52 @@ impl ReplicaClient {
         bytes: Range<u64>,
         buffer: &mut [u8],
     ) -> Option<Range<usize>> {
-        let reader = Self::new(self.dialer.ignoring_deaths(), self.runtime.clone());
+        self.ignoring_deaths().read_from_responsive(file, holders, dead, bytes, buffer)
+    }
+
+    /// Like [`Self::read_from_marked_dead`], for a task, which knows the current holders and so asks no other worker.
+    pub(crate) fn read_from_marked_dead_holders(
+        &self,
+        file: FileId,
+        holders: &[WorkerId],
+        bytes: Range<u64>,
+        buffer: &mut [u8],
+    ) -> Option<Range<usize>> {
+        let mut dead = self.marked_dead();
+        dead.retain(|worker| holders.contains(worker));
+        if dead.is_empty() {
+            return None;
+        }
+        self.last_resort().read_from_responsive(file, holders, &dead, bytes, buffer)
+    }
+
+    fn ignoring_deaths(&self) -> Self {
+        Self::new(self.dialer.ignoring_deaths(), self.runtime.clone())
+    }
+
+    /// Tasks read in small ranges, and would run out of ports if each opened a connection. So they share one client that
+    /// ignores deaths. A timer drops it, which closes its connections.
+    fn last_resort(&self) -> Self {
+        let create = || {
+            let shared = self.last_resort.clone();
+            self.runtime.spawn(async move {
+                sleep(LAST_RESORT_LIFETIME).await;
+                shared.lock().take();
+            });
+            self.ignoring_deaths()
+        };
+        self.last_resort.lock().get_or_insert_with(create).clone()
+    }
+
+    /// Reads from the workers in `dead` that answer an empty read in time. This client must ignore deaths.
+    fn read_from_responsive(
+        &self,
+        file: FileId,
+        holders: &[WorkerId],
+        dead: &HashSet<WorkerId>,
+        bytes: Range<u64>,
+        buffer: &mut [u8],
+    ) -> Option<Range<usize>> {
         let (mut first, mut live): (Vec<_>, Vec<_>) =
             holders.iter().partition(|holder| dead.contains(holder));
         first.extend(dead.iter().filter(|worker| !holders.contains(worker)));
@@ -227,10 +276,18 @@ impl ReplicaClient {
         let mut answered = Vec::new();
         loop {
             let limit = DEAD_HOLDER_TIMEOUT + HEDGE_DELAY * candidates.holders.len() as u32;
-            let asking = async { timeout(limit, reader.first_to_answer(&mut candidates, 0..0)).await };
-            let holder = self.runtime.block_on(asking).ok()?.ok()?.0.peer();
+            let asking = async {
+                let (mut connection, _) =
+                    timeout(limit, self.first_to_answer(&mut candidates, 0..0)).await.ok()?.ok()?;
+                let holder = connection.peer();
+                if let Ok(true) = receive_body(&mut connection, &mut [], FIRST_STALL_TIMEOUT).await {
+                    self.dialer.release(connection);
+                }
+                Some(holder)
+            };
+            let holder = self.runtime.block_on(asking)?;
             answered.push(holder);
-            if let Ok(position) = reader.read_at(file, &answered, bytes.clone(), buffer) {
+            if let Ok(position) = self.read_at(file, &answered, bytes.clone(), buffer) {
                 return Some(position);
             }
             // The page that is bad here may be intact on a live holder that has other bad pages.

@@ -98,8 +98,8 @@ impl ReplicaStore {
         self.replicas.find(id).map(|status| self.replicas.locate(status.meta))
     }
 
-    /// Like [`ReplicaClient::read_at`], but tries this worker's own replica first. `holders` are those that the job's
-    /// plan names. It blocks.
+    /// Like [`ReplicaClient::read_at`], but tries this worker's own replica first, and the holders that are marked dead
+    /// last, because they may only be cut off from the leader. `holders` are those that the job's plan names. It blocks.
     pub fn read_at(
         &self,
         file: FileId,
@@ -114,7 +114,10 @@ impl ReplicaStore {
             return Ok(position);
         }
         let relocated = self.relocated.lock().get(&file).cloned();
-        self.replica_client.read_at(file, relocated.as_deref().unwrap_or(holders), bytes, buffer)
+        let holders = relocated.as_deref().unwrap_or(holders);
+        self.replica_client.read_at(file, holders, bytes.clone(), buffer).or_else(|error| {
+            self.replica_client.read_from_marked_dead_holders(file, holders, bytes, buffer).ok_or(error)
+        })
     }
 
     /// Removes a replica if it exists. Reads in progress continue. It blocks.

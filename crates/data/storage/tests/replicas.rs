@@ -25,6 +25,8 @@ const FROZEN: WorkerId = WorkerId(99);
 /// Workers w1, w2 and so on, each with the store's share of a 64 MiB cap.
 struct Cluster {
     stores: Vec<Arc<ReplicaStore>>,
+    /// The dialer of each store.
+    dialers: Vec<Dialer>,
     client: Dialer,
     damage: mpsc::Receiver<(WorkerId, FileId)>,
     runtime: Runtime,
@@ -63,14 +65,22 @@ impl Cluster {
                 }),
             });
             let (store, served) = store.map(|store| (store.clone(), store)).unwrap();
-            runtime.spawn(listener.serve(dialer, move |arrival| {
+            runtime.spawn(listener.serve(dialer.clone(), move |arrival| {
                 let store = served.clone();
                 tokio::spawn(async move { store.serve(arrival.open().unwrap()).await });
             }));
-            store
+            (store, dialer)
         };
-        let stores = listeners.into_iter().map(start).collect();
-        Self { stores, client: dialer(PeerIdentity::UNKNOWN), damage, runtime, folder, _frozen: frozen }
+        let (stores, dialers) = listeners.into_iter().map(start).unzip();
+        Self {
+            stores,
+            dialers,
+            client: dialer(PeerIdentity::UNKNOWN),
+            damage,
+            runtime,
+            folder,
+            _frozen: frozen,
+        }
     }
 
     fn replica_client(&self) -> ReplicaClient {
@@ -385,6 +395,22 @@ fn workers_that_are_marked_dead_serve_a_moved_file_and_make_up_for_bad_pages() {
         let (holders, dead) = (workers(known), client.marked_dead());
         client.read_from_marked_dead(file.id, &holders, &dead, 0..file.size.0, &mut read).unwrap();
         assert!(read == bytes, "{dead:?} and {known:?}");
+    }
+}
+
+#[test]
+fn a_task_reads_from_the_holders_that_are_marked_dead_and_from_no_other_such_worker() {
+    for dead in [&[1, 2, FROZEN.0][..], &[2, FROZEN.0]] {
+        let cluster = Cluster::new(3);
+        let bytes = content(1_000_000);
+        let file = save(&cluster.stores[0], &bytes, &[2]).unwrap();
+        cluster.flip_a_bit(1, 20_000);
+        cluster.flip_a_bit(2, 900_000);
+        workers(dead).into_iter().for_each(|worker| cluster.dialers[2].set_dead(worker, true));
+        let file = StoredFile { holders: workers(&[FROZEN.0, 1, 2]), ..file };
+        check_ranges(&cluster.stores[2], &file, &bytes);
+        let error = cluster.stores[2].read_at(file.id, &[FROZEN], 0..100, &mut [0; 100]).unwrap_err();
+        assert!(matches!(error, TaskError::FileUnreadable { .. }), "{error}");
     }
 }
 
