@@ -48,12 +48,20 @@ pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) ->
     if is_length_of_time(from) && to.is_string() {
         return plan_err!("a duration has no standard text: extract its epoch or its fields");
     }
-    match on_failure {
+    let nominal = operand.nominal.clone();
+    // As an interval, elapsed time must not have its hours carried to days.
+    let keeps_kind = *to == CALENDAR_DURATION && (is_elapsed(&operand) || operand.is_mixed());
+    let result = match on_failure {
         OnFailure::Null if operand.storage != *to => {
-            TypedExpr::apply(Operation::TryCast(SerializedType(to.clone())), vec![operand])
+            TypedExpr::apply(Operation::TryCast(SerializedType(to.clone())), vec![operand])?
         }
-        _ => operand.cast(to),
-    }
+        _ => operand.cast(to)?,
+    };
+    Ok(match nominal {
+        DataType::Duration(_) if keeps_kind => result.with_nominal(DURATION),
+        _ if keeps_kind => result.mixed(None),
+        _ => result,
+    })
 }
 
 pub fn is_length_of_time(data_type: &DataType) -> bool {
@@ -78,15 +86,47 @@ pub fn may_have_months(length: &TypedExpr) -> bool {
 /// every 24 hours of an interval are such a day.
 pub fn has_calendar_days(length: &TypedExpr) -> bool {
     !time_zone::is_utc()
+        && !length.is_mixed()
         && match length.value() {
-            Some(ScalarValue::IntervalMonthDayNano(Some(_))) => length.nominal != DURATION,
+            Some(ScalarValue::IntervalMonthDayNano(Some(it))) => length.nominal != DURATION || it.days != 0,
             _ => length.is_days() || length.nominal == CALENDAR_DURATION,
         }
 }
 
 /// Whether a length of time is elapsed time, in a session where that differs from days of the calendar.
 pub fn is_elapsed(length: &TypedExpr) -> bool {
-    !time_zone::is_utc() && matches!(length.nominal, DataType::Duration(_)) && !has_calendar_days(length)
+    !time_zone::is_utc()
+        && matches!(length.nominal, DataType::Duration(_))
+        && !has_calendar_days(length)
+        && !length.value().is_some_and(|value| value.is_null())
+}
+
+/// Whether a length of time may have a whole day of the calendar. Less than a day is the same as elapsed time.
+fn may_have_whole_days(length: &TypedExpr) -> bool {
+    let is_a_day = |microseconds: i64| microseconds / MICROSECONDS_PER_DAY != 0;
+    match length.value() {
+        Some(value) if value.is_null() => false,
+        Some(ScalarValue::IntervalMonthDayNano(Some(it))) => {
+            it.days != 0 || (is_a_day(it.nanoseconds / 1_000) && !is_elapsed(length))
+        }
+        Some(ScalarValue::DurationMicrosecond(Some(it))) if !length.is_mixed() && !is_a_day(it) => false,
+        _ => !(is_elapsed(length) && matches!(length.storage, DataType::Duration(_))),
+    }
+}
+
+/// Whether what is made from these lengths of time is a [`MIXED_DURATION`](crate::typed::MIXED_DURATION).
+pub fn are_mixed(lengths: &[TypedExpr]) -> bool {
+    let has_days_beside = |elapsed: usize| {
+        lengths.iter().enumerate().any(|(other, length)| other != elapsed && may_have_whole_days(length))
+    };
+    lengths.iter().any(TypedExpr::is_mixed)
+        || (!time_zone::is_fixed_offset()
+            && (0..lengths.len()).filter(|&at| is_elapsed(&lengths[at])).take(2).any(has_days_beside))
+}
+
+/// Whether a length of time is a constant of less than a day, and so takes the kind of whatever it is added to.
+pub fn is_part_of_a_day(length: &TypedExpr) -> bool {
+    length.value().is_some() && has_calendar_days(length) && !may_have_whole_days(length)
 }
 
 /// Gives a duration the nominal type [`CALENDAR_DURATION`] if it was made from such days.
@@ -96,6 +136,9 @@ pub fn with_calendar_days(duration: TypedExpr, has_days: bool) -> TypedExpr {
 
 /// Turns days, or an interval of a fixed length, into a duration. All else is left as it is.
 pub fn as_duration(value: TypedExpr) -> Result<TypedExpr> {
+    if value.is_mixed() {
+        return Ok(as_plain_duration(value.clone())?.with_nominal_of(&value));
+    }
     let has_days = has_calendar_days(&value);
     Ok(with_calendar_days(as_plain_duration(value)?, has_days))
 }
@@ -162,14 +205,27 @@ pub fn unify(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
 
 /// The hours of elapsed time must not become days later on. So beside it, the days of the others are carried now.
 fn unify_as_intervals(values: Vec<TypedExpr>, interval: &DataType) -> Result<Vec<TypedExpr>> {
-    let has_elapsed = values.iter().any(is_elapsed);
+    let has_elapsed = values.iter().any(|it| is_elapsed(it) || it.is_mixed());
+    let is_ambiguous = values.iter().any(|it| it.is_mixed() && it.is_calendar.is_none());
     let convert = |value: TypedExpr| {
-        let is_carried = has_elapsed && !is_elapsed(&value);
-        let value = if value.is_days() { as_duration(value)? } else { value }.cast(interval)?;
-        let value = if is_carried { carry_days(value)? } else { value };
-        Ok(if has_elapsed { value.with_nominal(DURATION) } else { value })
+        let value = if value.is_days() { as_duration(value)? } else { value };
+        match (is_ambiguous, has_elapsed) {
+            (true, _) => Ok(value.cast(interval)?.mixed(None)),
+            (false, true) => Ok(with_carried_days(value, interval)?.with_nominal(DURATION)),
+            (false, false) => value.cast(interval),
+        }
     };
     values.into_iter().map(convert).collect()
+}
+
+/// Casts a length of time to an interval whose field of days has all its days of the calendar.
+fn with_carried_days(length: TypedExpr, interval: &DataType) -> Result<TypedExpr> {
+    let plain = length.clone().cast(interval)?;
+    match length.is_calendar.clone() {
+        Some(is_calendar) => TypedExpr::case(vec![*is_calendar, carry_days(plain.clone())?, plain]),
+        None if is_elapsed(&length) => Ok(plain),
+        None => carry_days(plain),
+    }
 }
 
 fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
@@ -191,7 +247,25 @@ fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
         };
         Ok(value.cast(&storage)?.with_nominal(if are_days { DURATION } else { nominal.clone() }))
     };
-    values.into_iter().map(convert).collect()
+    if !matches!(storage, DataType::Duration(_)) || time_zone::is_fixed_offset() {
+        return values.into_iter().map(convert).collect();
+    }
+    // A string stands for an interval.
+    let own_kind = |value: TypedExpr| match value.storage {
+        DataType::Duration(_) => Ok(convert(value.clone())?.with_nominal_of(&value)),
+        _ => Ok(convert(value)?.with_nominal(CALENDAR_DURATION)),
+    };
+    let durations = values.into_iter().map(own_kind).collect::<Result<Vec<_>>>()?;
+    let is_mixed = are_mixed(&durations);
+    let has_days = durations.iter().any(has_calendar_days) && !durations.iter().any(is_elapsed);
+    let common_kind = |duration: TypedExpr| {
+        Ok(match is_mixed {
+            true if duration.is_mixed() => duration,
+            true => duration.clone().mixed(Some(TypedExpr::constant(!is_elapsed(&duration))?)),
+            false => with_calendar_days(duration.with_nominal(nominal.clone()), has_days),
+        })
+    };
+    durations.into_iter().map(common_kind).collect()
 }
 
 pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {
@@ -292,7 +366,8 @@ pub fn at_least_microseconds(time: TypedExpr) -> Result<TypedExpr> {
     };
     let nominal = fine(&time.nominal);
     let storage = fine(&time.storage);
-    Ok(time.cast(&storage)?.with_nominal(nominal))
+    let is_calendar = time.is_calendar.clone();
+    Ok(TypedExpr { is_calendar, ..time.cast(&storage)?.with_nominal(nominal) })
 }
 
 /// Gives an argument its implicit cast.

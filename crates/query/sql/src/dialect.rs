@@ -75,25 +75,23 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
         ("nullif", [value, other]) => {
             let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;
             let operands = vec![is_equal, TypedExpr::null(&value.storage)?, value.clone()];
-            Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(value.nominal.clone()))
+            Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal_of(value))
         }
         ("coalesce", [_, ..]) | ("nvl", [_, _]) => coalesce(args),
         // The lengths only choose among the intervals, since they take a month for 30 days.
         ("greatest" | "least", _) if args.iter().any(coerce::may_have_months) => {
             let lengths = coerce::unify_compared(args.clone())?;
             let chosen = TypedExpr::call(name, lengths.clone())?;
-            let intervals = coerce::unify(args)?;
-            let nominal = intervals[0].nominal.clone();
-            let mut operands = Vec::new();
-            for (length, interval) in lengths.into_iter().zip(intervals) {
-                operands.extend([length.binary(Operator::Eq, chosen.clone())?, interval]);
-            }
-            Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(nominal))
+            TypedExpr::case(first_of_length(&chosen, lengths, coerce::unify(args)?)?)
         }
         ("greatest" | "least", [_, ..]) => {
             let args = coerce::unify_compared(args)?;
-            let nominal = args[0].nominal.clone();
-            Ok(TypedExpr::call(name, args)?.with_nominal(nominal))
+            let chosen = TypedExpr::call(name, args.clone())?.with_nominal(args[0].nominal.clone());
+            if !chosen.is_mixed() {
+                return Ok(chosen);
+            }
+            let operands = first_of_length(&chosen, args.clone(), args).ok();
+            Ok(chosen.mixed(operands.and_then(|it| TypedExpr::is_calendar_in_case(&it))))
         }
         ("abs", [value]) => {
             Ok(with_datafusion_coercion(function, vec![value.clone()])?.with_nominal(value.nominal.clone()))
@@ -128,6 +126,19 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
         }
         _ => call_with_corrections(function, args),
     }
+}
+
+/// Returns the operands of a CASE that gives the first of the values whose length is the chosen one.
+fn first_of_length(
+    chosen: &TypedExpr,
+    lengths: Vec<TypedExpr>,
+    values: Vec<TypedExpr>,
+) -> Result<Vec<TypedExpr>> {
+    let mut operands = Vec::new();
+    for (length, value) in lengths.into_iter().zip(values) {
+        operands.extend([length.binary(Operator::Eq, chosen.clone())?, value]);
+    }
+    Ok(operands)
 }
 
 /// Makes one value of several, such that two results are equal exactly when no field is distinct.
@@ -233,13 +244,12 @@ fn coalesce(values: Vec<TypedExpr>) -> Result<TypedExpr> {
     if values.is_empty() {
         return Ok(last);
     }
-    let nominal = last.nominal.clone();
     let mut operands = Vec::new();
     for value in values {
         operands.extend([TypedExpr::apply(Operation::IsNull, vec![value.clone()])?.negated_if(true)?, value]);
     }
     operands.push(last);
-    Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(nominal))
+    TypedExpr::case(operands)
 }
 
 /// Spark's `pmod`, which moves a negative remainder up by the divisor.

@@ -181,7 +181,6 @@ impl<'a> ExprLowerer<'a> {
         let subject = case.expr.as_deref().map(|subject| self.lower(subject)).transpose()?;
         let thens = case.when_then_expr.iter().map(|(_, then)| &**then);
         let branches = coerce::unify(self.lower_all(thens.chain(case.else_expr.as_deref()))?)?;
-        let nominal = branches.first().map_or(DataType::Null, |branch| branch.nominal.clone());
         let mut branches = branches.into_iter();
         let mut operands = Vec::new();
         for (when, _) in &case.when_then_expr {
@@ -198,7 +197,7 @@ impl<'a> ExprLowerer<'a> {
             operands.extend(branches.next());
         }
         operands.extend(branches);
-        Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(nominal))
+        TypedExpr::case(operands)
     }
 
     fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<TypedExpr> {

@@ -55,7 +55,7 @@ fn with_datafusion_coercion(left: TypedExpr, operator: Operator, right: TypedExp
 /// Negates with an overflow check. DataFusion's own negation wraps.
 pub fn negative(value: TypedExpr) -> Result<TypedExpr> {
     let storage = rules::nominal_type(&value.storage);
-    let nominal = value.nominal.clone();
+    let origin = value.clone();
     let negated = match storage.is_floating() {
         // A float is multiplied by -1, because 0 - 0 would give 0 where -0 is wanted.
         true => TypedExpr::constant(ScalarValue::new_negative_one(&storage)?)?.binary(Multiply, value)?,
@@ -64,7 +64,7 @@ pub fn negative(value: TypedExpr) -> Result<TypedExpr> {
         }
         false => return plan_err!("- cannot take {storage}"),
     };
-    Ok(negated.cast(&storage)?.with_nominal(nominal))
+    Ok(negated.cast(&storage)?.with_nominal_of(&origin))
 }
 
 fn arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
@@ -239,6 +239,7 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
         (Date32, Plus | Minus, _) if may_have_time_of_day(&right) => {
             time_arithmetic(coerce::cast(left, &TIMESTAMP, OnFailure::Error)?, operator, right)
         }
+        (Timestamp(_, Some(_)), Plus | Minus, _) if right.is_mixed() => add_mixed(left, operator, right),
         (Timestamp(_, Some(_)), Plus | Minus, Duration(_)) if has_calendar_days(&right) => {
             add_by_calendar(left, operator, right)
         }
@@ -253,31 +254,64 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
             let right = if has_zone && is_computed_interval(&right) { carry_days(right)? } else { right };
             Ok(with_datafusion_coercion(left, operator, right)?.with_nominal(nominal))
         }
-        (Duration(_), Plus | Minus, _) | (_, Plus | Minus, Duration(_))
-            if has_fixed_length(&left) && has_fixed_length(&right) =>
-        {
-            let is_elapsed = |it: &TypedExpr| matches!(it.nominal, Duration(_));
-            let has_days = [&left, &right].into_iter().any(has_calendar_days)
-                && !is_elapsed(&left)
-                && !is_elapsed(&right);
-            let [left, right] = unify_pair(left, right)?;
-            Ok(with_calendar_days(left.binary(operator, right)?, has_days))
+        (Interval(_) | Duration(_), Plus | Minus, Interval(_) | Duration(_)) => {
+            add_lengths([left, right], operator)
         }
         (_, Multiply | Divide, _) if has_fixed_length(&left) && is_number(&right) => {
             let has_days = has_calendar_days(&left);
-            let scaled = binary(microseconds(left)?.cast(&Decimal128(19, 0))?, operator, right)?;
-            Ok(with_calendar_days(coerce::duration_of(scaled)?, has_days))
+            let scaled = binary(microseconds(left.clone())?.cast(&Decimal128(19, 0))?, operator, right)?;
+            let scaled = coerce::duration_of(scaled)?;
+            Ok(if left.is_mixed() {
+                scaled.with_nominal_of(&left)
+            } else {
+                with_calendar_days(scaled, has_days)
+            })
         }
         (_, Divide, _) if has_fixed_length(&left) && has_fixed_length(&right) => {
             binary(microseconds(left)?, Divide, microseconds(right)?)
         }
-        (Interval(_) | Duration(_), Plus | Minus, Interval(_) | Duration(_))
-            if coerce::is_elapsed(&left) || coerce::is_elapsed(&right) =>
-        {
-            Ok(with_datafusion_coercion(left, operator, right)?.with_nominal(DURATION))
-        }
         _ => with_datafusion_coercion(left, operator, right),
     }
+}
+
+/// Adds or subtracts two lengths of time.
+fn add_lengths(lengths: [TypedExpr; 2], operator: Operator) -> Result<TypedExpr> {
+    let is_duration = |it: &TypedExpr| matches!(it.storage, DataType::Duration(_));
+    let gives_duration = lengths.iter().all(has_fixed_length) && lengths.iter().any(is_duration);
+    let [left, right] = lengths.clone();
+    let sum = if gives_duration {
+        let [left, right] = unify_pair(left, right)?;
+        left.binary(operator, right)?
+    } else {
+        with_datafusion_coercion(left, operator, right)?
+    };
+    Ok(match &lengths {
+        [mixed, other] | [other, mixed]
+            if gives_duration && mixed.is_mixed() && coerce::is_part_of_a_day(other) =>
+        {
+            sum.with_nominal_of(mixed)
+        }
+        _ if coerce::are_mixed(&lengths) => sum.mixed(None),
+        _ if lengths.iter().any(coerce::is_elapsed) && !gives_duration => sum.with_nominal(DURATION),
+        _ if lengths.iter().any(coerce::is_elapsed) => sum,
+        _ => with_calendar_days(sum, gives_duration && lengths.iter().any(has_calendar_days)),
+    })
+}
+
+/// Adds or subtracts a duration that has days of the calendar in some rows, and is elapsed time in the others.
+fn add_mixed(instant: TypedExpr, operator: Operator, duration: TypedExpr) -> Result<TypedExpr> {
+    let Some(is_calendar) = duration.is_calendar.clone() else {
+        return plan_err!(
+            "this length of time mixes days of the calendar with elapsed time, which differ when the clocks change: \
+             add each of them to the timestamp by itself, as in t + INTERVAL 1 DAY + (b - a), or choose between two \
+             such timestamps"
+        );
+    };
+    let by_calendar = add_by_calendar(instant.clone(), operator, duration.clone())?;
+    let elapsed = duration.storage.clone();
+    let by_clock = time_arithmetic(instant, operator, duration.with_nominal(elapsed))?;
+    let [by_calendar, by_clock] = unify_pair(by_calendar, by_clock)?;
+    TypedExpr::case(vec![*is_calendar, by_calendar, by_clock])
 }
 
 /// Adds or subtracts the whole days of a duration as an interval, and then the rest.

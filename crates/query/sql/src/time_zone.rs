@@ -34,6 +34,11 @@ pub fn is_utc() -> bool {
     SESSION_ZONE.with_borrow(|zone| &**zone == UTC)
 }
 
+/// Whether the zone is given as an offset from UTC, so that every day has 24 hours.
+pub fn is_fixed_offset() -> bool {
+    is_utc() || SESSION_ZONE.with_borrow(|zone| zone.starts_with(['+', '-']))
+}
+
 /// Spark's TIMESTAMP. Its TIMESTAMP_NTZ has no zone.
 pub fn instant(unit: TimeUnit) -> DataType {
     DataType::Timestamp(unit, Some(SESSION_ZONE.with_borrow(Arc::clone)))
