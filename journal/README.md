@@ -381,6 +381,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 204 | [`lag` by an offset of NULL gave the current row](bug-lag-by-null.md) |
 | 208 | [A month beside a day in a CASE was 30 days](bug-month-among-alternatives.md) |
 | 230 | [Days beside a difference of instants became 24 hours each](bug-days-beside-elapsed-time.md) |
+|  | [Computed days became 24 hours each in a sum with months](bug-days-summed-with-months.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
 | 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |

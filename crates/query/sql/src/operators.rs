@@ -11,7 +11,7 @@ use crate::coerce::{
 };
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::time_zone;
-use crate::typed::{DURATION, TypedExpr};
+use crate::typed::{CALENDAR_DURATION, DURATION, TypedExpr};
 use tidewater_expr::{Operation, ScalarExpr, kernels};
 
 pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
@@ -283,7 +283,12 @@ fn add_lengths(lengths: [TypedExpr; 2], operator: Operator) -> Result<TypedExpr>
         let [left, right] = unify_pair(left, right)?;
         left.binary(operator, right)?
     } else {
-        with_datafusion_coercion(left, operator, right)?
+        // Beside months, the hours of an interval are not carried to days later on.
+        let with_days = |it: TypedExpr| match is_duration(&it) && has_calendar_days(&it) {
+            true => carry_days(it.cast(&CALENDAR_DURATION)?),
+            false => Ok(it),
+        };
+        with_datafusion_coercion(with_days(left)?, operator, with_days(right)?)?
     };
     Ok(match &lengths {
         [mixed, other] | [other, mixed]
