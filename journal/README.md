@@ -407,6 +407,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |
 |  | [A wildcard silently left out the columns that only unsampled files or rows have](bug-wildcard-omitted-unsampled-columns.md) |
 |  | [A column named "a.b" answered for the field b of the struct a](bug-column-with-a-dot-hid-a-field.md) |
+|  | [A refusal spoke of a struct that no file had](bug-message-named-a-missing-struct.md) |
 |  | [A late JSON string was read as a number, and a deep key as NULL](bug-late-json-strings-and-deep-keys.md) |
 | 167 | [A CSV file with no header could lose its first row](bug-first-row-taken-for-a-header.md) |
 |  | [An explicit list counted a file twice if it spelled its path in two ways](bug-file-listed-by-two-paths.md) |

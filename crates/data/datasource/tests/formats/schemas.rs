@@ -279,6 +279,13 @@ fn a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file() {
     }
     write(&at("a.parquet"), &[("s", numbers(0..1)), ("s.x", numbers(0..1))]);
     assert_eq!([read_field(""), read_field("#schema_files=1")], [Ok(()), Ok(())]);
+
+    // No file has a struct, but a worker cannot know that.
+    write(&at("a.parquet"), &[("n", numbers(0..1)), ("s.x", numbers(0..1))]);
+    write(&at("b.parquet"), &[("n", numbers(0..1)), ("s", numbers(0..1))]);
+    let message = read_field("#schema_files=1").unwrap_err();
+    assert!(message.contains("with a dot in its name, add #schema_files=all"), "{message}");
+    assert_eq!(read_field("#schema_files=all"), Ok(()));
 }
 
 #[test]

@@ -99,8 +99,10 @@ fn check_structs(columns: &[FileColumn], wanted: &Schema, options: &ReadOptions)
                 && !matches!(column.logical, DataType::Struct(_) | DataType::Null)
                 && find_file_column(columns, name, options)?.is_none()
             {
+                // The plan does not say whether the table's column is a field, or only has such a name.
                 let message = format!(
-                    "the files' schemas disagree: it is {} here, but a struct in the table",
+                    "it is {} here, so the files' schemas disagree if \"{name}\" is a field of a struct in the others. \
+                     If that is a column with a dot in its name, add #schema_files=all to the path",
                     column.logical
                 );
                 return Err(ScanError::InvalidData(message).in_column(parent));
