@@ -21,5 +21,5 @@ loops, after only those rules that drop unused columns.
 **Test.** `a_wildcard_does_not_leave_out_a_column_that_the_schema_lacks` in `crates/programs/cli/tests/storage/refusals.rs`.
 
 **Cost.** Those statements now need `schema_files=all` or `types`, and a statement with `*` over a sampled table is planned twice. `SELECT n FROM (SELECT * FROM t ORDER BY m LIMIT 2)`
-needs them too, because its job keeps every column. No format
+needs them too, because rows that tie are ordered by all their columns, so any column can decide which two are kept. No format
 changes: the list is an entry of the plan's column mapping under a reserved name, which workers of 0.2.0 ignore.
