@@ -8,10 +8,12 @@ Bug 230, found while checking the fix of [bug 209](bug-month-among-alternatives.
 **Cause.** Both kinds are stored as a duration, and only the nominal type says whether its days follow the calendar. The common type of the two was elapsed time.
 
 **Fix.** The mixture has a nominal type of its own. An expression that chooses among alternatives also builds a condition that says which kind each row has, and
-an addition to an instant follows that. A column has no such condition. Nor has a sum, whose result depends on which part is added first. Adding either to an instant
-is refused. Storing the mixture as an interval was rejected, because an interval cannot be returned or grouped, and overflows at 292 years.
+an addition to an instant follows that. A column has no such condition. Nor has a sum, whose result depends on which part is added first. Such a row is added
+in both ways, and fails if the results differ. In a sum, less than a day beside elapsed time is elapsed time. At first these additions were refused when they were planned,
+which also refused `t + (b - a + n * INTERVAL 1 MINUTE)`, and queries that cross no change of the clocks. Storing the mixture as an interval was rejected, because an interval cannot be returned or grouped, and overflows at 292 years.
 
 **Test.** `dates` in `crates/programs/cli/tests/slt`.
 
-**Cost.** In a named zone other than UTC, those additions are refused even if no row crosses a change of the clocks. That includes `t + (b - a + n * INTERVAL 1 MINUTE)`,
-since `n` minutes may be a day. The alternatives of an addition that is accepted are computed several times. No format changes.
+**Cost.** A row of unknown kind fails if its whole days cross a change of the clocks, even if it was in fact elapsed time, which 0.2.0 added correctly. One example is a
+difference of two days in a union with `n * INTERVAL 1 MINUTE`, since `n` minutes may be a day. The operands of an addition are computed several times.
+Plans can call a new function, `same_instant`. A worker of 0.2.0 lacks it, and fails such a job during an upgrade. No stored format changes.

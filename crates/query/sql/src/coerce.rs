@@ -7,7 +7,7 @@ use datafusion_expr::Operator;
 use crate::operators::carry_days;
 use crate::rules::{self, Digits, Parameter};
 use crate::time_zone::{self, instant};
-use crate::typed::{CALENDAR_DURATION, DURATION, TypedExpr};
+use crate::typed::{CALENDAR_DURATION, DURATION, KindOfRows, TypedExpr};
 use tidewater_expr::kernels::{self, Kernel};
 use tidewater_expr::{Operation, SerializedType};
 
@@ -206,7 +206,8 @@ pub fn unify(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
 /// The hours of elapsed time must not become days later on. So beside it, the days of the others are carried now.
 fn unify_as_intervals(values: Vec<TypedExpr>, interval: &DataType) -> Result<Vec<TypedExpr>> {
     let has_elapsed = values.iter().any(|it| is_elapsed(it) || it.is_mixed());
-    let is_ambiguous = values.iter().any(|it| it.is_mixed() && it.is_calendar.is_none());
+    let is_ambiguous =
+        values.iter().any(|it| it.is_mixed() && it.kind.as_ref().is_none_or(|kind| kind.may_be_unknown));
     let convert = |value: TypedExpr| {
         let value = if value.is_days() { as_duration(value)? } else { value };
         match (is_ambiguous, has_elapsed) {
@@ -221,8 +222,8 @@ fn unify_as_intervals(values: Vec<TypedExpr>, interval: &DataType) -> Result<Vec
 /// Casts a length of time to an interval whose field of days has all its days of the calendar.
 fn with_carried_days(length: TypedExpr, interval: &DataType) -> Result<TypedExpr> {
     let plain = length.clone().cast(interval)?;
-    match length.is_calendar.clone() {
-        Some(is_calendar) => TypedExpr::case(vec![*is_calendar, carry_days(plain.clone())?, plain]),
+    match length.kind.clone() {
+        Some(kind) => TypedExpr::case(vec![kind.is_calendar, carry_days(plain.clone())?, plain]),
         None if is_elapsed(&length) => Ok(plain),
         None => carry_days(plain),
     }
@@ -261,7 +262,10 @@ fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let common_kind = |duration: TypedExpr| {
         Ok(match is_mixed {
             true if duration.is_mixed() => duration,
-            true => duration.clone().mixed(Some(TypedExpr::constant(!is_elapsed(&duration))?)),
+            true => {
+                let is_calendar = TypedExpr::constant(!is_elapsed(&duration))?;
+                duration.mixed(Some(KindOfRows { is_calendar, may_be_unknown: false }))
+            }
             false => with_calendar_days(duration.with_nominal(nominal.clone()), has_days),
         })
     };
@@ -366,8 +370,8 @@ pub fn at_least_microseconds(time: TypedExpr) -> Result<TypedExpr> {
     };
     let nominal = fine(&time.nominal);
     let storage = fine(&time.storage);
-    let is_calendar = time.is_calendar.clone();
-    Ok(TypedExpr { is_calendar, ..time.cast(&storage)?.with_nominal(nominal) })
+    let kind = time.kind.clone();
+    Ok(TypedExpr { kind, ..time.cast(&storage)?.with_nominal(nominal) })
 }
 
 /// Gives an argument its implicit cast.

@@ -91,7 +91,7 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
                 return Ok(chosen);
             }
             let operands = first_of_length(&chosen, args.clone(), args).ok();
-            Ok(chosen.mixed(operands.and_then(|it| TypedExpr::is_calendar_in_case(&it))))
+            Ok(chosen.mixed(operands.and_then(|it| TypedExpr::kind_in_case(&it))))
         }
         ("abs", [value]) => {
             Ok(with_datafusion_coercion(function, vec![value.clone()])?.with_nominal(value.nominal.clone()))

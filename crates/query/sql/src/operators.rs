@@ -11,7 +11,7 @@ use crate::coerce::{
 };
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::time_zone;
-use crate::typed::{CALENDAR_DURATION, DURATION, TypedExpr};
+use crate::typed::{CALENDAR_DURATION, DURATION, KindOfRows, TypedExpr};
 use tidewater_expr::{Operation, ScalarExpr, kernels};
 
 pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
@@ -296,6 +296,8 @@ fn add_lengths(lengths: [TypedExpr; 2], operator: Operator) -> Result<TypedExpr>
         {
             sum.with_nominal_of(mixed)
         }
+        // If the kind is too large, the sum can still be returned or compared.
+        _ if coerce::are_mixed(&lengths) && gives_duration => sum.mixed(kind_of_sum(&lengths).ok().flatten()),
         _ if coerce::are_mixed(&lengths) => sum.mixed(None),
         _ if lengths.iter().any(coerce::is_elapsed) && !gives_duration => sum.with_nominal(DURATION),
         _ if lengths.iter().any(coerce::is_elapsed) => sum,
@@ -303,20 +305,70 @@ fn add_lengths(lengths: [TypedExpr; 2], operator: Operator) -> Result<TypedExpr>
     })
 }
 
-/// Adds or subtracts a duration that has days of the calendar in some rows, and is elapsed time in the others.
-fn add_mixed(instant: TypedExpr, operator: Operator, duration: TypedExpr) -> Result<TypedExpr> {
-    let Some(is_calendar) = duration.is_calendar.clone() else {
-        return plan_err!(
-            "this length of time mixes days of the calendar with elapsed time, which differ when the clocks change: \
-             add each of them to the timestamp by itself, as in t + INTERVAL 1 DAY + (b - a), or choose between two \
-             such timestamps"
-        );
+/// Finds the kind of each row of a sum of two durations. Beside elapsed time, less than a day is elapsed time too. With a
+/// day of the calendar or more, the kind is unknown.
+fn kind_of_sum(lengths: &[TypedExpr; 2]) -> Result<Option<KindOfRows>> {
+    let unknown = || TypedExpr::null(&DataType::Boolean);
+    let is_calendar = |length: &TypedExpr| match length.is_mixed() {
+        true => length.kind.as_ref().map_or_else(unknown, |kind| Ok(kind.is_calendar.clone())),
+        false => TypedExpr::constant(!coerce::is_elapsed(length)),
     };
-    let by_calendar = add_by_calendar(instant.clone(), operator, duration.clone())?;
-    let elapsed = duration.storage.clone();
-    let by_clock = time_arithmetic(instant, operator, duration.with_nominal(elapsed))?;
+    let false_unless_a_day = |length: &TypedExpr| {
+        let days = microseconds(length.clone())?
+            .binary(Divide, TypedExpr::constant(coerce::MICROSECONDS_PER_DAY)?)?;
+        days.binary(NotEq, TypedExpr::constant(0i64)?)?.binary(And, unknown()?)
+    };
+    let is_calendar = match lengths {
+        [elapsed, other] | [other, elapsed] if coerce::is_elapsed(elapsed) => {
+            is_calendar(other)?.binary(And, false_unless_a_day(other)?)?
+        }
+        [calendar, other] | [other, calendar] if !calendar.is_mixed() => {
+            is_calendar(other)?.binary(Or, false_unless_a_day(calendar)?)?
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(KindOfRows { is_calendar, may_be_unknown: true }))
+}
+
+/// Adds or subtracts a length of time that may have days of the calendar in some rows, and be elapsed time in others.
+/// A row of unknown kind is added in both ways, and fails if the results differ.
+fn add_mixed(instant: TypedExpr, operator: Operator, length: TypedExpr) -> Result<TypedExpr> {
+    let by_calendar = match length.storage {
+        DataType::Interval(_) => {
+            let months = months_of(&length)?;
+            let rest = length.clone().binary(Minus, months.clone())?.through(kernels::INTERVAL_LENGTH)?;
+            add_by_calendar(time_arithmetic(instant.clone(), operator, months)?, operator, rest)?
+        }
+        _ => add_by_calendar(instant.clone(), operator, length.clone())?,
+    };
+    let kind = length.kind.clone();
+    let elapsed = if let DataType::Duration(_) = length.storage { length.storage.clone() } else { DURATION };
+    let by_clock = time_arithmetic(instant, operator, length.with_nominal(elapsed))?;
     let [by_calendar, by_clock] = unify_pair(by_calendar, by_clock)?;
-    TypedExpr::case(vec![*is_calendar, by_calendar, by_clock])
+    let either = || {
+        let both = vec![by_calendar.clone(), by_clock.clone()];
+        TypedExpr::call(kernels::SAME_INSTANT.name(), both).map(|it| it.with_nominal_of(&by_clock))
+    };
+    match kind.map(|kind| *kind) {
+        None => either(),
+        Some(KindOfRows { is_calendar, may_be_unknown: false }) => {
+            TypedExpr::case(vec![is_calendar, by_calendar, by_clock])
+        }
+        Some(KindOfRows { is_calendar, may_be_unknown: true }) => {
+            let is_unknown = TypedExpr::apply(Operation::IsNull, vec![is_calendar.clone()])?;
+            TypedExpr::case(vec![is_unknown, either()?, is_calendar, by_calendar, by_clock])
+        }
+    }
+}
+
+/// Returns the years and months of an interval, without its other fields.
+fn months_of(interval: &TypedExpr) -> Result<TypedExpr> {
+    let part = |unit: &str| {
+        let unit = TypedExpr::constant(unit)?;
+        let count = TypedExpr::call("date_part", vec![unit.clone(), interval.clone()])?;
+        TypedExpr::call(kernels::INTERVAL_OF.name(), vec![unit, count.cast(&DataType::Int64)?])
+    };
+    part("year")?.binary(Plus, part("month")?)
 }
 
 /// Adds or subtracts the whole days of a duration as an interval, and then the rest.

@@ -25,9 +25,17 @@ pub const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
 /// The nominal type of a duration that was made from days. Its whole days are added to an instant by the calendar, and
 /// not as 24 hours each. In UTC that is the same, so the type is not used there.
 pub const CALENDAR_DURATION: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
-/// The nominal type of a length of time that was made both from such days and from elapsed time. It can be added to an
-/// instant only where [`TypedExpr::is_calendar`] tells the two apart. At a fixed offset from UTC the type is not used.
+/// The nominal type of a length of time that was made both from such days and from elapsed time. Its [`KindOfRows`] may
+/// tell the two apart. At a fixed offset from UTC the type is not used.
 pub const MIXED_DURATION: DataType = DataType::Interval(IntervalUnit::DayTime);
+
+/// Says in which rows a [`MIXED_DURATION`] has days of the calendar, and in which it is elapsed time.
+#[derive(Clone)]
+pub struct KindOfRows {
+    pub is_calendar: TypedExpr,
+    /// Whether `is_calendar` is NULL in some rows because their length is a sum of both kinds.
+    pub may_be_unknown: bool,
+}
 
 #[derive(Clone)]
 pub struct TypedExpr {
@@ -37,9 +45,8 @@ pub struct TypedExpr {
     pub nominal: DataType,
     /// The number of digits of an integer literal. Combined with a decimal, it has only this precision.
     pub literal_digits: Option<u8>,
-    /// For a [`MIXED_DURATION`], the condition that holds in the rows where it has days of the calendar. In the others it
-    /// is elapsed time. A column has no such condition, nor has a sum of the two kinds.
-    pub is_calendar: Option<Box<TypedExpr>>,
+    /// Only a [`MIXED_DURATION`] has this, and not if it is read from a column.
+    pub kind: Option<Box<KindOfRows>>,
     pub nodes: usize,
 }
 
@@ -50,7 +57,7 @@ impl TypedExpr {
             nominal: rules::nominal_type(&storage),
             storage,
             literal_digits: None,
-            is_calendar: None,
+            kind: None,
             nodes,
         }
     }
@@ -131,11 +138,11 @@ impl TypedExpr {
 
     /// Takes the nominal type of the value that this was computed from, and with it the meaning of a duration's days.
     pub fn with_nominal_of(self, origin: &Self) -> Self {
-        Self { is_calendar: origin.is_calendar.clone(), ..self.with_nominal(origin.nominal.clone()) }
+        Self { kind: origin.kind.clone(), ..self.with_nominal(origin.nominal.clone()) }
     }
 
-    pub fn mixed(self, is_calendar: Option<Self>) -> Self {
-        Self { is_calendar: is_calendar.map(Box::new), ..self.with_nominal(MIXED_DURATION) }
+    pub fn mixed(self, kind: Option<KindOfRows>) -> Self {
+        Self { kind: kind.map(Box::new), ..self.with_nominal(MIXED_DURATION) }
     }
 
     pub fn is_mixed(&self) -> bool {
@@ -146,20 +153,23 @@ impl TypedExpr {
     pub fn case(operands: Vec<Self>) -> Result<Self> {
         let last = operands.last().expect("a CASE has a result");
         let nominal = last.nominal.clone();
-        let is_calendar = last.is_mixed().then(|| Self::is_calendar_in_case(&operands)).flatten();
+        let kind = last.is_mixed().then(|| Self::kind_in_case(&operands)).flatten();
         let chosen = Self::apply(Operation::Case, operands)?.with_nominal(nominal);
-        Ok(Self { is_calendar: is_calendar.map(Box::new), ..chosen })
+        Ok(Self { kind: kind.map(Box::new), ..chosen })
     }
 
-    /// Chooses among the results' [`Self::is_calendar`] by the same conditions.
-    pub fn is_calendar_in_case(operands: &[Self]) -> Option<Self> {
+    /// Chooses among the results' kinds by the same conditions.
+    pub fn kind_in_case(operands: &[Self]) -> Option<KindOfRows> {
         let mut choices = Vec::new();
+        let mut may_be_unknown = false;
         for branch in operands.chunks(2) {
             let (result, condition) = branch.split_last().expect("a chunk is not empty");
-            choices.extend(condition.iter().chain([result.is_calendar.as_deref()?]).cloned());
+            let kind = result.kind.as_deref()?;
+            may_be_unknown |= kind.may_be_unknown;
+            choices.extend(condition.iter().chain([&kind.is_calendar]).cloned());
         }
         // If this is too large, the duration can still be returned or compared.
-        Self::apply(Operation::Case, choices).ok()
+        Some(KindOfRows { is_calendar: Self::apply(Operation::Case, choices).ok()?, may_be_unknown })
     }
 
     pub fn negated_if(self, is_negated: bool) -> Result<Self> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::try_binary;
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
@@ -17,6 +18,18 @@ use super::convert;
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 /// 1970 began on a Thursday, and weeks begin on Mondays.
 const DAYS_FROM_MONDAY_TO_1970: i64 = 3;
+
+/// Takes the results of adding a length of time by the calendar and as elapsed time, and fails unless they are equal.
+pub fn same_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    if distinct(&operands[0], &operands[1])?.true_count() > 0 {
+        return exec_err!(
+            "a length of time that mixes days of the calendar with elapsed time is added across a change of the clocks: \
+             add each of them to the timestamp by itself, as in t + INTERVAL 1 DAY + (b - a), or choose between two \
+             such timestamps"
+        );
+    }
+    Ok(operands[0].clone())
+}
 
 #[derive(Clone, Copy)]
 enum Unit {

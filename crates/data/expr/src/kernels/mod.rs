@@ -46,6 +46,8 @@ pub const INTERVAL_LENGTH: Kernel = Kernel::of_arrays(
 );
 pub const IN_CALENDAR: Kernel =
     Kernel::of_arrays("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
+pub const SAME_INSTANT: Kernel =
+    Kernel::of_arrays("same_instant", 2, |operands| operands[0].clone(), dates::same_instant);
 pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
@@ -68,7 +70,7 @@ const WHOLE_UNITS_BETWEEN: Kernel =
 const BOUNDARIES_BETWEEN: Kernel =
     Kernel::of_arrays("boundaries_between", 3, |_| DataType::Int64, dates::boundaries_between);
 
-const PRIVATE: [Kernel; 22] = [
+const PRIVATE: [Kernel; 23] = [
     PAIR,
     REJECT_UUID,
     DECIMAL_ADD,
@@ -86,6 +88,7 @@ const PRIVATE: [Kernel; 22] = [
     ROUND_FLOAT,
     INTERVAL_LENGTH,
     IN_CALENDAR,
+    SAME_INSTANT,
     FORMAT_PATTERN,
     PARSE_DATE_PATTERN,
     PARSE_TIME_PATTERN,
