@@ -46,8 +46,13 @@ pub(crate) use self::resolve::Resolver;
 use self::sort_pool::SortPool;
 
 /// These rules evaluate an expression for rows that a filter or a CASE would have kept from it, where it may fail.
-const UNSAFE_RULES: [&str; 4] =
-    ["push_down_filter", "common_sub_expression_eliminate", "FilterPushdown", "FilterPushdown(Post)"];
+const UNSAFE_RULES: [&str; 5] = [
+    "push_down_filter",
+    "common_sub_expression_eliminate",
+    "FilterPushdown",
+    "FilterPushdown(Post)",
+    "ProjectionPushdown",
+];
 /// Up to this size, a sort orders its rows as one batch. Otherwise it merges its batches by encoded keys,
 /// which include every column to break ties, and may not fit. The rows count twice towards this size, so one
 /// column stays within Arrow's limit of 2 GiB.
