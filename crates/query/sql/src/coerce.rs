@@ -371,7 +371,7 @@ pub fn at_least_microseconds(time: TypedExpr) -> Result<TypedExpr> {
     let nominal = fine(&time.nominal);
     let storage = fine(&time.storage);
     let kind = time.kind.clone();
-    Ok(TypedExpr { kind, ..time.cast(&storage)?.with_nominal(nominal) })
+    Ok(TypedExpr { kind, had_hours: time.had_hours, ..time.cast(&storage)?.with_nominal(nominal) })
 }
 
 /// Gives an argument its implicit cast.

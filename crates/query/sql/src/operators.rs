@@ -284,11 +284,14 @@ fn add_lengths(lengths: [TypedExpr; 2], operator: Operator) -> Result<TypedExpr>
         left.binary(operator, right)?
     } else {
         // Beside months, the hours of an interval are not carried to days later on.
+        let has_months = lengths.iter().any(coerce::may_have_months);
         let with_days = |it: TypedExpr| match is_duration(&it) && has_calendar_days(&it) {
             true => carry_days(it.cast(&CALENDAR_DURATION)?),
+            false if has_months => with_balanced_days(it),
             false => Ok(it),
         };
-        with_datafusion_coercion(with_days(left)?, operator, with_days(right)?)?
+        let had_hours = has_months && !time_zone::is_utc() && lengths.iter().any(may_have_time_of_day);
+        TypedExpr { had_hours, ..with_datafusion_coercion(with_days(left)?, operator, with_days(right)?)? }
     };
     Ok(match &lengths {
         [mixed, other] | [other, mixed]
@@ -440,7 +443,9 @@ fn microseconds(length: TypedExpr) -> Result<TypedExpr> {
 
 fn may_have_time_of_day(length: &TypedExpr) -> bool {
     match length.value() {
-        Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => interval.nanoseconds != 0,
+        Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => {
+            interval.nanoseconds != 0 || length.had_hours
+        }
         _ => is_length_of_time(&length.storage),
     }
 }

@@ -45,6 +45,8 @@ pub struct TypedExpr {
     pub nominal: DataType,
     /// The number of digits of an integer literal. Combined with a decimal, it has only this precision.
     pub literal_digits: Option<u8>,
+    /// Whether this sum of intervals had hours before they were carried to days. A date plus it is still a timestamp.
+    pub had_hours: bool,
     /// Only a [`MIXED_DURATION`] has this, and not if it is read from a column.
     pub kind: Option<Box<KindOfRows>>,
     pub nodes: usize,
@@ -57,6 +59,7 @@ impl TypedExpr {
             nominal: rules::nominal_type(&storage),
             storage,
             literal_digits: None,
+            had_hours: false,
             kind: None,
             nodes,
         }
