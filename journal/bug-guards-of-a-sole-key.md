@@ -13,6 +13,7 @@ Bug 162, which is what remained of [bug 133](bug-guards-across-joins.md). It is 
 - The key's guards leave the other side empty, or need a later join. The check could cover the first, but most joins with a computed key would pay for it.
 - There is [no room for the check](bug-key-checks-filled-the-memory.md).
 - A guard has a subquery of its own, which is not repeated in another one.
+- A correlated subquery is aggregated before it is joined, so an aggregate's argument is computed for rows that match no outer row.
 - Arithmetic and casts on other times count as unable to fail, although they have a range of half a million years.
 - A job computes a projection above its LIMIT, such as the casts of an INSERT, for the groups that the limit drops. Leaving it to the client would refuse
   `--request-id` and `--detach` for those statements.
