@@ -386,9 +386,12 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 200 | [The check of a join's key left no room for its dimension](bug-key-checks-filled-the-memory.md) |
 | 204 | [`lag` by an offset of NULL gave the current row](bug-lag-by-null.md) |
 | 208 | [A month beside a day in a CASE was 30 days](bug-month-among-alternatives.md) |
+| 230 | [Days beside a difference of instants became 24 hours each](bug-days-beside-elapsed-time.md) |
+|  | [Computed days became 24 hours each in a sum with months](bug-days-summed-with-months.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
 | 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
 | 250 | [A condition that was NULL did not guard the next one](bug-null-guarded-nothing.md) |
+| 252 | [The client computed the select list before WHERE](bug-select-list-before-where.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 | 27, 45 | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |
@@ -412,6 +415,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |
 |  | [A wildcard silently left out the columns that only unsampled files or rows have](bug-wildcard-omitted-unsampled-columns.md) |
 |  | [A column named "a.b" answered for the field b of the struct a](bug-column-with-a-dot-hid-a-field.md) |
+|  | [A refusal spoke of a struct that no file had](bug-message-named-a-missing-struct.md) |
 |  | [A late JSON string was read as a number, and a deep key as NULL](bug-late-json-strings-and-deep-keys.md) |
 | 167 | [A CSV file with no header could lose its first row](bug-first-row-taken-for-a-header.md) |
 |  | [An explicit list counted a file twice if it spelled its path in two ways](bug-file-listed-by-two-paths.md) |

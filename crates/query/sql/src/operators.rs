@@ -11,7 +11,7 @@ use crate::coerce::{
 };
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::time_zone;
-use crate::typed::{DURATION, TypedExpr};
+use crate::typed::{CALENDAR_DURATION, DURATION, KindOfRows, TypedExpr};
 use tidewater_expr::{Operation, ScalarExpr, kernels};
 
 pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
@@ -55,7 +55,7 @@ fn with_datafusion_coercion(left: TypedExpr, operator: Operator, right: TypedExp
 /// Negates with an overflow check. DataFusion's own negation wraps.
 pub fn negative(value: TypedExpr) -> Result<TypedExpr> {
     let storage = rules::nominal_type(&value.storage);
-    let nominal = value.nominal.clone();
+    let origin = value.clone();
     let negated = match storage.is_floating() {
         // A float is multiplied by -1, because 0 - 0 would give 0 where -0 is wanted.
         true => TypedExpr::constant(ScalarValue::new_negative_one(&storage)?)?.binary(Multiply, value)?,
@@ -64,7 +64,7 @@ pub fn negative(value: TypedExpr) -> Result<TypedExpr> {
         }
         false => return plan_err!("- cannot take {storage}"),
     };
-    Ok(negated.cast(&storage)?.with_nominal(nominal))
+    Ok(negated.cast(&storage)?.with_nominal_of(&origin))
 }
 
 fn arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
@@ -239,6 +239,7 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
         (Date32, Plus | Minus, _) if may_have_time_of_day(&right) => {
             time_arithmetic(coerce::cast(left, &TIMESTAMP, OnFailure::Error)?, operator, right)
         }
+        (Timestamp(_, Some(_)), Plus | Minus, _) if right.is_mixed() => add_mixed(left, operator, right),
         (Timestamp(_, Some(_)), Plus | Minus, Duration(_)) if has_calendar_days(&right) => {
             add_by_calendar(left, operator, right)
         }
@@ -253,31 +254,124 @@ fn time_arithmetic(left: TypedExpr, operator: Operator, right: TypedExpr) -> Res
             let right = if has_zone && is_computed_interval(&right) { carry_days(right)? } else { right };
             Ok(with_datafusion_coercion(left, operator, right)?.with_nominal(nominal))
         }
-        (Duration(_), Plus | Minus, _) | (_, Plus | Minus, Duration(_))
-            if has_fixed_length(&left) && has_fixed_length(&right) =>
-        {
-            let is_elapsed = |it: &TypedExpr| matches!(it.nominal, Duration(_));
-            let has_days = [&left, &right].into_iter().any(has_calendar_days)
-                && !is_elapsed(&left)
-                && !is_elapsed(&right);
-            let [left, right] = unify_pair(left, right)?;
-            Ok(with_calendar_days(left.binary(operator, right)?, has_days))
+        (Interval(_) | Duration(_), Plus | Minus, Interval(_) | Duration(_)) => {
+            add_lengths([left, right], operator)
         }
         (_, Multiply | Divide, _) if has_fixed_length(&left) && is_number(&right) => {
             let has_days = has_calendar_days(&left);
-            let scaled = binary(microseconds(left)?.cast(&Decimal128(19, 0))?, operator, right)?;
-            Ok(with_calendar_days(coerce::duration_of(scaled)?, has_days))
+            let scaled = binary(microseconds(left.clone())?.cast(&Decimal128(19, 0))?, operator, right)?;
+            let scaled = coerce::duration_of(scaled)?;
+            Ok(if left.is_mixed() {
+                scaled.with_nominal_of(&left)
+            } else {
+                with_calendar_days(scaled, has_days)
+            })
         }
         (_, Divide, _) if has_fixed_length(&left) && has_fixed_length(&right) => {
             binary(microseconds(left)?, Divide, microseconds(right)?)
         }
-        (Interval(_) | Duration(_), Plus | Minus, Interval(_) | Duration(_))
-            if coerce::is_elapsed(&left) || coerce::is_elapsed(&right) =>
-        {
-            Ok(with_datafusion_coercion(left, operator, right)?.with_nominal(DURATION))
-        }
         _ => with_datafusion_coercion(left, operator, right),
     }
+}
+
+/// Adds or subtracts two lengths of time.
+fn add_lengths(lengths: [TypedExpr; 2], operator: Operator) -> Result<TypedExpr> {
+    let is_duration = |it: &TypedExpr| matches!(it.storage, DataType::Duration(_));
+    let gives_duration = lengths.iter().all(has_fixed_length) && lengths.iter().any(is_duration);
+    let [left, right] = lengths.clone();
+    let sum = if gives_duration {
+        let [left, right] = unify_pair(left, right)?;
+        left.binary(operator, right)?
+    } else {
+        // Beside months, the hours of an interval are not carried to days later on.
+        let has_months = lengths.iter().any(coerce::may_have_months);
+        let with_days = |it: TypedExpr| match is_duration(&it) && has_calendar_days(&it) {
+            true => carry_days(it.cast(&CALENDAR_DURATION)?),
+            false if has_months => with_balanced_days(it),
+            false => Ok(it),
+        };
+        let had_hours = has_months && !time_zone::is_utc() && lengths.iter().any(may_have_time_of_day);
+        TypedExpr { had_hours, ..with_datafusion_coercion(with_days(left)?, operator, with_days(right)?)? }
+    };
+    Ok(match &lengths {
+        [mixed, other] | [other, mixed]
+            if gives_duration && mixed.is_mixed() && coerce::is_part_of_a_day(other) =>
+        {
+            sum.with_nominal_of(mixed)
+        }
+        // If the kind is too large, the sum can still be returned or compared.
+        _ if coerce::are_mixed(&lengths) && gives_duration => sum.mixed(kind_of_sum(&lengths).ok().flatten()),
+        _ if coerce::are_mixed(&lengths) => sum.mixed(None),
+        _ if lengths.iter().any(coerce::is_elapsed) && !gives_duration => sum.with_nominal(DURATION),
+        _ if lengths.iter().any(coerce::is_elapsed) => sum,
+        _ => with_calendar_days(sum, gives_duration && lengths.iter().any(has_calendar_days)),
+    })
+}
+
+/// Finds the kind of each row of a sum of two durations. Beside elapsed time, less than a day is elapsed time too. With a
+/// day of the calendar or more, the kind is unknown.
+fn kind_of_sum(lengths: &[TypedExpr; 2]) -> Result<Option<KindOfRows>> {
+    let unknown = || TypedExpr::null(&DataType::Boolean);
+    let is_calendar = |length: &TypedExpr| match length.is_mixed() {
+        true => length.kind.as_ref().map_or_else(unknown, |kind| Ok(kind.is_calendar.clone())),
+        false => TypedExpr::constant(!coerce::is_elapsed(length)),
+    };
+    let false_unless_a_day = |length: &TypedExpr| {
+        let days = microseconds(length.clone())?
+            .binary(Divide, TypedExpr::constant(coerce::MICROSECONDS_PER_DAY)?)?;
+        days.binary(NotEq, TypedExpr::constant(0i64)?)?.binary(And, unknown()?)
+    };
+    let is_calendar = match lengths {
+        [elapsed, other] | [other, elapsed] if coerce::is_elapsed(elapsed) => {
+            is_calendar(other)?.binary(And, false_unless_a_day(other)?)?
+        }
+        [calendar, other] | [other, calendar] if !calendar.is_mixed() => {
+            is_calendar(other)?.binary(Or, false_unless_a_day(calendar)?)?
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(KindOfRows { is_calendar, may_be_unknown: true }))
+}
+
+/// Adds or subtracts a length of time that may have days of the calendar in some rows, and be elapsed time in others.
+/// A row of unknown kind is added in both ways, and fails if the results differ.
+fn add_mixed(instant: TypedExpr, operator: Operator, length: TypedExpr) -> Result<TypedExpr> {
+    let by_calendar = match length.storage {
+        DataType::Interval(_) => {
+            let months = months_of(&length)?;
+            let rest = length.clone().binary(Minus, months.clone())?.through(kernels::INTERVAL_LENGTH)?;
+            add_by_calendar(time_arithmetic(instant.clone(), operator, months)?, operator, rest)?
+        }
+        _ => add_by_calendar(instant.clone(), operator, length.clone())?,
+    };
+    let kind = length.kind.clone();
+    let elapsed = if let DataType::Duration(_) = length.storage { length.storage.clone() } else { DURATION };
+    let by_clock = time_arithmetic(instant, operator, length.with_nominal(elapsed))?;
+    let [by_calendar, by_clock] = unify_pair(by_calendar, by_clock)?;
+    let either = || {
+        let both = vec![by_calendar.clone(), by_clock.clone()];
+        TypedExpr::call(kernels::SAME_INSTANT.name(), both).map(|it| it.with_nominal_of(&by_clock))
+    };
+    match kind.map(|kind| *kind) {
+        None => either(),
+        Some(KindOfRows { is_calendar, may_be_unknown: false }) => {
+            TypedExpr::case(vec![is_calendar, by_calendar, by_clock])
+        }
+        Some(KindOfRows { is_calendar, may_be_unknown: true }) => {
+            let is_unknown = TypedExpr::apply(Operation::IsNull, vec![is_calendar.clone()])?;
+            TypedExpr::case(vec![is_unknown, either()?, is_calendar, by_calendar, by_clock])
+        }
+    }
+}
+
+/// Returns the years and months of an interval, without its other fields.
+fn months_of(interval: &TypedExpr) -> Result<TypedExpr> {
+    let part = |unit: &str| {
+        let unit = TypedExpr::constant(unit)?;
+        let count = TypedExpr::call("date_part", vec![unit.clone(), interval.clone()])?;
+        TypedExpr::call(kernels::INTERVAL_OF.name(), vec![unit, count.cast(&DataType::Int64)?])
+    };
+    part("year")?.binary(Plus, part("month")?)
 }
 
 /// Adds or subtracts the whole days of a duration as an interval, and then the rest.
@@ -349,7 +443,9 @@ fn microseconds(length: TypedExpr) -> Result<TypedExpr> {
 
 fn may_have_time_of_day(length: &TypedExpr) -> bool {
     match length.value() {
-        Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => interval.nanoseconds != 0,
+        Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => {
+            interval.nanoseconds != 0 || length.had_hours
+        }
         _ => is_length_of_time(&length.storage),
     }
 }

@@ -25,6 +25,17 @@ pub const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
 /// The nominal type of a duration that was made from days. Its whole days are added to an instant by the calendar, and
 /// not as 24 hours each. In UTC that is the same, so the type is not used there.
 pub const CALENDAR_DURATION: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+/// The nominal type of a length of time that was made both from such days and from elapsed time. Its [`KindOfRows`] may
+/// tell the two apart. At a fixed offset from UTC the type is not used.
+pub const MIXED_DURATION: DataType = DataType::Interval(IntervalUnit::DayTime);
+
+/// Says in which rows a [`MIXED_DURATION`] has days of the calendar, and in which it is elapsed time.
+#[derive(Clone)]
+pub struct KindOfRows {
+    pub is_calendar: TypedExpr,
+    /// Whether `is_calendar` is NULL in some rows because their length is a sum of both kinds.
+    pub may_be_unknown: bool,
+}
 
 #[derive(Clone)]
 pub struct TypedExpr {
@@ -34,12 +45,24 @@ pub struct TypedExpr {
     pub nominal: DataType,
     /// The number of digits of an integer literal. Combined with a decimal, it has only this precision.
     pub literal_digits: Option<u8>,
+    /// Whether this sum of intervals had hours before they were carried to days. A date plus it is still a timestamp.
+    pub had_hours: bool,
+    /// Only a [`MIXED_DURATION`] has this, and not if it is read from a column.
+    pub kind: Option<Box<KindOfRows>>,
     pub nodes: usize,
 }
 
 impl TypedExpr {
     fn new(scalar: ScalarExpr, storage: DataType, nodes: usize) -> Self {
-        Self { scalar, nominal: rules::nominal_type(&storage), storage, literal_digits: None, nodes }
+        Self {
+            scalar,
+            nominal: rules::nominal_type(&storage),
+            storage,
+            literal_digits: None,
+            had_hours: false,
+            kind: None,
+            nodes,
+        }
     }
 
     pub fn column(position: usize, storage: &DataType) -> Self {
@@ -114,6 +137,42 @@ impl TypedExpr {
 
     pub fn with_nominal(self, nominal: DataType) -> Self {
         Self { nominal, literal_digits: None, ..self }
+    }
+
+    /// Takes the nominal type of the value that this was computed from, and with it the meaning of a duration's days.
+    pub fn with_nominal_of(self, origin: &Self) -> Self {
+        Self { kind: origin.kind.clone(), ..self.with_nominal(origin.nominal.clone()) }
+    }
+
+    pub fn mixed(self, kind: Option<KindOfRows>) -> Self {
+        Self { kind: kind.map(Box::new), ..self.with_nominal(MIXED_DURATION) }
+    }
+
+    pub fn is_mixed(&self) -> bool {
+        self.nominal == MIXED_DURATION && self.storage != MIXED_DURATION
+    }
+
+    /// Builds a CASE from pairs of a condition and a result, and perhaps a last result. All results have one type.
+    pub fn case(operands: Vec<Self>) -> Result<Self> {
+        let last = operands.last().expect("a CASE has a result");
+        let nominal = last.nominal.clone();
+        let kind = last.is_mixed().then(|| Self::kind_in_case(&operands)).flatten();
+        let chosen = Self::apply(Operation::Case, operands)?.with_nominal(nominal);
+        Ok(Self { kind: kind.map(Box::new), ..chosen })
+    }
+
+    /// Chooses among the results' kinds by the same conditions.
+    pub fn kind_in_case(operands: &[Self]) -> Option<KindOfRows> {
+        let mut choices = Vec::new();
+        let mut may_be_unknown = false;
+        for branch in operands.chunks(2) {
+            let (result, condition) = branch.split_last().expect("a chunk is not empty");
+            let kind = result.kind.as_deref()?;
+            may_be_unknown |= kind.may_be_unknown;
+            choices.extend(condition.iter().chain([&kind.is_calendar]).cloned());
+        }
+        // If this is too large, the duration can still be returned or compared.
+        Some(KindOfRows { is_calendar: Self::apply(Operation::Case, choices).ok()?, may_be_unknown })
     }
 
     pub fn negated_if(self, is_negated: bool) -> Result<Self> {
