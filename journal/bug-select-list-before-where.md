@@ -7,7 +7,7 @@ So did a cast, and the same select list over HAVING, a filtered window or a join
 
 **Cause.** DataFusion's physical rule `ProjectionPushdown` moves a projection below a filter if it has fewer columns than its input, and keeps all that the filter reads.
 
-**Fix.** The client runs without that rule, as it does without [the others](bug-guards-across-joins.md) that evaluate an expression early.
+**Fix.** The client runs without that rule, as it does without the others that evaluate an expression early.
 The logical optimizer still drops the columns that nothing reads.
 
 **Test.** `guards` in `crates/programs/cli/tests/slt`.
