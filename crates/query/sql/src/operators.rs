@@ -284,13 +284,12 @@ fn add_lengths(lengths: [TypedExpr; 2], operator: Operator) -> Result<TypedExpr>
         left.binary(operator, right)?
     } else {
         // Beside months, the hours of an interval are not carried to days later on.
-        let has_months = lengths.iter().any(coerce::may_have_months);
-        let with_days = |it: TypedExpr| match is_duration(&it) && has_calendar_days(&it) {
+        let is_carried = |it: &TypedExpr| is_duration(it) && has_calendar_days(it);
+        let with_days = |it: TypedExpr| match is_carried(&it) {
             true => carry_days(it.cast(&CALENDAR_DURATION)?),
-            false if has_months => with_balanced_days(it),
             false => Ok(it),
         };
-        let had_hours = has_months && !time_zone::is_utc() && lengths.iter().any(may_have_time_of_day);
+        let had_hours = lengths.iter().any(|it| it.had_hours || is_carried(it));
         TypedExpr { had_hours, ..with_datafusion_coercion(with_days(left)?, operator, with_days(right)?)? }
     };
     Ok(match &lengths {
