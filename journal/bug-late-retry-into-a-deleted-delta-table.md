@@ -15,9 +15,11 @@ Until one of the two has happened, no attempt has reported success, so the reque
 
 **The fix at first refused reruns in their order.** After `rm -r out/*`, only the first rerun of each partition succeeded, so a pipeline that was run again stopped with its
 oldest rows in the table. Receipts are numbered, so a job may now write anywhere if every commit in the log is from a job with a lower number. A receipt that a retry adds
-has the number 0, and is in no order with any other, because other jobs may have committed before it was added.
+has the number 0, and is in no order with any other, because other jobs may have committed before it was added. A rerun that writes plain files, as the same command does
+once the log is gone, at first took that 0 for the oldest number. An older request then replaced its rows, or its own were skipped, with exit code 0. Both now fail.
 
 **Test.** `the_requests_of_a_deleted_delta_table_can_be_run_again_in_their_order`, `a_receipt_that_a_retry_adds_does_not_order_the_reruns_of_a_delta_table`,
+`a_delta_receipt_that_a_retry_adds_does_not_order_the_reruns_of_plain_files`,
 `a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone` and `a_retry_from_when_a_folder_was_a_delta_table_leaves_newer_partitions_alone` in
 `crates/programs/cli/tests/storage/publishing.rs`.
 

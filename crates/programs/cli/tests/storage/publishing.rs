@@ -715,6 +715,32 @@ fn a_receipt_that_a_retry_adds_does_not_order_the_reruns_of_a_delta_table() {
 }
 
 #[test]
+fn a_delta_receipt_that_a_retry_adds_does_not_order_the_reruns_of_plain_files() {
+    let writer = Writer::new();
+    for (first, second) in [(2, 1), (1, 2)] {
+        let output = writer.server.path(&format!("out{first}"));
+        // The same command adds to a Delta table if there is one, and otherwise writes plain files.
+        let write = |n: u32| {
+            writer.write(&one_row("1", n), &output, &format!("{REPLACE_DAYS} --request-id {first}-{n}"))
+        };
+        let delete = |is_chosen: fn(&str) -> bool| {
+            for name in names_in(&output).iter().filter(|name| is_chosen(name)) {
+                fs::remove_dir_all(format!("{output}/{name}")).unwrap();
+            }
+        };
+        writer.write(&one_row("1", 7), &output, &format!("--output-format delta {REPLACE_DAYS}")).succeeded();
+        write(1).succeeded();
+        write(2).succeeded();
+        delete(|name| name.ends_with(".2.delta"));
+        write(2).ended_with(0, "nothing is written again");
+        delete(|name| !name.starts_with('.'));
+        write(first).succeeded();
+        write(second).ended_with(1, "may now hold the rows of a later request");
+        assert_eq!(writer.totals(&output), [format!("1,{first}")]);
+    }
+}
+
+#[test]
 fn a_retry_from_when_a_folder_was_a_delta_table_leaves_newer_partitions_alone() {
     let writer = Writer::new();
     let output = writer.server.path("out");

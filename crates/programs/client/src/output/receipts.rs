@@ -187,6 +187,7 @@ impl Rerun {
         let number =
             |entry: &DirEntry| entry.file_name().to_str()?.strip_prefix(RERUN_PREFIX)?.parse::<u64>().ok();
         Ok(match entries_of(partition)?.iter().find_map(number) {
+            Some(number) if [number, self.number].contains(&UNKNOWN_NUMBER) => PartitionAge::Unknown,
             Some(number) if number <= self.number => PartitionAge::NotNewer,
             Some(_) if self.is_same_request => PartitionAge::Superseded,
             _ => PartitionAge::Unknown,
