@@ -223,7 +223,7 @@ impl ReplicaClient {
         bytes: Range<u64>,
         buffer: &mut [u8],
     ) -> Option<Range<usize>> {
-        self.ignoring_deaths().read_from_responsive(file, holders, dead, bytes, buffer)
+        self.ignoring_deaths().read_from_responsive(file, holders, dead, bytes, buffer, true)
     }
 
     /// Like [`Self::read_from_marked_dead`], for a task, which knows the current holders and so asks no other worker.
@@ -239,7 +239,8 @@ impl ReplicaClient {
         if dead.is_empty() {
             return None;
         }
-        self.last_resort().read_from_responsive(file, holders, &dead, bytes, buffer)
+        // A task is retried anyway, and each of its tries would wait for a proxy that only closes connections.
+        self.last_resort().read_from_responsive(file, holders, &dead, bytes, buffer, false)
     }
 
     fn ignoring_deaths(&self) -> Self {
@@ -261,6 +262,7 @@ impl ReplicaClient {
     }
 
     /// Reads from the workers in `dead` that answer an empty read in time. This client must ignore deaths.
+    /// If it `reconnects`, those that close the connection instead are asked again.
     fn read_from_responsive(
         &self,
         file: FileId,
@@ -268,12 +270,14 @@ impl ReplicaClient {
         dead: &HashSet<WorkerId>,
         bytes: Range<u64>,
         buffer: &mut [u8],
+        reconnects: bool,
     ) -> Option<Range<usize>> {
         let (mut first, mut live): (Vec<_>, Vec<_>) =
             holders.iter().partition(|holder| dead.contains(holder));
         first.extend(dead.iter().filter(|worker| !holders.contains(worker)));
         let mut candidates = Candidates::new(file, &first);
         let mut answered = Vec::new();
+        let mut backoff = ReconnectBackoff::default();
         loop {
             let limit = DEAD_HOLDER_TIMEOUT + HEDGE_DELAY * candidates.holders.len() as u32;
             let asking = async {
@@ -285,7 +289,14 @@ impl ReplicaClient {
                 }
                 Some(holder)
             };
-            let holder = self.runtime.block_on(asking)?;
+            let Some(holder) = self.runtime.block_on(asking) else {
+                if !reconnects || !candidates.was_disconnected() || backoff.has_expired() {
+                    return None;
+                }
+                self.runtime.block_on(backoff.wait());
+                candidates.restore();
+                continue;
+            };
             answered.push(holder);
             if let Ok(position) = self.read_at(file, &answered, bytes.clone(), buffer) {
                 return Some(position);

@@ -353,6 +353,19 @@ fn readers_outlast_a_holder_that_is_at_its_limit_of_connections() {
             scope.spawn(|| assert!(read_whole(&client, &file).unwrap() == bytes));
         }
     });
+
+    // So do those who ask it as a last resort.
+    cluster.client.set_dead(WorkerId(1), true);
+    let dead = client.marked_dead();
+    std::thread::scope(|scope| {
+        for _ in 0..32 {
+            scope.spawn(|| {
+                let mut read = vec![0; 4096];
+                client.read_from_marked_dead(file.id, &file.holders, &dead, 0..4096, &mut read).unwrap();
+                assert!(read == bytes[..4096]);
+            });
+        }
+    });
 }
 
 #[test]
