@@ -19,5 +19,6 @@ two new ones for each range could use up its ports. They are dropped every 10 s.
 `a_task_reads_from_the_holders_that_are_marked_dead_and_from_no_other_such_worker` in `crates/data/storage/tests/replicas.rs`.
 
 **Cost.** A job whose file nobody can serve still fails after 24 tries. But if a holder hangs or drops packets, each try takes 2.3 s longer, and has its slot meanwhile:
-a job of one task failed after 75 s, and not 21 s. A holder that refuses connections adds no wait. One that hangs just after it has answered costs the usual timeout of a transfer.
+a job of one task failed after 75 s, and not 21 s, and one of 104 tasks on four workers after 127 to 148 s, and not 38 s. Beside twelve such jobs, a query of 0.3 s took up to 4 s.
+A holder that refuses connections adds no wait. One that hangs just after it has answered costs the usual timeout of a transfer.
 A cancelled task frees its slot at once, as before, while its read ends on another thread. During the cut, a job pays for the tries on the leader: one of 354 MiB on seven workers took 4 s, and not 1 s.

@@ -32,3 +32,4 @@ The spare pages have no test of their own.
 
 **Cost.** Such an executor has about twice as many mappings, spends the time to split them once, and takes up to twice as many faults for its code. The
 cases took no longer, within the noise of a busy machine. An executor of a worker of 64 MiB without TLS is unchanged until it meets such a query.
+An executor then has about 5,100 mappings. On one machine with 32 workers of 48 MiB, the first query took 1.4 s, and not 1.0 s.

@@ -9,7 +9,7 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | The time to declare a death, in both audits | The extra 2 s are gone (bug 135) | Stricter |
 | Percentiles, in the audit | They are no longer excused when replicas are lost (bug 119) | Stricter |
 | A worker's memory, in the audits, the hostile queries and `tools/history` | It includes the code that a worker and its executor do not share (bug 111). `tools/history` compares each process with its own cap | Stricter |
-| What a task is allowed, in the hostile queries | If the executor's limit falls while the pages are counted, they are added to the new limit. The monitor used to add [one job's limit to the next job's code](bug-no-margin-for-code.md). Any other sample has the same value as before | As strict |
+| What a task is allowed, in the hostile queries | If the executor's limit falls while the pages are counted, they are added to the new limit. The monitor used to add [one job's limit to the next job's code](bug-no-margin-for-code.md). Any other sample has the same value as before, and so has the memory that was really used | As strict while the limit stays the same. Of a sample in which it falls it asks for less, and the old one was wrong: the higher limit then counts only with the code of the process that has most |
 | The simulator's `--peers` | They are no longer rewritten when founders retire (bug 35) | Stricter |
 | The simulator's refused uploads | Only the present leader's links excuse one. If an earlier leader gave it up, the client must start again, as the real one does. `79bc0654` widened the excuse for seed 501622, and only its seed was kept | Stricter |
 | The simulator's time limit | It scales with longer tasks and inputs, and is 120 min if faults never end. Older scenarios keep their 300 s | As strict |
@@ -35,4 +35,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | A removal in the soak of `tidewater-audit` | It had to succeed. It must now be refused if no holder of a file is up (bug 224), so the soak accepts that one refusal if at least three faults can take holders out, which needs seven workers. The worker then returns as the member that it was. At first any second fault excused it, so a program that refused every removal passed beside one kill. It now fails. On seven workers, two of six chosen episodes met the refusal, and recovered with no violation | As strict with up to two such faults. With more it asks for less, and the old one was wrong |
 | The S3 server of `tools/reproductions/output.py` | An object from a multipart upload has a suffix in its ETag, as in S3 (bug 140) | As strict |
 | The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bug-audit-measured-itself.md) | As strict |
-| `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bug-reused-process-id-in-a-test.md) | As strict |
+| `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bug-reused-process-id-in-a-test.md). A worker now counts as ended only once all its threads have | As strict |
