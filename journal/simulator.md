@@ -49,7 +49,9 @@ was `raft-rs` checking its configuration once for each member, whenever a worker
 
 Seeds 31,000,000 to 31,099,999 all passed at `3826d5c9`.
 
-One finding is not traced. The scenario of `jobs_end_while_one_minority_after_another_fails` was run on 17,750 seeds, shortly before that commit. In two
-(9331 and 15125, with 3 workers), a job failed because one map task had lost its run 24 times. Promise 4.3 allows such a failure, but the checker demands
-success, as 4.1 does. Seeds drift when the control plane changes, so about one change in five may move such a seed into the 2,000 that the test runs. The
-cause must then be fixed, and not the seeds.
+The scenario of `jobs_end_while_one_minority_after_another_fails` was run on 17,750 seeds, shortly before that commit. In two (9331 and 15125, with
+3 workers), a job failed because one map task had lost its run 24 times. That has since been [traced and fixed](bug-workers-that-keep-losing-runs.md).
+
+Seeds 41,000,000 to 41,249,999 ran at `438b9e24`, and one of the 250,000 failed. In seed 41236674, two workers returned and
+[deleted the last intact replicas of a file](bug-surplus-replica-was-the-last-intact.md), whose three listed replicas had been damaged unnoticed.
+The fault was the system's, and the checker is unchanged. With the fix, that seed passes, and so do seeds 42,000,000 to 42,029,999.

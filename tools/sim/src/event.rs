@@ -38,6 +38,7 @@ pub enum Operation {
         cancel: Rc<Cell<bool>>,
     },
     Fetch(StoredFile),
+    VerifyHolders(StoredFile),
     Delete(Vec<FileId>),
     /// Verifies the replicas periodically, for as long as the process lives.
     Scrub,

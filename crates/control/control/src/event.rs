@@ -67,6 +67,11 @@ pub enum ControlEvent {
     /// The driver must send this once for each [`ControlAction::FetchReplica`]. On success it follows
     /// [`ControlEvent::FileStored`].
     FetchEnded(FileId),
+    /// The driver must send this once for each [`ControlAction::VerifyHolders`].
+    VerificationEnded {
+        file: FileId,
+        is_readable: bool,
+    },
     Resources(WorkerResources),
     /// The measurements of the window that has just ended.
     Load(WorkerLoad),
@@ -138,6 +143,9 @@ pub enum ControlAction {
     /// Copy a file to this disk from its `holders`, replacing any corrupt replica. Only one fetch runs at a
     /// time.
     FetchReplica(StoredFile),
+    /// Read every page of a file from its `holders`, store nothing, and deliver [`ControlEvent::VerificationEnded`].
+    /// Only one such read runs at a time.
+    VerifyHolders(StoredFile),
     /// Saturate a resource briefly, and then deliver [`ControlEvent::ProbeEnded`].
     Probe(ResourceProbe),
     /// Ping these peers for [`LINK_CHECK_TIMEOUT`], and then deliver [`ControlEvent::SilentPeers`].

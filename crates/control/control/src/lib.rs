@@ -109,6 +109,9 @@ impl ControlPlane {
             ControlEvent::FileCorrupted(file) => self.worker.reconciler.corrupted(file),
             ControlEvent::FileDeleted(file) => self.worker.reconciler.gone(file),
             ControlEvent::FetchEnded(file) => self.worker.reconciler.fetch_ended(cx, file),
+            ControlEvent::VerificationEnded { file, is_readable } => {
+                self.worker.reconciler.verification_ended(cx, file, is_readable)
+            }
             ControlEvent::CrashNoteFound { note, cause, in_data_thread } => {
                 self.worker.recover_crash_note(&note, cause, in_data_thread)
             }

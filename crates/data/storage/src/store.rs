@@ -32,7 +32,7 @@ use crate::writer::ReplicatedWriter;
 
 /// What a transfer holds between blocks: a page of checksums, and less than a page of data.
 const TRANSFER_BYTES: usize = 2 * ALIGN;
-/// The buffer for assembling a file from several replicas. It is held while waiting for peers, so it is not pooled.
+/// The buffer for assembling or verifying a file from several replicas. It is held while waiting for peers, so it is not pooled.
 const ASSEMBLY_BYTES: usize = 64 << 10;
 
 const SCRUB_BYTES_PER_S: f64 = (4 << 20) as f64;
@@ -181,6 +181,18 @@ impl ReplicaStore {
             }
             outcome => outcome,
         }
+    }
+
+    /// Reads every page of a file from its holders, and stores nothing. A holder that meets a bad page reports it.
+    pub async fn verify_holders(&self, file: &StoredFile) -> Result<(), TaskError> {
+        let mut candidates = Candidates::new(file.id, &file.holders);
+        let mut buffer = PageBuffer::new(ASSEMBLY_BYTES);
+        for offset in (0..file.size.0).step_by(ASSEMBLY_BYTES) {
+            let count = (file.size.0 - offset).min(ASSEMBLY_BYTES as u64) as usize;
+            self.replica_client.read(&mut candidates, offset, &mut buffer[..count]).await?;
+            candidates.restore();
+        }
+        Ok(())
     }
 
     /// Makes a replica of pages that are each intact on some holder.

@@ -150,6 +150,18 @@ impl WorkerThreads {
             send_event(&shared.events, ControlEvent::FetchEnded(file.id));
         });
     }
+
+    pub fn verify_holders(&self, file: StoredFile) {
+        let shared = self.shared.clone();
+        self.data_runtime.spawn(async move {
+            let outcome = shared.store.verify_holders(&file).await;
+            if let Err(error) = &outcome {
+                tracing::warn!(file = %file.id, %error, "keeping a surplus replica, because its holders did not serve it");
+            }
+            let ended = ControlEvent::VerificationEnded { file: file.id, is_readable: outcome.is_ok() };
+            send_event(&shared.events, ended);
+        });
+    }
 }
 
 impl ThreadContext {

@@ -4,6 +4,7 @@ mod attempts;
 mod crashes;
 mod reconciler;
 mod stop;
+mod surplus;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

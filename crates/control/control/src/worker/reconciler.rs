@@ -12,17 +12,20 @@
 //! 4. If a table has the file, two of its holders are up. A worker that returns under a new id is not listed
 //!    as a holder of anything, but its replica may be the last one. The worker reports such a replica, so
 //!    that repair can list it again.
+//! 5. If a table has the file, this worker has just read every page of it from its holders, or knows that its own
+//!    replica is corrupt. If that read fails, the worker reports its replica in the same way.
 //!
 //! A later move may send the same file here again. The file is then fetched anew after the deletion has
 //! finished, and only then is it reported as received.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 use std::time::Duration;
+use std::{iter, mem};
 
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileId, JobId, WorkerId};
 
+use super::surplus::SurplusVerifier;
 use crate::catalog::{Catalog, FileRef, TableFile};
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -32,7 +35,7 @@ use crate::protocol::CatalogVersion;
 
 /// A sweep visits every file in the catalog, so changes that come close together share one sweep.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(300);
-const FETCH_RETRY_DELAY: Duration = Duration::from_secs(5);
+pub(super) const FETCH_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// While jobs run and two other replicas are up, the next fetch waits this many times as long as the last one
 /// took.
 const THROTTLE_FACTOR: u32 = 9;
@@ -40,7 +43,7 @@ const THROTTLE_FACTOR: u32 = 9;
 /// all of its time in a queue, which takes nothing from the jobs.
 const MIN_THROTTLED_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(30);
-const MAX_QUEUED_FETCHES: usize = 256;
+pub(super) const MAX_QUEUED_FETCHES: usize = 256;
 const MAX_REPORTED_FILES: usize = 4096;
 
 #[derive(Default)]
@@ -60,6 +63,7 @@ pub(crate) struct ReplicaReconciler {
     /// Some of the files that the catalog counts as held here, and that have yet to be fetched. The first of each table
     /// comes before all others, so that a report of limited size leaves out no table.
     absent: Vec<FileId>,
+    verifier: SurplusVerifier,
     reported_missing: Vec<FileId>,
     reported_lost: Vec<FileId>,
     reported_unlisted: Vec<FileId>,
@@ -76,6 +80,8 @@ struct HeldReplica {
     is_listed: bool,
     /// Whether a table has this file and fewer than two of its holders are up. Each sweep recomputes it.
     is_under_replicated: bool,
+    /// Whether a table has this file. Each sweep recomputes it for the replicas that are not listed.
+    is_in_table: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,6 +98,11 @@ impl HeldReplica {
     /// replica.
     fn needs_fetch(&self) -> bool {
         !self.is_intact && self.state != FileState::Deleting
+    }
+
+    /// Whether the catalog or an open job gives a reason to keep the replica.
+    fn is_needed(&self, catalog: &Catalog) -> bool {
+        self.is_listed || self.is_under_replicated || catalog.jobs.is_open(self.owner)
     }
 }
 
@@ -111,6 +122,7 @@ impl ReplicaReconciler {
                 is_corrupt: false,
                 is_listed: false,
                 is_under_replicated: false,
+                is_in_table: false,
             },
         );
         self.has_changed = true;
@@ -139,12 +151,15 @@ impl ReplicaReconciler {
         let Some((_, size, since)) = self.fetching.take_if(|(fetching, ..)| *fetching == file) else {
             return;
         };
-        let longest =
-            MAX_THROTTLE_DELAY.min(Duration::from_secs_f64(size.0 as f64 / MIN_THROTTLED_BYTES_PER_SECOND));
-        self.throttled_until = cx.now + ((cx.now - since) * THROTTLE_FACTOR).min(longest);
+        self.throttled_until = cx.now + throttle_delay(size, cx.now - since);
         if !self.has(file) {
             self.missing.insert(file, cx.now + FETCH_RETRY_DELAY);
         }
+        self.has_changed = true;
+    }
+
+    pub fn verification_ended(&mut self, cx: &ControlContext, file: FileId, is_readable: bool) {
+        self.verifier.ended(cx.now, file, is_readable);
         self.has_changed = true;
     }
 
@@ -183,17 +198,20 @@ impl ReplicaReconciler {
         events: &mut Channel<WorkerEvent>,
         down: &BTreeSet<WorkerId>,
     ) {
-        if cx.now < self.next_sweep || (!mem::take(&mut self.has_changed) && self.missing.is_empty()) {
+        let has_retries = !self.missing.is_empty() || self.verifier.has_retries();
+        if cx.now < self.next_sweep || (!mem::take(&mut self.has_changed) && !has_retries) {
             return;
         }
         self.next_sweep = cx.now + SWEEP_INTERVAL;
         self.compare(cx, down);
         self.mark_under_replicated(cx, down);
+        let verified = self.verify_surplus(cx);
         self.report_changes(cx, events);
-        self.collect_garbage(cx, events);
+        self.collect_garbage(cx, events, &verified);
     }
 
     pub(super) fn fetch_next(&mut self, cx: &mut ControlContext, down: &BTreeSet<WorkerId>) {
+        self.verifier.start_next(cx);
         while self.fetching.is_none()
             && let Some(&at) = self.to_fetch.last()
         {
@@ -296,6 +314,22 @@ impl ReplicaReconciler {
         }
     }
 
+    /// Marks the unlisted replicas of tables' files, queues their verification, and returns those that have passed it.
+    fn verify_surplus(&mut self, cx: &ControlContext) -> BTreeSet<FileId> {
+        self.files.values_mut().for_each(|local| local.is_in_table = false);
+        if self.files.values().all(|local| local.is_listed) {
+            return self.verifier.sweep(cx.now, iter::empty());
+        }
+        let surplus = cx.catalog.tables.files().filter_map(|(at, _, file)| {
+            let local = self.files.get_mut(&file.id)?;
+            local.is_in_table = true;
+            let is_known =
+                matches!(local.state, FileState::Confirmed(version) if version <= cx.catalog.version);
+            (is_known && !local.is_corrupt && !local.is_needed(&cx.catalog)).then_some((file.id, at))
+        });
+        self.verifier.sweep(cx.now, surplus)
+    }
+
     fn report_changes(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
         let moves =
             cx.catalog.tables.moves().filter(|&(file, planned)| planned.to == cx.me && self.has(file));
@@ -306,7 +340,9 @@ impl ReplicaReconciler {
         self.reported_received = received;
         self.report_missing(events);
         self.report_lost(cx, events);
-        let kept = self.files.iter().filter(|(_, local)| local.is_under_replicated && !local.is_listed);
+        let kept = self.files.iter().filter(|&(&file, local)| {
+            !local.is_listed && (local.is_under_replicated || self.verifier.has_failed(file))
+        });
         let unlisted: Vec<FileId> =
             kept.map(|(&file, _)| file).filter(|&file| self.has(file)).take(MAX_REPORTED_FILES).collect();
         if unlisted != self.reported_unlisted {
@@ -315,18 +351,24 @@ impl ReplicaReconciler {
         }
     }
 
-    fn collect_garbage(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) {
-        let Catalog { jobs, version: current, .. } = &cx.catalog;
+    fn collect_garbage(
+        &mut self,
+        cx: &mut ControlContext,
+        events: &mut Channel<WorkerEvent>,
+        verified: &BTreeSet<FileId>,
+    ) {
         let mut garbage = Vec::new();
         let mut needs_version = false;
         for (&file, local) in &mut self.files {
             let is_being_fetched = self.fetching.is_some_and(|(fetching, ..)| fetching == file);
-            if local.is_listed || local.is_under_replicated || is_being_fetched || jobs.is_open(local.owner) {
+            if is_being_fetched || local.is_needed(&cx.catalog) {
                 continue;
             }
             match local.state {
                 FileState::New(_) => needs_version = true,
-                FileState::Confirmed(version) if version > *current => self.has_changed = true,
+                FileState::Confirmed(version) if version > cx.catalog.version => self.has_changed = true,
+                FileState::Confirmed(_)
+                    if local.is_in_table && !local.is_corrupt && !verified.contains(&file) => {}
                 FileState::Confirmed(_) => {
                     local.state = FileState::Deleting;
                     garbage.push(file);
@@ -341,6 +383,13 @@ impl ReplicaReconciler {
             cx.act(ControlAction::DeleteFiles(garbage));
         }
     }
+}
+
+/// Returns how long to wait after a transfer of this size that took this long.
+pub(super) fn throttle_delay(size: ByteCount, took: Duration) -> Duration {
+    let longest =
+        MAX_THROTTLE_DELAY.min(Duration::from_secs_f64(size.0 as f64 / MIN_THROTTLED_BYTES_PER_SECOND));
+    (took * THROTTLE_FACTOR).min(longest)
 }
 
 fn is_listed(cx: &ControlContext, file: &TableFile) -> bool {

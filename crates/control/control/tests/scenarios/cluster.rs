@@ -388,6 +388,7 @@ impl TestCluster {
             ControlAction::DropRun { job, attempt } => _ = machine.runs.remove(&(job, attempt)),
             ControlAction::DropJob(job) => machine.runs.retain(|run| run.0 != job),
             ControlAction::FetchReplica(file) => self.fetch(index, &file),
+            ControlAction::VerifyHolders(file) => self.verify_holders(index, &file),
             ControlAction::DeleteFiles(files) => {
                 machine.disk.files.retain(|file, _| !files.contains(file));
                 files.into_iter().for_each(|file| self.inject(index, ControlEvent::FileDeleted(file)));
@@ -437,6 +438,31 @@ impl TestCluster {
                 Pending::ControlEvent(ControlEvent::Message(message).into()),
             );
         }
+    }
+
+    /// Reads from one holder after another. Those whose replicas are damaged find that out.
+    fn verify_holders(&mut self, index: usize, file: &StoredFile) {
+        let mut is_readable = false;
+        for holder in 0..self.machines.len() {
+            let machine = &self.machines[holder];
+            if is_readable
+                || machine.control.is_none()
+                || machine.id.is_none_or(|id| !file.holders.contains(&id))
+            {
+                continue;
+            }
+            match machine.disk.files.get(&file.id) {
+                Some((_, true)) => is_readable = true,
+                Some(_) => self.schedule(
+                    holder,
+                    MS,
+                    Pending::ControlEvent(ControlEvent::FileCorrupted(file.id).into()),
+                ),
+                None => {}
+            }
+        }
+        let ended = ControlEvent::VerificationEnded { file: file.id, is_readable };
+        self.schedule(index, 10 * MS, Pending::ControlEvent(ended.into()));
     }
 
     fn fetch(&mut self, index: usize, file: &StoredFile) {

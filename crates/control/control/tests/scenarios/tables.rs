@@ -300,6 +300,45 @@ fn an_unlisted_last_replica_is_listed_again_and_copied() {
     assert!(listed.contains(&cluster.id(holders[0])), "{listed:?}");
 }
 
+/// Replaces one holder of a new table's only file while it is down, and damages all the listed replicas unnoticed.
+/// Returns the table, and the former holder, which is still down.
+fn corrupt_all_but_a_surplus_replica(cluster: &mut TestCluster) -> (TableManifest, usize) {
+    let table = cluster.put("scans", 1);
+    let file = table.files[0].id;
+    let away = cluster.index_of(table.files[0].holders[0]);
+    cluster.crash(away);
+    cluster.run_for(30 * SECOND);
+    let listed = cluster.open("scans").unwrap().1.files.remove(0).holders;
+    assert!(listed.len() == 3 && !listed.contains(&table.files[0].holders[0]), "{listed:?}");
+    for holder in listed {
+        let index = cluster.index_of(holder);
+        cluster.machines[index].disk.files.get_mut(&file).unwrap().1 = false;
+    }
+    (table, away)
+}
+
+#[test]
+fn a_surplus_replica_repairs_listed_ones_whose_damage_was_not_known() {
+    let mut cluster = TestCluster::new(5);
+    let (table, away) = corrupt_all_but_a_surplus_replica(&mut cluster);
+    cluster.restart(away);
+    cluster.run_for(30 * SECOND);
+    let replicas = cluster.machines.iter().filter_map(|machine| machine.disk.files.get(&table.files[0].id));
+    assert_eq!(Vec::from_iter(replicas.map(|&(_, is_intact)| is_intact)), [true; 3]);
+    assert!(cluster.is_fully_replicated(&table));
+}
+
+#[test]
+fn a_surplus_replica_of_a_dropped_table_is_deleted_without_verification() {
+    let mut cluster = TestCluster::new(5);
+    let (_, away) = corrupt_all_but_a_surplus_replica(&mut cluster);
+    let drop = cluster.drop_request("scans");
+    assert_eq!(cluster.request(drop), ClientReply::Done);
+    cluster.run_until(2 * LEASE_DURATION, |cluster| cluster.files() == 1);
+    cluster.restart(away);
+    cluster.run_until(5 * SECOND, |cluster| cluster.files() == 0);
+}
+
 fn submit_in_mode(cluster: &mut TestCluster, task_ms: u32, mode: SaveMode) -> JobId {
     let mut plan = plan(2, task_ms, Some("totals"));
     plan.destination.mode = mode;

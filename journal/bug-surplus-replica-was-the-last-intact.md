@@ -1,0 +1,26 @@
+# A worker deleted a surplus replica that was the last intact one
+
+Bug 232, found by the simulator in seed 41236674.
+
+**How it showed.** Two holders of a file were away, and repair replaced them. All three listed replicas were then damaged, and no read or scrub found
+that in time. The two former holders returned and deleted their intact replicas, so the table was lost. With real processes, it takes one former
+holder, and one flipped bit in the same page of each listed replica.
+
+**Cause.** A worker deleted an unlisted replica of a table's file as soon as two of the file's holders were up. A holder that is up may have damage
+that it has not found yet.
+
+**Fix.** The worker first reads every page of the file from its holders, as any reader does (`worker/surplus.rs`). If that fails, it keeps its replica,
+reports it as unlisted, and tries again after 5 s. The read makes the holders find their damage, so repair lists the surplus replica again, and the
+others fetch from it. Files that no table has, and replicas that are known to be corrupt, are deleted as before. A drain does not wait for these reads.
+No format or message changed.
+
+**Test.** `a_surplus_replica_repairs_listed_ones_whose_damage_was_not_known` in `crates/control/control/tests/scenarios/tables.rs`, the seed in
+`seeds_that_once_failed_keep_every_promise`, and the case `a_returning_worker_keeps_the_last_intact_replica` in `tools/reproductions/saved.py`.
+
+**Cost.** Each surplus replica costs one read of its file over the network, also after a move by rebalancing or a drain, and its space is freed only
+afterwards. A worker reads one such file at a time, through a buffer of 64 KiB, and is throttled like repair while jobs run. So a worker that returns
+with many replaced replicas needs about as long to free them as it would to fetch them, or longer. This was not measured. A worker that can reach none of
+a file's holders keeps its replica until it can.
+
+**What it does not cover.** The read shows that each page is intact on one holder, and not that two replicas are. Damage that strikes between the
+read and the deletion is not seen.
