@@ -21,3 +21,6 @@ and its folder did not record that it had left. It now records that before it re
 a server that hung while it answered, the worker finished its shutdown and one thread stayed in `request_wait_answer`, in both of two trials. SIGKILL did not end it either,
 so no code in the worker can. Where the server was stopped between requests, 70 workers of 70 exited under load. That is the likely cause of the one late exit in
 [seed 270509](promise-checks.md), whose threads were not recorded. The case that follows the test above is expected to fail.
+
+Seed 271105 had another such exit. The episode `hung-disk` pauses the worker while it stops the server, but resumes it without waiting for that stop, so on a busy machine the server
+can still read a request. With those steps on a single worker, 7 of 37 stayed in `request_wait_answer`, even after SIGKILL. When the stop was awaited, all 42 exited with 0. The episode is unchanged.

@@ -296,8 +296,47 @@ The first three seeds and 270907 together met every episode. The longest call, a
 |---|---|---|
 | A bare majority stopped after a reboot | 270901, 270904 | 137 |
 | Six jobs failed while the leader alone was cut off from six workers, among them all holders of some files. 0.2.0 fails in the same case | 270908 | [231](bug-leader-cut-off-from-the-holders.md), which is new, and has since been fixed |
-| A worker held 64.2 MiB while it ran the stand-in, which was not optimised. In one rollup, that build's workers and executors mapped 36 to 41 MiB of files, and the release's 10 to 23, counting shared pages twice. An optimised stand-in was not tried | 270907 | Probably none |
+| A worker held 64.2 MiB while it ran the stand-in, which was not optimised. In one rollup, that build's workers and executors mapped 36 to 41 MiB of files, and the release's 10 to 23, counting shared pages twice. An optimised stand-in stayed within the cap in the next check | 270907 | Probably none |
 
 **The audit's own reproductions ran unchanged on this commit, each once.** Of their 145 cases, for 134 bugs, 144 held and none failed to be set up. The other showed bug 137.
 Bugs 11, 33 and 107 have only tests in Rust. The audit's patches were not applied, but the project's five tests of the same names passed.
 The audit's cases also hold for bugs of which a part is open, such as 35, 36, 106 and 108, so the known issues stand.
+
+## 2027-01-02: `591c2f53`, with the fixes of bug 231 and others
+
+Every worker had 64 MiB and one core. Up to three runs shared the machine with other work, so its load was as high as 234, and it stalled for at most 1 s in a run. Each seed ran once.
+**No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap.** No new bug was found. The longest call took 104 s.
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 270908 | 15 | Yes | `storm`, `chaos`, `lasting` and `rolling`. It first showed bug 231 | 2,461 | 859 | 866 | 67 | 51.5 | None |
+| 270907 | 5 | No | `upgrade` twice, with the optimised stand-in | 703 | 257 | 260 | 25 | 54.0 | None |
+| 271101 | 5 | No | A third of the episodes, once each | 4,337 | 1,341 | 1,537 | 40 | 54.6 | B4, 4.2 |
+| 271102 | 5 | No | The second third | 4,122 | 1,342 | 1,566 | 65 | 61.9 | None |
+| 271103 | 5 | No | The last third, with `upgrade` | 4,517 | 1,528 | 1,555 | 38 | 58.9 | None |
+| 271104 | 3 | Yes | `--seconds 300` | 2,514 | 843 | 930 | 69 | 53.3 | None |
+| 271105 | 15 | No | `--seconds 300` | 2,692 | 977 | 895 | 80 | 53.0 | 4.20 |
+| 271106 | 5 | No | `--old` with `bdc434ae`, then `storm` | 3,283 | 1,174 | 1,175 | 50 | 55.8 | None |
+| 271107 | 5 | No | `upgrade` twice, because 270907 made no rollback this time | 756 | 285 | 284 | 18 | 52.9 | None |
+
+Seeds 271101 to 271103 together met every episode, and the timed runs did not. `--plant` found all 26 planted errors in the history of 271102.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 271101 | 137 |
+| A worker with a hung disk ended only when the disk returned, 16 s after SIGTERM. It had logged the end of its shutdown after 1 s. Its threads were not recorded, but [the episode's steps can leave one in the kernel](bug-hung-disk-ignored-sigterm.md) | 271105 | Almost certainly 106 |
+
+**Seed 270908 met the fault of bug 231 again, and no job failed for it.** The same leader was cut off from the same six workers for 60 s, and declared them dead. All holders of a file of `ledger` were among them.
+One attempt on the leader itself could not read that file, and its job succeeded 0.4 s later.
+
+**The optimised stand-in stayed within the cap** in 270907, 271103 and 271107, so the 64.2 MiB of the last check are put down to its unoptimised build.
+
+**The audit's own reproductions ran unchanged, each once.** Of their 145 cases, for 134 bugs, 144 held and none failed to be set up. The other showed bug 137. The Rust tests in the audit's patches were not run.
+
+| Fuzzer, for 100 s | Seed | Right | Differences |
+|---|---|---|---|
+| Statements | 271111 | 1,113 | None. Another 29 were refused |
+| Engine | 271112 | 50 | None |
+| Pruning | 271113 | 440 | None |
+| Delta and Iceberg | 271114 | 46 | None |
+| Spark plug-in | 271115 | 96 | None. Half were pushed down |
