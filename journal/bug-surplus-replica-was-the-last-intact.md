@@ -11,16 +11,21 @@ that it has not found yet.
 
 **Fix.** The worker first reads every page of the file from its holders, as any reader does (`worker/surplus.rs`). If that fails, it keeps its replica,
 reports it as unlisted, and tries again after 5 s. The read makes the holders find their damage, so repair lists the surplus replica again, and the
-others fetch from it. Files that no table has, and replicas that are known to be corrupt, are deleted as before. A drain does not wait for these reads.
+others fetch from it. Files that no table has, and replicas that are known to be corrupt, are deleted as before.
 No format or message changed.
+
+**The fix at first left a drained worker's replicas on its disk.** A drain does not wait for these reads, so the worker left before it had deleted anything, in 8 of
+9 drains. Its folder could then not join another cluster. A replica that was still listed during the worker's own drain is now deleted without the read.
 
 **Test.** `a_surplus_replica_repairs_listed_ones_whose_damage_was_not_known` in `crates/control/control/tests/scenarios/tables.rs`, the seed in
 `seeds_that_once_failed_keep_every_promise`, and the case `a_returning_worker_keeps_the_last_intact_replica` in `tools/reproductions/saved.py`.
+For drains, `a_drained_worker_deletes_the_replicas_that_its_drain_has_moved` in `crates/control/control/tests/scenarios/members.rs`.
 
-**Cost.** Each surplus replica costs one read of its file over the network, also after a move by rebalancing or a drain, and its space is freed only
+**Cost.** Each surplus replica costs one read of its file over the network, also after a move by rebalancing, and its space is freed only
 afterwards. A worker reads one such file at a time, through a buffer of 64 KiB, and is throttled like repair while jobs run. So a worker that returns
-with many replaced replicas needs about as long to free them as it would to fetch them, or longer. This was not measured. A worker that can reach none of
+with many replaced replicas needs about as long to free them as it would to fetch them, or longer. A worker freed 3,000 tiny replicas in 8 s with no job running, and 17 a second
+beside a job. It freed 105 MiB in 10 s beside a job. A worker that can reach none of
 a file's holders keeps its replica until it can.
 
 **What it does not cover.** The read shows that each page is intact on one holder, and not that two replicas are. Damage that strikes between the
-read and the deletion is not seen.
+read and the deletion is not seen. A drain trusts the replica of a move's target, which was checked when it was fetched, but not again if the target already had it.

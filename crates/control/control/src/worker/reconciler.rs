@@ -13,7 +13,8 @@
 //!    as a holder of anything, but its replica may be the last one. The worker reports such a replica, so
 //!    that repair can list it again.
 //! 5. If a table has the file, this worker has just read every page of it from its holders, or knows that its own
-//!    replica is corrupt. If that read fails, the worker reports its replica in the same way.
+//!    replica is corrupt. If that read fails, the worker reports its replica in the same way. A replica that this worker's
+//!    own drain has moved needs no such read, because the drain would end without waiting for it.
 //!
 //! A later move may send the same file here again. The file is then fetched anew after the deletion has
 //! finished, and only then is it reported as received.
@@ -82,6 +83,8 @@ struct HeldReplica {
     is_under_replicated: bool,
     /// Whether a table has this file. Each sweep recomputes it for the replicas that are not listed.
     is_in_table: bool,
+    /// Whether this worker was draining when the catalog last listed the replica.
+    is_drained: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,6 +101,11 @@ impl HeldReplica {
     /// replica.
     fn needs_fetch(&self) -> bool {
         !self.is_intact && self.state != FileState::Deleting
+    }
+
+    /// Whether the file must be read from its holders before this replica is deleted.
+    fn needs_verification(&self) -> bool {
+        self.is_in_table && !self.is_corrupt && !self.is_drained
     }
 
     /// Whether the catalog or an open job gives a reason to keep the replica.
@@ -123,6 +131,7 @@ impl ReplicaReconciler {
                 is_listed: false,
                 is_under_replicated: false,
                 is_in_table: false,
+                is_drained: false,
             },
         );
         self.has_changed = true;
@@ -244,9 +253,10 @@ impl ReplicaReconciler {
         let mut others = Vec::new();
         let mut first_absent = BTreeMap::new();
         let mut absent = Vec::new();
+        let is_draining = cx.catalog.members.is_draining(cx.me);
         for (at, _, file) in cx.catalog.tables.files().filter(|(_, _, file)| is_listed(cx, file)) {
             if let Some(local) = self.files.get_mut(&file.id) {
-                local.is_listed = true;
+                (local.is_listed, local.is_drained) = (true, is_draining);
                 if !local.needs_fetch() {
                     continue;
                 }
@@ -325,7 +335,7 @@ impl ReplicaReconciler {
             local.is_in_table = true;
             let is_known =
                 matches!(local.state, FileState::Confirmed(version) if version <= cx.catalog.version);
-            (is_known && !local.is_corrupt && !local.is_needed(&cx.catalog)).then_some((file.id, at))
+            (is_known && local.needs_verification() && !local.is_needed(&cx.catalog)).then_some((file.id, at))
         });
         self.verifier.sweep(cx.now, surplus)
     }
@@ -367,8 +377,7 @@ impl ReplicaReconciler {
             match local.state {
                 FileState::New(_) => needs_version = true,
                 FileState::Confirmed(version) if version > cx.catalog.version => self.has_changed = true,
-                FileState::Confirmed(_)
-                    if local.is_in_table && !local.is_corrupt && !verified.contains(&file) => {}
+                FileState::Confirmed(_) if local.needs_verification() && !verified.contains(&file) => {}
                 FileState::Confirmed(_) => {
                     local.state = FileState::Deleting;
                     garbage.push(file);

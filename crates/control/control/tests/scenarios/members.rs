@@ -200,6 +200,18 @@ fn a_drained_worker_leaves_once_its_copies_have_and_jobs_follow_them() {
 }
 
 #[test]
+fn a_drained_worker_deletes_the_replicas_that_its_drain_has_moved() {
+    let mut cluster = TestCluster::new(5);
+    let table = cluster.put("scans", 200);
+    let index = cluster.follower();
+    assert!(!cluster.machines[index].disk.files.is_empty());
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(index))), ClientReply::Done);
+    cluster.run_until(20 * SECOND, |cluster| cluster.machines[index].removed == Some(true));
+    assert!(cluster.is_fully_replicated(&table));
+    assert_eq!(cluster.machines[index].disk.files.len(), 0);
+}
+
+#[test]
 fn a_drain_does_not_wait_for_a_file_whose_every_copy_is_corrupt() {
     let mut cluster = TestCluster::new(5);
     let file = cluster.put("scans", 1).files.remove(0);
