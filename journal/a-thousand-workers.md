@@ -107,3 +107,15 @@ it. Its tasks move no data, and it splits none, so this checks admission, schedu
 | 1,000 of 16 GB | 95,905 of 398 MiB | 206,159 | 125 million | 34.5 TiB | Accepted, and exact |
 
 The third plan is a direct exchange, so each of its ranges reads all 76,705 runs. Release 0.2.0 planned 298,024 splits for 64 MiB, and the same as now for 16 GB.
+
+### With 1,000 processes, ten of which are lost
+
+The rollup of 288 million rows ran on 1,000 workers of 64 MiB. Unlike the runs above, all their folders were on one disk, and builds and tests shared the 32 cores,
+so the times say nothing about speed. Ten workers were stopped with SIGSTOP early in the map stage. All four results had the expected digest.
+
+| Commit | Clean | With the loss | Peak | False deaths | Changes of leader |
+|---|---|---|---|---|---|
+| `9d5636a5` | 75 s | 69 s | 48.3 MiB | None in these jobs | 2 |
+| `591c2f53` | 92 s | 84 s | 59.4 MiB | 9 | 3 |
+
+The changes of leader came before the run with the loss, most of them while the input was being saved. Their cause was not traced.
