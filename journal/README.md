@@ -444,6 +444,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 174 | [A read skipped a living holder that was shown as down](bug-read-skipped-a-living-holder.md) |
 | 231 | [A job fails while the leader alone is cut off from a file's holders](bug-leader-cut-off-from-the-holders.md) |
 | 232 | [A worker deleted a surplus replica that was the last intact one](bug-surplus-replica-was-the-last-intact.md) |
+| 233 | [A drain trusted an old replica on the move's target](bug-move-trusted-an-old-replica.md) |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
 | 153 | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |

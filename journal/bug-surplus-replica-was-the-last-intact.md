@@ -28,4 +28,4 @@ beside a job. It freed 105 MiB in 10 s beside a job. A worker that can reach non
 a file's holders keeps its replica until it can.
 
 **What it does not cover.** The read shows that each page is intact on one holder, and not that two replicas are. Damage that strikes between the
-read and the deletion is not seen. A drain trusts the replica of a move's target, which was checked when it was fetched, but not again if the target already had it.
+read and the deletion is not seen. A drain relies on the replica of a move's target, which [has just been read](bug-move-trusted-an-old-replica.md).

@@ -140,8 +140,8 @@ pub enum ControlAction {
     },
     /// Delete all of a job's runs. This is repeated if an attempt of the job ends later.
     DropJob(JobId),
-    /// Copy a file to this disk from its `holders`, replacing any corrupt replica. Only one fetch runs at a
-    /// time.
+    /// Copy a file to this disk from its `holders`, replacing any corrupt replica. A replica that seems intact is read
+    /// first, and kept if it is. Only one fetch runs at a time.
     FetchReplica(StoredFile),
     /// Read every page of a file from its `holders`, store nothing, and deliver [`ControlEvent::VerificationEnded`].
     /// Only one such read runs at a time.

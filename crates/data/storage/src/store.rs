@@ -164,9 +164,11 @@ impl ReplicaStore {
         )
     }
 
-    /// Copies a file from its holders and fsyncs it, unless this worker already has an undamaged replica.
+    /// Copies a file from its holders and fsyncs it, unless this worker already has a replica whose every page it can read.
     pub async fn fetch(&self, file: &StoredFile) -> Result<(), TaskError> {
-        if self.replicas.find(file.id).is_some_and(|status| !status.is_damaged) {
+        if let Some(status) = self.replicas.find(file.id).filter(|status| !status.is_damaged)
+            && self.read_whole(status.meta, || f64::INFINITY).await.is_ok_and(|is_whole| is_whole)
+        {
             return Ok(());
         }
         let me = self.replica_client.dialer.worker_id();
@@ -374,8 +376,14 @@ impl ReplicaStore {
         }
     }
 
-    /// Returns whether it read the whole replica. It stops if the replica is deleted.
     async fn read_slowly(&self, meta: ReplicaMeta, was_suspect: bool) -> io::Result<bool> {
+        let is_suspect = || was_suspect || self.replicas.is_suspect.load(Ordering::Relaxed);
+        self.read_whole(meta, || if is_suspect() { SUSPECT_SCRUB_BYTES_PER_S } else { SCRUB_BYTES_PER_S })
+            .await
+    }
+
+    /// Returns whether it read the whole replica. It stops if the replica is deleted.
+    async fn read_whole(&self, meta: ReplicaMeta, bytes_per_s: impl Fn() -> f64) -> io::Result<bool> {
         let replicas = self.replicas.clone();
         let mut replica = run_blocking(move || replicas.read(meta, 1)).await?;
         let mut offset = 0;
@@ -386,9 +394,7 @@ impl ReplicaStore {
                 run_blocking(move || replica.read(offset..offset + count, &mut buffer).map(|_| replica))
                     .await?;
             offset += count;
-            let is_suspect = was_suspect || self.replicas.is_suspect.load(Ordering::Relaxed);
-            let rate = if is_suspect { SUSPECT_SCRUB_BYTES_PER_S } else { SCRUB_BYTES_PER_S };
-            sleep(Duration::from_secs_f64(count as f64 / rate)).await;
+            sleep(Duration::from_secs_f64(count as f64 / bytes_per_s())).await;
         }
         Ok(offset == meta.size.0)
     }

@@ -17,7 +17,8 @@
 //!    own drain has moved needs no such read, because the drain would end without waiting for it.
 //!
 //! A later move may send the same file here again. The file is then fetched anew after the deletion has
-//! finished, and only then is it reported as received.
+//! finished, and only then is it reported as received. A replica that was here before its move is fetched too, which
+//! only verifies it if it is intact.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -64,6 +65,8 @@ pub(crate) struct ReplicaReconciler {
     /// Some of the files that the catalog counts as held here, and that have yet to be fetched. The first of each table
     /// comes before all others, so that a report of limited size leaves out no table.
     absent: Vec<FileId>,
+    /// The files that are being moved here, and whose fetch has succeeded.
+    fetched: BTreeSet<FileId>,
     verifier: SurplusVerifier,
     reported_missing: Vec<FileId>,
     reported_lost: Vec<FileId>,
@@ -161,7 +164,9 @@ impl ReplicaReconciler {
             return;
         };
         self.throttled_until = cx.now + throttle_delay(size, cx.now - since);
-        if !self.has(file) {
+        if self.has(file) {
+            self.fetched.insert(file);
+        } else {
             self.missing.insert(file, cx.now + FETCH_RETRY_DELAY);
         }
         self.has_changed = true;
@@ -226,6 +231,7 @@ impl ReplicaReconciler {
         {
             let is_missing = |file: &&TableFile| {
                 is_listed(cx, file) && self.files.get(&file.id).is_none_or(HeldReplica::needs_fetch)
+                    || self.is_unverified(cx, file.id)
             };
             if let Some(file) = cx.catalog.tables.file(at).filter(is_missing) {
                 let jobs_run = cx.catalog.jobs.all_open().next().is_some();
@@ -245,9 +251,15 @@ impl ReplicaReconciler {
         self.files.get(&file).is_some_and(|local| local.is_intact && local.state != FileState::Deleting)
     }
 
+    /// Whether a move's file was here already. The move's source must not be given up for a replica that no one has read.
+    fn is_unverified(&self, cx: &ControlContext, file: FileId) -> bool {
+        is_target(cx, file) && self.has(file) && !self.fetched.contains(&file)
+    }
+
     /// Marks the files that should be here, and queues those of them that are not.
     fn compare(&mut self, cx: &ControlContext, down: &BTreeSet<WorkerId>) {
         self.files.values_mut().for_each(|local| local.is_listed = false);
+        self.fetched.retain(|&file| is_target(cx, file));
         let earlier_missing = mem::take(&mut self.missing);
         let mut urgent = Vec::new();
         let mut others = Vec::new();
@@ -258,6 +270,9 @@ impl ReplicaReconciler {
             if let Some(local) = self.files.get_mut(&file.id) {
                 (local.is_listed, local.is_drained) = (true, is_draining);
                 if !local.needs_fetch() {
+                    if self.is_unverified(cx, file.id) && urgent.len() < MAX_QUEUED_FETCHES {
+                        urgent.push(at);
+                    }
                     continue;
                 }
             } else if file.is_held_by(cx.me) {
@@ -342,7 +357,9 @@ impl ReplicaReconciler {
 
     fn report_changes(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
         let moves =
-            cx.catalog.tables.moves().filter(|&(file, planned)| planned.to == cx.me && self.has(file));
+            cx.catalog.tables.moves().filter(|&(file, planned)| {
+                planned.to == cx.me && self.has(file) && self.fetched.contains(&file)
+            });
         let received: BTreeSet<_> = moves.map(|(file, planned)| (file, planned.planned)).collect();
         for &(file, planned) in received.difference(&self.reported_received) {
             events.push(WorkerEvent::Received { file, planned });
@@ -402,7 +419,11 @@ pub(super) fn throttle_delay(size: ByteCount, took: Duration) -> Duration {
 }
 
 fn is_listed(cx: &ControlContext, file: &TableFile) -> bool {
-    file.is_held_by(cx.me) || cx.catalog.tables.move_of(file.id).is_some_and(|planned| planned.to == cx.me)
+    file.is_held_by(cx.me) || is_target(cx, file.id)
+}
+
+fn is_target(cx: &ControlContext, file: FileId) -> bool {
+    cx.catalog.tables.move_of(file).is_some_and(|planned| planned.to == cx.me)
 }
 
 /// Returns how many other holders of the file are up.
