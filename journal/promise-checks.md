@@ -340,3 +340,44 @@ One attempt on the leader itself could not read that file, and its job succeeded
 | Pruning | 271113 | 440 | None |
 | Delta and Iceberg | 271114 | 46 | None |
 | Spark plug-in | 271115 | 96 | None. Half were pushed down |
+
+## 2027-01-02: `7269a8c7`
+
+Every worker had 64 MiB and one core. Up to three runs shared the machine with other work, so its load was as high as 123, and it never stalled. Each seed ran once.
+In these runs no data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. The longest call took 100 s. **A separate case, of a drain, lost data: see below.**
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 271201 | 5 | No | A third of the episodes, once each | 4,996 | 1,738 | 1,684 | 35 | 54.4 | B4, 4.2 |
+| 271202 | 5 | No | The second third | 3,242 | 1,205 | 1,123 | 70 | 59.1 | None |
+| 271203 | 5 | No | The last third | 6,396 | 2,208 | 2,192 | 31 | 59.0 | None |
+| 271204 | 3 | Yes | `--seconds 300` | 2,935 | 947 | 1,035 | 17 | 51.4 | None |
+| 271205 | 15 | Yes | `--seconds 300` | 2,470 | 981 | 732 | 53 | 56.1 | B4, 4.2 |
+| 271206 | 5 | No | `--old` with `bdc434ae`, then `storm` | 3,675 | 1,261 | 1,319 | 43 | 54.4 | None |
+
+The first three seeds together met every episode but `upgrade`, whose stand-in release was not built. The timed runs did not meet every episode.
+`--plant` found all 26 planted errors in the history of 271202.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 271201, 271205 | 137 |
+| A drain's target counted a stale, corrupt replica that it already had as received. With the same page corrupt on the other holders too, the drained worker deleted the last intact replica. It happened with two replicas and with three, and 0.2.0 does the same | None: a separate case | 233, which is new |
+
+**The audit's own reproductions ran unchanged.** Of their 145 cases, for 134 bugs, 144 held. The other showed bug 137. Nine of Spark could not be set up at first, because the jar
+had not been built yet, and were run again once it was. The Rust tests in the audit's patches were not run.
+
+| Fuzzer | Seed | Right | Differences |
+|---|---|---|---|
+| Statements | 271211 | 867 | None. Another 18 were refused, and 4 skipped |
+| Engine | 271212 | 56 | None |
+| Pruning | 271213 | 630 | None. Another 58 were invalid |
+| Delta and Iceberg | 271214 | 77 | None |
+| Spark plug-in | 271215 | 82 | None. 39 were pushed down, and another was invalid |
+
+| Other cases | Result |
+|---|---|
+| 8 drains of one to three of six workers. During five, the drained workers, another one or all were killed and restarted | All ended with enough replicas. Every table was exact with one more worker down, and after the drained folders joined again |
+| A drain of the only intact replica, and one whose target has a stale, corrupt replica while another holder's is intact | Both held |
+| A drained folder in another cluster | It joined, brought no tables and took replicas. While it was listed among the founders, no cluster was founded and its log said why: [such a folder never founds one](../docs/using.md) |
+| 1,440 random sums of intervals, in three zones | All matched a model of [the documented rules](../docs/sql.md). 0.2.0 differs from it in 59 |
+| 8 sums with months, added to a date and to an instant in 7 spellings | All spellings gave the same time. For a date and `2 * INTERVAL 1 DAY + INTERVAL 1 MONTH`, two give a date, and the others its midnight as a timestamp |
