@@ -64,7 +64,7 @@ pub enum ControlEvent {
     FileCorrupted(FileId),
     /// A file has been deleted, or has been found missing.
     FileDeleted(FileId),
-    /// The driver must send this once for each [`ControlAction::FetchReplica`]. On success it follows
+    /// The driver must send this once for each [`ControlAction::FetchReplica`]. If the file was copied, it follows
     /// [`ControlEvent::FileStored`].
     FetchEnded(FileId),
     /// The driver must send this once for each [`ControlAction::VerifyHolders`].

@@ -7,7 +7,7 @@
 //! replacement.
 //!
 //! A worker may hold a replica that the catalog does not list, as when it returns under a new id. If no listed holder can
-//! be read, the leader plans a move to that worker, which finishes at once because the data is already there.
+//! be read, the leader plans a move to that worker, which copies nothing because the data is already there.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
