@@ -11,13 +11,16 @@ that it has not found yet.
 
 **Fix.** The worker first reads every page of the file from its holders, as any reader does (`worker/surplus.rs`). If that fails, it keeps its replica,
 reports it as unlisted, and tries again after 5 s. The read makes the holders find their damage, so repair lists the surplus replica again, and the
-others fetch from it. Files that no table has, and replicas that are known to be corrupt, are deleted as before.
+others fetch from it. Files that no table has are deleted as before.
 No format or message changed.
 
 **The fix at first left a drained worker's replicas on its disk.** A drain does not wait for these reads, so the worker left before it had deleted anything, in 8 of
 9 drains. Its folder could then not join another cluster. A replica that was still listed during the worker's own drain is now deleted without the read.
 
-**Test.** `a_surplus_replica_repairs_listed_ones_whose_damage_was_not_known` in `crates/control/control/tests/scenarios/tables.rs`, the seed in
+**At first a replica that was known to be corrupt was deleted without the read.** That lost a table whose holders had all lost the file, although two surplus replicas had different
+bad pages. Such a replica is now kept too, and clients read its intact pages. It is not listed again, so jobs cannot: export the table and save it anew.
+
+**Test.** `a_corrupt_surplus_replica_is_kept_until_the_holders_can_serve_the_file` and `a_surplus_replica_repairs_listed_ones_whose_damage_was_not_known` in `crates/control/control/tests/scenarios/tables.rs`, the seed in
 `seeds_that_once_failed_keep_every_promise`, and the case `a_returning_worker_keeps_the_last_intact_replica` in `tools/reproductions/saved.py`.
 For drains, `a_drained_worker_deletes_the_replicas_that_its_drain_has_moved` in `crates/control/control/tests/scenarios/members.rs`.
 

@@ -12,8 +12,8 @@
 //! 4. If a table has the file, two of its holders are up. A worker that returns under a new id is not listed
 //!    as a holder of anything, but its replica may be the last one. The worker reports such a replica, so
 //!    that repair can list it again.
-//! 5. If a table has the file, this worker has just read every page of it from its holders, or knows that its own
-//!    replica is corrupt. If that read fails, the worker reports its replica in the same way. A replica that this worker's
+//! 5. If a table has the file, this worker has just read every page of it from its holders. If that read fails, the
+//!    worker keeps even a corrupt replica, and reports an intact one in the same way. A replica that this worker's
 //!    own drain has moved needs no such read, because the drain would end without waiting for it.
 //!
 //! A later move may send the same file here again. The file is then fetched anew after the deletion has
@@ -108,7 +108,7 @@ impl HeldReplica {
 
     /// Whether the file must be read from its holders before this replica is deleted.
     fn needs_verification(&self) -> bool {
-        self.is_in_table && !self.is_corrupt && !self.is_drained
+        self.is_in_table && !self.is_drained
     }
 
     /// Whether the catalog or an open job gives a reason to keep the replica.

@@ -344,6 +344,24 @@ fn a_surplus_replica_repairs_listed_ones_whose_damage_was_not_known() {
     assert!(cluster.is_fully_replicated(&table));
 }
 
+/// Its other pages may be the only ones left.
+#[test]
+fn a_corrupt_surplus_replica_is_kept_until_the_holders_can_serve_the_file() {
+    let mut cluster = TestCluster::new(5);
+    let (table, away) = corrupt_all_but_a_surplus_replica(&mut cluster);
+    let file = table.files[0].id;
+    cluster.machines[away].disk.files.get_mut(&file).unwrap().1 = false;
+    cluster.restart(away);
+    cluster.inject(away, tidewater_control::ControlEvent::FileCorrupted(file));
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.machines[away].disk.files.contains_key(&file));
+
+    let holder = cluster.open("scans").unwrap().1.files[0].holders[0];
+    let holder = cluster.index_of(holder);
+    cluster.machines[holder].disk.files.get_mut(&file).unwrap().1 = true;
+    cluster.run_until(60 * SECOND, |cluster| cluster.files() == 3);
+}
+
 #[test]
 fn a_surplus_replica_of_a_dropped_table_is_deleted_without_verification() {
     let mut cluster = TestCluster::new(5);
