@@ -361,7 +361,7 @@ The first three seeds together met every episode but `upgrade`, whose stand-in r
 | What was broken | Seeds | Bug |
 |---|---|---|
 | A bare majority stopped after a reboot | 271201, 271205 | 137 |
-| A drain's target counted a stale, corrupt replica that it already had as received. With the same page corrupt on the other holders too, the drained worker deleted the last intact replica. It happened with two replicas and with three, and 0.2.0 does the same | None: a separate case | 233, which is new |
+| A drain's target counted a stale, corrupt replica that it already had as received. With the same page corrupt on the other holders too, the drained worker deleted the last intact replica. It happened with two replicas and with three, and 0.2.0 does the same | None: a separate case | [233](bug-move-trusted-an-old-replica.md), which is new, and has since been fixed |
 
 **The audit's own reproductions ran unchanged.** Of their 145 cases, for 134 bugs, 144 held. The other showed bug 137. Nine of Spark could not be set up at first, because the jar
 had not been built yet, and were run again once it was. The Rust tests in the audit's patches were not run.
@@ -381,3 +381,49 @@ had not been built yet, and were run again once it was. The Rust tests in the au
 | A drained folder in another cluster | It joined, brought no tables and took replicas. While it was listed among the founders, no cluster was founded and its log said why: [such a folder never founds one](../docs/using.md) |
 | 1,440 random sums of intervals, in three zones | All matched a model of [the documented rules](../docs/sql.md). 0.2.0 differs from it in 59 |
 | 8 sums with months, added to a date and to an instant in 7 spellings | All spellings gave the same time. For a date and `2 * INTERVAL 1 DAY + INTERVAL 1 MONTH`, two give a date, and the others its midnight as a timestamp |
+
+## 2027-01-02: `c2d4b80e`, with the fix of bug 233
+
+Every worker had 64 MiB and one core. Up to three runs shared the machine with other work, so its load was as high as 267, and it stalled for at most 2 s in a run. Each seed ran once.
+No data was lost, no answer was wrong, and no call hung. The longest call took 103 s. **Two bugs are new: a worker exceeded its cap, and a client exited with 1 for a request that had published.**
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 271301 | 5 | No | A third of the episodes, once each | 5,704 | 1,916 | 1,913 | 38 | 55.6 | B4, 4.2 |
+| 271302 | 5 | No | The second third | 3,521 | 1,290 | 1,258 | 75 | 64.3 | B3, 3.1, 4.20 |
+| 271303 | 5 | No | The last third | 3,831 | 1,340 | 1,244 | 30 | 55.9 | None |
+| 271304 | 3 | Yes | `--seconds 300` | 1,605 | 609 | 547 | 10 | 54.4 | 5.1, 5.3 |
+| 271305 | 15 | Yes | `--seconds 300` | 2,114 | 669 | 637 | 44 | 50.9 | None |
+| 271306 | 5 | No | `--old` with `bdc434ae`, then `storm` | 2,570 | 787 | 951 | 50 | 56.6 | None |
+
+The first three seeds together met every episode but `upgrade`, whose stand-in release was not built. The timed runs did not meet every episode.
+`--plant` found all 26 planted errors in the history of 271303.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 271301 | 137 |
+| A worker with a hung disk ended only when the disk returned, 16 s after SIGTERM. It had logged the end of its shutdown after 2 s. Its threads were not recorded | 271302 | Almost certainly 106 |
+| In `full-queue`, the leader held 64.3 MiB when two wide queries began just after the rollups and inserts had ended. Only two requests were open, so this is not the flood of bug 221 | 271302 | New |
+| Two clients sent the same request id for a statement of two jobs. One published it. The other was paused for 18 s, lost its lease, could not read a file, and exited with 1. The request published only once | 271304 | New |
+
+**The excess of memory needs no fault.** In a separate case, 52 rollups ran at once, and then two queries of 900 sums. On five workers the largest peaks of three runs were 61.9, 66.2 and 67.8 MiB,
+and on three workers one run reached 68.4. Every excess included the leader, and once another worker too. Without the rollups the peak was 56.4, and after a mix of 60 smaller and larger jobs it was 63.9 and 64.0.
+The cause was not found, but at the peak the workers themselves held 12 to 16 MiB of heap beside their executors. On five workers, `c5401879` reached 64.9 MiB in one run.
+0.2.0 reached 61.0, 63.9 and 64.1, with 3 to 8 MiB of heap, but some of its calls failed.
+
+**The exit code can be shown at will.** A client is paused during the first job of such a statement, another finishes the same request, and the first resumes 22 s later.
+It exited with 1 at the first try on this commit, on `c5401879` and on 0.2.0. On this commit a further retry exits with 0.
+
+**The cases that first showed bug 233 now hold,** with two replicas and with three. So do the tests of bugs 232 and 233, and the drain of the only intact replica.
+
+**The audit's own reproductions ran unchanged, each once.** Of their 145 cases, for 134 bugs, 144 held and none failed to be set up. The other showed bug 137. The Rust tests in the audit's patches were not run.
+
+| Fuzzer, for 60 s | Seed | Right | Differences |
+|---|---|---|---|
+| Statements | 271311 | 541 | One, which is no bug. Another 17 were refused, and 8 skipped |
+| Engine | 271312 | 30 | None |
+| Pruning | 271313 | 336 | None. Another 35 were invalid |
+| Delta and Iceberg | 271314 | 77 | None |
+| Spark plug-in | 271315 | 26 | None. 14 were pushed down |
+
+In that difference, case 247, a scalar subquery has two rows, and Tidewater fails for that reason. DuckDB returns no rows, but fails in the same way with its optimiser off.
