@@ -403,8 +403,8 @@ The first three seeds together met every episode but `upgrade`, whose stand-in r
 |---|---|---|
 | A bare majority stopped after a reboot | 271301 | 137 |
 | A worker with a hung disk ended only when the disk returned, 16 s after SIGTERM. It had logged the end of its shutdown after 2 s. Its threads were not recorded | 271302 | Almost certainly 106 |
-| In `full-queue`, the leader held 64.3 MiB when two wide queries began just after the rollups and inserts had ended. Only two requests were open, so this is not the flood of bug 221 | 271302 | New |
-| Two clients sent the same request id for a statement of two jobs. One published it. The other was paused for 18 s, lost its lease, could not read a file, and exited with 1. The request published only once | 271304 | New |
+| In `full-queue`, the leader held 64.3 MiB when two wide queries began just after the rollups and inserts had ended. Only two requests were open, so this is not the flood of bug 221 | 271302 | [234](bug-wide-queries-after-a-burst.md), which is new |
+| Two clients sent the same request id for a statement of two jobs. One published it. The other was paused for 18 s, lost its lease, could not read a file, and exited with 1. The request published only once | 271304 | [235](bug-paused-client-of-a-finished-request.md), which is new |
 
 **The excess of memory needs no fault.** In a separate case, 52 rollups ran at once, and then two queries of 900 sums. On five workers the largest peaks of three runs were 61.9, 66.2 and 67.8 MiB,
 and on three workers one run reached 68.4. Every excess included the leader, and once another worker too. Without the rollups the peak was 56.4, and after a mix of 60 smaller and larger jobs it was 63.9 and 64.0.

@@ -361,5 +361,58 @@ def a_gateway_stays_near_its_documented_size_after_many_queries(folder):
     expect(idle_mib <= 100, f"once its queries had ended, the gateway held {idle_mib} MiB")
 
 
+@case
+def wide_queries_after_a_burst_of_rollups_leave_the_workers_within_their_cap(folder):
+    """No worker of 64 MiB exceeds its cap when two queries of 900 sums follow 52 rollups.
+
+    Promise 3.1. The cause is not known. See journal/bug-wide-queries-after-a-burst.md.
+    """
+    sys.path.append(str(options.project / "crates/programs/cli/tests/hostile"))
+    from memory_monitor import MemoryMonitor
+    sys.path.append(str(options.project / "tools/history"))
+    from workload import QUERIES, WIDE, sql_of
+
+    with Cluster(folder, 3) as cluster:
+        cluster.start()
+        cluster.ready()
+        ok(cluster.call("table", "put", "scans", write_scans(folder / "scans")))
+        run = lambda sql: cluster.call("run", sql, "--format", "csv", timeout=300)
+        with ThreadPoolExecutor(52) as clients, MemoryMonitor([process.pid for process in cluster.processes.values()]) as monitor:
+            list(clients.map(run, [sql_of(QUERIES["rollup"], n) for n in range(52)]))
+            list(clients.map(run, [sql_of(WIDE, n) for n in range(2)]))
+        expect(monitor.peak_mib <= 64, f"a worker took {monitor.peak_mib:.1f} MiB")
+
+
+@case
+def a_paused_client_reports_no_failure_once_another_has_finished_its_request(folder):
+    """A client does not exit with 1 if its request has published.
+
+    Promise 5.3. The paused client loses the lease on its first job's result, and does not ask whether the request has
+    succeeded meanwhile. See journal/bug-paused-client-of-a-finished-request.md.
+    """
+    with Cluster(folder, 3) as cluster:
+        cluster.start()
+        cluster.ready()
+        ok(cluster.call("run", "CREATE TABLE t AS SELECT CAST(0 AS BIGINT) AS k, CAST(0 AS BIGINT) AS n"))
+        (folder / "s.csv").write_text("x\n" + "".join(f"{i}\n" for i in range(3_000_000)))
+        sql = "SELECT k, max(n) AS n FROM (SELECT * FROM t UNION ALL SELECT x % 5 + 1 AS k, count(*) AS n FROM s GROUP BY 1) GROUP BY k"
+        words = ["run", sql, "--table", f"s={folder}/s.csv", "--save", "t", "--request-id", "r"]
+        has_begun = lambda: any('request_id="r"' in (folder / f"n{n}.log").read_text() for n in range(3))
+        command = [options.binary, *words, "--cluster", ",".join(cluster.addresses)]
+        paused = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        deadline = time.monotonic() + 60
+        while not has_begun() and paused.poll() is None and time.monotonic() < deadline:
+            time.sleep(0.002)
+        paused.send_signal(signal.SIGSTOP)
+        try:
+            ok(cluster.call(*words))
+            # A lease lasts for 15 s.
+            time.sleep(22)
+        finally:
+            paused.send_signal(signal.SIGCONT)
+        errors = paused.communicate(timeout=120)[1]
+        expect(paused.returncode in (0, 4), f"exit code {paused.returncode} although the request has published: {errors[-250:]}")
+
+
 if __name__ == "__main__":
     main()
