@@ -427,3 +427,30 @@ It exited with 1 at the first try on this commit, on `c5401879` and on 0.2.0. On
 | Spark plug-in | 271315 | 26 | None. 14 were pushed down |
 
 In that difference, case 247, a scalar subquery has two rows, and Tidewater fails for that reason. DuckDB returns no rows, but fails in the same way with its optimiser off.
+
+## 2027-01-02: `f5bdc738`
+
+Every worker had 64 MiB and one core. Three runs shared the machine with other work, so its load was as high as 154, and it never stalled. Each seed ran once.
+In these runs no data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. The longest call took 47 s. **A separate case, of a drain, lost data, and the check was ended early to report it.**
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 271401 | 5 | No | A third of the episodes, once each | 4,215 | 1,351 | 1,397 | 35 | 56.6 | B4, 4.2 |
+| 271402 | 5 | No | The second third | 2,541 | 997 | 848 | 51 | 61.0 | None |
+| 271403 | 5 | No | The last third | 3,013 | 1,085 | 941 | 33 | 59.1 | None |
+
+Together they met every episode but `upgrade`.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 271401 | 137 |
+| Both holders of a file were down when a stale replica with a bad page returned. It was listed without a read in place of an intact holder, whose drain then ended. The table could not be read until the drained folder was started again | None: a separate case | New in `5d87ad4d` |
+
+That happened in 4 of 6 runs in which the other holder returned with the same bad page, and in 2 of 4 in which it stayed down. In the first form, it happened in none of 6 runs just before `5d87ad4d`,
+none of 4 on `c5401879`, and none of 6 on 0.2.0.
+
+| Other cases | Result |
+|---|---|
+| The holders are dead, and two unlisted replicas have different bad pages | In 3 runs they mended each other, and a job succeeded |
+| The same, but the holders are up and have lost the file | In 3 runs both replicas were kept, and reads were exact. In a fourth, `table get` was exact, a job failed after 22 s, and the table could be saved anew |
+| The case that first showed bug 233 | It held in 3 runs with two replicas, and in one with three |
