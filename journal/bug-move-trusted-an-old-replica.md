@@ -10,11 +10,11 @@ and the drained worker deleted its replica. The other holder had the same bad pa
 **Fix.** The target reports a move only after a fetch. A fetch reads a replica that is already there, keeps it if every page is intact, and otherwise copies the file.
 The simulator's model of a fetch does the same. No format or message changed.
 
-At first that kept a last replica with a bad page from being listed again, so two such replicas no longer mended each other. The read is now left out if no holder is up.
-
 **What it does not cover.** If the read and the copy both fail with an error that is not taken for damage, as when the target has run out of file descriptors, the move is reported as it was before.
 
-**Test.** `a_drain_does_not_trust_an_old_replica_on_its_target` in `tools/reproductions/saved.py`, and `a_last_replica_is_listed_again_without_a_fetch_if_no_holder_is_up`
-in `crates/control/control/tests/scenarios/tables.rs`.
+**Test.** `a_drain_does_not_trust_an_old_replica_on_its_target` in `tools/reproductions/saved.py`.
 
 **Cost.** A move to a worker that already has the file reads it once from the local disk, throttled like repair. So does a move whose target restarts before the move is committed.
+
+An unlisted replica with a bad page is no longer listed again while every holder is down, so two of them with different bad pages no longer mend each other. Both are kept, and clients
+read them, but jobs cannot. Leaving the read out when no holder is up was tried and undone: a corrupt replica then took the place of an intact holder, whose drain ended while it was down.

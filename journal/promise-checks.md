@@ -454,3 +454,5 @@ none of 4 on `c5401879`, and none of 6 on 0.2.0.
 | The holders are dead, and two unlisted replicas have different bad pages | In 3 runs they mended each other, and a job succeeded |
 | The same, but the holders are up and have lost the file | In 3 runs both replicas were kept, and reads were exact. In a fourth, `table get` was exact, a job failed after 22 s, and the table could be saved anew |
 | The case that first showed bug 233 | It held in 3 runs with two replicas, and in one with three |
+
+`5d87ad4d` [was then undone](bug-move-trusted-an-old-replica.md).

@@ -65,7 +65,7 @@ pub(crate) struct ReplicaReconciler {
     /// Some of the files that the catalog counts as held here, and that have yet to be fetched. The first of each table
     /// comes before all others, so that a report of limited size leaves out no table.
     absent: Vec<FileId>,
-    /// The files that are being moved here, and whose fetch has succeeded or has no source.
+    /// The files that are being moved here, and whose fetch has succeeded.
     fetched: BTreeSet<FileId>,
     verifier: SurplusVerifier,
     reported_missing: Vec<FileId>,
@@ -270,10 +270,7 @@ impl ReplicaReconciler {
             if let Some(local) = self.files.get_mut(&file.id) {
                 (local.is_listed, local.is_drained) = (true, is_draining);
                 if !local.needs_fetch() {
-                    if is_target(cx, file.id) && sources(cx, file, down) == 0 {
-                        // Nothing could repair a bad page, and the last replica's other pages are needed.
-                        self.fetched.insert(file.id);
-                    } else if self.is_unverified(cx, file.id) && urgent.len() < MAX_QUEUED_FETCHES {
+                    if self.is_unverified(cx, file.id) && urgent.len() < MAX_QUEUED_FETCHES {
                         urgent.push(at);
                     }
                     continue;

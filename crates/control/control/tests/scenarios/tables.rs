@@ -300,22 +300,6 @@ fn an_unlisted_last_replica_is_listed_again_and_copied() {
     assert!(listed.contains(&cluster.id(holders[0])), "{listed:?}");
 }
 
-/// A fetch would find a bad page, and could not mend it.
-#[test]
-fn a_last_replica_is_listed_again_without_a_fetch_if_no_holder_is_up() {
-    let mut cluster = TestCluster::new(7);
-    let table = cluster.put("scans", 1);
-    let holders: Vec<_> = table.files[0].holders.iter().map(|&id| cluster.index_of(id)).collect();
-    holders.iter().for_each(|&index| cluster.crash(index));
-    cluster.run_for(10 * SECOND);
-    cluster.fetch_delay = 600 * SECOND;
-    cluster.machines[holders[0]].disk.log = None;
-    cluster.restart(holders[0]);
-    cluster.run_for(30 * SECOND);
-    let listed = cluster.open("scans").unwrap().1.files.remove(0).holders;
-    assert!(listed.contains(&cluster.id(holders[0])), "{listed:?}");
-}
-
 /// Replaces one holder of a new table's only file while it is down, and damages all the listed replicas unnoticed.
 /// Returns the table, and the former holder, which is still down.
 fn corrupt_all_but_a_surplus_replica(cluster: &mut TestCluster) -> (TableManifest, usize) {
