@@ -430,16 +430,19 @@ In that difference, case 247, a scalar subquery has two rows, and Tidewater fail
 
 ## 2027-01-02: `f5bdc738`
 
-Every worker had 64 MiB and one core. Three runs shared the machine with other work, so its load was as high as 154, and it never stalled. Each seed ran once.
-In these runs no data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. The longest call took 47 s. **A separate case, of a drain, lost data, and the check was ended early to report it.**
+Every worker had 64 MiB and one core. Up to three runs shared the machine with other work, so its load was as high as 199, and it never stalled. Each seed ran once.
+In these runs no data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. The longest call took 53 s. **A separate case, of a drain, lost data.**
 
 | Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
 |---|---|---|---|---|---|---|---|---|---|
 | 271401 | 5 | No | A third of the episodes, once each | 4,215 | 1,351 | 1,397 | 35 | 56.6 | B4, 4.2 |
 | 271402 | 5 | No | The second third | 2,541 | 997 | 848 | 51 | 61.0 | None |
 | 271403 | 5 | No | The last third | 3,013 | 1,085 | 941 | 33 | 59.1 | None |
+| 271404 | 3 | Yes | `--seconds 240` | 2,665 | 963 | 946 | 45 | 63.2 | None |
+| 271405 | 15 | Yes | `--seconds 240` | 3,381 | 1,132 | 1,110 | 42 | 53.0 | None |
+| 271406 | 5 | No | `--old` with `bdc434ae`, then `storm` | 3,392 | 1,113 | 1,277 | 44 | 55.7 | None |
 
-Together they met every episode but `upgrade`.
+The first three seeds together met every episode but `upgrade`. The timed runs did not meet every episode.
 
 | What was broken | Seeds | Bug |
 |---|---|---|
@@ -455,4 +458,35 @@ none of 4 on `c5401879`, and none of 6 on 0.2.0.
 | The same, but the holders are up and have lost the file | In 3 runs both replicas were kept, and reads were exact. In a fourth, `table get` was exact, a job failed after 22 s, and the table could be saved anew |
 | The case that first showed bug 233 | It held in 3 runs with two replicas, and in one with three |
 
+**The run of the audit's own reproductions ended early.** 101 of their 145 cases held, and the other 44 have no verdict.
+
 `5d87ad4d` [was then undone](bug-move-trusted-an-old-replica.md).
+
+## 2027-01-02: `b56715db`, with `5d87ad4d` undone
+
+Every worker had 64 MiB and one core. Up to three runs shared the machine with other work, so its load was as high as 113, and it never stalled. Each seed ran once.
+No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. The longest call took 42 s. **No bug is new.**
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 271501 | 5 | No | A third of the episodes, once each | 5,395 | 1,789 | 1,851 | 36 | 54.9 | B4, 4.2 |
+| 271502 | 5 | No | The second third | 4,116 | 1,496 | 1,474 | 90 | 59.9 | None |
+| 271503 | 5 | No | The last third | 3,212 | 1,087 | 1,068 | 32 | 56.4 | None |
+| 271504 | 3 | Yes | `--seconds 180` | 2,609 | 949 | 794 | 37 | 57.7 | None |
+| 271505 | 15 | Yes | `--seconds 180` | 845 | 298 | 275 | 69 | 49.4 | None |
+| 271506 | 5 | No | `--old` with `bdc434ae`, then `storm` | 3,542 | 1,239 | 1,343 | 52 | 53.3 | None |
+
+The first three seeds together met every episode but `upgrade`, whose stand-in release was not built. The timed runs did not meet every episode.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 271501 | 137 |
+
+| Other cases | Result |
+|---|---|
+| The drain that lost data on `f5bdc738` | It held in 4 of 4 runs in each of its two forms. The drain never ended while the intact holder was down |
+| The holders are up and have lost the file, and two unlisted replicas have different bad pages | In one run both replicas were kept, and a read was exact. As on `f5bdc738`, neither was listed again, and a job had not ended when the case stopped waiting after 10 s |
+| The case that first showed bug 233 | It held in one run with two replicas |
+
+**The audit's own reproductions ran unchanged, each once.** Of their 145 cases, for 134 bugs, 144 held and none failed to be set up. The other showed bug 137. The Rust tests in the audit's patches were not run.
+Neither were the fuzzers, `--plant`, or the cases of bugs 234 and 235, which are still open.
