@@ -33,3 +33,9 @@ The spare pages have no test of their own.
 **Cost.** Such an executor has about twice as many mappings, spends the time to split them once, and takes up to twice as many faults for its code. The
 cases took no longer, within the noise of a busy machine. An executor of a worker of 64 MiB without TLS is unchanged until it meets such a query.
 An executor then has about 5,100 mappings. On one machine with 32 workers of 48 MiB, the first query took 1.4 s, and not 1.0 s.
+
+## An encrypted leader in a flood
+
+`a_flooded_leader_finishes_its_jobs_within_its_cap` failed once on a busy machine, at 64.7 MiB of 64. In twelve more runs the leader took 60.9 to 62.6 MiB, so the margin was too small.
+Under a cap of 2 GiB, an encrypted worker and its executors now both map their code in pieces of 32 KiB. Twelve runs then took 55.7 to 59.8 MiB, in an incremental build, which has about
+1 MiB less resident code. What made that one run 2 MiB higher than the others was not traced. Such a worker takes more page faults, and starts a little later. That was not measured.

@@ -121,7 +121,8 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                 process::limit_private_memory(job.allocation_limit(limit).0)
                     .expect("a soft limit can be changed");
                 let has_much_code = memory.must_unmap_code && job.program_text() > MUCH_PROGRAM_TEXT;
-                if has_much_code || memory.task < SMALL_TASK {
+                let expects_floods = memory.usual_task() < memory.task;
+                if has_much_code || memory.task < SMALL_TASK || expects_floods {
                     process::halve_fault_around();
                 }
                 if has_much_code && is_new_plan {
