@@ -38,4 +38,6 @@ An executor then has about 5,100 mappings. On one machine with 32 workers of 48 
 
 `a_flooded_leader_finishes_its_jobs_within_its_cap` failed once on a busy machine, at 64.7 MiB of 64. In twelve more runs the leader took 60.9 to 62.6 MiB, so the margin was too small.
 Under a cap of 2 GiB, an encrypted worker and its executors now both map their code in pieces of 32 KiB. Twelve runs then took 55.7 to 59.8 MiB, in an incremental build, which has about
-1 MiB less resident code. What made that one run 2 MiB higher than the others was not traced. Such a worker takes more page faults, and starts a little later. That was not measured.
+1 MiB less resident code. What made that one run 2 MiB higher than the others was not traced. Such a worker has about 5,100 mappings, and not 2,600. It takes more page faults, which were not counted.
+[On a busy machine](promise-checks.md), one worker of 64 MiB was ready after a restart in 32 ms, and not 19 ms, and its very first query took 0.19 s, and not 0.15 s. With 64 of them on that machine,
+a restart of all took 1.5 s, and not 1.1 s. A paused process that holds the lock for splitting now delays a worker's start by about 0.2 s, and not 0.1 s.

@@ -490,3 +490,35 @@ The first three seeds together met every episode but `upgrade`, whose stand-in r
 
 **The audit's own reproductions ran unchanged, each once.** Of their 145 cases, for 134 bugs, 144 held and none failed to be set up. The other showed bug 137. The Rust tests in the audit's patches were not run.
 Neither were the fuzzers, `--plant`, or the cases of bugs 234 and 235, which are still open.
+
+## 2027-01-02: `9273dcb0`, with an encrypted worker's code in pieces of 32 KiB
+
+That commit changes only workers with TLS and a cap under 2 GiB, so only the runs with TLS were repeated. Every worker had 64 MiB and one core. Both runs shared the machine with other work,
+so its load was as high as 60, and it never stalled. Each seed ran once. No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. The longest call took 39 s. **No bug is new.**
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 271601 | 3 | Yes | `--seconds 180` | 3,840 | 1,446 | 1,318 | 18 | 48.9 | None |
+| 271602 | 15 | Yes | `--seconds 180` | 1,759 | 724 | 584 | 83 | 44.7 | None |
+
+The runs met 12 different episodes. **None of them was a flood**, so these peaks do not show what the commit saves.
+
+The builds before and after the commit took turns in the cases below, under a load of 30 to 66. A start lasts until every worker answers `/readyz` with 200, and a restart follows a SIGKILL of all.
+The figures are medians in seconds, with ranges. Every answer was exact.
+
+| Encrypted workers | Case | Runs of each | Before | After |
+|---|---|---|---|---|
+| 1 | First start, without the wait of 5 s before founding | 9 | 0.032 (0.028 to 0.036) | 0.041 (0.037 to 0.047) |
+| 1 | First query | 9 | 0.147 (0.116 to 0.176) | 0.185 (0.160 to 0.209) |
+| 1 | Restart | 9 | 0.019 (0.015 to 0.024) | 0.032 (0.024 to 0.037) |
+| 1 | Restart, while another process holds the lock for splitting | 5 | 0.120 (0.120 to 0.126) | 0.233 (0.226 to 0.236) |
+| 1 | First query, while that lock is held | 5 | 0.222 (0.212 to 0.249) | 0.364 (0.351 to 0.377) |
+| 64 | First start, with that wait | 6 | 6.27 (6.16 to 6.31) | 6.55 (6.33 to 6.94) |
+| 64 | Restart | 6 | 1.06 (0.93 to 1.27) | 1.52 (1.45 to 2.34) |
+| 64 | Restart, while that lock is held | 2 | 1.07 (0.88 to 1.27) | 1.93 (1.77 to 2.08) |
+| 64 | The rollup of 6.4 million scans, as the first job after a restart | 3 | 0.78 (0.69 to 0.80) | 0.98 (0.95 to 1.03) |
+
+Six times, a worker was paused in the new split while it held the lock. Each time, another started in 0.29 s, answered exactly, and restarted. The first three paused workers were not ready
+0.5 s after they were continued, and were not asked again. The other three were awaited, and were ready after 0.8 s. The one whose log was read had held an election.
+
+Not run: the test of a flooded leader, the audit's reproductions, the fuzzers, `--plant`, an upgrade, and workers without TLS.
