@@ -55,3 +55,5 @@ The scenario of `jobs_end_while_one_minority_after_another_fails` was run on 17,
 Seeds 41,000,000 to 41,249,999 ran at `438b9e24`, and one of the 250,000 failed. In seed 41236674, two workers returned and
 [deleted the last intact replicas of a file](bug-surplus-replica-was-the-last-intact.md), whose three listed replicas had been damaged unnoticed.
 The fault was the system's, and the checker is unchanged. With the fix, that seed passes, and so do seeds 42,000,000 to 42,029,999.
+
+Seeds 43,000,000 to 43,249,999 then all passed at `70ec5644`. Seeds 47,000,000 to 47,149,999 all passed at `b56715db`, which has the last change to the control plane.
