@@ -156,8 +156,8 @@ pub fn after_binding(expr: &mut ast::Expr) -> Result<()> {
             *expr = call_of("div", [&**left, &**right])
         }
         // DataFusion would check the operand's type by its own rules, before any implicit cast is added.
+        // It would also negate an interval by its text, which changes only the first field.
         ast::Expr::UnaryOp { op, expr: operand } => match (op, &**operand) {
-            (ast::UnaryOperator::Minus, ast::Expr::Interval(_)) => {}
             (ast::UnaryOperator::Minus, ast::Expr::Value(value))
                 if matches!(value.value, ast::Value::Number(..)) => {}
             (ast::UnaryOperator::Minus, operand) => *expr = call_of("negative", [operand]),
