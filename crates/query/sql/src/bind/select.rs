@@ -136,6 +136,7 @@ impl<'a> SelectBinder<'a> {
 
     /// Binds an entry of GROUP BY or ORDER BY, where a bare number is a position in the select list.
     fn entry(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+        let expr = without_parentheses(expr);
         let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = expr else {
             return self.with_aliases().bind(expr);
         };
@@ -147,7 +148,7 @@ impl<'a> SelectBinder<'a> {
 
     /// The position of the item that an entry refers to by its name or its number. `key` is the bound entry.
     fn item_named_by(&self, entry: &ast::Expr, key: &ast::Expr) -> Option<usize> {
-        let position = match entry {
+        let position = match without_parentheses(entry) {
             ast::Expr::Identifier(name) => self.with_aliases().alias(&name.value)?.0,
             ast::Expr::Value(number) => number.to_string().parse::<usize>().ok()?.checked_sub(1)?,
             _ => return None,
@@ -228,7 +229,7 @@ impl<'a> SelectBinder<'a> {
 
     /// As a whole entry of ORDER BY or DISTINCT ON, the name of a result wins over that of a column.
     fn sort_key(&self, expr: &ast::Expr) -> Result<ast::Expr> {
-        match expr {
+        match without_parentheses(expr) {
             ast::Expr::Identifier(name) if let Some((_, item)) = self.with_aliases().alias(&name.value) => {
                 Ok(item.expr.clone())
             }
@@ -262,6 +263,13 @@ impl<'a> SelectBinder<'a> {
         });
         Ok(())
     }
+}
+
+fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
 }
 
 /// Whether GROUP BY ALL groups by this item: it reads a column, and has no aggregate or window function.
