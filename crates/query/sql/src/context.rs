@@ -25,7 +25,7 @@ use tidewater_aggregate::AggregateFunctionRef;
 
 use tidewater_expr::{JobQuery, functions};
 
-use crate::deferred::DeferredFunctions;
+use crate::deferred::{DeferredFunctions, Role};
 use crate::names::with_id;
 use crate::statement::TableInfo;
 use crate::time_zone::instant;
@@ -161,12 +161,12 @@ impl Context {
     }
 
     /// Plans an operation over `operands` placeholder columns, and returns the name of its deferred function.
-    pub fn defer(&self, operation: ast::Expr, operands: usize) -> Result<String> {
+    pub fn defer(&self, operation: ast::Expr, operands: usize, role: Role) -> Result<String> {
         let placeholders =
             (0..operands).map(|position| Field::new(position.to_string(), DataType::Null, true));
         let schema = DFSchema::try_from(Schema::new(Vec::from_iter(placeholders)))?;
         let template = self.planner().sql_to_expr(operation, &schema, &mut PlannerContext::new())?;
-        Ok(self.deferred.borrow_mut().intern(template.unalias_nested().data).into())
+        Ok(self.deferred.borrow_mut().intern(template.unalias_nested().data, role).into())
     }
 
     pub fn is_deferred(&self, function: &str) -> bool {

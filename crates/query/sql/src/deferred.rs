@@ -24,18 +24,27 @@ use datafusion_expr::{
 
 const NAME_PREFIX: char = '#';
 
+/// Equal templates share a function only if they have the same role.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Role {
+    Plain,
+    /// A constant that is an operand of a window function or of a test of a subquery. DataFusion would replace it by an
+    /// equal key of GROUP BY, which is NULL in some grouping sets.
+    Operand,
+}
+
 /// The deferred functions of one statement.
 #[derive(Default)]
 pub struct DeferredFunctions {
     functions: Vec<Arc<ScalarUDF>>,
-    indexes: HashMap<Expr, usize>,
+    indexes: HashMap<(Expr, Role), usize>,
 }
 
 impl DeferredFunctions {
     /// Returns the name of the function for a template. The template's columns are named by their position
     /// among the function's arguments.
-    pub fn intern(&mut self, template: Expr) -> &str {
-        let index = *self.indexes.entry(template).or_insert_with_key(|template| {
+    pub fn intern(&mut self, template: Expr, role: Role) -> &str {
+        let index = *self.indexes.entry((template, role)).or_insert_with_key(|(template, _)| {
             let name = format!("{NAME_PREFIX}{}", self.functions.len());
             let any = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
             let signature = Signature::one_of(any, Volatility::Immutable);

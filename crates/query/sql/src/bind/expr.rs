@@ -10,6 +10,7 @@ use datafusion_sql::sqlparser::ast::{self, Ident, Visit, VisitMut, Visitor, Visi
 use super::rewrite::{self, call_of};
 use super::scope::{Scope, is_same_name, quoted};
 use crate::context::{Context, is_aggregate_name};
+use crate::deferred::Role;
 use crate::parse::{control_flow, count_nodes};
 use crate::typed::MAX_NODES;
 
@@ -20,7 +21,7 @@ pub trait BindSubquery {
 /// An entry of a select list.
 pub struct Item {
     pub name: String,
-    /// The bound expression. A constant has not been deferred yet.
+    /// The bound expression. A constant has not been deferred yet, unless its SELECT has grouping sets.
     pub expr: ast::Expr,
 }
 
@@ -63,6 +64,15 @@ impl<'a> ExprBinder<'a> {
     /// Makes a bound expression ready for DataFusion, which would take a bare number for a position.
     pub fn finish(&self, bound: ast::Expr) -> Result<ast::Expr> {
         if self.is_operand(&bound) { Ok(bound) } else { self.defer(bound) }
+    }
+
+    /// Like [`Self::finish`], but a constant is never taken for a key of GROUP BY.
+    pub fn finish_operand(&self, mut bound: ast::Expr) -> Result<ast::Expr> {
+        if self.is_operand(&bound) {
+            return Ok(bound);
+        }
+        let operands = self.take_operands(&mut bound);
+        Ok(call_of(&self.context.defer(bound, operands.len(), Role::Operand)?, operands))
     }
 
     pub fn value(&self, expr: &ast::Expr) -> Result<ast::Expr> {
@@ -108,7 +118,7 @@ impl<'a> ExprBinder<'a> {
     }
 
     fn deferred_call(&self, template: ast::Expr, operands: Vec<ast::Expr>) -> Result<ast::Expr> {
-        Ok(call_of(&self.context.defer(template, operands.len())?, operands))
+        Ok(call_of(&self.context.defer(template, operands.len(), Role::Plain)?, operands))
     }
 
     /// Replaces the outermost operands within an operation by placeholders, and returns them.
@@ -265,7 +275,7 @@ impl BindingVisitor<'_> {
             ast::Expr::Function(call) => self.finish_call(call)?,
             ast::Expr::InSubquery { expr: left, .. }
             | ast::Expr::AnyOp { left, .. }
-            | ast::Expr::AllOp { left, .. } => update(left, |left| binder.finish(left))?,
+            | ast::Expr::AllOp { left, .. } => update(left, |left| binder.finish_operand(left))?,
             _ => {}
         }
         Ok(node)
@@ -277,6 +287,8 @@ impl BindingVisitor<'_> {
             refuse_aggregates((call.args).clone(), "another aggregate")?;
             refuse_aggregates(call.filter.clone(), "FILTER")?;
         }
+        // The argument of GROUPING must be identified with its key.
+        let finish = if is_aggregate(call) { ExprBinder::finish } else { ExprBinder::finish_operand };
         let mut exprs = Vec::from_iter(call.filter.as_deref_mut());
         exprs.extend(call.within_group.iter_mut().map(|key| &mut key.expr));
         if let Some(ast::WindowType::WindowSpec(window)) = &mut call.over {
@@ -292,7 +304,7 @@ impl BindingVisitor<'_> {
                 _ => None,
             }));
         }
-        exprs.into_iter().try_for_each(|expr| update(expr, |expr| self.binder.finish(expr)))
+        exprs.into_iter().try_for_each(|expr| update(expr, |expr| finish(self.binder, expr)))
     }
 
     fn resolve(&mut self, parts: &[Ident]) -> Result<ast::Expr> {

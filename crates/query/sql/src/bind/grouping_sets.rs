@@ -8,6 +8,13 @@ use tidewater_expr::MAX_GROUPING_SETS;
 type Sets = Vec<Vec<ast::Expr>>;
 type BindKey<'a> = &'a dyn Fn(&ast::Expr) -> Result<ast::Expr>;
 
+pub fn are_used(group_by: &ast::GroupByExpr) -> bool {
+    use ast::Expr::{Cube, GroupingSets, Rollup};
+    let ast::GroupByExpr::Expressions(entries, modifiers) = group_by else { return false };
+    !modifiers.is_empty()
+        || entries.iter().any(|entry| matches!(entry, Cube(_) | GroupingSets(_) | Rollup(_)))
+}
+
 pub fn expand(entries: &[ast::Expr], modifiers: &[GroupByWithModifier], bind: BindKey) -> Result<Sets> {
     let singly = || entries.iter().map(|entry| vec![entry.clone()]).collect();
     match modifiers {

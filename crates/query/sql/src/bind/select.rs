@@ -19,6 +19,7 @@ pub struct SelectBinder<'a> {
     items: Vec<Item>,
     /// The keys of all grouping sets, if the SELECT aggregates.
     keys: Option<Vec<ast::Expr>>,
+    has_grouping_sets: bool,
 }
 
 impl<'a> SelectBinder<'a> {
@@ -26,7 +27,7 @@ impl<'a> SelectBinder<'a> {
     pub fn of_columns(expressions: ExprBinder<'a>) -> Self {
         let items =
             expressions.scope.columns.iter().map(|it| Item { name: it.name.clone(), expr: it.expr.clone() });
-        Self { expressions, items: items.collect(), keys: None }
+        Self { expressions, items: items.collect(), keys: None, has_grouping_sets: false }
     }
 
     pub fn bind(
@@ -35,7 +36,8 @@ impl<'a> SelectBinder<'a> {
         order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         refuse_extensions(select)?;
-        let mut binder = Self { expressions, items: Vec::new(), keys: None };
+        let has_grouping_sets = grouping_sets::are_used(&select.group_by);
+        let mut binder = Self { expressions, items: Vec::new(), keys: None, has_grouping_sets };
         select.projection.iter().try_for_each(|item| binder.add_item(item))?;
         if binder.items.is_empty() {
             return plan_err!("the select list is empty");
@@ -85,7 +87,12 @@ impl<'a> SelectBinder<'a> {
             }
             _ => return not_impl_err!("SELECT {item}"),
         };
-        self.items.push(Item { name, expr: self.with_aliases().bind(expr)? });
+        let mut expr = self.with_aliases().bind(expr)?;
+        // A constant that is a key is NULL in the sets without it, so it must not be copied into other templates.
+        if self.has_grouping_sets {
+            expr = self.expressions.finish(expr)?;
+        }
+        self.items.push(Item { name, expr });
         Ok(())
     }
 
@@ -221,7 +228,7 @@ impl<'a> SelectBinder<'a> {
             for key in
                 window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
             {
-                *key = self.with_aliases().value(key)?;
+                *key = self.expressions.finish_operand(self.with_aliases().bind(key)?)?;
             }
         }
         Ok(())
