@@ -62,7 +62,7 @@ pub(crate) fn compile_as(
     }
 }
 
-/// Wraps an operand in a guard if some of its values would make the operation panic.
+/// Wraps an operand in a guard if some of its values would make the operation panic, or be misread.
 fn guarded(
     operation: &Operation,
     position: usize,
