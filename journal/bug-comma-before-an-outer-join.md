@@ -6,7 +6,7 @@ Found while checking the fixes for 0.2.1.
 
 **Cause.** In the SQL standard and in DuckDB, a comma binds less tightly than JOIN. In Spark they bind alike.
 
-**Fix.** A RIGHT or FULL JOIN after a comma is refused, like other text that the two read differently. Other joins give the same rows either way.
+**Fix.** A RIGHT or FULL JOIN after a comma is refused, like other text that the two read differently. Other joins give the same rows either way, unless they [name a column before the comma](bug-names-across-a-comma.md).
 
 **Test.** `subqueries` in `crates/programs/cli/tests/slt`.
 

@@ -15,6 +15,8 @@ mod rewrite;
 mod scope;
 mod select;
 
+use std::ops::ControlFlow;
+
 use arrow::datatypes::DataType;
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{
@@ -24,7 +26,7 @@ use datafusion_sql::sqlparser::ast::{
 
 use self::expr::{BindSubquery, ExprBinder};
 use self::rewrite::{call_of, number};
-use self::scope::{OutputColumn, Scope, ScopeColumn, quoted};
+use self::scope::{OutputColumn, Scope, ScopeColumn, is_same_name, quoted};
 use self::select::SelectBinder;
 use crate::context::Context;
 use crate::names::UniqueNames;
@@ -156,14 +158,16 @@ impl Binder<'_> {
             );
         }
         for from in &mut select.from {
-            scope.columns.extend(self.joined_tables(from)?.columns);
+            let joined = self.joined_tables(from, &scope)?;
+            scope.columns.extend(joined.columns);
         }
         SelectBinder::bind(self.expressions(&scope), select, order_by)
     }
 
-    fn joined_tables(&self, from: &mut ast::TableWithJoins) -> Result<Scope> {
+    /// `earlier` has the columns of the tables before a comma.
+    fn joined_tables(&self, from: &mut ast::TableWithJoins, earlier: &Scope) -> Result<Scope> {
         let first = self.relation(&mut from.relation)?;
-        from.joins.iter_mut().try_fold(first, |left, join| self.join(left, join))
+        from.joins.iter_mut().try_fold(first, |left, join| self.join(earlier, left, join))
     }
 
     fn relation(&self, factor: &mut TableFactor) -> Result<Scope> {
@@ -183,7 +187,7 @@ impl Binder<'_> {
                 (None, self.clone().query(subquery)?, alias)
             }
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
-                return self.joined_tables(table_with_joins);
+                return self.joined_tables(table_with_joins, &Scope::default());
             }
             other => return not_impl_err!("FROM {other}"),
         };
@@ -203,7 +207,7 @@ impl Binder<'_> {
             .collect())
     }
 
-    fn join(&self, left: Scope, join: &mut ast::Join) -> Result<Scope> {
+    fn join(&self, earlier: &Scope, left: Scope, join: &mut ast::Join) -> Result<Scope> {
         use JoinOperator::*;
         let right = self.relation(&mut join.relation)?;
         let (side, constraint) = match &mut join.join_operator {
@@ -214,6 +218,7 @@ impl Binder<'_> {
             RightSemi(on) | RightAnti(on) => (JoinOutput::OnlyRight, on),
             _ => return not_impl_err!("{}", join.to_string().trim()),
         };
+        refuse_shared_across_comma(earlier, &right, constraint)?;
         let shared = shared_columns(&left, &right, constraint)?;
         let mut both = Scope { columns: [&left.columns[..], &right.columns].concat() };
         let expressions = self.expressions(&both);
@@ -230,7 +235,11 @@ impl Binder<'_> {
             merged.push(ScopeColumn { relation: None, expr, ..left.columns[left_position].clone() });
         }
         if let JoinConstraint::On(condition) = constraint {
-            *condition = expressions.row_condition(condition, "ON")?;
+            // The tables before a comma hide those of an enclosing query, although the join cannot read them.
+            let mut binder: Binder = self.clone();
+            binder.outer.push(earlier);
+            *condition = binder.expressions(&both).row_condition(condition, "ON")?;
+            refuse_reads_across_comma(earlier, condition)?;
         } else if *constraint != JoinConstraint::None {
             let and = |all, next| expressions.defer_operator(&all, ast::BinaryOperator::And, next);
             let first = equalities.first().cloned().unwrap_or(ast::Expr::value(ast::Value::Boolean(true)));
@@ -268,6 +277,37 @@ fn keeps_right_rows(join: &ast::Join) -> bool {
     matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_) | RightSemi(_) | RightAnti(_))
 }
 
+/// Spark would join on such a column, and DuckDB would not.
+fn refuse_shared_across_comma(earlier: &Scope, right: &Scope, constraint: &JoinConstraint) -> Result<()> {
+    let is_shared = |name: &str| match constraint {
+        JoinConstraint::Using(names) => {
+            names.iter().any(|it| unqualified_name(it).is_ok_and(|it| is_same_name(&it.value, name)))
+        }
+        JoinConstraint::Natural => right.visible(None).any(|(_, it)| is_same_name(&it.name, name)),
+        _ => false,
+    };
+    earlier.visible(None).find(|(_, it)| is_shared(&it.name)).map_or(Ok(()), |(_, it)| across_comma(it))
+}
+
+fn refuse_reads_across_comma(earlier: &Scope, condition: &ast::Expr) -> Result<()> {
+    let search = ast::visit_expressions(condition, |node| {
+        earlier
+            .columns
+            .iter()
+            .find(|it| it.expr == *node)
+            .map_or(ControlFlow::Continue(()), ControlFlow::Break)
+    });
+    search.break_value().map_or(Ok(()), across_comma)
+}
+
+fn across_comma(column: &ScopeColumn) -> Result<()> {
+    plan_err!(
+        "\"{}\" is a column of a table before a comma: write CROSS JOIN in its place to join on that column, or else \
+         put the join in parentheses",
+        column.name
+    )
+}
+
 /// Returns the positions on both sides of the columns that USING or NATURAL joins on.
 fn shared_columns(left: &Scope, right: &Scope, constraint: &JoinConstraint) -> Result<Vec<(usize, usize)>> {
     let mut shared = Vec::new();
@@ -281,8 +321,10 @@ fn shared_columns(left: &Scope, right: &Scope, constraint: &JoinConstraint) -> R
             shared.push((position(left)?, position(right)?));
         }
     } else if *constraint == JoinConstraint::Natural {
-        for (left_position, column) in left.visible(None) {
-            shared.extend(right.position(None, &column.name)?.map(|position| (left_position, position)));
+        for (_, column) in left.visible(None) {
+            if let Some(position) = right.position(None, &column.name)? {
+                shared.extend(left.position(None, &column.name)?.map(|own| (own, position)));
+            }
         }
     }
     Ok(shared)
