@@ -464,4 +464,5 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 256 | [A constant key of grouping sets was confused with its value](bug-constant-key-of-grouping-sets.md) |
 | 257 | [A number in a string was read as an interval of months](bug-string-interval-without-a-unit.md) |
 | 258 | [A join looked past the tables before a comma](bug-names-across-a-comma.md) |
+| 259 | [The workers converted a chain of unions in one step](bug-types-of-a-chain-of-unions.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

@@ -101,7 +101,7 @@ fn fold(context: &Context, plan: &LogicalPlan, scope: Scope) -> Result<Option<Fo
             let branches =
                 union_branches(plan).into_iter().map(|branch| fold_rows(context, branch, Scope::Closed));
             let Some(branches) = branches.collect::<Result<Option<_>>>()? else { return Ok(None) };
-            Some(Rows::union(context, branches)?)
+            Some(Rows::union_in_order(context, branches)?)
         }
         _ => return fold_unary(context, plan, scope),
     };
@@ -116,10 +116,14 @@ fn fold_rows(context: &Context, plan: &LogicalPlan, scope: Scope) -> Result<Opti
     }
 }
 
-/// DataFusion plans a chain of `UNION ALL` as nested pairs.
+/// DataFusion plans a chain of `UNION ALL` as nested pairs. One in parentheses on the right has types of its own.
 fn union_branches(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
     match plan {
-        LogicalPlan::Union(union) => union.inputs.iter().flat_map(|input| union_branches(input)).collect(),
+        LogicalPlan::Union(union) => {
+            let mut branches = union_branches(&union.inputs[0]);
+            branches.extend(union.inputs[1..].iter().map(|input| &**input));
+            branches
+        }
         _ => vec![plan],
     }
 }

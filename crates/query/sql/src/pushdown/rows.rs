@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema};
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion_common::{JoinType, Result, ScalarValue};
 use datafusion_expr::utils::split_conjunction_owned;
@@ -14,11 +14,11 @@ use datafusion_expr::{Expr, lit};
 use tidewater_expr::{ColumnDef, JobQuery, JoinKind, MAX_DIMENSIONS, SerializedType};
 use tidewater_types::ByteCount;
 
-use crate::coerce;
 use crate::context::Context;
 use crate::lower::{ExprLowerer, check_size, to_supported_type};
 use crate::names::{UniqueNames, column, display_name};
 use crate::typed::TypedExpr;
+use crate::{coerce, rules};
 
 /// A table whose files are no larger than this can be a dimension even of a smaller table.
 const SMALL_TABLE: ByteCount = ByteCount::mib(1);
@@ -134,7 +134,34 @@ impl Rows {
         Self::new(Source::Table(position), table.schema.fields().iter().map(input).collect(), table.size)
     }
 
-    pub fn union(context: &Context, branches: Vec<Self>) -> Result<Self> {
+    /// Spark converts a chain of unions pair by pair, so a string beside a date loses its time of day before it meets
+    /// a timestamp. The branches so far become a union of their own wherever such a second conversion could matter.
+    pub fn union_in_order(context: &Context, branches: Vec<Self>) -> Result<Self> {
+        // Per column: the common type so far, and whether some branch is converted to it.
+        let mut common = vec![(DataType::Null, false); branches[0].columns.len()];
+        let mut earlier = Vec::new();
+        for branch in branches {
+            let lowerer = branch.lowerer(context);
+            let mut converts_again = false;
+            for ((so_far, is_converted), expr) in common.iter_mut().zip(&branch.columns) {
+                // Whatever cannot be typed is reported by the union.
+                let Ok(own) = lowerer.typed(expr).map(|value| value.nominal) else { continue };
+                let Some(wider) = rules::wider_type(so_far, &own) else { continue };
+                let is_exact = wider.is_integer()
+                    || matches!(wider, DataType::Decimal128(..DECIMAL128_MAX_PRECISION, _));
+                converts_again |= *is_converted && wider != *so_far && !is_exact;
+                *is_converted |= [&*so_far, &own].iter().any(|it| !it.is_null() && **it != wider);
+                *so_far = wider;
+            }
+            if converts_again {
+                earlier = vec![Self::union(context, earlier)?];
+            }
+            earlier.push(branch);
+        }
+        Self::union(context, earlier)
+    }
+
+    fn union(context: &Context, branches: Vec<Self>) -> Result<Self> {
         let lowerers = Vec::from_iter(branches.iter().map(|branch| branch.lowerer(context)));
         let mut names = UniqueNames::default();
         let mut inputs = Vec::new();
