@@ -80,6 +80,7 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
         ParserError::RecursionLimitExceeded => plan_datafusion_err!("the query is nested too deeply"),
     })?;
     let _ = ast::visit_expressions_mut(&mut statements, |expr| {
+        restore_name(expr);
         precedence::regroup(expr);
         precedence::lift_not(expr);
         ControlFlow::<()>::Continue(())
@@ -93,6 +94,26 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
     match statements.len() {
         1 => Ok(statements.remove(0)),
         count => plan_err!("expected one statement, but found {count}"),
+    }
+}
+
+/// Returns the word that the parser has taken for a call without parentheses, such as `current_date`.
+pub fn bare_call(expr: &ast::Expr) -> Option<&ast::Ident> {
+    match expr {
+        ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::None, .. }) => {
+            name.0.first()?.as_ident()
+        }
+        _ => None,
+    }
+}
+
+/// Only the clock's functions exist. Other such words, like `user`, can only be names.
+fn restore_name(expr: &mut ast::Expr) {
+    let clock = ["current_date", "current_time", "current_timestamp"];
+    if let Some(word) = bare_call(expr)
+        && !clock.iter().any(|name| word.value.eq_ignore_ascii_case(name))
+    {
+        *expr = ast::Expr::Identifier(word.clone());
     }
 }
 

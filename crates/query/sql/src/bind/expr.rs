@@ -11,7 +11,7 @@ use super::rewrite::{self, call_of};
 use super::scope::{Scope, is_same_name, quoted};
 use crate::context::{Context, is_aggregate_name};
 use crate::deferred::Role;
-use crate::parse::{control_flow, count_nodes};
+use crate::parse::{bare_call, control_flow, count_nodes};
 use crate::typed::MAX_NODES;
 
 pub trait BindSubquery {
@@ -110,6 +110,12 @@ impl<'a> ExprBinder<'a> {
 
     pub fn alias(&self, name: &str) -> Option<(usize, &'a Item)> {
         self.aliases.iter().enumerate().find(|(_, item)| is_same_name(&item.name, name))
+    }
+
+    /// An ambiguous name counts too.
+    fn has_column(&self, name: &Ident) -> bool {
+        let parts = std::slice::from_ref(name);
+        !matches!(self.scope.find(parts), Ok(None)) || !matches!(self.outer_column(parts), Ok(None))
     }
 
     fn outer_column(&self, parts: &[Ident]) -> Result<Option<&'a ast::Expr>> {
@@ -234,6 +240,11 @@ impl VisitorMut for BindingVisitor<'_> {
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
         if self.subquery_depth > 0 {
             return ControlFlow::Continue(());
+        }
+        if let Some(name) = bare_call(expr)
+            && self.binder.has_column(name)
+        {
+            *expr = ast::Expr::Identifier(name.clone());
         }
         if let ast::Expr::Function(call) = expr {
             control_flow(super::calls::check(call))?;
