@@ -31,6 +31,9 @@ pub enum Role {
     /// A constant that is an operand of a window function or of a test of a subquery. DataFusion would replace it by an
     /// equal key of GROUP BY, which is NULL in some grouping sets.
     Operand,
+    /// The identity, around the test of a subquery that has this number. DataFusion calls each such test `IN` or `EXISTS`,
+    /// and refuses two aggregates, keys or windows of one name.
+    Test(usize),
 }
 
 /// The deferred functions of one statement.

@@ -15,6 +15,7 @@ mod rewrite;
 mod scope;
 mod select;
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
@@ -29,14 +30,33 @@ use self::rewrite::{call_of, number};
 use self::scope::{OutputColumn, Scope, ScopeColumn, is_same_name, quoted};
 use self::select::SelectBinder;
 use crate::context::Context;
+use crate::deferred::Role;
 use crate::names::UniqueNames;
-use crate::parse::{refers_to_cte, refuse, unqualified_name};
+use crate::parse::{control_flow, refers_to_cte, refuse, unqualified_name};
 
 /// Binds a query in place, and returns the names of its result's columns.
 pub fn bind(context: &Context, query: &mut ast::Query) -> Result<Vec<String>> {
     let columns = Binder { context, ctes: Vec::new(), outer: Vec::new() }.query(query)?;
+    name_tests(context, query)?;
     let mut names = UniqueNames::default();
     Ok(columns.iter().map(|column| names.claim(&column.name)).collect())
+}
+
+/// Wraps each test of a subquery in a deferred function, which it shares only with its copies.
+fn name_tests(context: &Context, query: &mut ast::Query) -> Result<()> {
+    use ast::Expr::{AllOp, AnyOp, Exists, Identifier, InSubquery};
+    let mut numbers = HashMap::new();
+    let visit = ast::visit_expressions_mut(query, |node| {
+        if !matches!(node, InSubquery { .. } | Exists { .. } | AnyOp { .. } | AllOp { .. }) {
+            return ControlFlow::Continue(());
+        }
+        let next = numbers.len();
+        let role = Role::Test(*numbers.entry(node.clone()).or_insert(next));
+        control_flow(
+            context.defer(Identifier(quoted("0")), 1, role).map(|name| *node = call_of(&name, [&*node])),
+        )
+    });
+    visit.break_value().map_or(Ok(()), Err)
 }
 
 /// Binds one query. A nested query gets a copy.
