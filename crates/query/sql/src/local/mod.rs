@@ -32,8 +32,9 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::prelude::SessionConfig;
+use datafusion_common::tree_node::Transformed;
 use datafusion_common::{DataFusionError, Result};
-use datafusion_expr::LogicalPlan;
+use datafusion_expr::{LogicalPlan, LogicalPlanBuilder};
 use futures::StreamExt;
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::is_failure_to_compute;
@@ -42,6 +43,7 @@ use tokio::runtime::{Builder, Runtime};
 
 pub use self::input::{Batches, InputId, LocalInputs};
 use self::input::{InputsExtension, MIN_INPUT_PER_THREAD, UnknownInputs};
+use self::resolve::ALL_ROWS;
 pub(crate) use self::resolve::Resolver;
 use self::sort_pool::SortPool;
 
@@ -169,7 +171,7 @@ impl LocalPlan {
     /// Whether DataFusion finds a join for each of its subqueries.
     fn can_be_planned(&self) -> Result<bool> {
         let session = session(Arc::new(UnknownInputs), ByteCount(0), 1)?;
-        Ok(futures::executor::block_on(session.create_physical_plan(&self.plan)).is_ok())
+        Ok(futures::executor::block_on(create_physical_plan(&session, &self.plan)).is_ok())
     }
 
     fn physical_plan(
@@ -182,7 +184,7 @@ impl LocalPlan {
         if self.loop_depth > 0 {
             plan = nested_loop::bind(plan, &Arc::new(state.clone()))?;
         }
-        runtime.block_on(state.create_physical_plan(&plan))
+        runtime.block_on(create_physical_plan(state, &plan))
     }
 
     /// Returns the position and the needed columns of the table that each scan reads.
@@ -227,6 +229,27 @@ impl LocalPlan {
             state = SessionStateBuilder::new_from_existing(state).with_runtime_env(environment).build();
         }
         Ok((runtime, state, plan))
+    }
+}
+
+/// DataFusion sorts each branch of a union by itself. It then rejects its own plan if it cannot prove that their orders agree,
+/// as when a key is constant in one branch and repeated in another. It moves no sort below a limit.
+async fn create_physical_plan(session: &SessionState, plan: &LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
+    let error = match session.create_physical_plan(plan).await {
+        Ok(physical) => return Ok(physical),
+        Err(error) => error,
+    };
+    let limited = plan.clone().transform_up_with_subqueries(|node| match node {
+        LogicalPlan::Union(_) => {
+            LogicalPlanBuilder::new(node).limit(0, Some(ALL_ROWS))?.build().map(Transformed::yes)
+        }
+        _ => Ok(Transformed::no(node)),
+    });
+    match limited {
+        Ok(limited) if limited.transformed => {
+            session.create_physical_plan(&limited.data).await.or(Err(error))
+        }
+        _ => Err(error),
     }
 }
 

@@ -24,7 +24,7 @@ use datafusion_expr::{
 use futures::StreamExt;
 use tokio::runtime::Builder;
 
-use super::THREAD_STACK_BYTES;
+use super::{THREAD_STACK_BYTES, create_physical_plan};
 
 /// What is computed from a subquery's rows.
 #[derive(Clone, Debug, PartialEq)]
@@ -150,7 +150,7 @@ impl NestedLoop {
             _ => Transformed::no(node),
         };
         let plan = bind(rewrite_expressions(self.plan.clone(), constant_for)?, session)?;
-        let mut batches = execute_stream(session.create_physical_plan(&plan).await?, session.task_ctx())?;
+        let mut batches = execute_stream(create_physical_plan(session, &plan).await?, session.task_ctx())?;
         while let Some(batch) = batches.next().await.transpose()? {
             if batch.num_rows() > 0 && visit(batch)?.is_break() {
                 break;

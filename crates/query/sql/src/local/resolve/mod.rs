@@ -44,7 +44,7 @@ use crate::{coerce, rules};
 /// A query may run at most this many jobs. Each use of a CTE counts, unless it makes the same job.
 const MAX_JOBS: usize = 64;
 /// DataFusion drops a sort whose order no operator asks for, unless it has a limit. No sort reaches this one.
-const ALL_ROWS: usize = 1 << 48;
+pub(super) const ALL_ROWS: usize = 1 << 48;
 
 pub struct Resolver<'a> {
     context: &'a Context,
