@@ -29,7 +29,7 @@ const NAME_PREFIX: char = '#';
 pub enum Role {
     Plain,
     /// A constant that is an operand of a window function or of a test of a subquery. DataFusion would replace it by an
-    /// equal key of GROUP BY, which is NULL in some grouping sets.
+    /// equal key of GROUP BY, which is NULL in some grouping sets. It is also the role of an identity that hides an operand.
     Operand,
     /// The identity, around the test of a subquery that has this number. DataFusion calls each such test `IN` or `EXISTS`,
     /// and refuses two aggregates, keys or windows of one name.

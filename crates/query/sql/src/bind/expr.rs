@@ -37,6 +37,7 @@ pub struct ExprBinder<'a> {
     pub keys: Option<&'a [ast::Expr]>,
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
+    pub has_grouping_sets: bool,
 }
 
 impl<'a> ExprBinder<'a> {
@@ -46,7 +47,16 @@ impl<'a> ExprBinder<'a> {
         outer: &'a [&'a Scope],
         subqueries: &'a dyn BindSubquery,
     ) -> Self {
-        Self { context, scope, outer, subqueries, aliases: &[], keys: None, prefers_outer: false }
+        Self {
+            context,
+            scope,
+            outer,
+            subqueries,
+            aliases: &[],
+            keys: None,
+            prefers_outer: false,
+            has_grouping_sets: false,
+        }
     }
 
     /// Binds an expression, but leaves a constant as it is, so that it can still become part of a template.
@@ -110,6 +120,15 @@ impl<'a> ExprBinder<'a> {
 
     pub fn alias(&self, name: &str) -> Option<(usize, &'a Item)> {
         self.aliases.iter().enumerate().find(|(_, item)| is_same_name(&item.name, name))
+    }
+
+    /// Keeps an operation that the user did not write from matching a key, which is NULL in some grouping sets.
+    fn enclose(&self, operand: ast::Expr) -> Result<ast::Expr> {
+        if !self.has_grouping_sets {
+            return Ok(operand);
+        }
+        let identity = self.context.defer(ast::Expr::Identifier(quoted("0")), 1, Role::Operand)?;
+        Ok(call_of(&identity, [operand]))
     }
 
     /// An ambiguous name counts too.
@@ -250,7 +269,10 @@ impl VisitorMut for BindingVisitor<'_> {
             control_flow(super::calls::check(call))?;
         }
         self.aggregate_depth += usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
-        control_flow(super::macros::expand(expr).and_then(|()| rewrite::before_binding(expr)))
+        let enclose = |operand| self.binder.enclose(operand);
+        control_flow(
+            super::macros::expand(expr, &enclose).and_then(|()| rewrite::before_binding(expr, &enclose)),
+        )
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {

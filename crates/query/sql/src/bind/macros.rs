@@ -10,7 +10,7 @@ use datafusion_sql::sqlparser::ast::{self, FunctionArguments};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::Parser;
 
-use super::rewrite::plain_arguments;
+use super::rewrite::{Enclose, plain_arguments};
 
 /// A function's names, its number of arguments, and its definition.
 type Macro = (&'static [&'static str], usize, &'static str);
@@ -105,7 +105,8 @@ const TAKE_A_UNIT: [&str; 7] =
     ["date_add", "dateadd", "timestampadd", "date_diff", "datediff", "timestampdiff", "timediff"];
 
 /// Replaces a call of one of these functions by its definition. That may itself be such a call.
-pub fn expand(expr: &mut ast::Expr) -> Result<()> {
+/// If the definition has intermediate results, each argument passes through `enclose`.
+pub fn expand(expr: &mut ast::Expr, enclose: Enclose) -> Result<()> {
     let Some((mut name, mut arguments)) = plain_call(expr) else { return Ok(()) };
     if let [ast::Expr::Identifier(unit), _, _] = &arguments[..]
         && TAKE_A_UNIT.contains(&name.as_str())
@@ -127,6 +128,14 @@ pub fn expand(expr: &mut ast::Expr) -> Result<()> {
     let parsed =
         Parser::new(&GenericDialect).try_with_sql(definition).and_then(|mut parser| parser.parse_expr());
     *expr = parsed.expect("each definition is valid SQL");
+    let mut operations = 0;
+    let _ = ast::visit_expressions(expr, |node| {
+        operations += usize::from(!matches!(node, ast::Expr::Value(_)));
+        ControlFlow::<()>::Continue(())
+    });
+    if operations > 1 {
+        arguments = arguments.into_iter().map(enclose).collect::<Result<_>>()?;
+    }
     let _ = ast::visit_expressions_mut(expr, |node| {
         if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(number), .. }) = node {
             let position = number[1..].parse::<usize>().expect("a definition numbers its arguments") - 1;
@@ -134,7 +143,7 @@ pub fn expand(expr: &mut ast::Expr) -> Result<()> {
         }
         ControlFlow::<()>::Continue(())
     });
-    expand(expr)
+    expand(expr, enclose)
 }
 
 /// Returns the name and the arguments of a call that may be of a macro, and has no clause such as OVER or FILTER.

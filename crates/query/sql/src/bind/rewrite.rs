@@ -13,8 +13,11 @@ use crate::context::is_percentile_name;
 const AMBIGUOUS_TRIM: &str = "Spark and DuckDB take the two arguments of trim, ltrim and rtrim in opposite orders: \
                               write TRIM(BOTH 'x' FROM s), or LEADING or TRAILING in place of BOTH";
 
+/// Prepares an operand for an operation that the user did not write.
+pub type Enclose<'a> = &'a dyn Fn(ast::Expr) -> Result<ast::Expr>;
+
 /// Checks and rewrites a node before its children are bound, while it is still as the user wrote it.
-pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
+pub fn before_binding(expr: &mut ast::Expr, enclose: Enclose) -> Result<()> {
     if let ast::Expr::Function(ast::Function { over: Some(ast::WindowType::WindowSpec(window)), .. }) = expr {
         quote_offsets(window);
     }
@@ -26,7 +29,8 @@ pub fn before_binding(expr: &mut ast::Expr) -> Result<()> {
             if let ast::Expr::Tuple(fields) = &**row
                 && !list.is_empty() =>
         {
-            let equalities = list.iter().map(|candidate| rows_are_equal(fields, candidate));
+            let fields = fields.iter().cloned().map(enclose).collect::<Result<Vec<_>>>()?;
+            let equalities = list.iter().map(|candidate| rows_are_equal(&fields, candidate));
             let is_in = combine(&equalities.collect::<Result<Vec<_>>>()?, &ast::BinaryOperator::Or);
             *expr = if *negated { call_of("not", [is_in]) } else { is_in };
             Ok(())

@@ -19,7 +19,6 @@ pub struct SelectBinder<'a> {
     items: Vec<Item>,
     /// The keys of all grouping sets, if the SELECT aggregates.
     keys: Option<Vec<ast::Expr>>,
-    has_grouping_sets: bool,
 }
 
 impl<'a> SelectBinder<'a> {
@@ -27,17 +26,17 @@ impl<'a> SelectBinder<'a> {
     pub fn of_columns(expressions: ExprBinder<'a>) -> Self {
         let items =
             expressions.scope.columns.iter().map(|it| Item { name: it.name.clone(), expr: it.expr.clone() });
-        Self { expressions, items: items.collect(), keys: None, has_grouping_sets: false }
+        Self { expressions, items: items.collect(), keys: None }
     }
 
     pub fn bind(
-        expressions: ExprBinder<'a>,
+        mut expressions: ExprBinder<'a>,
         select: &mut ast::Select,
         order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         refuse_extensions(select)?;
-        let has_grouping_sets = grouping_sets::are_used(&select.group_by);
-        let mut binder = Self { expressions, items: Vec::new(), keys: None, has_grouping_sets };
+        expressions.has_grouping_sets = grouping_sets::are_used(&select.group_by);
+        let mut binder = Self { expressions, items: Vec::new(), keys: None };
         select.projection.iter().try_for_each(|item| binder.add_item(item))?;
         if binder.items.is_empty() {
             return plan_err!("the select list is empty");
@@ -89,7 +88,7 @@ impl<'a> SelectBinder<'a> {
         };
         let mut expr = self.with_aliases().bind(expr)?;
         // A constant that is a key is NULL in the sets without it, so it must not be copied into other templates.
-        if self.has_grouping_sets {
+        if self.expressions.has_grouping_sets {
             expr = self.expressions.finish(expr)?;
         }
         self.items.push(Item { name, expr });
