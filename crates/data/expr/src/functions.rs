@@ -43,7 +43,7 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
         translate;
     spark_datetime: last_day next_day;
     spark_hash: crc32 sha1 sha2;
-    spark_math: expm1 hex hypot rint width_bucket;
+    spark_math: expm1 hex hypot rint;
     spark_string: soundex;
     @configured from_unixtime now to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos
         to_timestamp_seconds

@@ -19,8 +19,16 @@ use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 
-pub const PUBLIC: [Kernel; 7] =
-    [DIV, INITCAP, REGEXP_EXTRACT, STRFTIME_PATTERN, INTERVAL_OF, WHOLE_UNITS_BETWEEN, BOUNDARIES_BETWEEN];
+pub const PUBLIC: [Kernel; 8] = [
+    WIDTH_BUCKET,
+    DIV,
+    INITCAP,
+    REGEXP_EXTRACT,
+    STRFTIME_PATTERN,
+    INTERVAL_OF,
+    WHOLE_UNITS_BETWEEN,
+    BOUNDARIES_BETWEEN,
+];
 
 pub const DIV: Kernel = Kernel::of_arrays("div", 2, |_| DataType::Int64, numbers::quotient);
 pub const DECIMAL_ADD: Kernel = Kernel::of_decimals("decimal_add", decimal::add);
@@ -38,6 +46,7 @@ pub const IF_POSITIVE: Kernel =
 pub const SATURATE: Kernel = Kernel::of_arrays("saturate", 1, |_| DataType::Int64, numbers::saturate);
 pub const DIVIDE: Kernel = Kernel::of_arrays("divide", 2, |_| DataType::Float64, numbers::divide);
 pub const ROUND_FLOAT: Kernel = Kernel::of_arrays("round_float", 2, |_| DataType::Float64, numbers::round);
+const WIDTH_BUCKET: Kernel = Kernel::of_arrays("width_bucket", 4, |_| DataType::Int64, numbers::width_bucket);
 pub const INTERVAL_LENGTH: Kernel = Kernel::of_arrays(
     "interval_length",
     1,

@@ -1,4 +1,4 @@
-//! Division, powers, rounding, the length of an interval, and the range of the calendar.
+//! Division, powers, rounding, buckets, the length of an interval, and the range of the calendar.
 
 use std::sync::Arc;
 
@@ -93,6 +93,34 @@ fn round_half_up(value: f64, places: i32) -> f64 {
     let rounded = if value.abs() >= unscaled(below + 0.5) { below + 1.0 } else { below };
     // Adding 0 turns -0 into 0.
     unscaled(rounded).copysign(value) + 0.0
+}
+
+/// Takes the value, the two bounds and the number of buckets. It multiplies before it divides, as Spark does, since
+/// a rounded width would put 0.3 in the third of ten buckets from 0 to 1.
+pub fn width_bucket(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let [values, firsts, lasts] =
+        [0, 1, 2].map(|at| as_type::<Float64Type>(&operands[at], &DataType::Float64));
+    let (values, firsts, lasts) = (values?, firsts?, lasts?);
+    let counts = as_type::<Int64Type>(&operands[3], &DataType::Int64)?;
+    let bucket = |value: f64, first: f64, last: f64, count: i64| {
+        if !(1..i64::MAX).contains(&count)
+            || value.is_nan()
+            || first == last
+            || !first.is_finite()
+            || !last.is_finite()
+        {
+            return None;
+        }
+        let [value, first, last] = [value, first, last].map(|it| if first < last { it } else { -it });
+        Some(match value {
+            _ if value < first => 0,
+            _ if value >= last => count + 1,
+            _ => ((count as f64 * (value - first) / (last - first)) as i64).min(count) + 1,
+        })
+    };
+    let rows = values.iter().zip(&firsts).zip(&lasts).zip(&counts);
+    let buckets = rows.map(|(((value, first), last), count)| bucket(value?, first?, last?, count?));
+    Ok(Arc::new(PrimitiveArray::<Int64Type>::from_iter(buckets)))
 }
 
 /// Converts intervals to durations. Arrow compares intervals field by field, which would make a day longer
