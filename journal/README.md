@@ -470,4 +470,5 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 262 | [Some sorts and windows over a union were refused](bug-sorted-union-of-repeated-keys.md) |
 | 263 | [A part of a function's definition was taken for a key](bug-definition-matched-a-key.md) |
 | 315 | [`width_bucket` put a value on an edge in the bucket below](bug-edge-of-a-bucket.md) |
+| 316 | [A name that two results shared meant the first](bug-name-of-two-results.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

@@ -118,8 +118,21 @@ impl<'a> ExprBinder<'a> {
         self.defer(ast::Expr::BinaryOp { left: left.clone().into(), op, right: right.clone().into() })
     }
 
+    /// Finds a result by its name in any case. The exact spelling wins.
     pub fn alias(&self, name: &str) -> Option<(usize, &'a Item)> {
-        self.aliases.iter().enumerate().find(|(_, item)| is_same_name(&item.name, name))
+        let items = || self.aliases.iter().enumerate();
+        let exact = items().find(|(_, item)| item.name == name);
+        exact.or_else(|| items().find(|(_, item)| is_same_name(&item.name, name)))
+    }
+
+    /// Returns the expression of the result that `name` found, unless it could as well mean another.
+    pub fn only_meaning(&self, name: &str, found: &Item) -> Result<ast::Expr> {
+        let is_rival =
+            |it: &&Item| if found.name == name { it.name == name } else { is_same_name(&it.name, name) };
+        if self.aliases.iter().filter(is_rival).any(|it| it.expr != found.expr) {
+            return plan_err!("\"{name}\" could mean several results: rename one, or qualify the column");
+        }
+        Ok(found.expr.clone())
     }
 
     /// Keeps an operation that the user did not write from matching a key, which is NULL in some grouping sets.
@@ -356,7 +369,7 @@ impl BindingVisitor<'_> {
             if self.alias_nodes > MAX_NODES {
                 return plan_err!("an expression is too large once its aliases are written out");
             }
-            return Ok(item.expr.clone());
+            return binder.only_meaning(&name.value, item);
         }
         if let Some(column) = column {
             return Ok(column.clone());

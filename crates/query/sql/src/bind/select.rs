@@ -237,7 +237,7 @@ impl<'a> SelectBinder<'a> {
     fn sort_key(&self, expr: &ast::Expr) -> Result<ast::Expr> {
         match without_parentheses(expr) {
             ast::Expr::Identifier(name) if let Some((_, item)) = self.with_aliases().alias(&name.value) => {
-                Ok(item.expr.clone())
+                self.with_aliases().only_meaning(&name.value, item)
             }
             _ => self.entry(expr),
         }
