@@ -471,4 +471,5 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 263 | [A part of a function's definition was taken for a key](bug-definition-matched-a-key.md) |
 | 315 | [`width_bucket` put a value on an edge in the bucket below](bug-edge-of-a-bucket.md) |
 | 316 | [A name that two results shared meant the first](bug-name-of-two-results.md) |
+| 317 | [A delimiter that overlapped itself was found in other places](bug-overlapping-delimiters.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

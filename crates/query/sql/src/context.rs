@@ -37,7 +37,7 @@ const PERCENTILE_DISC: &str = "percentile_disc";
 const PLANNED_AGGREGATES: [&str; 3] = [GROUPING, PERCENTILE_CONT, PERCENTILE_DISC];
 
 /// Names from other dialects for functions that are here.
-const SYNONYMS: [(&str, &str); 9] = [
+const SYNONYMS: [(&str, &str); 10] = [
     ("grouping_id", "grouping"),
     ("median", PERCENTILE_CONT),
     ("percentile", PERCENTILE_CONT),
@@ -46,6 +46,7 @@ const SYNONYMS: [(&str, &str); 9] = [
     ("quantile_disc", PERCENTILE_DISC),
     ("sign", "signum"),
     ("ceiling", "ceil"),
+    ("substring_index", "substr_index"),
     ("regexp_matches", "regexp_like"),
 ];
 

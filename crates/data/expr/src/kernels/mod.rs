@@ -19,8 +19,10 @@ use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 
-pub const PUBLIC: [Kernel; 8] = [
+pub const PUBLIC: [Kernel; 10] = [
     WIDTH_BUCKET,
+    SPLIT_PART,
+    SUBSTRING_INDEX,
     DIV,
     INITCAP,
     REGEXP_EXTRACT,
@@ -60,6 +62,9 @@ pub const SAME_INSTANT: Kernel =
 pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
+const SPLIT_PART: Kernel = Kernel::of_arrays("split_part", 3, |_| DataType::Utf8, text::split_part);
+const SUBSTRING_INDEX: Kernel =
+    Kernel::of_arrays("substr_index", 3, |_| DataType::Utf8, text::substring_index);
 pub const FORMAT_PATTERN: Kernel = Kernel::of_text("format_pattern", patterns::for_formatting);
 pub const PARSE_DATE_PATTERN: Kernel = Kernel::of_text("parse_date_pattern", patterns::for_parsing_dates);
 pub const PARSE_TIME_PATTERN: Kernel = Kernel::of_text("parse_time_pattern", patterns::for_parsing_times);

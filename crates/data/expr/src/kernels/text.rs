@@ -64,6 +64,65 @@ pub fn regexp_extract(operands: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(Arc::new(results.finish()))
 }
 
+/// Takes the text, the delimiter and a position. The text is always split from its start, even for a negative position.
+pub fn split_part(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    cut_each(operands, |text, delimiter, position| {
+        if position == 0 {
+            return exec_err!("the position of a part must not be zero");
+        }
+        let skipped = (position.unsigned_abs() - 1) as usize;
+        if delimiter.is_empty() {
+            return Ok(if skipped == 0 { text } else { "" });
+        }
+        let index =
+            if position > 0 { Some(skipped) } else { text.matches(delimiter).count().checked_sub(skipped) };
+        Ok(index.and_then(|index| text.split(delimiter).nth(index)).unwrap_or(""))
+    })
+}
+
+/// Takes the text, the delimiter and a count. As in Spark, the occurrences of the delimiter may overlap.
+pub fn substring_index(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    cut_each(operands, |text, delimiter, count| {
+        let (Some(first), Some(last)) = (delimiter.chars().next(), delimiter.chars().last()) else {
+            return Ok("");
+        };
+        let (mut unsearched, mut result) = (0..text.len(), "");
+        for _ in 0..count.unsigned_abs() {
+            let rest = &text[unsearched.clone()];
+            let Some(at) = (if count > 0 { rest.find(delimiter) } else { rest.rfind(delimiter) }) else {
+                return Ok(text);
+            };
+            let (start, end) = (unsearched.start + at, unsearched.start + at + delimiter.len());
+            (unsearched, result) = match count > 0 {
+                true => (start + first.len_utf8()..text.len(), &text[..start]),
+                false => (0..end - last.len_utf8(), &text[end..]),
+            };
+        }
+        Ok(result)
+    })
+}
+
+/// Gives a piece of each text, which a delimiter and a number choose.
+fn cut_each(
+    operands: &[ArrayRef],
+    cut: impl for<'a> Fn(&'a str, &str, i64) -> Result<&'a str>,
+) -> Result<ArrayRef> {
+    let texts = convert(&operands[0], &DataType::Utf8)?;
+    let delimiters = convert(&operands[1], &DataType::Utf8)?;
+    let numbers = convert(&operands[2], &DataType::Int64)?;
+    let rows = texts.as_string::<i32>().iter().zip(delimiters.as_string::<i32>());
+    let mut results = StringBuilder::with_capacity(texts.len(), 0);
+    for row in rows.zip(numbers.as_primitive::<Int64Type>()) {
+        match row {
+            ((Some(text), Some(delimiter)), Some(number)) => {
+                results.append_value(cut(text, delimiter, number)?)
+            }
+            _ => results.append_null(),
+        }
+    }
+    Ok(Arc::new(results.finish()))
+}
+
 /// As in Spark, only a space starts a word.
 pub fn initcap(text: &str, out: &mut String) -> Result<()> {
     let mut starts_word = true;
