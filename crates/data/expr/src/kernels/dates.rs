@@ -1,5 +1,6 @@
 //! Arithmetic on timestamps in a named unit, such as `month`.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
@@ -10,7 +11,7 @@ use arrow::datatypes::{
     TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
-use chrono::{DateTime, Datelike, NaiveDateTime};
+use chrono::{DateTime, Datelike, Days, NaiveDateTime};
 use datafusion_common::{Result, exec_err};
 
 use super::convert;
@@ -82,9 +83,15 @@ pub fn whole_units_between(operands: &[ArrayRef]) -> Result<ArrayRef> {
     between(operands, |unit, start, end| match unit {
         Unit::Months(each) => {
             let [start, end] = [calendar(start)?, calendar(end)?];
+            // As in Java, an incomplete last day is dropped first, even if that moves the end to another month.
+            let end = match (end.date().cmp(&start.date()), end.time().cmp(&start.time())) {
+                (Ordering::Greater, Ordering::Less) => end.checked_sub_days(Days::new(1))?,
+                (Ordering::Less, Ordering::Greater) => end.checked_add_days(Days::new(1))?,
+                _ => end,
+            };
             let months = month_number(end) - month_number(start);
             // The last month is incomplete if the end is earlier in its month than the start was.
-            let order_in_month = (end.day(), end.time()).cmp(&(start.day(), start.time())) as i64;
+            let order_in_month = end.day().cmp(&start.day()) as i64;
             Some((if order_in_month == -months.signum() { months + order_in_month } else { months }) / each)
         }
         Unit::Days(each) => Some(end.checked_sub(start)? / (each * MICROSECONDS_PER_DAY)),
