@@ -17,8 +17,6 @@ use datafusion_common::{Result, exec_err};
 use super::convert;
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
-/// 1970 began on a Thursday, and weeks begin on Mondays.
-const DAYS_FROM_MONDAY_TO_1970: i64 = 3;
 
 /// Takes the results of adding a length of time by the calendar and as elapsed time, and fails unless they are equal.
 pub fn same_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
@@ -104,12 +102,12 @@ pub fn boundaries_between(operands: &[ArrayRef]) -> Result<ArrayRef> {
     between(operands, |unit, start, end| {
         let number = |time: i64| match unit {
             Unit::Months(each) => Some(month_number(calendar(time)?).div_euclid(each)),
-            Unit::Days(each) => {
-                Some((time.div_euclid(MICROSECONDS_PER_DAY) + DAYS_FROM_MONDAY_TO_1970).div_euclid(each))
-            }
+            Unit::Days(_) => Some(time.div_euclid(MICROSECONDS_PER_DAY)),
             Unit::Microseconds(each) => Some(time.div_euclid(each)),
         };
-        number(end)?.checked_sub(number(start)?)
+        let count = number(end)?.checked_sub(number(start)?)?;
+        // A week is any seven days, wherever they begin.
+        Some(if let Unit::Days(each) = unit { count / each } else { count })
     })
 }
 
