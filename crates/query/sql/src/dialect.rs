@@ -324,6 +324,14 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
     let types: Vec<_> = args.iter().map(|value| value.storage.clone()).collect();
     match (name, types.as_slice()) {
         ("substr", [DataType::Utf8, DataType::Int64, ..]) => args[1] = substring_start(&args[0], &args[1])?,
+        // As in Spark, a negative length stands for that of the replacement.
+        ("overlay", [_, DataType::Utf8, _, DataType::Int64])
+            if !matches!(args[3].value(), Some(ScalarValue::Int64(Some(0..)))) =>
+        {
+            let is_negative = args[3].clone().binary(Operator::Lt, TypedExpr::constant(0i64)?)?;
+            let own = TypedExpr::call("character_length", vec![args[1].clone()])?.cast(&DataType::Int64)?;
+            args[3] = TypedExpr::apply(Operation::Case, vec![is_negative, own, args[3].clone()])?;
+        }
         ("date_part", [_, DataType::Date32 | DataType::Timestamp(..) | DataType::Time64(_)])
             if date_part_of(&args[0]).is_some() =>
         {
