@@ -15,15 +15,19 @@ pub fn for_formatting(pattern: &str, out: &mut String) -> Result<()> {
     strftime(pattern, Direction::Format, out)
 }
 
-/// DuckDB's `strftime` and `strptime` spell the fractions of a second differently from `chrono`.
+/// DuckDB's `strftime` and `strptime` spell the fractions of a second differently from `chrono`, and their whole dates
+/// are ISO's.
 pub fn from_duckdb(pattern: &str, out: &mut String) -> Result<()> {
+    const FIELDS: [(&str, &str); 5] =
+        [("%f", "%6f"), ("%g", "%3f"), ("%n", "%9f"), ("%c", "%F %T"), ("%x", "%F")];
     if !pattern.contains('%') {
         return exec_err!(
             "the pattern '{pattern:.100}' has no field. Write it like '%Y-%m-%d', or use date_format"
         );
     }
-    let translated =
-        pattern.split("%%").map(|part| part.replace("%f", "%6f").replace("%g", "%3f").replace("%n", "%9f"));
+    let translated = pattern
+        .split("%%")
+        .map(|part| FIELDS.iter().fold(part.to_owned(), |part, (from, to)| part.replace(from, to)));
     out.push_str(&Vec::from_iter(translated).join("%%"));
     Ok(())
 }
