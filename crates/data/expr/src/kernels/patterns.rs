@@ -148,6 +148,11 @@ fn specifier(field: &str, direction: Direction) -> Option<&'static str> {
 
 /// In Java and RE2, `\d`, `\w`, `\s` and `\b` know only ASCII. In the `regex` crate they know all of Unicode.
 pub fn regex(pattern: &str, out: &mut String) -> Result<()> {
+    if has_possessive_quantifier(pattern) {
+        return exec_err!(
+            "the regular expression '{pattern:.100}' has a possessive quantifier, such as ++ or *+"
+        );
+    }
     let mut characters = pattern.chars().peekable();
     while let Some(character) = characters.next() {
         if character != '\\' {
@@ -176,6 +181,32 @@ pub fn regex(pattern: &str, out: &mut String) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// In Java, `a*+` gives back nothing that it has matched. The `regex` crate would read it as `(a*)+`.
+fn has_possessive_quantifier(pattern: &str) -> bool {
+    let mut characters = pattern.chars().peekable();
+    let (mut open_classes, mut follows_quantifier, mut is_in_count) = (0usize, false, false);
+    while let Some(character) = characters.next() {
+        match character {
+            // The braces of `\p{L}` are not a count.
+            '\\' if characters.next().is_some_and(|it| "pPxuU".contains(it)) => {
+                _ = characters.next_if_eq(&'{')
+            }
+            '[' => {
+                open_classes += 1;
+                characters.next_if_eq(&'^');
+                characters.next_if_eq(&']');
+            }
+            ']' => open_classes = open_classes.saturating_sub(1),
+            '{' => is_in_count = open_classes == 0,
+            '+' if follows_quantifier => return true,
+            _ => {}
+        }
+        let ends_count = character == '}' && std::mem::take(&mut is_in_count);
+        follows_quantifier = open_classes == 0 && (ends_count || "*+?".contains(character));
+    }
+    false
 }
 
 /// Both Spark's `$1` and DuckDB's `\1` are a group. The `regex` crate would take the letters after
