@@ -279,6 +279,10 @@ impl VisitorMut for BindingVisitor<'_> {
             *expr = ast::Expr::Identifier(name.clone());
         }
         if let ast::Expr::Function(call) = expr {
+            // Quotes do not make it another function.
+            if let [ast::ObjectNamePart::Identifier(name)] = &mut call.name.0[..] {
+                name.quote_style = None;
+            }
             control_flow(super::calls::check(call))?;
         }
         self.aggregate_depth += usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
