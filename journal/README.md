@@ -478,4 +478,5 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 321 | [`%x` and `%c` were American dates in `strftime`](bug-whole-dates-of-strftime.md) |
 | 322 | [A possessive quantifier was read as two quantifiers](bug-possessive-quantifier.md) |
 | 323 | [A quoted `position` swapped its arguments](bug-quoted-function.md) |
+| 324 | [Parts of a table in FROM or WITH were ignored](bug-ignored-parts-of-a-table.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

@@ -94,7 +94,11 @@ impl Binder<'_> {
             (!query.locks.is_empty() || query.for_clause.is_some(), "FOR"),
             (query.settings.is_some() || query.format_clause.is_some(), "SETTINGS and FORMAT"),
         ])?;
+        let enclosing_ctes = self.ctes.len();
         for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            if self.ctes[enclosing_ctes..].iter().any(|it| is_same_name(&it.name, &cte.alias.name.value)) {
+                return plan_err!("WITH defines {} twice", cte.alias.name);
+            }
             let columns = rename_columns(self.clone().query(&mut cte.query)?, Some(&mut cte.alias))?;
             let id = self.context.new_id(&cte.alias.name.value);
             let name = std::mem::replace(&mut cte.alias.name, quoted(&id)).value;
@@ -193,7 +197,15 @@ impl Binder<'_> {
     fn relation(&self, factor: &mut TableFactor) -> Result<Scope> {
         let (own_name, columns, alias) = match factor {
             TableFactor::Table {
-                name, alias, args: None, sample: None, version: None, partitions, ..
+                name,
+                alias,
+                args: None,
+                sample: None,
+                version: None,
+                with_ordinality: false,
+                json_path: None,
+                partitions,
+                ..
             } if partitions.is_empty() => {
                 let own_name = unqualified_name(name)?.value.clone();
                 let (id, columns) = match self.ctes.iter().rfind(|cte| refers_to_cte(name, &cte.name)) {
@@ -356,6 +368,8 @@ fn rename_columns(
     alias: Option<&mut TableAlias>,
 ) -> Result<Vec<OutputColumn>> {
     let Some(alias) = alias else { return Ok(columns) };
+    let has_types = alias.columns.iter().any(|column| column.data_type.is_some());
+    refuse(&[(has_types, "types after an alias; use CAST"), (alias.at.is_some(), "AT after an alias")])?;
     if alias.columns.len() > columns.len() {
         return plan_err!("{} has only {} columns to name", alias.name, columns.len());
     }
