@@ -210,6 +210,21 @@ impl<'a> SelectBinder<'a> {
             }
             other => return not_impl_err!("{other}"),
         };
+        // Without aggregates, a constant is the key, so that no rows give no group.
+        if matches!(select.group_by, GroupByExpr::All(_))
+            && sets[0].is_empty()
+            && self.items.iter().all(|item| find_aggregate(&item.expr).is_none())
+        {
+            let is_window =
+                |node: &ast::Expr| matches!(node, ast::Expr::Function(call) if call.over.is_some());
+            let has_window =
+                |item: &Item| find_node(&item.expr, |node| is_window(node).then_some(())).is_some();
+            refuse(&[(
+                self.items.iter().any(has_window),
+                "GROUP BY ALL of a window function without a key",
+            )])?;
+            sets[0].push(finish(ast::Expr::value(ast::Value::Boolean(true)))?);
+        }
         sets.iter_mut().for_each(|set| *set = distinct(std::mem::take(set)));
         self.keys = Some(distinct(sets.concat()));
         let entries = match &sets[..] {
