@@ -480,4 +480,5 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 323 | [A quoted `position` swapped its arguments](bug-quoted-function.md) |
 | 324 | [Parts of a table in FROM or WITH were ignored](bug-ignored-parts-of-a-table.md) |
 | 325 | [`GROUP BY ALL` of constants gave a row for no rows](bug-group-by-all-of-constants.md) |
+| 326 | [A stray END dropped the rest of a statement](bug-stray-end.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

@@ -7,6 +7,7 @@ use datafusion_sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuild
 use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
+use datafusion_sql::sqlparser::tokenizer::Token;
 
 use crate::statement::{DeclaredTimestamp, ExplainMode, IfExists, StatementKind, StatementSummary};
 use crate::{precedence, tokens};
@@ -71,7 +72,13 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
     let parse_all = || {
         let tokens = tokens::tokenize(sql)?;
         tokens::check_literals(&tokens)?;
-        Parser::new(&GenericDialect).with_tokens_with_locations(tokens).parse_statements()
+        let mut parser = Parser::new(&GenericDialect).with_tokens_with_locations(tokens);
+        let statements = parser.parse_statements()?;
+        // The parser stops at a stray END, and would drop the rest.
+        match parser.peek_token() {
+            last if last.token == Token::EOF => Ok(statements),
+            stray => parser.expected("end of statement", stray),
+        }
     };
     let mut statements = parse_all().map_err(|error| match error {
         ParserError::TokenizerError(why) | ParserError::ParserError(why) => {
