@@ -522,3 +522,36 @@ Six times, a worker was paused in the new split while it held the lock. Each tim
 0.5 s after they were continued, and were not asked again. The other three were awaited, and were ready after 0.8 s. The one whose log was read had held an election.
 
 Not run: the test of a flooded leader, the audit's reproductions, the fuzzers, `--plant`, an upgrade, and workers without TLS.
+
+## 2027-01-02: `0a7438a6`
+
+Every worker had 64 MiB and one core. Two runs at a time shared the machine with other work, so its load was as high as 214, and it stalled for 1 s in all. Each seed ran once.
+No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. The longest call, a wide query in `full-queue`, took 101 s. **No bug is new.**
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 271701 | 5 | No | A third of the episodes, once each | 4,573 | 1,523 | 1,525 | 43 | 54.4 | B4, 4.2 |
+| 271702 | 5 | No | The second third | 4,893 | 1,817 | 1,720 | 45 | 61.1 | None |
+| 271703 | 5 | No | The last third | 3,681 | 1,265 | 1,246 | 33 | 58.1 | None |
+| 271704 | 3 | Yes | `--seconds 180` | 1,673 | 633 | 599 | 47 | 48.2 | None |
+| 271705 | 15 | Yes | `--seconds 180` | 539 | 216 | 174 | 5 | 55.3 | B4, 4.2 |
+| 271706 | 5 | No | `--old` with `bdc434ae`, then `storm` | 3,320 | 1,073 | 1,198 | 53 | 55.6 | None |
+
+The first three seeds together met every episode but `upgrade`, whose stand-in release was not built. The timed runs met few episodes, and **the one with 15 workers met no storm**.
+`--plant` found all 26 errors in the history of 271703.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 271701, 271705 | 137 |
+
+A separate script covered what the checker does not, on 5 workers without TLS, for about 4 minutes each. Concurrent clients queried, inserted, saved and read, and their rows were compared with DuckDB's.
+At the end every worker was killed and restarted, and the tables were read with one down. Every confirmed insert was there once, no failed write was seen, no worker ended by itself, and the peak was 49.0 MiB.
+
+| Seed | Case | Calls | Answers compared | Faults | Result |
+|---|---|---|---|---|---|
+| 271707 | One to five ext4 disks were filled for about 10 s, and workers restarted on full disks | 694 | 363 | 13 | Every call succeeded |
+| 271710 | The same, for 35 to 50 s | 698 | 482 | 5 | Six jobs failed within 30 s and named the full disk, while three or five disks were full. Writes succeeded once there was space |
+| 271708 | Input, folders and a Delta table in `s3s-fs`. Workers were killed, paused, cut off and emptied, and the store was paused or cut off from some | 672 | 433 | 14 | 22 clients were killed, and their requests repeated. Every other call succeeded. Each folder with `_SUCCESS` was exact, and each of 40 appends was there once |
+| 271709 | The Python package, with those faults of workers and with outages of the majority | 806 | 330 | 12 | The only errors were 25 of `OutcomeUnknownError`, all retryable. Ten were inserts, which took effect once when they were repeated |
+
+Not run: the audit's reproductions, the fuzzers, Spark, and slow disks.
