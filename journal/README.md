@@ -460,3 +460,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 251 | [`date_bin` put a summer Monday in the week before](bug-bins-of-local-times.md) |
 | 253 | [NOT bound too tightly before EXISTS](bug-not-exists-before-a-test.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
+| 274 | [The plug-in read a column as NULL if the query spelled it in two ways](bug-spark-two-spellings.md) |

@@ -90,6 +90,19 @@ def test_cases_in_which_the_engines_differ_on_their_own(spark, sql):
     check(spark, sql)
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(n) FROM t WHERE N > 1",
+        "SELECT S, count(*) FROM t WHERE s <> 'a' GROUP BY S",
+        "SELECT sum(x), sum(y) FROM (SELECT big + 1 AS x, BIG + 2 AS y FROM t)",
+        "SELECT x, y, grouping_id(), count(*) FROM (SELECT s AS x, S AS y FROM t) GROUP BY CUBE(x, y)",
+    ],
+)
+def test_a_column_that_is_spelled_in_two_ways_is_one_column(spark, sql):
+    check(spark, sql)
+
+
 def test_a_sum_overflows_as_in_spark(spark):
     with pytest.raises(Exception, match="ARITHMETIC_OVERFLOW"):
         spark.sql("SELECT sum(x_big) FROM t").collect()

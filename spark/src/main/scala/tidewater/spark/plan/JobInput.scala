@@ -58,7 +58,8 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
       below
     // No allowed expression or function can observe a repartitioning.
     case _: ShuffleExchangeExec | _: CoalesceExec => translate(node.children.head)
-    case _ if node.children.isEmpty => new ExpressionTranslator(scan.column)
+    // A reference has the name as the query spells it, and Tidewater would take two spellings for two columns.
+    case _ if node.children.isEmpty => renamed(node.output.zip(node.output), new ExpressionTranslator(scan.column))
     case _ => throw Unsupported(s"its input has the operator ${node.nodeName}")
   }
 
