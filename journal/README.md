@@ -461,3 +461,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 253 | [NOT bound too tightly before EXISTS](bug-not-exists-before-a-test.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
 | 274 | [The plug-in read a column as NULL if the query spelled it in two ways](bug-spark-two-spellings.md) |
+| 275 | [The plug-in read the wrong field of an Iceberg file if the table had forgotten its history](bug-spark-forgotten-iceberg-schemas.md) |

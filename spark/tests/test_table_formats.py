@@ -114,6 +114,42 @@ def test_iceberg_columns_whose_names_are_escaped_in_the_files_stay_in_spark(spar
     check(spark, "SELECT sum(a_x20b) FROM ice.names", declined="another column under the name")
 
 
+EXPIRE = "CALL ice.system.expire_snapshots('{}', TIMESTAMP'2999-01-01', clean_expired_metadata => true)"
+FORGOTTEN_HISTORIES = {
+    "replaced": [
+        "CREATE TABLE ice.{} (k INT) USING iceberg",
+        "ALTER TABLE ice.{} ADD COLUMN x INT",
+        "INSERT INTO ice.{} VALUES (1, 100)",
+        "ALTER TABLE ice.{} DROP COLUMN x",
+        "INSERT INTO ice.{} VALUES (2)",
+        EXPIRE,
+        "ALTER TABLE ice.{} ADD COLUMN x INT",
+    ],
+    "renamed": [
+        "CREATE TABLE ice.{} (x INT) USING iceberg",
+        "ALTER TABLE ice.{} RENAME COLUMN x TO y",
+        "INSERT INTO ice.{} VALUES (100)",
+        "ALTER TABLE ice.{} RENAME COLUMN y TO x",
+        "INSERT INTO ice.{} VALUES (2)",
+        EXPIRE,
+    ],
+    "imported": [
+        "CREATE TABLE source USING parquet PARTITIONED BY (x) AS SELECT 1 AS k, 100 AS x",
+        "CREATE TABLE ice.{} (k INT, x INT) USING iceberg PARTITIONED BY (x)",
+        "CALL ice.system.add_files('{}', 'spark_catalog.default.source')",
+        "ALTER TABLE ice.{} UNSET TBLPROPERTIES ('schema.name-mapping.default')",
+    ],
+}
+
+
+@pytest.mark.parametrize("history", FORGOTTEN_HISTORIES)
+def test_iceberg_files_whose_history_the_table_has_forgotten_are_read_by_id(spark, history):
+    for statement in FORGOTTEN_HISTORIES[history]:
+        spark.sql(statement.format(f"forgotten.{history}"))
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, f"SELECT x, count(*) FROM ice.forgotten.{history} GROUP BY x")
+
+
 def test_the_fallback_reads_the_iceberg_snapshot_that_was_planned(spark):
     spark.sql("CREATE TABLE ice.growing USING iceberg AS SELECT id FROM range(10)")
     unreachable = {"spark.tidewater.cluster": "127.0.0.1:1", "spark.tidewater.timeout": "1s"}

@@ -49,7 +49,7 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
   private def run(listing: Try[FileList]): RDD[InternalRow] =
     try {
       val files = listing.get
-      job.scan.findTypeConflict(files).foreach(conflict => throw Unsupported(conflict))
+      job.scan.findConflict(files).foreach(conflict => throw Unsupported(conflict))
       val stagingDir = Settings(session).stagingDir.map(it => JobFolder.reaching(it)(new Path(it)))
       Buckets.requireSameStore(stagingDir.toSeq, sparkContext.getConf, session.sessionState.newHadoopConf())
       JobFolder.using(sparkContext, stagingDir) { folder =>

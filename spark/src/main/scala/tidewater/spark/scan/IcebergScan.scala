@@ -17,12 +17,13 @@ import tidewater.spark.{SqlValues, Unsupported}
  * A scan of an Iceberg table. This class is loaded only if Iceberg is on the class path.
  *
  * Iceberg finds a column in a file by its id, and Tidewater by its name. They agree if the table's history has never
- * given the id another name, or the name another id, and if the files spell the name as the table does.
+ * given the id another name, or the name another id, and if the files spell the name as the table does. What the
+ * metadata does not show is left to [[FieldIds]].
  */
 private final class IcebergScan(scan: BatchScanExec) extends TableScan {
   private val table = IcebergScan.get(scan.table, "table").asInstanceOf[Table]
   private val schemas = table.schemas.asScala
-  private val stored = mutable.LinkedHashSet.empty[Column]
+  private val stored = mutable.LinkedHashMap.empty[Column, Int]
 
   Unsupported.when(!table.isInstanceOf[BaseTable], "it reads an Iceberg table's metadata")
   Unsupported.when(schemas.keys.map(_.intValue).max >= schemas.size, "the Iceberg table has expired old schemas")
@@ -46,16 +47,12 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
     Unsupported.when(
       versions.exists(field => !IcebergScan.Types(field.`type`.typeId)),
       s"the Iceberg type of $name is not supported")
-    stored += TableScan.storedColumn(attribute)
+    stored(TableScan.storedColumn(attribute)) = ids.head
     SqlValues.quoteName(name)
   }
 
   override def listFiles(): FileList = {
-    val groups = scan.inputPartitions.map(IcebergScan.get(_, "taskGroup").asInstanceOf[ScanTaskGroup[_]])
-    val tasks = groups.flatMap(_.tasks.asScala).map {
-      case task: FileScanTask => task
-      case _ => throw Unsupported("it reads an Iceberg table's changes")
-    }
+    val tasks = listTasks()
     Unsupported.when(tasks.exists(!_.deletes.isEmpty), "the Iceberg table has delete files or deletion vectors")
     requireSameStore(tasks.map(_.file.location).distinct.map(new Path(_)))
     // Iceberg divides a large file among several tasks, which together cover all of its rows.
@@ -67,14 +64,29 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
       val qualified = if (path.toUri.getScheme != null) path else IcebergScan.qualify(path, scan)
       DataFile(qualified, file.fileSizeInBytes)
     }
-    FileList(stored.toSeq, Nil, files)
+    FileList(stored.keys.toSeq, Nil, files)
   }
 
   /** Spark lists no files for an Iceberg table. */
   override def inputFiles: Array[String] = Array.empty
 
-  /** Iceberg allows only widenings, which both engines make alike. */
-  override def findTypeConflict(list: FileList): Option[String] = None
+  /** Iceberg allows only widenings, which both engines make alike. So a field that has the right id has a right type. */
+  override def findConflict(list: FileList): Option[String] = {
+    val files = listTasks().distinctBy(_.file.location).map { task =>
+      val identities = task.spec.identitySourceIds.asScala.map(_.intValue).toSet
+      IcebergFile(task.file.location, task.file.fileSizeInBytes, identities)
+    }
+    val ids = stored.map { case (column, id) => column.name -> id }.toMap
+    if (ids.isEmpty) None else FieldIds.findConflict(scan.session.sparkContext, table, files, ids)
+  }
+
+  private def listTasks(): Seq[FileScanTask] = {
+    val groups = scan.inputPartitions.map(IcebergScan.get(_, "taskGroup").asInstanceOf[ScanTaskGroup[_]])
+    groups.flatMap(_.tasks.asScala).map {
+      case task: FileScanTask => task
+      case _ => throw Unsupported("it reads an Iceberg table's changes")
+    }
+  }
 
   private def requireSameStore(paths: Seq[Path]): Unit = {
     val ownSettings = Some(table.io).collect { case io: Configurable if io.getConf != null => io.getConf }

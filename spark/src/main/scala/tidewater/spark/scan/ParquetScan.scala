@@ -49,7 +49,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
 
   override def inputFiles: Array[String] = relation.inputFiles
 
-  override def findTypeConflict(list: FileList): Option[String] = {
+  override def findConflict(list: FileList): Option[String] = {
     val session = relation.sparkSession
     val files = list.files.map(_.path.toUri)
     if (stored.isEmpty) None else FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq)

@@ -20,8 +20,8 @@ trait TableScan {
   /** What `Dataset.inputFiles` lists for this scan. */
   def inputFiles: Array[String]
 
-  /** Describes a file of the list whose types Tidewater might read otherwise than Spark. This may run a Spark job. */
-  def findTypeConflict(list: FileList): Option[String]
+  /** Describes a file of the list whose columns Tidewater might read otherwise than Spark. This may run a Spark job. */
+  def findConflict(list: FileList): Option[String]
 }
 
 object TableScan {
