@@ -83,6 +83,14 @@ def test_a_result_can_be_written_in_partitions(trips, tmp_path):
     assert pq.read_table(tmp_path / "out/city=Oslo")["fares"].to_pylist() == [15]
 
 
+def test_a_script_whose_result_is_written_has_no_rows(cluster, trips, tmp_path):
+    connection = tw.connect(cluster.folder)
+    for options in [{"save": "after_a_query"}, {"output": tmp_path / "out"}]:
+        assert str(connection.sql(f"SELECT 1; EXPLAIN {FARES}", trips, **options)).startswith("Input: ")
+        result = connection.sql(f"SELECT 1; {FARES}", trips, **options)
+        assert (len(result), result.report["output"]["rows"]) == (0, 2)
+
+
 def test_a_cluster_saves_a_table_once_for_each_request(cluster, trips):
     connection = tw.connect(cluster.addresses())
     first, second = (connection.sql(FARES, trips, save="totals", request_id="totals-1") for _ in range(2))

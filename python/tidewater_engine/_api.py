@@ -108,9 +108,10 @@ def _run(
     for name, value in options.items():
         arguments += _to_flags("--" + name.replace("_", "-"), value)
     # A result that is written somewhere may be far larger than this machine, so it is not fetched as well.
-    if options.get("output") is None and options.get("save") is None:
+    wants_rows = options.get("output") is None and options.get("save") is None
+    if wants_rows:
         arguments.append("--format=arrow")
-    return _process.run(query, arguments, progress)
+    return _process.run(query, arguments, progress, wants_rows)
 
 
 def _to_flags(flag: str, value: object) -> list[str]:

@@ -40,7 +40,7 @@ def find_binary() -> str:
     raise _errors.Error("the tidewater command was not found: install the wheel, or put the command on PATH")
 
 
-def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], object]) -> Result:
+def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], object], wants_rows: bool) -> Result:
     display = detect_display() if progress is True else Display()
     events = _Events(display, progress if callable(progress) else display.show)
     with _temporary_file() as script, _temporary_file() as report, _temporary_file() as stdout:
@@ -56,7 +56,7 @@ def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], 
         if code != 0 or not events.has_succeeded:
             error = events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
             raise _errors.after_change(error) if events.has_changed_a_table else error
-        return read_result(stdout, json.load(report))
+        return read_result(stdout, json.load(report), wants_rows)
 
 
 def _temporary_file() -> IO[bytes]:

@@ -69,7 +69,7 @@ def _to_nullable_integers(column: pa.ChunkedArray) -> Any:
     return column.to_pandas(types_mapper=lambda _: nullable).array
 
 
-def read_result(stdout: IO[bytes], report: dict[str, Any]) -> Result:
+def read_result(stdout: IO[bytes], report: dict[str, Any], wants_rows: bool) -> Result:
     """Returns the last of a script's results. Each is an Arrow stream, or the text of an EXPLAIN."""
     result = Result(pa.table({}), report)
     data = _load(stdout)
@@ -78,7 +78,8 @@ def read_result(stdout: IO[bytes], report: dict[str, Any]) -> Result:
         found = _STREAM_START.search(memoryview(data), start)
         stream = found.start() if found else len(data)
         if stream == start:
-            result = Result(pa.ipc.open_stream(reader).read_all(), report)
+            table = pa.ipc.open_stream(reader).read_all()
+            result = Result(table if wants_rows else pa.table({}), report)
         else:
             plan = reader.read(stream - start).decode().rstrip()
             result = Result(pa.table({"plan": [plan]}), report, plan)

@@ -87,10 +87,12 @@ impl QueryRun<'_> {
                 Failure::invalid("--detach and --request-id are for one statement, not for several").into()
             );
         }
+        // A program that has the last result written gives no format, and could not tell a drawn table from a plan.
+        let is_written_for_a_program = self.args.events && (self.save.is_some() || self.monitor.has_output());
         for statement in earlier {
             let name = JobIdentity::new(None);
             let delivery = DeliveryArgs {
-                format: self.monitor.format(),
+                format: self.monitor.format().or(is_written_for_a_program.then_some(Format::Arrow)),
                 deadline: self.monitor.deadline(),
                 ..DeliveryArgs::default()
             };
