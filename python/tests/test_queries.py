@@ -114,6 +114,20 @@ def test_a_mistake_is_not_retryable(trips, query, options, error, text):
     assert not raised.value.retryable
 
 
+@pytest.mark.parametrize("query, tables", [("SELECT '\udc80'", {}), ("SELECT 1", {"t": "a\0b"})])
+def test_text_that_cannot_be_passed_to_the_command_is_invalid(query, tables):
+    with pytest.raises(tw.InvalidQueryError):
+        tw.sql(query, tables)
+
+
+def test_a_command_that_cannot_be_started_is_refused(monkeypatch, tmp_path):
+    with pytest.raises(tw.RefusedError, match="could not be started"):
+        tw.sql("SELECT 1", {"t": "x" * (4 << 20)})
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "absent"))
+    with pytest.raises(tw.RefusedError, match="absent"):
+        tw.sql("SELECT 1")
+
+
 def test_a_failure_raises_even_if_the_exit_code_is_lost(trips):
     previous = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
     try:

@@ -13,8 +13,8 @@ import json
 import logging
 import shutil
 import signal
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from subprocess import PIPE, Popen
 from tempfile import TemporaryFile
@@ -43,9 +43,7 @@ def find_binary() -> str:
 def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], object], wants_rows: bool) -> Result:
     display = detect_display() if progress is True else Display()
     events = _Events(display, progress if callable(progress) else display.show)
-    with _temporary_file() as script, _temporary_file() as report, _temporary_file() as stdout:
-        script.write(query.encode())
-        script.flush()
+    with _temporary_file(query) as script, _temporary_file() as report, _temporary_file() as stdout:
         files = [f"--file=/dev/fd/{script.fileno()}", f"--report=/dev/fd/{report.fileno()}"]
         command = [find_binary(), "run", "--events", "--cancel-on-eof", *files, *arguments]
         try:
@@ -59,19 +57,34 @@ def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], 
         return read_result(stdout, json.load(report), wants_rows)
 
 
-def _temporary_file() -> IO[bytes]:
+@contextmanager
+def _starting() -> Iterator[None]:
+    """Gives the package's own exceptions to the steps before the command runs."""
+    try:
+        yield
+    except ValueError as error:
+        raise _errors.InvalidQueryError(f"the query or an option is not valid text: {error}") from error
+    except OSError as error:
+        raise _errors.RefusedError(f"the tidewater command could not be started: {error}") from error
+
+
+def _temporary_file(text: str = "") -> IO[bytes]:
     """Opens a file that has no name, so that nothing is left of it even if this process is killed.
 
     Its descriptor is never that of a closed standard stream, because in the child those numbers are taken.
     """
-    with TemporaryFile() as file:
+    with _starting(), TemporaryFile() as file:
+        file.write(text.encode())
+        file.flush()
         return open(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, _STANDARD_STREAMS), "r+b")
 
 
 def _supervise(command: list[str], inherited: list[int], stdout: IO[bytes], events: _Events) -> int:
     # In a session of its own, the child does not get the terminal's Ctrl-C as well as ours, which would count as two.
     # If this process dies, the child's standard input closes, and that cancels the query.
-    with Popen(command, stdin=PIPE, stdout=stdout, stderr=PIPE, pass_fds=inherited, start_new_session=True) as child:
+    with _starting():
+        child = Popen(command, stdin=PIPE, stdout=stdout, stderr=PIPE, pass_fds=inherited, start_new_session=True)
+    with child:
         assert child.stderr is not None
         try:
             events.follow(child.stderr)
