@@ -83,6 +83,14 @@ def test_a_result_can_be_written_in_partitions(trips, tmp_path):
     assert pq.read_table(tmp_path / "out/city=Oslo")["fares"].to_pylist() == [15]
 
 
+def test_a_script_whose_result_is_written_has_no_rows(cluster, trips, tmp_path):
+    connection = tw.connect(cluster.folder)
+    for options in [{"save": "after_a_query"}, {"output": tmp_path / "out"}]:
+        assert str(connection.sql(f"SELECT 1; EXPLAIN {FARES}", trips, **options)).startswith("Input: ")
+        result = connection.sql(f"SELECT 1; {FARES}", trips, **options)
+        assert (len(result), result.report["output"]["rows"]) == (0, 2)
+
+
 def test_a_cluster_saves_a_table_once_for_each_request(cluster, trips):
     connection = tw.connect(cluster.addresses())
     first, second = (connection.sql(FARES, trips, save="totals", request_id="totals-1") for _ in range(2))
@@ -104,6 +112,20 @@ def test_a_mistake_is_not_retryable(trips, query, options, error, text):
     with pytest.raises(error, match=text) as raised:
         tw.sql(query, trips, **options)
     assert not raised.value.retryable
+
+
+@pytest.mark.parametrize("query, tables", [("SELECT '\udc80'", {}), ("SELECT 1", {"t": "a\0b"})])
+def test_text_that_cannot_be_passed_to_the_command_is_invalid(query, tables):
+    with pytest.raises(tw.InvalidQueryError):
+        tw.sql(query, tables)
+
+
+def test_a_command_that_cannot_be_started_is_refused(monkeypatch, tmp_path):
+    with pytest.raises(tw.RefusedError, match="could not be started"):
+        tw.sql("SELECT 1", {"t": "x" * (4 << 20)})
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "absent"))
+    with pytest.raises(tw.RefusedError, match="absent"):
+        tw.sql("SELECT 1")
 
 
 def test_a_failure_raises_even_if_the_exit_code_is_lost(trips):
