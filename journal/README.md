@@ -459,6 +459,16 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 191 | [`date_bin` read a time without a zone in UTC](bug-origin-of-date-bin.md) |
 | 251 | [`date_bin` put a summer Monday in the week before](bug-bins-of-local-times.md) |
 | 253 | [NOT bound too tightly before EXISTS](bug-not-exists-before-a-test.md) |
+| 254 | [A minus sign negated only the first field of an interval](bug-negated-interval.md) |
+| 255 | [`ORDER BY (2)` sorted by a constant](bug-position-in-parentheses.md) |
+| 256 | [A constant key of grouping sets was confused with its value](bug-constant-key-of-grouping-sets.md) |
+| 257 | [A number in a string was read as an interval of months](bug-string-interval-without-a-unit.md) |
+| 258 | [A join looked past the tables before a comma](bug-names-across-a-comma.md) |
+| 259 | [The workers converted a chain of unions in one step](bug-types-of-a-chain-of-unions.md) |
+| 260 | [A column named `current_date` gave today's date](bug-column-named-like-a-function.md) |
+| 261 | [Two aggregates over IN or EXISTS were refused](bug-two-tests-of-subqueries.md) |
+| 262 | [Some sorts and windows over a union were refused](bug-sorted-union-of-repeated-keys.md) |
+| 263 | [A part of a function's definition was taken for a key](bug-definition-matched-a-key.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
 | 274 | [The plug-in read a column as NULL if the query spelled it in two ways](bug-spark-two-spellings.md) |
 | 275 | [The plug-in read the wrong field of an Iceberg file if the table had forgotten its history](bug-spark-forgotten-iceberg-schemas.md) |
