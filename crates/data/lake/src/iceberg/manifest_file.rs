@@ -41,11 +41,27 @@ pub(super) struct ContentFile {
     pub null_counts: HashMap<i64, i64>,
     pub lower_bounds: HashMap<i64, Vec<u8>>,
     pub upper_bounds: HashMap<i64, Vec<u8>>,
+    pub has_one_row_group: bool,
     pub equality_ids: Vec<i32>,
     /// These three locate a deletion vector.
     pub referenced_data_file: Option<String>,
     pub content_offset: Option<i64>,
     pub content_size: Option<i64>,
+}
+
+impl ContentFile {
+    /// Iceberg's Java library names a file `00000-TASK-UUID-…`, and PyIceberg puts nothing after the UUID.
+    pub fn is_from_java(&self) -> bool {
+        self.name_after_uuid().is_some_and(|rest| rest.starts_with('-'))
+    }
+
+    fn name_after_uuid(&self) -> Option<&str> {
+        const UUID_LENGTH: usize = 36;
+        let mut parts = self.path.rsplit('/').next()?.splitn(3, '-');
+        let are_numbers = parts.by_ref().take(2).all(|part| part.parse::<u64>().is_ok());
+        let (uuid, rest) = parts.next()?.split_at_checked(UUID_LENGTH)?;
+        (are_numbers && uuid.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')).then_some(rest)
+    }
 }
 
 pub(super) fn live_entries(bytes: &[u8], spec: &PartitionSpec) -> Result<Vec<LiveEntry>> {
@@ -141,6 +157,7 @@ fn content_file(mut file: Record, positions: &[Option<usize>]) -> Result<Content
         null_counts: file.by_field_id("null_value_counts", long)?,
         lower_bounds: file.by_field_id("lower_bounds", bytes)?,
         upper_bounds: file.by_field_id("upper_bounds", bytes)?,
+        has_one_row_group: file.optional("split_offsets", array)?.is_some_and(|offsets| offsets.len() == 1),
         equality_ids: file.optional("equality_ids", ids)?.unwrap_or_default(),
         referenced_data_file: file.optional("referenced_data_file", string)?,
         content_offset: file.optional("content_offset", long)?,

@@ -158,3 +158,8 @@ fn a_rest_catalog_serves_tables_that_began_in_format_version_1() {
 fn a_delta_partition_of_escaped_bytes_is_refused() {
     check_case("a_delta_partition_of_escaped_bytes_is_refused");
 }
+
+#[test]
+fn long_strings_are_not_pruned_from_an_iceberg_table() {
+    check_case("long_strings_are_not_pruned_from_an_iceberg_table");
+}

@@ -500,3 +500,18 @@ def a_delta_partition_of_escaped_bytes_is_refused():
     check(COUNT, "t", [(1,)])
     for sql in ["SELECT max(p) FROM t", f"{COUNT} WHERE p = X'6101'"]:
         refused(sql, "t", "the bytes that it escapes")
+
+
+# pyarrow writes no bounds for a row group whose least or greatest value is this long.
+LONG_WORDS = pa.table({"word": ["a" * 5000, "b", "m", "n", "y", "z" * 5000]})
+
+
+def check_long_words(path):
+    check(f"{COUNT} WHERE word > 'x'", path, [(2,)])
+    check(f"{COUNT} WHERE word < 'c'", path, [(2,)])
+
+
+def long_strings_are_not_pruned_from_an_iceberg_table():
+    for rows_per_group in [2, 6]:
+        create(f"t{rows_per_group}", LONG_WORDS.schema, **{"write.parquet.row-group-limit": rows_per_group}).append(LONG_WORDS)
+        check_long_words(f"db/t{rows_per_group}")
