@@ -55,6 +55,11 @@ impl ContentFile {
         self.name_after_uuid().is_some_and(|rest| rest.starts_with('-'))
     }
 
+    /// Whether the file is named as one that Iceberg's Java library or PyIceberg has written.
+    pub fn is_from_iceberg(&self) -> bool {
+        self.name_after_uuid().is_some()
+    }
+
     fn name_after_uuid(&self) -> Option<&str> {
         const UUID_LENGTH: usize = 36;
         let mut parts = self.path.rsplit('/').next()?.splitn(3, '-');

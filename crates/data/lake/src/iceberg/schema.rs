@@ -170,6 +170,10 @@ impl IcebergColumn {
     /// Returns a file's bounds of this column, in the form that a filter is pruned with.
     pub fn bounds(&self, file: &ContentFile) -> Option<ArrayRef> {
         let data_type = self.field.data_type();
+        // An import sets the name mapping, and copies bounds from the footer in the file's own unit and scale.
+        if self.physical_names.is_some() && !file.is_from_iceberg() {
+            return None;
+        }
         // A row group with a string of over 4 KiB may have no bounds in the footer, which PyIceberg overlooks.
         if *data_type == DataType::Utf8 && !file.has_one_row_group && !file.is_from_java() {
             return None;

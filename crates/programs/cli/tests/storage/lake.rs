@@ -15,6 +15,11 @@ fn iceberg_tables_from_spark_give_the_answers_of_spark() {
     check_with_spark("check_iceberg");
 }
 
+#[test]
+fn the_bounds_of_an_imported_iceberg_file_prune_no_rows() {
+    check_with_spark("check_imported_bounds");
+}
+
 fn check_with_spark(function: &str) {
     let jars = in_repository("target/tools/lake-jars");
     assert!(jars.exists(), "the tests need Delta's and Iceberg's jars: run `cargo xtask setup`");

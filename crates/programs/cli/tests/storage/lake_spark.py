@@ -153,3 +153,16 @@ def check_iceberg():
 
     sql("CREATE TABLE ice.db.orc USING iceberg TBLPROPERTIES ('write.format.default' = 'orc') AS SELECT 1 AS n")
     refused("SELECT count(*) FROM t", "ice/db/orc", "orc format, which is not supported")
+
+
+def check_imported_bounds():
+    # An import records this file's bounds in milliseconds and in hundredths, whatever the table's types.
+    os.mkdir("hive")
+    columns = {"at": pa.array([1800000000000], pa.timestamp("ms", "UTC")), "price": pa.array([1], pa.int8()).cast(pa.decimal128(9, 2))}
+    pq.write_table(pa.table(columns), "hive/a.parquet")
+    sql("CREATE TABLE ice.db.imported (at TIMESTAMP, price DECIMAL(12, 4)) USING iceberg")
+    sql(f"CALL ice.system.add_files('db.imported', '`parquet`.`{os.path.abspath('hive')}`')")
+    sql("INSERT INTO ice.db.imported VALUES (timestamp_micros(0), 0)")
+    for condition in ["at > '2027-01-01'", "price = 1"]:
+        found, report = run(f"SELECT count(*) FROM t WHERE {condition}", "ice/db/imported")
+        assert found == [(1,)] and report["pruned"]["files"] == 1, (condition, found, report)
