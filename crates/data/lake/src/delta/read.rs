@@ -240,15 +240,18 @@ fn has_padded_microseconds(timestamp: &str) -> bool {
 
 /// Whether delta-rs made the snapshot's last commit or its first, where those can still be read.
 pub(super) fn is_from_delta_rs(table: &DeltaEngine, snapshot: &SnapshotRef) -> bool {
-    [snapshot.version(), 0].into_iter().any(|version| {
-        let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER));
-        let commit =
-            location.and_then(|location| storage::read(&table.allowed, &location, None)).unwrap_or_default();
-        let mut actions =
-            serde_json::Deserializer::from_slice(&commit).into_iter::<Value>().map_while(Result::ok);
-        actions
-            .any(|it| it["commitInfo"]["clientVersion"].as_str().is_some_and(|it| it.starts_with("delta-rs")))
-    })
+    [snapshot.version(), 0].into_iter().any(|version| delta_rs_operation(table, version).is_some())
+}
+
+/// Returns the operation of a commit, if delta-rs made it and it can still be read.
+pub(super) fn delta_rs_operation(table: &DeltaEngine, version: u64) -> Option<Value> {
+    let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER)).ok()?;
+    let commit = storage::read(&table.allowed, &location, None).ok()?;
+    let mut actions =
+        serde_json::Deserializer::from_slice(&commit).into_iter::<Value>().map_while(Result::ok);
+    let info = actions
+        .find(|it| it["commitInfo"]["clientVersion"].as_str().is_some_and(|it| it.starts_with("delta-rs")))?;
+    Some(info["commitInfo"]["operation"].clone())
 }
 
 fn read_deletion_vector(table: &DeltaEngine, vector: &DvInfo) -> Result<bytes::Bytes, Failure> {

@@ -5,6 +5,8 @@
 //!
 //! - Timestamps are truncated to milliseconds, so the maximum is raised by one.
 //! - Strings may be truncated, so the maximum is raised above every string that starts with it.
+//! - A footer may lack the bounds of a row group with a string of over 4 KiB, which `deltalake` overlooks. So the bounds
+//!   of strings are ignored for files that it has converted, or has written through pyarrow.
 //! - Some writers print decimals through a double, so those of more than 15 digits are ignored.
 //! - Floats are ignored, because writers differ on NaN.
 
@@ -22,6 +24,7 @@ use tidewater_datasource::{FileStatistics, parallel_map_with, parse_value};
 use tidewater_types::Failure;
 
 use super::engine::DeltaEngine;
+use super::read::delta_rs_operation;
 
 const MICROSECONDS_PER_MILLISECOND: i64 = 1000;
 
@@ -48,6 +51,9 @@ impl FileStatistics for DeltaStatistics {
         visit: &mut dyn FnMut(&str, Vec<Option<ArrayRef>>),
     ) -> Result<(), Failure> {
         let failed = |error| self.table.failure(error);
+        let has_strings = columns.fields().iter().any(|field| *field.data_type() == DataType::Utf8);
+        let is_converted =
+            has_strings && delta_rs_operation(&self.table, 0).is_some_and(|it| it == "CONVERT");
         let scan = self.snapshot.clone().scan_builder().without_row_transforms().build().map_err(failed)?;
         for batch in scan.scan_metadata(&*self.table.engine).map_err(failed)? {
             let batch = batch.and_then(|it| it.scan_files.apply_selection_vector()?.try_into_record_batch());
@@ -61,9 +67,8 @@ impl FileStatistics for DeltaStatistics {
                 || (),
                 |&(path, json), ()| {
                     let name = self.table.locate(path)?;
-                    Ok::<_, Failure>(
-                        is_wanted(&name).then(|| self.bounds(json, columns)).flatten().map(|it| (name, it)),
-                    )
+                    let bounds = || self.bounds(json, columns, !is_converted && is_numbered_part(&name));
+                    Ok::<_, Failure>(is_wanted(&name).then(bounds).flatten().map(|it| (name, it)))
                 },
             );
             bounds?.into_iter().flatten().for_each(|(name, bounds)| visit(&name, bounds));
@@ -73,13 +78,13 @@ impl FileStatistics for DeltaStatistics {
 }
 
 impl DeltaStatistics {
-    fn bounds(&self, json: &str, columns: &Schema) -> Option<Vec<Option<ArrayRef>>> {
+    fn bounds(&self, json: &str, columns: &Schema, bounds_strings: bool) -> Option<Vec<Option<ArrayRef>>> {
         let statistics: JsonObject = serde_json::from_str(json).ok()?;
         let section = |name: &str| serde_json::from_str::<JsonObject>(statistics.get(name)?.get()).ok();
         let (minima, maxima) = section("minValues").zip(section("maxValues"))?;
         let null_counts = section("nullCount").unwrap_or_default();
         let column_bounds = |name: &String, data_type: &DataType| {
-            let path = self.paths.get(name)?;
+            let path = self.paths.get(name).filter(|_| bounds_strings || *data_type != DataType::Utf8)?;
             let min = parse(lookup(&minima, path)?, data_type)?;
             let max = raise(parse(lookup(&maxima, path)?, data_type)?)?;
             let may_have_nulls = lookup(&null_counts, path) != Some("0");
@@ -87,6 +92,12 @@ impl DeltaStatistics {
         };
         Some(columns.fields().iter().map(|field| column_bounds(field.name(), field.data_type())).collect())
     }
+}
+
+/// Whether a file is named like `part-00000-…`, as those of Spark, delta-rs and Tidewater are, and pyarrow's are not.
+fn is_numbered_part(path: &str) -> bool {
+    let name = path.rsplit('/').next().and_then(|name| name.strip_prefix("part-")?.split_once('-'));
+    name.is_some_and(|(number, _)| number.len() >= "00000".len() && number.parse::<u64>().is_ok())
 }
 
 /// Returns the JSON text at a path of nested objects.

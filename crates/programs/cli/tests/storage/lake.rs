@@ -168,3 +168,8 @@ fn a_delta_partition_of_escaped_bytes_is_refused() {
 fn long_strings_are_not_pruned_from_an_iceberg_table() {
     check_case("long_strings_are_not_pruned_from_an_iceberg_table");
 }
+
+#[test]
+fn long_strings_are_not_pruned_from_a_delta_table() {
+    check_case("long_strings_are_not_pruned_from_a_delta_table");
+}

@@ -515,3 +515,15 @@ def long_strings_are_not_pruned_from_an_iceberg_table():
     for rows_per_group in [2, 6]:
         create(f"t{rows_per_group}", LONG_WORDS.schema, **{"write.parquet.row-group-limit": rows_per_group}).append(LONG_WORDS)
         check_long_words(f"db/t{rows_per_group}")
+
+
+def long_strings_are_not_pruned_from_a_delta_table():
+    for path, name in [("spark", "part-00000-a.parquet"), ("arrow", "part-0.parquet")]:
+        os.mkdir(path)
+        pq.write_table(LONG_WORDS, f"{path}/{name}", row_group_size=2)
+        deltalake.convert_to_deltalake(path)
+        check_long_words(path)
+    # This file's name is enough, once the log no longer shows the conversion.
+    deltalake.DeltaTable("arrow").create_checkpoint()
+    os.remove(f"arrow/_delta_log/{0:020}.json")
+    check_long_words("arrow")
