@@ -4,6 +4,7 @@
 //! writers lose precision:
 //!
 //! - Timestamps are truncated to milliseconds, so the maximum is raised by one.
+//! - Delta 3 writes them in the session's zone, without the seconds of its offset. So early ones are widened by a minute.
 //! - Strings may be truncated, so the maximum is raised above every string that starts with it.
 //! - A footer may lack the bounds of a row group with a string of over 4 KiB, which `deltalake` overlooks. So the bounds
 //!   of strings are ignored for files that it has converted, or has written through pyarrow.
@@ -27,6 +28,9 @@ use super::engine::DeltaEngine;
 use super::read::delta_rs_operation;
 
 const MICROSECONDS_PER_MILLISECOND: i64 = 1000;
+const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
+/// 1973-01-01 in microseconds since 1970. Since then every zone's offset has been a whole number of minutes.
+const START_OF_WHOLE_OFFSETS: i64 = 94_694_400_000_000;
 
 type JsonObject<'a> = HashMap<String, &'a RawValue>;
 
@@ -85,8 +89,10 @@ impl DeltaStatistics {
         let null_counts = section("nullCount").unwrap_or_default();
         let column_bounds = |name: &String, data_type: &DataType| {
             let path = self.paths.get(name).filter(|_| bounds_strings || *data_type != DataType::Utf8)?;
-            let min = parse(lookup(&minima, path)?, data_type)?;
+            let min =
+                shift_early_instant(parse(lookup(&minima, path)?, data_type)?, -MICROSECONDS_PER_MINUTE);
             let max = raise(parse(lookup(&maxima, path)?, data_type)?)?;
+            let max = shift_early_instant(max, MICROSECONDS_PER_MINUTE);
             let may_have_nulls = lookup(&null_counts, path) != Some("0");
             concat(&[&min, &max, &new_null_array(data_type, may_have_nulls.into())]).ok()
         };
@@ -120,6 +126,17 @@ fn parse(json: &str, data_type: &DataType) -> Option<ArrayRef> {
     }
 }
 
+/// Moves a bound of instants that may have been written with a truncated offset.
+fn shift_early_instant(bound: ArrayRef, microseconds: i64) -> ArrayRef {
+    if !matches!(bound.data_type(), DataType::Timestamp(_, Some(_))) {
+        return bound;
+    }
+    let shift = |it: i64| if it < START_OF_WHOLE_OFFSETS { it.saturating_add(microseconds) } else { it };
+    let shifted =
+        bound.as_primitive::<TimestampMicrosecondType>().unary::<_, TimestampMicrosecondType>(shift);
+    Arc::new(shifted.with_data_type(bound.data_type().clone()))
+}
+
 /// Returns an upper bound for the values that a recorded maximum may stand for.
 fn raise(max: ArrayRef) -> Option<ArrayRef> {
     match max.data_type() {
@@ -132,7 +149,8 @@ fn raise(max: ArrayRef) -> Option<ArrayRef> {
         DataType::Utf8 => {
             let mut text = max.as_string::<i32>().value(0).to_owned();
             // Writers append one of these to a truncated maximum, in the belief that nothing sorts above it.
-            while text.ends_with(['\u{7F}', '\u{FFFD}', char::MAX]) {
+            // Older ones may also cut a surrogate pair in two, whose first half becomes `?`.
+            while text.ends_with(['?', '\u{7F}', '\u{FFFD}', char::MAX]) {
                 text.pop();
             }
             let last = (text.pop()?..=char::MAX).nth(1)?;

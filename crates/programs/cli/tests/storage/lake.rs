@@ -173,3 +173,8 @@ fn long_strings_are_not_pruned_from_an_iceberg_table() {
 fn long_strings_are_not_pruned_from_a_delta_table() {
     check_case("long_strings_are_not_pruned_from_a_delta_table");
 }
+
+#[test]
+fn the_inexact_bounds_of_older_delta_writers_prune_no_rows() {
+    check_case("the_inexact_bounds_of_older_delta_writers_prune_no_rows");
+}

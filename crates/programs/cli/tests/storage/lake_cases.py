@@ -527,3 +527,22 @@ def long_strings_are_not_pruned_from_a_delta_table():
     deltalake.DeltaTable("arrow").create_checkpoint()
     os.remove(f"arrow/_delta_log/{0:020}.json")
     check_long_words("arrow")
+
+
+def the_inexact_bounds_of_older_delta_writers_prune_no_rows():
+    os.mkdir("t")
+    word = "a" * 31 + "\U0001F600z"
+    at = pa.array([datetime.datetime(1850, 1, 1)], pa.timestamp("us", "UTC"))
+    pq.write_table(pa.table({"east": at, "west": at, "word": [word]}), "t/part-00000-a.parquet")
+    write_delta_log([("east", "timestamp", {}), ("west", "timestamp", {}), ("word", "string", {})], {"part-00000-a.parquet": {}})
+    # The true offsets are +00:53:28 and -07:52:58.
+    instants = {"east": "1850-01-01T00:53:28.000+00:53", "west": "1849-12-31T16:07:02.000-07:52"}
+    bounds = {"minValues": {**instants, "word": word[:32]}, "maxValues": {**instants, "word": word[:31] + "?\uFFFD"}}
+    log = Path(f"t/_delta_log/{0:020}.json")
+    actions = [json.loads(line) for line in log.read_text().splitlines()]
+    actions[-1]["add"]["stats"] = json.dumps({"numRecords": 1, **bounds})
+    log.write_text("\n".join(map(json.dumps, actions)))
+    for condition in ["east = '1850-01-01 00:00:00'", "west = '1850-01-01 00:00:00'", f"word = '{word}'"]:
+        check(f"{COUNT} WHERE {condition}", "t", [(1,)])
+    for condition in ["east > '1850-01-01 00:02:00'", "word > 'b'"]:
+        assert run(f"{COUNT} WHERE {condition}", "t")[1]["pruned"]["files"] == 1, condition
