@@ -48,7 +48,7 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
     }
     let stated = spec.take_parsed("format", "parquet, csv or json", names::parse_format)?;
     let mut found = match S3Url::parse(&spec.path)? {
-        Some(url) => objects::list(&url, stated)?,
+        Some(url) => objects::list(&url, spec.path.ends_with('/'), stated)?,
         None => local::list(&spec.path, stated, allowed)?,
     };
     found.sort_by_cached_key(|found| found.file.name());

@@ -13,7 +13,7 @@ pub const SUCCESS_MARKER: &str = "_SUCCESS";
 const READABLE_COMPRESSION: [&str; 4] = ["gz", "gzip", "zst", "zstd"];
 const OTHER_COMPRESSION: [&str; 7] = ["bz2", "xz", "zip", "lz4", "deflate", "snappy", "br"];
 pub(super) const WILDCARDS: [char; 3] = ['*', '?', '['];
-pub(super) const SHELL_MATCH_OPTIONS: MatchOptions =
+const SHELL_MATCH_OPTIONS: MatchOptions =
     MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
 
 pub(super) struct ListedFile {
@@ -48,14 +48,10 @@ pub(super) fn is_hidden(name: &str) -> bool {
     name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
 }
 
-/// Whether a path has a hidden part that the pattern does not spell out, such as the `_temporary` in
+/// Whether one part of a glob matches a name. It must spell out what makes a name hidden, such as the `_temporary` in
 /// which Spark keeps the files of attempts that may never count.
-pub(super) fn is_hidden_by_wildcard(pattern: &str, path: &str) -> bool {
-    let spells = |name: &str| {
-        let matches = |part: &str| part == name || Pattern::new(part).is_ok_and(|part| part.matches(name));
-        pattern.split('/').any(|part| is_hidden(part) && matches(part))
-    };
-    path.split('/').any(|name| is_hidden(name) && !spells(name))
+pub(super) fn matches_name(part: &Pattern, name: &str) -> bool {
+    part.matches_with(name, SHELL_MATCH_OPTIONS) && (!is_hidden(name) || is_hidden(part.as_str()))
 }
 
 fn lowercase_name(path: &str) -> String {

@@ -9,13 +9,17 @@ use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
 use super::exports::ExportRoots;
 use super::names::{
-    ListedFile, SHELL_MATCH_OPTIONS, WILDCARDS, check_skippable, format_by_suffix, format_of,
-    is_hidden_by_wildcard,
+    ListedFile, WILDCARDS, check_skippable, format_by_suffix, format_of, is_hidden, matches_name,
 };
 use super::table_format::{self, MARKERS, SNAPSHOT_PREFIX, TableMarker};
 use crate::parallel::{THREADS, parallel_map, parallel_map_with};
 
-pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<ListedFile>, Failure> {
+/// If the location `ends_with_slash`, a glob matches only folders.
+pub(super) fn list(
+    url: &S3Url,
+    ends_with_slash: bool,
+    stated: Option<InputFormat>,
+) -> Result<Vec<ListedFile>, Failure> {
     let key = url.key();
     let prefix = match key.find(WILDCARDS) {
         Some(wildcard) => key[..wildcard].to_owned(),
@@ -53,7 +57,7 @@ pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<Liste
     let mut exports = ExportRoots::in_listing(&listed);
     let table_roots = table_roots(url, &prefix, &listed, &mut exports)?;
     let keys = listed.iter().filter(|_| !exports.is_empty()).map(|listed| listed.url.key().into()).collect();
-    let matched = matching(url, &glob, listed)?;
+    let matched = matching(url, &glob, ends_with_slash, listed)?;
     matched.iter().try_for_each(|listed| check_not_table_format(&listed.url, &table_roots))?;
     exports.check(url, &prefix, &keys, &matched)?;
     let found = parallel_map_with(&matched, || (), |listed, ()| listed_object(listed.clone(), stated, None))?;
@@ -65,20 +69,39 @@ pub(super) fn list(url: &S3Url, stated: Option<InputFormat>) -> Result<Vec<Liste
 }
 
 /// Selects the objects that a folder or a glob matches.
-fn matching(url: &S3Url, glob: &str, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObject>, Failure> {
-    let pattern = Pattern::new(glob).map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
+fn matching(
+    url: &S3Url,
+    glob: &str,
+    only_folders: bool,
+    mut listed: Vec<ListedObject>,
+) -> Result<Vec<ListedObject>, Failure> {
+    let parts: Result<Vec<_>, _> = glob.split_terminator('/').map(Pattern::new).collect();
+    let mut parts = parts.map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
+    parts.dedup_by(|one, other| one.as_str() == "**" && one == other);
     let parents: HashSet<&str> = listed.iter().flat_map(|listed| folders_of(listed.url.key())).collect();
     let parents: HashSet<String> = parents.iter().map(|folder| folder.trim_end_matches('/').into()).collect();
     listed.retain(|ListedObject { url: object, size, .. }| {
         let key = object.key();
-        let mut ends = key.match_indices('/').map(|(slash, _)| slash).chain([0, key.len()]);
         // Some tools represent a folder by an empty object. Any other empty Parquet file is a truncated one.
         let is_truncated = || format_by_suffix(key) == Some(InputFormat::Parquet) && !parents.contains(key);
-        (*size > 0 || is_truncated())
-            && ends.any(|end| pattern.matches_with(&key[..end], SHELL_MATCH_OPTIONS))
-            && !is_hidden_by_wildcard(url.key(), key)
+        (*size > 0 || is_truncated()) && reaches(&parts, &Vec::from_iter(key.split('/')), only_folders)
     });
     Ok(listed)
+}
+
+/// Whether the parts of a glob match a key's names, or those of a folder above it, as they would on a disk.
+fn reaches(parts: &[Pattern], names: &[&str], only_folders: bool) -> bool {
+    match (parts, names) {
+        ([], []) => !only_folders,
+        ([], below) => !below.iter().any(|name| is_hidden(name)),
+        (_, []) => false,
+        ([part, more @ ..], [name, below @ ..]) if part.as_str() == "**" => {
+            reaches(more, names, only_folders) || (!is_hidden(name) && reaches(parts, below, only_folders))
+        }
+        ([part, more @ ..], [name, below @ ..]) => {
+            matches_name(part, name) && reaches(more, below, only_folders)
+        }
+    }
 }
 
 /// `otherwise` is the format to assume if neither the name nor the content shows one.

@@ -11,7 +11,7 @@ use glob::Pattern;
 use tidewater_types::Failure;
 
 use super::folder::{check_depth, unreadable};
-use super::names::{SHELL_MATCH_OPTIONS, WILDCARDS, is_hidden_by_wildcard};
+use super::names::{WILDCARDS, is_hidden, matches_name};
 use crate::AllowedPaths;
 
 /// The paths that match, except hidden ones that the pattern does not spell out. A path may repeat.
@@ -25,11 +25,9 @@ pub(super) fn expand(pattern: &str, allowed: &AllowedPaths) -> Result<Vec<PathBu
                 continue;
             }
             if part == "**" {
-                add_folders(folder, pattern, allowed, 0, &mut matches)?;
+                add_folders(folder, allowed, 0, &mut matches)?;
             } else if part.contains(WILDCARDS) {
-                matches.extend(children(&folder, pattern, allowed, |name| {
-                    matcher.matches_with(name, SHELL_MATCH_OPTIONS)
-                })?);
+                matches.extend(children(&folder, allowed, |name| matches_name(&matcher, name))?);
             } else if exists(&folder.join(part))? {
                 matches.push(folder.join(part));
             }
@@ -45,15 +43,14 @@ pub(super) fn expand(pattern: &str, allowed: &AllowedPaths) -> Result<Vec<PathBu
 /// Adds a folder and all the folders below it.
 fn add_folders(
     folder: PathBuf,
-    pattern: &str,
     allowed: &AllowedPaths,
     depth: u32,
     folders: &mut Vec<PathBuf>,
 ) -> Result<(), Failure> {
     check_depth(&folder, depth)?;
-    for child in children(&folder, pattern, allowed, |_| true)? {
+    for child in children(&folder, allowed, |name| !is_hidden(name))? {
         if is_folder(&child)? {
-            add_folders(child, pattern, allowed, depth + 1, folders)?;
+            add_folders(child, allowed, depth + 1, folders)?;
         }
     }
     folders.push(or_current(&folder).into());
@@ -62,7 +59,6 @@ fn add_folders(
 
 fn children(
     folder: &Path,
-    pattern: &str,
     allowed: &AllowedPaths,
     matches: impl Fn(&str) -> bool,
 ) -> Result<Vec<PathBuf>, Failure> {
@@ -71,7 +67,7 @@ fn children(
     for entry in super::folder::entries(or_current(folder))? {
         let name = entry.file_name();
         let text = name.to_string_lossy();
-        if matches(&text) && !is_hidden_by_wildcard(pattern, &text) {
+        if matches(&text) {
             children.push(folder.join(name));
         }
     }

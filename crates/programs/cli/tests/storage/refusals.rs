@@ -1,5 +1,6 @@
 //! Locations in S3 that would give a wrong answer are refused.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::answer;
@@ -107,6 +108,36 @@ for key, n in [('a[1].csv', 1), ('a1.csv', 2), ('b[1]/x.csv', 3), ('b1/x.csv', 4
     {
         let table = format!("t=s3://lake/{key}");
         assert_eq!(answer(&cluster, "SELECT sum(n) FROM t", &["--table", &table]).0, [n], "{key}");
+    }
+}
+
+#[test]
+fn a_glob_selects_the_same_files_as_on_a_disk() {
+    let server = Server::start();
+    let cluster = server.cluster(1);
+    let files = ["t/a.csv", "t/x/a.csv", "t/_y/a.csv", "t/_y/_temporary/a.csv", "t/_y/_y/a.csv"];
+    for (position, key) in files.iter().enumerate() {
+        let n = 1 << position;
+        server.python(&format!(r"put('{key}', b'n\n{n}\n')"));
+        let path = cluster.path(key);
+        std::fs::create_dir_all(Path::new(&path).parent().unwrap()).unwrap();
+        std::fs::write(path, format!("n\n{n}\n")).unwrap();
+    }
+    for (glob, sum) in [
+        ("t/*", "3"),
+        ("t/*/", "2"),
+        ("t/**/*.csv", "3"),
+        ("t/_y", "4"),
+        ("t/_*", "4"),
+        ("t/_*/*", "4"),
+        ("t/_y/**/*.csv", "4"),
+        ("t/_y/_t*", "8"),
+    ] {
+        for table in
+            [format!("t=s3://lake/{glob}"), format!("t={}", Path::new(&cluster.path(glob)).display())]
+        {
+            assert_eq!(answer(&cluster, "SELECT sum(n) FROM t", &["--table", &table]).0, [sum], "{table}");
+        }
     }
 }
 
