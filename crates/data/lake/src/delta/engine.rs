@@ -85,9 +85,17 @@ impl DeltaEngine {
         self.check_complete(builder.build(&*self.engine).map_err(|error| self.failure(error))?)
     }
 
-    /// The kernel refuses a gap between commits, but replays a log that lacks its first ones.
+    /// The kernel refuses a gap between commits, but replays a log that lacks its first ones, or has an empty one.
     fn check_complete(&self, snapshot: SnapshotRef) -> Result<SnapshotRef, Failure> {
         let log = snapshot.log_segment();
+        if let Some(empty) = log.listed.ascending_commit_files.iter().find(|commit| commit.location.size == 0)
+        {
+            return Err(Failure::invalid(format!(
+                "the Delta table {}: the file of commit {} is empty, so its changes may have been lost. Restore it, \
+                 or write {{\"commitInfo\":{{}}}} into it to go on without them",
+                self.name, empty.version
+            )));
+        }
         let first_commit = log.listed.ascending_commit_files.first().map(|commit| commit.version);
         if log.checkpoint_version.is_some() || first_commit == Some(0) {
             return Ok(snapshot);

@@ -178,3 +178,8 @@ fn long_strings_are_not_pruned_from_a_delta_table() {
 fn the_inexact_bounds_of_older_delta_writers_prune_no_rows() {
     check_case("the_inexact_bounds_of_older_delta_writers_prune_no_rows");
 }
+
+#[test]
+fn a_delta_log_with_an_empty_commit_is_refused() {
+    check_case("a_delta_log_with_an_empty_commit_is_refused");
+}

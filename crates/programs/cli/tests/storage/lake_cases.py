@@ -546,3 +546,14 @@ def the_inexact_bounds_of_older_delta_writers_prune_no_rows():
         check(f"{COUNT} WHERE {condition}", "t", [(1,)])
     for condition in ["east > '1850-01-01 00:02:00'", "word > 'b'"]:
         assert run(f"{COUNT} WHERE {condition}", "t")[1]["pruned"]["files"] == 1, condition
+
+
+def a_delta_log_with_an_empty_commit_is_refused():
+    for n in [1, 2, 4]:
+        deltalake.write_deltalake("t", pa.table({"n": [n]}), mode="append")
+    commit = Path(f"t/_delta_log/{1:020}.json")
+    commit.write_text("")
+    refused(COUNT, "t", "commit 1 is empty")
+    check("SELECT sum(n) FROM t", "t#version=0", [(1,)])
+    commit.write_text('{"commitInfo":{}}')
+    check("SELECT sum(n) FROM t", "t", [(5,)])
