@@ -416,6 +416,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 267 | [A filter missed rows at the bounds that older releases of Delta wrote](bug-bounds-of-older-delta-writers.md) |
 | 268 | [A glob read files that it should have left out](bug-globs-that-read-too-much.md) |
 | 269 | [A Delta commit whose file was empty was skipped](bug-empty-delta-commit.md) |
+| 270 | [A folder `år=1` and a column `År` were two columns](bug-folder-and-column-in-another-case.md) |
 | 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md) |
 | 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md) |
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |

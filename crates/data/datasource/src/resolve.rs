@@ -74,16 +74,14 @@ pub fn open_files(
 
     // A file's own column hides a folder of its name, but a value in a list is meant to be used. The scan still gives
     // the folder's value to a file that lacks the column.
-    let has = |fields: &[Field], field: &Field| {
-        fields.iter().any(|it| it.name().eq_ignore_ascii_case(field.name()))
-    };
+    let has = |fields: &[Field], field: &Field| fields.iter().any(|it| has_same_name(it, field));
     if are_values_listed {
         inferred.fields.retain(|field| !has(&partition_fields, field));
     } else {
         let untyped = &inferred.checks.untyped_columns;
         let has_no_type = |field: &Field| field.data_type().is_null() || untyped.contains(field.name());
         for field in inferred.fields.iter_mut().filter(|field| has_no_type(field)) {
-            let folder = partition_fields.iter().find(|it| it.name().eq_ignore_ascii_case(field.name()));
+            let folder = partition_fields.iter().find(|it| has_same_name(it, field));
             if let Some(folder) = folder {
                 field.set_data_type(folder.data_type().clone());
                 inferred.checks.has_identical_files = false;
@@ -103,6 +101,11 @@ pub fn open_files(
     file_digests::record(digested, &mut table.options, open)?;
     table.checks = Arc::new(inferred.checks);
     Ok(table)
+}
+
+/// Ignores case as [`ReadOptions::find_column`] does, also beyond ASCII.
+fn has_same_name(one: &Field, other: &Field) -> bool {
+    one.name().to_lowercase() == other.name().to_lowercase()
 }
 
 fn sample_files(files: &[InputFile], spec: &mut TableSpec) -> Result<Vec<InputFile>, Failure> {

@@ -201,6 +201,14 @@ fn an_explicit_list_does_not_show_whether_a_file_outside_the_allowed_paths_exist
 }
 
 #[test]
+fn a_column_hides_a_folder_of_its_name_in_any_alphabet() {
+    let folder = tempfile::tempdir().unwrap();
+    write(&folder.path().join("år=1/a.parquet"), &[("n", numbers(0..1)), ("År", numbers(7..8))]);
+    write(&folder.path().join("år=2/a.parquet"), &[("n", numbers(1..2))]);
+    check_table(folder.path(), &["n Int64: 0|1", "År Int64: 7|2"]);
+}
+
+#[test]
 fn a_folder_gives_its_value_to_a_file_that_lacks_the_column() {
     let folder = tempfile::tempdir().unwrap();
     let at = |name: &str| folder.path().join(name);
