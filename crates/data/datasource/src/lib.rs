@@ -55,7 +55,9 @@ pub use string_length::StringLength;
 pub use table::{DeferredChecks, FileStatistics, InputTable, build_input, is_utc};
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
-pub use tidewater_parquet::{ResultWriter, WRITER_BYTES_PER_COLUMN, cast_to_schema, max_value_len};
+pub use tidewater_parquet::{
+    ResultWriter, WRITER_BYTES_PER_COLUMN, ambiguous_name, cast_to_schema, max_value_len,
+};
 
 #[test]
 fn the_formats_match_the_golden_files() {

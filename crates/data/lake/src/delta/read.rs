@@ -17,7 +17,7 @@ use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 use tidewater_datasource::{
-    AllowedPaths, DeferredChecks, InputTable, RowDeletes, TableSpec, encode_partition_values,
+    AllowedPaths, DeferredChecks, InputTable, RowDeletes, TableSpec, ambiguous_name, encode_partition_values,
     parallel_map_with,
 };
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
@@ -62,7 +62,11 @@ pub(crate) fn open_table(
         |column: &&DeltaColumn| partition_names.iter().any(|it| it.eq_ignore_ascii_case(column.field.name()));
     let partitions = Vec::from_iter(columns.iter().filter(is_partition));
 
-    let schema = Schema::new(Vec::from_iter(columns.iter().map(|column| column.field.clone())));
+    // A column with a dot in its name may have the name of a struct's field.
+    let mut names = BTreeSet::new();
+    let (fields, repeated): (Vec<_>, Vec<_>) =
+        columns.iter().map(|column| column.field.clone()).partition(|it| names.insert(it.name().clone()));
+    let schema = Schema::new(fields);
     let mut doubts = AmbiguousPartitions::default();
     let files = list_files(&table, &snapshot, &partitions, &mut doubts)?;
     let mut input = InputTable::new(InputFormat::Parquet, files, schema.into());
@@ -81,7 +85,10 @@ pub(crate) fn open_table(
         ));
         (name, failure)
     };
-    let checks = DeferredChecks::refusing(doubts.escaped_bytes.into_iter().map(escape_refusal).collect());
+    let ambiguous = repeated.iter().map(|it| (it.name().clone(), spec.invalid(ambiguous_name(it.name()))));
+    let checks = DeferredChecks::refusing(
+        ambiguous.chain(doubts.escaped_bytes.into_iter().map(escape_refusal)).collect(),
+    );
     input.checks = checks.and_outside_utc(doubts.local_times.into_iter().map(refusal).collect()).into();
     input.partition_columns.names = partitions.iter().map(|column| column.field.name().clone()).collect();
     input.partition_columns.are_listed = true;

@@ -183,3 +183,8 @@ fn the_inexact_bounds_of_older_delta_writers_prune_no_rows() {
 fn a_delta_log_with_an_empty_commit_is_refused() {
     check_case("a_delta_log_with_an_empty_commit_is_refused");
 }
+
+#[test]
+fn an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it() {
+    check_case("an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it");
+}

@@ -557,3 +557,10 @@ def a_delta_log_with_an_empty_commit_is_refused():
     check("SELECT sum(n) FROM t", "t#version=0", [(1,)])
     commit.write_text('{"commitInfo":{}}')
     check("SELECT sum(n) FROM t", "t", [(5,)])
+
+
+def an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it():
+    deltalake.write_deltalake("t", pa.table({"a.b": [1], "a": [{"b": 2, "c": 3}], "n": [4]}))
+    check("SELECT sum(n), sum(a.c) FROM t WHERE n > 0", "t", [(4, 3)])
+    for sql in ["SELECT sum(a.b) FROM t", f"{COUNT} WHERE a.b = 1", f"{COUNT} WHERE a.b = 2", "SELECT * FROM t"]:
+        refused(sql, "t", "both a field of a struct and a column")
