@@ -100,7 +100,10 @@ impl IcebergColumns {
         for (field, value) in identities.filter(|(field, _)| field.transform == Transform::Identity) {
             let Some(column) = self.by_id(field.source_id) else { continue };
             let name = column.field.name().as_str();
-            if value.as_ref().is_some_and(|value| column.is_read_from(file, value)) {
+            if value
+                .as_ref()
+                .is_some_and(|value| column.is_read_from(file, value) || column.is_partly_null_in(file))
+            {
                 continue;
             }
             match value.as_ref().map(|value| column.partition_text(value)) {
@@ -144,6 +147,12 @@ impl IcebergColumn {
         matches!(value, Float(_) | Double(_) | Binary(_))
             && self.physical_names.is_none()
             && self.has_statistics_in(file)
+    }
+
+    /// PyIceberg takes an imported file's partition from its bounds, which leave out its NULLs.
+    fn is_partly_null_in(&self, file: &ContentFile) -> bool {
+        let id = i64::from(self.id);
+        file.lower_bounds.contains_key(&id) && file.null_counts.get(&id).is_some_and(|&nulls| nulls > 0)
     }
 
     /// Returns whether a file lacks this partition column, whose value in it is not NULL.

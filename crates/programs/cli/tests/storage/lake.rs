@@ -188,3 +188,8 @@ fn a_delta_log_with_an_empty_commit_is_refused() {
 fn an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it() {
     check_case("an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it");
 }
+
+#[test]
+fn an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column() {
+    check_case("an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column");
+}

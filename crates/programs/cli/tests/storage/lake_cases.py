@@ -564,3 +564,12 @@ def an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it():
     check("SELECT sum(n), sum(a.c) FROM t WHERE n > 0", "t", [(4, 3)])
     for sql in ["SELECT sum(a.b) FROM t", f"{COUNT} WHERE a.b = 1", f"{COUNT} WHERE a.b = 2", "SELECT * FROM t"]:
         refused(sql, "t", "both a field of a struct and a column")
+
+
+def an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column():
+    rows = pa.table({"p": [1, None], "n": [1, 2]})
+    pq.write_table(rows, "a.parquet")
+    create("t", rows.schema, "p").add_files([os.path.abspath("a.parquet")])
+    check("SELECT p, sum(n) FROM t GROUP BY p", "db/t", [(1, 1), (None, 2)])
+    check("SELECT sum(n) FROM t WHERE p IS NULL", "db/t", [(2,)])
+    check("SELECT sum(n) FROM t WHERE p = 1", "db/t", [(1,)])
