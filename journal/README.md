@@ -410,6 +410,15 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The plug-in wrote unencrypted temporary files for an application that encrypts its own](bug-spark-io-encryption.md) |
 |  | [The tags and branches of an Iceberg table of format version 1 were not found](bug-references-of-iceberg-version-1.md) |
 |  | [A BINARY partition column that `deltalake` wrote was read as the text of its escapes](bug-escaped-bytes-of-a-delta-partition.md) |
+| 264 | [A filter on strings missed rows of a table that PyIceberg wrote](bug-long-strings-in-iceberg-bounds.md) |
+| 265 | [A filter missed the rows of files that were imported into an Iceberg table](bug-bounds-of-imported-iceberg-files.md) |
+| 266 | [A filter on strings missed rows of a Delta table that `deltalake` converted](bug-long-strings-in-delta-bounds.md) |
+| 267 | [A filter missed rows at the bounds that older releases of Delta wrote](bug-bounds-of-older-delta-writers.md) |
+| 268 | [A glob read files that it should have left out](bug-globs-that-read-too-much.md) |
+| 269 | [A Delta commit whose file was empty was skipped](bug-empty-delta-commit.md) |
+| 270 | [A folder `år=1` and a column `År` were two columns](bug-folder-and-column-in-another-case.md) |
+| 271 | [One ambiguous name made a Delta table unreadable](bug-ambiguous-name-in-a-delta-table.md) |
+| 272 | [NULLs in an imported Iceberg file were read as its partition's value](bug-nulls-in-an-imported-partition.md) |
 | 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md) |
 | 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md) |
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |

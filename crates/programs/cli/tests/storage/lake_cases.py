@@ -500,3 +500,76 @@ def a_delta_partition_of_escaped_bytes_is_refused():
     check(COUNT, "t", [(1,)])
     for sql in ["SELECT max(p) FROM t", f"{COUNT} WHERE p = X'6101'"]:
         refused(sql, "t", "the bytes that it escapes")
+
+
+# pyarrow writes no bounds for a row group whose least or greatest value is this long.
+LONG_WORDS = pa.table({"word": ["a" * 5000, "b", "m", "n", "y", "z" * 5000]})
+
+
+def check_long_words(path):
+    check(f"{COUNT} WHERE word > 'x'", path, [(2,)])
+    check(f"{COUNT} WHERE word < 'c'", path, [(2,)])
+
+
+def long_strings_are_not_pruned_from_an_iceberg_table():
+    for rows_per_group in [2, 6]:
+        create(f"t{rows_per_group}", LONG_WORDS.schema, **{"write.parquet.row-group-limit": rows_per_group}).append(LONG_WORDS)
+        check_long_words(f"db/t{rows_per_group}")
+
+
+def long_strings_are_not_pruned_from_a_delta_table():
+    for path, name in [("spark", "part-00000-a.parquet"), ("arrow", "part-0.parquet")]:
+        os.mkdir(path)
+        pq.write_table(LONG_WORDS, f"{path}/{name}", row_group_size=2)
+        deltalake.convert_to_deltalake(path)
+        check_long_words(path)
+    # This file's name is enough, once the log no longer shows the conversion.
+    deltalake.DeltaTable("arrow").create_checkpoint()
+    os.remove(f"arrow/_delta_log/{0:020}.json")
+    check_long_words("arrow")
+
+
+def the_inexact_bounds_of_older_delta_writers_prune_no_rows():
+    os.mkdir("t")
+    word = "a" * 31 + "\U0001F600z"
+    at = pa.array([datetime.datetime(1850, 1, 1)], pa.timestamp("us", "UTC"))
+    pq.write_table(pa.table({"east": at, "west": at, "word": [word]}), "t/part-00000-a.parquet")
+    write_delta_log([("east", "timestamp", {}), ("west", "timestamp", {}), ("word", "string", {})], {"part-00000-a.parquet": {}})
+    # The true offsets are +00:53:28 and -07:52:58.
+    instants = {"east": "1850-01-01T00:53:28.000+00:53", "west": "1849-12-31T16:07:02.000-07:52"}
+    bounds = {"minValues": {**instants, "word": word[:32]}, "maxValues": {**instants, "word": word[:31] + "?\uFFFD"}}
+    log = Path(f"t/_delta_log/{0:020}.json")
+    actions = [json.loads(line) for line in log.read_text().splitlines()]
+    actions[-1]["add"]["stats"] = json.dumps({"numRecords": 1, **bounds})
+    log.write_text("\n".join(map(json.dumps, actions)))
+    for condition in ["east = '1850-01-01 00:00:00'", "west = '1850-01-01 00:00:00'", f"word = '{word}'"]:
+        check(f"{COUNT} WHERE {condition}", "t", [(1,)])
+    for condition in ["east > '1850-01-01 00:02:00'", "word > 'b'"]:
+        assert run(f"{COUNT} WHERE {condition}", "t")[1]["pruned"]["files"] == 1, condition
+
+
+def a_delta_log_with_an_empty_commit_is_refused():
+    for n in [1, 2, 4]:
+        deltalake.write_deltalake("t", pa.table({"n": [n]}), mode="append")
+    commit = Path(f"t/_delta_log/{1:020}.json")
+    commit.write_text("")
+    refused(COUNT, "t", "commit 1 is empty")
+    check("SELECT sum(n) FROM t", "t#version=0", [(1,)])
+    commit.write_text('{"commitInfo":{}}')
+    check("SELECT sum(n) FROM t", "t", [(5,)])
+
+
+def an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it():
+    deltalake.write_deltalake("t", pa.table({"a.b": [1], "a": [{"b": 2, "c": 3}], "n": [4]}))
+    check("SELECT sum(n), sum(a.c) FROM t WHERE n > 0", "t", [(4, 3)])
+    for sql in ["SELECT sum(a.b) FROM t", f"{COUNT} WHERE a.b = 1", f"{COUNT} WHERE a.b = 2", "SELECT * FROM t"]:
+        refused(sql, "t", "both a field of a struct and a column")
+
+
+def an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column():
+    rows = pa.table({"p": [1, None], "n": [1, 2]})
+    pq.write_table(rows, "a.parquet")
+    create("t", rows.schema, "p").add_files([os.path.abspath("a.parquet")])
+    check("SELECT p, sum(n) FROM t GROUP BY p", "db/t", [(1, 1), (None, 2)])
+    check("SELECT sum(n) FROM t WHERE p IS NULL", "db/t", [(2,)])
+    check("SELECT sum(n) FROM t WHERE p = 1", "db/t", [(1,)])
