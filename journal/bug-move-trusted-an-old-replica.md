@@ -10,7 +10,7 @@ and the drained worker deleted its replica. The other holder had the same bad pa
 **Fix.** The target reports a move only after a fetch. A fetch reads a replica that is already there, keeps it if every page is intact, and otherwise copies the file.
 The simulator's model of a fetch does the same. No format or message changed.
 
-**What it does not cover.** If the read and the copy both fail with an error that is not taken for damage, as when the target has run out of file descriptors, the move is reported as it was before.
+At first the move was [still reported if the fetch failed](bug-failed-fetch-was-reported.md) with an error that is not taken for damage.
 
 **Test.** `a_drain_does_not_trust_an_old_replica_on_its_target` in `tools/reproductions/saved.py`.
 

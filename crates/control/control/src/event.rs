@@ -66,7 +66,11 @@ pub enum ControlEvent {
     FileDeleted(FileId),
     /// The driver must send this once for each [`ControlAction::FetchReplica`]. If the file was copied, it follows
     /// [`ControlEvent::FileStored`].
-    FetchEnded(FileId),
+    FetchEnded {
+        file: FileId,
+        /// Whether every page of the replica has just been read or copied. A failure need not mark it as damaged.
+        has_succeeded: bool,
+    },
     /// The driver must send this once for each [`ControlAction::VerifyHolders`].
     VerificationEnded {
         file: FileId,

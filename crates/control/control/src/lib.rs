@@ -108,7 +108,9 @@ impl ControlPlane {
             ControlEvent::FileUnreadable(file) => self.worker.reconciler.damaged(file),
             ControlEvent::FileCorrupted(file) => self.worker.reconciler.corrupted(file),
             ControlEvent::FileDeleted(file) => self.worker.reconciler.gone(file),
-            ControlEvent::FetchEnded(file) => self.worker.reconciler.fetch_ended(cx, file),
+            ControlEvent::FetchEnded { file, has_succeeded } => {
+                self.worker.reconciler.fetch_ended(cx, file, has_succeeded)
+            }
             ControlEvent::VerificationEnded { file, is_readable } => {
                 self.worker.reconciler.verification_ended(cx, file, is_readable)
             }

@@ -143,11 +143,13 @@ impl WorkerThreads {
     pub fn fetch(&self, file: StoredFile) {
         let shared = self.shared.clone();
         self.data_runtime.spawn(async move {
-            match shared.store.fetch(&file).await {
+            let outcome = shared.store.fetch(&file).await;
+            match &outcome {
                 Ok(()) => tracing::info!(file = %file.id, "fetched a replica"),
                 Err(error) => tracing::warn!(file = %file.id, %error, "could not fetch a replica"),
             }
-            send_event(&shared.events, ControlEvent::FetchEnded(file.id));
+            let ended = ControlEvent::FetchEnded { file: file.id, has_succeeded: outcome.is_ok() };
+            send_event(&shared.events, ended);
         });
     }
 

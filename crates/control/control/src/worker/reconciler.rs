@@ -159,12 +159,12 @@ impl ReplicaReconciler {
         self.has_changed = true;
     }
 
-    pub fn fetch_ended(&mut self, cx: &ControlContext, file: FileId) {
+    pub fn fetch_ended(&mut self, cx: &ControlContext, file: FileId, has_succeeded: bool) {
         let Some((_, size, since)) = self.fetching.take_if(|(fetching, ..)| *fetching == file) else {
             return;
         };
         self.throttled_until = cx.now + throttle_delay(size, cx.now - since);
-        if self.has(file) {
+        if has_succeeded && self.has(file) {
             self.fetched.insert(file);
         } else {
             self.missing.insert(file, cx.now + FETCH_RETRY_DELAY);
@@ -267,11 +267,16 @@ impl ReplicaReconciler {
         let mut absent = Vec::new();
         let is_draining = cx.catalog.members.is_draining(cx.me);
         for (at, _, file) in cx.catalog.tables.files().filter(|(_, _, file)| is_listed(cx, file)) {
+            let retry_at = earlier_missing.get(&file.id).copied();
+            let is_due = retry_at.is_none_or(|at| at <= cx.now);
             if let Some(local) = self.files.get_mut(&file.id) {
                 (local.is_listed, local.is_drained) = (true, is_draining);
                 if !local.needs_fetch() {
-                    if self.is_unverified(cx, file.id) && urgent.len() < MAX_QUEUED_FETCHES {
-                        urgent.push(at);
+                    if self.is_unverified(cx, file.id) {
+                        self.missing.extend(retry_at.map(|at| (file.id, at)));
+                        if is_due && urgent.len() < MAX_QUEUED_FETCHES {
+                            urgent.push(at);
+                        }
                     }
                     continue;
                 }
@@ -283,11 +288,10 @@ impl ReplicaReconciler {
                     absent.push(file.id);
                 }
             }
-            let retry_at = earlier_missing.get(&file.id).copied();
             let sources = sources(cx, file, down);
             self.missing.extend(retry_at.or((sources == 0).then_some(cx.now)).map(|at| (file.id, at)));
             let queue = if sources < 2 { &mut urgent } else { &mut others };
-            if sources > 0 && retry_at.is_none_or(|at| at <= cx.now) && queue.len() < MAX_QUEUED_FETCHES {
+            if sources > 0 && is_due && queue.len() < MAX_QUEUED_FETCHES {
                 queue.push(at);
             }
         }

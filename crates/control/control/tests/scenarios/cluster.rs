@@ -48,6 +48,8 @@ pub struct Machine {
     pub drops_inbound: bool,
     /// Whether the machine's log cannot be written while it holds runs.
     pub is_full: bool,
+    /// Whether every fetch fails with an error that is not damage, as when no file can be opened.
+    pub fails_fetches: bool,
     /// How much longer each write of the log takes than on an idle disk.
     pub write_delay: Duration,
     /// When the machine's link will have sent everything that is queued on it.
@@ -469,14 +471,15 @@ impl TestCluster {
         let holders = self.machines.iter().filter(|it| it.id.is_some_and(|id| file.holders.contains(&id)));
         let mut replicas =
             holders.filter(|it| it.control.is_some()).filter_map(|it| it.disk.files.get(&file.id));
-        if let Some(&(owner, _)) = replicas.find(|held| held.1) {
+        let Machine { disk, fails_fetches, .. } = &self.machines[index];
+        let was_intact = disk.files.get(&file.id).is_some_and(|held| held.1);
+        let source = replicas.find(|held| held.1).filter(|_| !fails_fetches);
+        let has_succeeded = source.is_some() || (was_intact && !fails_fetches);
+        if let Some(&(owner, _)) = source {
             self.store(index, file.id, owner);
         }
-        self.schedule(
-            index,
-            10 * MS + self.fetch_delay,
-            Pending::ControlEvent(ControlEvent::FetchEnded(file.id).into()),
-        );
+        let ended = ControlEvent::FetchEnded { file: file.id, has_succeeded };
+        self.schedule(index, 10 * MS + self.fetch_delay, Pending::ControlEvent(ended.into()));
     }
 }
 

@@ -212,6 +212,28 @@ fn a_drained_worker_deletes_the_replicas_that_its_drain_has_moved() {
 }
 
 #[test]
+fn a_drain_waits_until_its_target_has_read_an_old_replica() {
+    let mut cluster = TestCluster::new(4);
+    let table = cluster.put("scans", 1);
+    let file = &table.files[0];
+    let drained = cluster.index_of(file.holders[0]);
+    let target = (0..4).find(|&index| !file.holders.contains(&cluster.id(index))).unwrap();
+    cluster.crash(target);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.request(ClientRequest::Drain(file.holders[0])), ClientReply::Done);
+    let (owner, _) = cluster.machines[drained].disk.files[&file.id];
+    cluster.machines[target].disk.files.insert(file.id, (owner, false));
+    cluster.restart(target);
+    cluster.machines[target].fails_fetches = true;
+    cluster.run_for(30 * SECOND);
+    assert_eq!((cluster.machines[drained].removed, cluster.replicas(file.id)), (None, 3));
+
+    cluster.machines[target].fails_fetches = false;
+    cluster.run_until(30 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    assert_eq!(cluster.machines[target].disk.files[&file.id], (owner, true));
+}
+
+#[test]
 fn a_drain_does_not_wait_for_a_file_whose_every_copy_is_corrupt() {
     let mut cluster = TestCluster::new(5);
     let file = cluster.put("scans", 1).files.remove(0);
