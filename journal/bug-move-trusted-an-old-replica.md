@@ -16,5 +16,5 @@ At first the move was [still reported if the fetch failed](bug-failed-fetch-was-
 
 **Cost.** A move to a worker that already has the file reads it once from the local disk, throttled like repair. So does a move whose target restarts before the move is committed.
 
-An unlisted replica with a bad page is no longer listed again while every holder is down, so two of them with different bad pages no longer mend each other. Both are kept, and clients
-read them, but jobs cannot. Leaving the read out when no holder is up was tried and undone: a corrupt replica then took the place of an intact holder, whose drain ended while it was down.
+An unlisted replica with a bad page is no longer listed again while every holder is down. Two of them with different bad pages are [rebuilt first](bug-corrupt-unlisted-replicas.md).
+Leaving the read out when no holder is up was tried and undone: a corrupt replica then took the place of an intact holder, whose drain ended while it was down.

@@ -18,7 +18,7 @@ No format or message changed.
 9 drains. Its folder could then not join another cluster. A replica that was still listed during the worker's own drain is now deleted without the read.
 
 **At first a replica that was known to be corrupt was deleted without the read.** That lost a table whose holders had all lost the file, although two surplus replicas had different
-bad pages. Such a replica is now kept too, and clients read its intact pages. It is not listed again, so jobs cannot: export the table and save it anew.
+bad pages. Such a replica is now kept too, and clients read its intact pages. It is listed again once it has been [rebuilt](bug-corrupt-unlisted-replicas.md).
 
 **Test.** `a_corrupt_surplus_replica_is_kept_until_the_holders_can_serve_the_file` and `a_surplus_replica_repairs_listed_ones_whose_damage_was_not_known` in `crates/control/control/tests/scenarios/tables.rs`, the seed in
 `seeds_that_once_failed_keep_every_promise`, and the case `a_returning_worker_keeps_the_last_intact_replica` in `tools/reproductions/saved.py`.

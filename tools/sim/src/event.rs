@@ -39,6 +39,7 @@ pub enum Operation {
     },
     Fetch(StoredFile),
     VerifyHolders(StoredFile),
+    Rebuild(StoredFile),
     Delete(Vec<FileId>),
     /// Verifies the replicas periodically, for as long as the process lives.
     Scrub,

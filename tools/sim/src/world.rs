@@ -447,6 +447,7 @@ impl World {
             ControlAction::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),
             ControlAction::FetchReplica(file) => self.operations.push((pid, Operation::Fetch(file))),
             ControlAction::VerifyHolders(file) => self.operations.push((pid, Operation::VerifyHolders(file))),
+            ControlAction::RebuildReplica(file) => self.operations.push((pid, Operation::Rebuild(file))),
             ControlAction::Probe(probe) => self.operations.push((pid, Operation::Probe(probe))),
             ControlAction::CheckLinks(peers) => self.operations.push((pid, Operation::CheckLinks(peers))),
             ControlAction::DeleteFiles(files) => self.operations.push((pid, Operation::Delete(files))),

@@ -76,6 +76,9 @@ pub enum ControlEvent {
         file: FileId,
         is_readable: bool,
     },
+    /// The driver must send this once for each [`ControlAction::RebuildReplica`]. On success it follows
+    /// [`ControlEvent::FileStored`].
+    RebuildEnded(FileId),
     Resources(WorkerResources),
     /// The measurements of the window that has just ended.
     Load(WorkerLoad),
@@ -150,6 +153,9 @@ pub enum ControlAction {
     /// Read every page of a file from its `holders`, store nothing, and deliver [`ControlEvent::VerificationEnded`].
     /// Only one such read runs at a time.
     VerifyHolders(StoredFile),
+    /// Replace this disk's corrupt replica if each page is intact on some worker, listed or not, and deliver
+    /// [`ControlEvent::RebuildEnded`]. Only one rebuild runs at a time.
+    RebuildReplica(StoredFile),
     /// Saturate a resource briefly, and then deliver [`ControlEvent::ProbeEnded`].
     Probe(ResourceProbe),
     /// Ping these peers for [`LINK_CHECK_TIMEOUT`], and then deliver [`ControlEvent::SilentPeers`].

@@ -114,6 +114,7 @@ impl ControlPlane {
             ControlEvent::VerificationEnded { file, is_readable } => {
                 self.worker.reconciler.verification_ended(cx, file, is_readable)
             }
+            ControlEvent::RebuildEnded(file) => self.worker.reconciler.rebuild_ended(cx, file),
             ControlEvent::CrashNoteFound { note, cause, in_data_thread } => {
                 self.worker.recover_crash_note(&note, cause, in_data_thread)
             }

@@ -310,22 +310,25 @@ impl ReplicaClient {
     /// Asks the live workers other than `known` for a replica of the file, and returns one that has it. A file never
     /// changes, so any replica of it will do. It blocks, so it must not be called on the runtime.
     pub fn find_holder(&self, file: FileId, known: &[WorkerId]) -> Option<WorkerId> {
+        self.runtime.block_on(self.search(file, known))
+    }
+
+    /// Like [`Self::find_holder`], on the runtime.
+    pub(crate) async fn search(&self, file: FileId, known: &[WorkerId]) -> Option<WorkerId> {
         let mut others = self.dialer.live_workers();
         others.retain(|worker| !known.contains(worker));
         let mut candidates = Candidates::new(file, &others);
         // The search has its own list of slow holders, because a worker is not slow for lacking this file.
         let searcher = Self::new(self.dialer.clone(), self.runtime.clone());
-        self.runtime.block_on(async {
-            let mut backoff = ReconnectBackoff::default();
-            loop {
-                match searcher.first_to_answer(&mut candidates, 0..0).await {
-                    Ok((connection, _)) => return Some(connection.peer()),
-                    Err(_) if candidates.was_disconnected() && !backoff.has_expired() => backoff.wait().await,
-                    Err(_) => return None,
-                }
-                candidates.restore();
+        let mut backoff = ReconnectBackoff::default();
+        loop {
+            match searcher.first_to_answer(&mut candidates, 0..0).await {
+                Ok((connection, _)) => return Some(connection.peer()),
+                Err(_) if candidates.was_disconnected() && !backoff.has_expired() => backoff.wait().await,
+                Err(_) => return None,
             }
-        })
+            candidates.restore();
+        }
     }
 }
 

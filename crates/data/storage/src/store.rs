@@ -197,6 +197,18 @@ impl ReplicaStore {
         Ok(())
     }
 
+    /// Replaces this worker's corrupt replica if each page is intact here or on some live worker, listed or not.
+    pub async fn rebuild(&self, file: &StoredFile) -> Result<(), TaskError> {
+        let mut found = vec![self.replica_client.dialer.worker_id()];
+        while let Some(worker) = self.replica_client.search(file.id, &found).await {
+            found.push(worker);
+        }
+        if found.len() == 1 {
+            return Err(TaskError::FileUnreadable { file: file.id, detail: "no other worker has it".into() });
+        }
+        self.assemble(file, &mut Candidates::new(file.id, &found)).await
+    }
+
     /// Makes a replica of pages that are each intact on some holder.
     async fn assemble(&self, file: &StoredFile, candidates: &mut Candidates) -> Result<(), TaskError> {
         let id = file.id;

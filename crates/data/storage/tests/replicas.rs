@@ -441,6 +441,23 @@ fn a_page_that_is_bad_everywhere_is_not_repaired_and_replaces_nothing() {
 }
 
 #[test]
+fn a_rebuild_finds_unlisted_replicas_and_replaces_nothing_unless_every_page_is_intact() {
+    for (other_offset, is_rebuilt) in [(700_000, false), (20_000, true)] {
+        let cluster = Cluster::new(4);
+        cluster.dialers[0].set_dead(FROZEN, true);
+        let bytes = content(1_000_000);
+        let file = StoredFile { holders: workers(&[2]), ..save(&cluster.stores[0], &bytes, &[3]).unwrap() };
+        cluster.flip_a_bit(1, 700_000);
+        cluster.flip_a_bit(3, other_offset);
+        let before = fs::read(&cluster.on_disk(1)[0]).unwrap();
+        assert_eq!(cluster.runtime.block_on(cluster.stores[0].rebuild(&file)).is_ok(), is_rebuilt);
+        assert_eq!(cluster.on_disk(1).len(), 1);
+        assert_eq!(fs::read(&cluster.on_disk(1)[0]).unwrap() != before, is_rebuilt);
+        assert!(cluster.download(&file, &[1]).ok() == is_rebuilt.then_some(bytes));
+    }
+}
+
+#[test]
 fn any_lasting_error_is_damage_and_a_request_out_of_range_is_not() {
     let cluster = Cluster::new(2);
     let bytes = content(100_000);

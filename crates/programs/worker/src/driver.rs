@@ -167,6 +167,7 @@ impl Driver {
             ControlAction::DeleteFiles(files) => self.blocking.cleanup(CleanupTask::DeleteFiles(files)),
             ControlAction::FetchReplica(file) => self.blocking.fetch(file),
             ControlAction::VerifyHolders(file) => self.blocking.verify_holders(file),
+            ControlAction::RebuildReplica(file) => self.blocking.rebuild(file),
             ControlAction::Probe(probe) => self.prober.send(probe).expect("the monitor outlives the driver"),
             ControlAction::CheckLinks(peers) => {
                 tokio::spawn(check_links(self.dialer.clone(), peers, self.events.clone()));

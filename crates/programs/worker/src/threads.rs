@@ -153,6 +153,19 @@ impl WorkerThreads {
         });
     }
 
+    pub fn rebuild(&self, file: StoredFile) {
+        let shared = self.shared.clone();
+        self.data_runtime.spawn(async move {
+            match shared.store.rebuild(&file).await {
+                Ok(()) => tracing::info!(file = %file.id, "rebuilt a corrupt surplus replica"),
+                Err(error) => {
+                    tracing::warn!(file = %file.id, %error, "could not rebuild a corrupt surplus replica")
+                }
+            }
+            send_event(&shared.events, ControlEvent::RebuildEnded(file.id));
+        });
+    }
+
     pub fn verify_holders(&self, file: StoredFile) {
         let shared = self.shared.clone();
         self.data_runtime.spawn(async move {

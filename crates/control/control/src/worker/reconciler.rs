@@ -19,6 +19,9 @@
 //! A later move may send the same file here again. The file is then fetched anew after the deletion has
 //! finished, and only then is it reported as received. A replica that was here before its move is fetched too, which
 //! only verifies it if it is intact.
+//!
+//! A corrupt replica that is kept for condition 4 or 5 is rebuilt from the pages that are intact on any worker. Only then
+//! is it reported, so that it never takes a holder's place while it is corrupt.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,7 +30,7 @@ use std::{iter, mem};
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileId, JobId, WorkerId};
 
-use super::surplus::SurplusVerifier;
+use super::surplus::SurplusQueue;
 use crate::catalog::{Catalog, FileRef, TableFile};
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -67,7 +70,8 @@ pub(crate) struct ReplicaReconciler {
     absent: Vec<FileId>,
     /// The files that are being moved here, and whose fetch has succeeded.
     fetched: BTreeSet<FileId>,
-    verifier: SurplusVerifier,
+    verifier: SurplusQueue,
+    rebuilder: SurplusQueue,
     reported_missing: Vec<FileId>,
     reported_lost: Vec<FileId>,
     reported_unlisted: Vec<FileId>,
@@ -177,6 +181,11 @@ impl ReplicaReconciler {
         self.has_changed = true;
     }
 
+    pub fn rebuild_ended(&mut self, cx: &ControlContext, file: FileId) {
+        self.rebuilder.ended(cx.now, file, self.has(file));
+        self.has_changed = true;
+    }
+
     pub(super) fn mark_dirty(&mut self) {
         self.has_changed = true;
     }
@@ -212,7 +221,8 @@ impl ReplicaReconciler {
         events: &mut Channel<WorkerEvent>,
         down: &BTreeSet<WorkerId>,
     ) {
-        let has_retries = !self.missing.is_empty() || self.verifier.has_retries();
+        let has_retries =
+            !self.missing.is_empty() || self.verifier.has_retries() || self.rebuilder.has_retries();
         if cx.now < self.next_sweep || (!mem::take(&mut self.has_changed) && !has_retries) {
             return;
         }
@@ -222,10 +232,12 @@ impl ReplicaReconciler {
         let verified = self.verify_surplus(cx);
         self.report_changes(cx, events);
         self.collect_garbage(cx, events, &verified);
+        self.queue_rebuilds(cx);
     }
 
     pub(super) fn fetch_next(&mut self, cx: &mut ControlContext, down: &BTreeSet<WorkerId>) {
-        self.verifier.start_next(cx);
+        self.verifier.start_next(cx, ControlAction::VerifyHolders);
+        self.rebuilder.start_next(cx, ControlAction::RebuildReplica);
         while self.fetching.is_none()
             && let Some(&at) = self.to_fetch.last()
         {
@@ -359,6 +371,22 @@ impl ReplicaReconciler {
         self.verifier.sweep(cx.now, surplus)
     }
 
+    /// Queues the unlisted replicas that would be reported if they were not corrupt.
+    fn queue_rebuilds(&mut self, cx: &ControlContext) {
+        let needs_rebuild = |file: FileId, local: &HeldReplica| {
+            local.is_corrupt
+                && !local.is_listed
+                && local.state != FileState::Deleting
+                && (local.is_under_replicated || self.verifier.has_failed(file))
+        };
+        let is_any_needed = self.files.iter().any(|(&file, local)| needs_rebuild(file, local));
+        let files =
+            cx.catalog.tables.files().take_while(|_| is_any_needed).map(|(at, _, file)| (file.id, at));
+        let corrupt =
+            files.filter(|&(file, _)| self.files.get(&file).is_some_and(|local| needs_rebuild(file, local)));
+        self.rebuilder.sweep(cx.now, corrupt);
+    }
+
     fn report_changes(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
         let moves =
             cx.catalog.tables.moves().filter(|&(file, planned)| {
@@ -392,7 +420,7 @@ impl ReplicaReconciler {
         let mut needs_version = false;
         for (&file, local) in &mut self.files {
             let is_being_fetched = self.fetching.is_some_and(|(fetching, ..)| fetching == file);
-            if is_being_fetched || local.is_needed(&cx.catalog) {
+            if is_being_fetched || self.rebuilder.is_running(file) || local.is_needed(&cx.catalog) {
                 continue;
             }
             match local.state {

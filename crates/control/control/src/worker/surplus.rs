@@ -2,12 +2,13 @@
 //!
 //! A holder that is up may have damage that it has not found yet. The read makes it find and report that damage, so that
 //! repair can list the surplus replica again. One file is read at a time, beside any fetch, so repair never waits for it.
+//! A second queue of the same kind paces the rebuilds of corrupt surplus replicas.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, FileId};
+use tidewater_types::{ByteCount, FileId, StoredFile};
 
 use super::reconciler::{FETCH_RETRY_DELAY, MAX_QUEUED_FETCHES, throttle_delay};
 use crate::catalog::FileRef;
@@ -15,7 +16,7 @@ use crate::context::ControlContext;
 use crate::event::ControlAction;
 
 #[derive(Default)]
-pub(super) struct SurplusVerifier {
+pub(super) struct SurplusQueue {
     /// The files to verify, by the time at which each became due, so that those which keep failing starve no others.
     queue: BTreeMap<(Duration, FileId), FileRef>,
     /// The file that is being read, its size, and when the read began.
@@ -27,8 +28,8 @@ pub(super) struct SurplusVerifier {
     failed: BTreeMap<FileId, Duration>,
 }
 
-impl SurplusVerifier {
-    /// Takes all the surplus replicas that could otherwise be deleted now, and returns those that have been verified.
+impl SurplusQueue {
+    /// Takes all the surplus replicas that need the read now, and returns those that have passed it.
     /// A verification counts for only one sweep.
     pub fn sweep(
         &mut self,
@@ -52,7 +53,7 @@ impl SurplusVerifier {
         passed
     }
 
-    pub fn start_next(&mut self, cx: &mut ControlContext) {
+    pub fn start_next(&mut self, cx: &mut ControlContext, action: fn(StoredFile) -> ControlAction) {
         if self.queue.is_empty()
             || (cx.now < self.throttled_until && cx.catalog.jobs.all_open().next().is_some())
         {
@@ -66,7 +67,7 @@ impl SurplusVerifier {
             {
                 let stored = file.stored();
                 self.running = Some((id, stored.size, cx.now));
-                cx.act(ControlAction::VerifyHolders(stored));
+                cx.act(action(stored));
             }
         }
     }
@@ -81,6 +82,10 @@ impl SurplusVerifier {
         } else {
             self.failed.insert(file, now + FETCH_RETRY_DELAY);
         }
+    }
+
+    pub fn is_running(&self, file: FileId) -> bool {
+        self.running.is_some_and(|(running, ..)| running == file)
     }
 
     pub fn has_failed(&self, file: FileId) -> bool {

@@ -75,6 +75,8 @@ pub struct TestCluster {
     pub network_fault_period: Option<u64>,
     /// How much longer each fetch takes than on an idle disk.
     pub fetch_delay: Duration,
+    /// Whether the bad pages of damaged replicas are all different, so that a rebuild succeeds with any two.
+    pub bad_pages_differ: bool,
     /// Whether a cancelled attempt stops at once. Otherwise it runs to its end.
     pub cancels_at_once: bool,
     /// The size of the plans for which the latest attempt had to leave room.
@@ -391,6 +393,7 @@ impl TestCluster {
             ControlAction::DropJob(job) => machine.runs.retain(|run| run.0 != job),
             ControlAction::FetchReplica(file) => self.fetch(index, &file),
             ControlAction::VerifyHolders(file) => self.verify_holders(index, &file),
+            ControlAction::RebuildReplica(file) => self.rebuild(index, file.id),
             ControlAction::DeleteFiles(files) => {
                 machine.disk.files.retain(|file, _| !files.contains(file));
                 files.into_iter().for_each(|file| self.inject(index, ControlEvent::FileDeleted(file)));
@@ -465,6 +468,15 @@ impl TestCluster {
         }
         let ended = ControlEvent::VerificationEnded { file: file.id, is_readable };
         self.schedule(index, 10 * MS, Pending::ControlEvent(ended.into()));
+    }
+
+    fn rebuild(&mut self, index: usize, file: FileId) {
+        let running = self.machines.iter().filter(|it| it.control.is_some());
+        let found: Vec<_> = running.filter_map(|it| it.disk.files.get(&file).copied()).collect();
+        if found.iter().any(|held| held.1) || (self.bad_pages_differ && found.len() > 1) {
+            self.store(index, file, found[0].0);
+        }
+        self.schedule(index, 10 * MS, Pending::ControlEvent(ControlEvent::RebuildEnded(file).into()));
     }
 
     fn fetch(&mut self, index: usize, file: &StoredFile) {

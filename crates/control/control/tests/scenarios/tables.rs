@@ -347,6 +347,36 @@ fn a_corrupt_surplus_replica_is_kept_until_the_holders_can_serve_the_file() {
 }
 
 #[test]
+fn corrupt_unlisted_replicas_are_listed_again_only_once_one_has_been_rebuilt() {
+    for are_holders_up in [false, true] {
+        let mut cluster = TestCluster::new(7);
+        let table = cluster.put("scans", 1);
+        let file = &table.files[0];
+        let holders: Vec<_> = file.holders.iter().map(|&id| cluster.index_of(id)).collect();
+        let (owner, _) = cluster.machines[holders[0]].disk.files[&file.id];
+        for &index in &holders {
+            cluster.machines[index].disk.files.clear();
+            if are_holders_up { cluster.restart(index) } else { cluster.crash(index) }
+        }
+        cluster.run_for(10 * SECOND);
+        let others: Vec<_> = (0..7).filter(|index| !holders.contains(index)).take(2).collect();
+        for &index in &others {
+            cluster.store(index, file.id, owner);
+            cluster.machines[index].disk.files.insert(file.id, (owner, false));
+            cluster.inject(index, tidewater_control::ControlEvent::FileCorrupted(file.id));
+        }
+        cluster.run_for(30 * SECOND);
+        assert_eq!(
+            (cluster.open("scans").unwrap().1.files[0].holders.clone(), cluster.files()),
+            (file.holders.clone(), 2)
+        );
+
+        cluster.bad_pages_differ = true;
+        cluster.run_until(60 * SECOND, |cluster| cluster.is_fully_replicated(&table) && cluster.files() == 3);
+    }
+}
+
+#[test]
 fn a_surplus_replica_of_a_dropped_table_is_deleted_without_verification() {
     let mut cluster = TestCluster::new(5);
     let (_, away) = corrupt_all_but_a_surplus_replica(&mut cluster);
