@@ -48,6 +48,8 @@ pub struct Machine {
     pub drops_inbound: bool,
     /// Whether the machine's log cannot be written while it holds runs.
     pub is_full: bool,
+    /// Whether every fetch fails with an error that is not damage, as when no file can be opened.
+    pub fails_fetches: bool,
     /// How much longer each write of the log takes than on an idle disk.
     pub write_delay: Duration,
     /// When the machine's link will have sent everything that is queued on it.
@@ -73,6 +75,8 @@ pub struct TestCluster {
     pub network_fault_period: Option<u64>,
     /// How much longer each fetch takes than on an idle disk.
     pub fetch_delay: Duration,
+    /// Whether the bad pages of damaged replicas are all different, so that a rebuild succeeds with any two.
+    pub bad_pages_differ: bool,
     /// Whether a cancelled attempt stops at once. Otherwise it runs to its end.
     pub cancels_at_once: bool,
     /// The size of the plans for which the latest attempt had to leave room.
@@ -389,6 +393,7 @@ impl TestCluster {
             ControlAction::DropJob(job) => machine.runs.retain(|run| run.0 != job),
             ControlAction::FetchReplica(file) => self.fetch(index, &file),
             ControlAction::VerifyHolders(file) => self.verify_holders(index, &file),
+            ControlAction::RebuildReplica(file) => self.rebuild(index, file.id),
             ControlAction::DeleteFiles(files) => {
                 machine.disk.files.retain(|file, _| !files.contains(file));
                 files.into_iter().for_each(|file| self.inject(index, ControlEvent::FileDeleted(file)));
@@ -465,18 +470,28 @@ impl TestCluster {
         self.schedule(index, 10 * MS, Pending::ControlEvent(ended.into()));
     }
 
+    fn rebuild(&mut self, index: usize, file: FileId) {
+        let running = self.machines.iter().filter(|it| it.control.is_some());
+        let found: Vec<_> = running.filter_map(|it| it.disk.files.get(&file).copied()).collect();
+        if found.iter().any(|held| held.1) || (self.bad_pages_differ && found.len() > 1) {
+            self.store(index, file, found[0].0);
+        }
+        self.schedule(index, 10 * MS, Pending::ControlEvent(ControlEvent::RebuildEnded(file).into()));
+    }
+
     fn fetch(&mut self, index: usize, file: &StoredFile) {
         let holders = self.machines.iter().filter(|it| it.id.is_some_and(|id| file.holders.contains(&id)));
         let mut replicas =
             holders.filter(|it| it.control.is_some()).filter_map(|it| it.disk.files.get(&file.id));
-        if let Some(&(owner, _)) = replicas.find(|held| held.1) {
+        let Machine { disk, fails_fetches, .. } = &self.machines[index];
+        let was_intact = disk.files.get(&file.id).is_some_and(|held| held.1);
+        let source = replicas.find(|held| held.1).filter(|_| !fails_fetches);
+        let has_succeeded = source.is_some() || (was_intact && !fails_fetches);
+        if let Some(&(owner, _)) = source {
             self.store(index, file.id, owner);
         }
-        self.schedule(
-            index,
-            10 * MS + self.fetch_delay,
-            Pending::ControlEvent(ControlEvent::FetchEnded(file.id).into()),
-        );
+        let ended = ControlEvent::FetchEnded { file: file.id, has_succeeded };
+        self.schedule(index, 10 * MS + self.fetch_delay, Pending::ControlEvent(ended.into()));
     }
 }
 
