@@ -387,8 +387,7 @@ def wide_queries_after_a_burst_of_rollups_leave_the_workers_within_their_cap(fol
 def a_paused_client_reports_no_failure_once_another_has_finished_its_request(folder):
     """A client does not exit with 1 if its request has published.
 
-    Promise 5.3. The paused client loses the lease on its first job's result, and does not ask whether the request has
-    succeeded meanwhile. See journal/bug-paused-client-of-a-finished-request.md.
+    See journal/bug-paused-client-of-a-finished-request.md.
     """
     with Cluster(folder, 3) as cluster:
         cluster.start()

@@ -278,6 +278,12 @@ pub fn table_exists(name: &str) -> Failure {
     Failure::invalid(format!("the table \"{name}\" exists already"))
 }
 
+/// Returns as much of a job's SQL or of its request id as job lists show.
+pub fn listed(text: &str) -> String {
+    const MAX_LISTED_BYTES: usize = 120;
+    text[..text.floor_char_boundary(MAX_LISTED_BYTES)].into()
+}
+
 /// Whether a submission was refused only because the queue is full, so that its client should wait and ask again. The
 /// start of the message must stay the same in every release.
 pub fn is_queue_full(refusal: &Failure) -> bool {

@@ -47,7 +47,7 @@ pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     ClusterStatus, InputFingerprint, JobSummary, ReadTarget, RequestFingerprint, TableSummary,
-    WorkerLiveness, WorkerStatus,
+    WorkerLiveness, WorkerStatus, listed,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::{ExplainMode, StatementKind, split_script};

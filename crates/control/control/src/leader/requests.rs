@@ -24,13 +24,11 @@ use super::{chunked_proposal, reports, upgrade};
 use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, listing, refusal};
 use crate::context::ControlContext;
 use crate::protocol::{
-    CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest,
+    CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest, listed,
 };
 
 const MAX_COPYSETS: u32 = 4096;
 const MAX_NAME_BYTES: usize = 255;
-/// Job lists show at most this much of a job's SQL and of its request id.
-const MAX_LISTED_BYTES: usize = 120;
 
 /// What the leader does next with a request.
 pub(super) enum RequestAction {
@@ -441,10 +439,6 @@ pub(super) fn propose(
     cx.propose_encoded(command, encoded).map_or(RequestAction::Busy, |at| {
         RequestAction::Wait(WaitFor::Entry { at, submits, then: then.map(Box::new) })
     })
-}
-
-fn listed(text: &str) -> String {
-    text[..text.floor_char_boundary(MAX_LISTED_BYTES)].into()
 }
 
 /// Keeps a plan out of the log if it is malformed, or if applying its entry or scheduling it would take too much memory.

@@ -6,6 +6,7 @@ use tidewater_types::{JobId, JobReport};
 
 use super::connect;
 use super::monitor::JobMonitor;
+use super::other_attempts::OtherAttempts;
 use crate::args::{DeliveryArgs, JobArgs, JobCommand, JobSelector};
 use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
@@ -62,7 +63,16 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
     };
     // The delivery handles Ctrl-C itself, because it must not be dropped while it publishes.
     let outcome = match followed {
-        Ok(client) => monitor.deliver(&client, &interrupts).await.map(|()| note(summary(monitor.report()))),
+        Ok(client) => match monitor.deliver(&client, &interrupts).await {
+            Ok(()) => {
+                note(summary(monitor.report()));
+                Ok(())
+            }
+            Err(error) => {
+                let others = OtherAttempts { monitor: &monitor, cluster: None, new_request: None };
+                Err(others.consider(error, &interrupts).await)
+            }
+        },
         Err(error) => Err(error),
     };
     let printed = print_if(target.json && monitor.report().state.has_ended(), monitor.report());

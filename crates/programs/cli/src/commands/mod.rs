@@ -6,6 +6,7 @@ pub mod demo;
 pub mod job;
 mod monitor;
 pub mod node;
+mod other_attempts;
 pub mod recover;
 pub mod run;
 pub mod scans;

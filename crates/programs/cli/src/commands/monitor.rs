@@ -10,8 +10,8 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_client::{
-    CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputRequest, PendingPublication,
-    PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
+    CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputOptions, OutputRequest,
+    PendingPublication, PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, TableManifest};
 use tokio::time::timeout;
@@ -48,8 +48,15 @@ pub struct JobMonitor {
 impl JobMonitor {
     /// Checks, before anything runs, that the result and the report can be written.
     pub async fn new(id: JobId, delivery: DeliveryArgs) -> Result<Self> {
+        let mut monitor = Self::without_output(id, delivery)?;
+        monitor.check_output().await.map_err(|error| monitor.record_failure(error))?;
+        Ok(monitor)
+    }
+
+    /// Like [`Self::new`], but the caller must call [`Self::check_output`].
+    pub fn without_output(id: JobId, delivery: DeliveryArgs) -> Result<Self> {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
-        let mut monitor = Self {
+        let monitor = Self {
             id,
             delivery,
             output: None,
@@ -61,13 +68,19 @@ impl JobMonitor {
         };
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
-        if let Some(options) = monitor.delivery.output_options() {
-            match OutputLocation::check(options, format!("job {id}"), PUBLICATION.clone()).await {
-                Ok(output) => monitor.output = Some(output),
-                Err(error) => return Err(monitor.record_failure(error.into())),
-            }
-        }
         Ok(monitor)
+    }
+
+    pub async fn check_output(&mut self) -> Result<()> {
+        if let Some((options, owner)) = self.output_with_owner() {
+            self.output = Some(OutputLocation::check(options, owner, PUBLICATION.clone()).await?);
+        }
+        Ok(())
+    }
+
+    /// The output, if there is one, and the name under which the job writes there.
+    pub fn output_with_owner(&self) -> Option<(OutputOptions, String)> {
+        Some((self.delivery.output_options()?, format!("job {}", self.id)))
     }
 
     /// Follows another job in the place of one that has failed.

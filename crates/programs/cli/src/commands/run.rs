@@ -5,13 +5,14 @@ use std::time::Instant;
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
     OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
-    QueryStep, StatementKind, UTC, check_table_names, split_script,
+    QueryStep, RequestFingerprint, StatementKind, UTC, check_table_names, split_script,
 };
 use tidewater_types::{
     ByteCount, Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest,
 };
 
 use super::monitor::JobMonitor;
+use super::other_attempts::OtherAttempts;
 use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{DeliveryArgs, PlanOverrideArgs, RunArgs};
 use crate::error::{Error, PUBLICATION, Result, invalid_path};
@@ -36,8 +37,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         interrupts.raise_at_end_of_input();
     }
     let name = JobIdentity::new(args.request_id.as_deref());
-    // The options for the result apply to the last statement, but are checked before the first one runs.
-    let monitor = interrupts.guard(JobMonitor::new(name.id, std::mem::take(&mut args.delivery))).await?;
+    let monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery))?;
     let save = args.save.take();
     let time_zone = args.planning.time_zone.take();
     let mut last = QueryRun {
@@ -48,9 +48,13 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         time_zone,
         temporary: None,
         is_retry: false,
+        new_request: None,
         has_begun_rows: false,
     };
-    let outcome = last.run_script(&interrupts).await;
+    let outcome = match (last.run_script(&interrupts).await, &args.request_id) {
+        (Err(error), Some(id)) => Err(last.other_attempts(id).consider(error, &interrupts).await),
+        (outcome, _) => outcome,
+    };
     last.monitor.finish(outcome)?;
     if args.events {
         events::Event::Succeeded.emit();
@@ -69,12 +73,16 @@ struct QueryRun<'a> {
     temporary: Option<TemporaryCluster>,
     /// Whether the cluster had accepted this request before.
     is_retry: bool,
+    /// The request, if it has an id and the cluster had not accepted it.
+    new_request: Option<RequestFingerprint>,
     /// Whether rows that are computed in the client may have been delivered.
     has_begun_rows: bool,
 }
 
 impl QueryRun<'_> {
     async fn run_script(&mut self, interrupts: &Interrupts) -> Result<()> {
+        // The options for the result apply to the last statement, but are checked before the first one runs.
+        interrupts.guard(self.monitor.check_output()).await?;
         check_table_names(&self.args.tables)?;
         let sql = match &self.args.file {
             Some(path) => std::fs::read_to_string(path).map_err(invalid_path(path))?,
@@ -103,6 +111,7 @@ impl QueryRun<'_> {
                 time_zone: self.time_zone.take(),
                 temporary: None,
                 is_retry: false,
+                new_request: None,
                 has_begun_rows: false,
             };
             let outcome = run.run(statement.to_string(), interrupts).await;
@@ -132,11 +141,7 @@ impl QueryRun<'_> {
         let Some(cluster) = &self.args.cluster else {
             return self.run_without_cluster(query?, interrupts).await;
         };
-        let client = ClusterLocation::of(cluster)?.connect(
-            self.args.pin,
-            &self.args.keys,
-            self.args.leader_timeout,
-        )?;
+        let client = self.connect(cluster)?;
         let target = query.as_ref().ok().and_then(|query| query.kind().target()).map(String::from);
         let binding = async {
             let mut query = query?;
@@ -151,6 +156,15 @@ impl QueryRun<'_> {
             }
             Err(error) => Err(error),
         }
+    }
+
+    fn connect(&self, cluster: &str) -> Result<Client> {
+        ClusterLocation::of(cluster)?.connect(self.args.pin, &self.args.keys, self.args.leader_timeout)
+    }
+
+    fn other_attempts<'a>(&'a self, request_id: &'a str) -> OtherAttempts<'a> {
+        let cluster = self.args.cluster.as_ref().map(|cluster| (self.connect(cluster), request_id));
+        OtherAttempts { monitor: &self.monitor, cluster, new_request: self.new_request }
     }
 
     /// Starts a temporary cluster, unless the statement runs no job.
@@ -270,7 +284,10 @@ impl QueryRun<'_> {
                 true => {
                     interrupts.guard(self.monitor.bind_to_accepted_job(client, Some(fingerprint))).await?
                 }
-                false => self.monitor.bind_to_request(OutputRequest::New(fingerprint))?,
+                false => {
+                    self.monitor.bind_to_request(OutputRequest::New(fingerprint))?;
+                    self.new_request = Some(fingerprint);
+                }
             }
         }
         while !self.is_retry {

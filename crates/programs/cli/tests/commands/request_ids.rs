@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use crate::common::Cluster;
-use crate::{TOTALS, TOTALS_CSV, trips};
+use crate::common::{Cluster, Running, Signal, duckdb, eventually, signal};
+use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
 fn job_count(cluster: &Cluster) -> usize {
     cluster.run_json(&["job", "list"]).as_array().unwrap().len()
@@ -113,4 +113,56 @@ fn a_change_that_the_client_would_commit_on_every_retry_is_refused() {
     let saved = cluster.run(&["run", "SELECT * FROM totals ORDER BY city", "--format", "csv"]);
     assert_eq!(saved.succeeded().stdout, TOTALS_CSV);
     run(&ranked, &[]).succeeded();
+}
+
+/// Starts a client whose first job does not end, and returns it with that job's id.
+fn start_endless(cluster: &Cluster, arguments: &[&str]) -> (Running, String) {
+    let ids = || {
+        let jobs = cluster.run_json(&["job", "list"]);
+        Vec::from_iter(jobs.as_array().unwrap().iter().map(|job| job["id"].as_str().unwrap().to_string()))
+    };
+    let before = ids();
+    let client = cluster.spawn(arguments);
+    (client, eventually("the first job", || ids().into_iter().find(|id| !before.contains(id))))
+}
+
+#[test]
+fn a_client_whose_earlier_job_fails_does_not_deny_what_another_attempt_publishes() {
+    let cluster = Cluster::with_memory(1, "256MiB");
+    let table = endless(cluster.path(""));
+    let cancel = |job: &str| cluster.run(&["job", "cancel", job]).succeeded();
+    let output = cluster.path("out");
+    // The first has a final job, and an id that job lists cut short. The second ends in the client.
+    let saved = format!("SELECT count(*) AS n FROM t WHERE n > ({ENDLESS})");
+    let ranked = format!("SELECT n, rank() OVER (ORDER BY n) AS place FROM ({ENDLESS}) AS sums(n)");
+    let long_id = "night".repeat(30);
+    let requests = [
+        ["run", &saved, "--table", &table, "--request-id", &long_id, "--save", "a"],
+        ["run", &ranked, "--table", &table, "--request-id", "ranked", "--output", &output],
+    ];
+
+    let [(first, first_job), (second, second_job)] = [0, 0].map(|_| start_endless(&cluster, &requests[0]));
+    cancel(&first_job);
+    first.wait().ended_with(4, &format!("job {second_job} has the same request id and is still running"));
+    let (unrelated, _) = start_endless(&cluster, &requests[1]);
+    cancel(&second_job);
+    second.wait().ended_with(1, "cancelled");
+    signal(unrelated.pid(), Signal::INT);
+    unrelated.wait().ended_with(1, "cancelled");
+
+    let paused = requests.map(|request| {
+        let (client, job) = start_endless(&cluster, &[&request[..], &["--leader-timeout", "180s"]].concat());
+        signal(client.pid(), Signal::STOP);
+        cancel(&job);
+        client
+    });
+    // With less input, the other attempts end.
+    (1..2000).for_each(|name| fs::remove_file(cluster.path(&format!("endless/{name}.parquet"))).unwrap());
+    duckdb(&format!("COPY (SELECT 1::BIGINT AS n) TO '{}'", cluster.path("endless/0.parquet")));
+    for ((request, client), found) in requests.iter().zip(paused).zip(["has succeeded", "has been written"]) {
+        cluster.run(request).succeeded();
+        signal(client.pid(), Signal::CONT);
+        client.wait().ended_with(4, found);
+        cluster.run(request).succeeded();
+    }
 }

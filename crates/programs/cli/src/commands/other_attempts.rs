@@ -1,0 +1,103 @@
+//! Keeps a command that fails from saying that nothing was published, if another attempt at its request got further.
+//!
+//! Exit codes 1, 2 and 3 let a script use a new request id, which would then publish a second time. What is found here
+//! only ever makes the outcome unknown. Success is left to a retry, which compares the whole request.
+
+use std::time::Duration;
+
+use tidewater_client::{
+    Client, JobIdentity, JobSummary, OutputLocation, OutputRequest, PublicationRecord, PublicationState,
+    RequestFingerprint, listed,
+};
+use tidewater_types::{Failure, FailureKind, JobId, JobState};
+use tokio::time::timeout;
+
+use super::monitor::JobMonitor;
+use crate::error::{Error, PUBLICATION, Result};
+use crate::interrupt::Interrupts;
+
+/// The output's storage may hang, and may be why the command has failed.
+const MAX_OUTPUT_CHECK_TIME: Duration = Duration::from_secs(10);
+
+/// The places where another attempt at a request shows.
+pub struct OtherAttempts<'a> {
+    pub monitor: &'a JobMonitor,
+    /// The cluster, with the request id. It is `None` if only the output is shared with other attempts.
+    pub cluster: Option<(Result<Client>, &'a str)>,
+    /// The request, if the cluster did not know it when this attempt began.
+    pub new_request: Option<RequestFingerprint>,
+}
+
+impl OtherAttempts<'_> {
+    /// Returns the error with which the command ends.
+    pub async fn consider(self, error: Error, interrupts: &Interrupts) -> Error {
+        if matches!(error, Error::Unknown(_) | Error::NotExported(_))
+            || PUBLICATION.close() != PublicationState::NothingSent
+        {
+            return error;
+        }
+        // A bad argument and a reused request id stay refused, unless this very request has been accepted meanwhile.
+        let is_invalid = matches!(error, Error::Failed(Failure { kind: FailureKind::Invalid, .. }));
+        if is_invalid && self.new_request.is_none() {
+            return error;
+        }
+        let only = self.new_request.filter(|_| is_invalid);
+        match interrupts.until_second(self.find(only)).await {
+            Ok(Some(found)) => {
+                Error::Unknown(format!("{error}.\nHowever, {found}, so repeat this command for the outcome"))
+            }
+            Err(Error::Unknown(cause)) => Error::Unknown(format!(
+                "{error}.\nWhether another attempt at this request has published is not known: {cause}"
+            )),
+            _ => error,
+        }
+    }
+
+    /// Describes an attempt that has published, or may yet. It must be for the request `only`, if that is given.
+    async fn find(self, only: Option<RequestFingerprint>) -> Result<Option<String>> {
+        let is_written = timeout(MAX_OUTPUT_CHECK_TIME, is_written(self.monitor, only)).await;
+        if matches!(is_written, Ok(Ok(true))) {
+            return Ok(Some("the output has been written under this request id".into()));
+        }
+        // The outcome of the final job is that of every attempt.
+        match self.cluster.filter(|_| !self.monitor.report().state.has_ended()) {
+            Some((client, request_id)) => find_job(&client?, request_id, only).await,
+            None => Ok(None),
+        }
+    }
+}
+
+async fn is_written(monitor: &JobMonitor, only: Option<RequestFingerprint>) -> Result<bool> {
+    let Some((options, owner)) = monitor.output_with_owner() else { return Ok(false) };
+    let mut output = OutputLocation::check(options, owner, PublicationRecord::default()).await?;
+    if let Some(fingerprint) = only {
+        output.bind_to_request(OutputRequest::New(fingerprint))?;
+    }
+    Ok(output.is_complete())
+}
+
+async fn find_job(
+    client: &Client,
+    request_id: &str,
+    only: Option<RequestFingerprint>,
+) -> Result<Option<String>> {
+    let id = JobIdentity::new(Some(request_id)).id;
+    // A statement's earlier jobs have ids of their own, and no fingerprint. They are listed first, as they run first.
+    let earlier = match only {
+        Some(fingerprint) if !client.recognize(id, fingerprint).await? => return Ok(None),
+        Some(_) => None,
+        None => open_job(client.jobs().await?, request_id),
+    };
+    let is_running = |job| format!("job {job} has the same request id and is still running");
+    Ok(match client.find_job(id).await?.map(|report| report.state) {
+        Some(JobState::Succeeded) => Some(format!("job {id} has the same request id and has succeeded")),
+        Some(JobState::Failed) => None,
+        Some(JobState::Queued | JobState::Running) => Some(is_running(id)),
+        None => earlier.map(is_running),
+    })
+}
+
+fn open_job(jobs: Vec<JobSummary>, request_id: &str) -> Option<JobId> {
+    let label = Some(listed(request_id));
+    jobs.iter().find(|job| !job.state.has_ended() && job.metadata.request_id == label).map(|job| job.id)
+}
