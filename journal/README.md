@@ -238,6 +238,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 4 | [Replicas that came to share a failure domain were never moved apart](bug-replicas-in-one-failure-domain.md) |
 | 5 | [A late retry put old partitions back over newer ones](bug-late-retry-replaces-newer-partitions.md) |
 | 240 | [A late retry replaced newer rows of a Delta table that had been deleted and made again](bug-late-retry-into-a-deleted-delta-table.md) |
+| 236 | [A late retry replaced newer rows in S3 after a Delta log had been deleted](bug-late-retry-into-a-deleted-delta-log-in-s3.md) |
 | 6 | [`--replace-partitions` deleted live files of Delta, Hudi and Structured Streaming tables](bug-replacing-partitions-of-a-table-format.md) |
 | 7 | [The client deleted the data files of a Delta commit that was stored](bug-delta-files-deleted-after-commit.md) |
 | 8 | [A closed pipe gave exit code 0 although the work was not done](bug-closed-pipe.md) |

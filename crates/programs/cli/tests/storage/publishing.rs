@@ -8,13 +8,14 @@ use std::sync::{Arc, Barrier, OnceLock};
 use std::time::Duration;
 
 use crate::common::{
-    Cluster, Outcome, Running, Signal, command, duckdb, eventually, names_in, scratch, signal,
+    Cluster, Outcome, Running, Signal, command, duckdb, eventually, names_in, python, scratch, signal,
 };
 use crate::proxy::Fault;
 use crate::server::Server;
 
 const TOTALS: &str = "SELECT day, sum(n) AS n FROM t GROUP BY day ORDER BY day";
 const REPLACE_DAYS: &str = "--partition-by day --replace-partitions";
+const RECEIPTS: &str = ".tidewater-written-by-";
 
 /// A query with one row, which needs a job.
 fn one_row(day: &str, n: u32) -> String {
@@ -657,6 +658,74 @@ fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone()
         write("third", "3", 300).ended_with(1, "may be newer");
         assert_eq!(writer.totals(&output), ["1,7", "2,200", "3,8"]);
     }
+}
+
+#[test]
+fn a_retry_from_before_a_delta_log_in_s3_was_deleted_leaves_newer_partitions_alone() {
+    let writer = Writer::new();
+    let on_disk = writer.server.path("buckets/lake/t");
+    let write = |day: &str, n: u32| {
+        let flags = format!("--output-format delta {REPLACE_DAYS} --request-id {n}");
+        writer.write(&one_row(day, n), "s3://lake/t", &flags)
+    };
+    let delete_log = || fs::remove_dir_all(format!("{on_disk}/_delta_log")).unwrap();
+    write("1", 100).succeeded();
+    write("2", 200).succeeded();
+    delete_log();
+    write("1", 7).succeeded();
+
+    // Neither a VACUUM nor an outage makes the retry look new.
+    let vacuum = "import deltalake, os, sys\n\
+        table = deltalake.DeltaTable(sys.argv[1])\n\
+        removed = table.vacuum(0, dry_run=True, enforce_retention_duration=False, full=True)\n\
+        print(table.to_pyarrow_table()['n'].to_pylist(), *removed, flush=True)\n\
+        os._exit(0)";
+    let found = python(vacuum, &[&on_disk]);
+    assert!(found.starts_with("[7]") && found.contains(".parquet") && !found.contains(RECEIPTS), "{found}");
+    write("1", 100).ended_with(1, "may be newer");
+    writer.server.proxy.set(|head| match head.contains(RECEIPTS) {
+        true => Fault::error("503 Slow Down", "SlowDown"),
+        false => Fault::None,
+    });
+    write("1", 100).ended_with(1, "is not available");
+    writer.server.proxy.set(|_| Fault::None);
+    write("2", 200).succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,7", "2,200"]);
+
+    // Requests can be run again in their order.
+    delete_log();
+    write("1", 100).succeeded();
+    write("1", 7).succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,7"]);
+}
+
+#[test]
+fn a_delta_commit_in_s3_needs_no_right_to_its_receipt_and_a_retry_adds_one_that_failed() {
+    let writer = Writer::new();
+    let write = |n: u32| {
+        let flags = format!("--output-format delta {REPLACE_DAYS} --request-id {n}");
+        writer.write(&one_row("1", n), "s3://lake/t", &flags)
+    };
+    let fail = |method: &'static str, status, code| {
+        writer.server.proxy.set(move |head| match head.starts_with(method) && head.contains(RECEIPTS) {
+            true => Fault::error(status, code),
+            false => Fault::None,
+        })
+    };
+    for (method, n) in [("", 1), ("PUT", 2)] {
+        fail(method, "403 Forbidden", "AccessDenied");
+        write(n).succeeded();
+        write(n).ended_with(0, "nothing is written again");
+    }
+    fail("PUT", "503 Slow Down", "SlowDown");
+    write(3).ended_with(4, "is not available");
+    writer.server.proxy.set(|_| Fault::None);
+    write(3).ended_with(0, "nothing is written again");
+
+    fs::remove_dir_all(writer.server.path("buckets/lake/t/_delta_log")).unwrap();
+    write(4).succeeded();
+    write(3).ended_with(1, "may be newer");
+    assert_eq!(writer.totals("s3://lake/t"), ["1,4"]);
 }
 
 #[test]

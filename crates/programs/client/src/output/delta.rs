@@ -3,7 +3,7 @@
 //! Readers see only the files that the log lists. So an export that never commits changes nothing, and `VACUUM` removes
 //! what a killed client has left.
 //!
-//! The log says which jobs have committed, but `rm -r table/*` removes it. So on a file system a request also leaves a
+//! The log says which jobs have committed, but `rm -r table/*` removes it. So a request also leaves a
 //! hidden receipt, after its commit. A job that has a receipt and no commit is older than the table that is there now.
 
 use std::collections::HashSet;
@@ -147,6 +147,7 @@ impl DeltaTable {
             rows: file.rows,
             size: file.size.0,
         };
+        let receipts = list_receipts(&self.path).inspect_err(|_| remove_folder(folder))?;
         let outcome = self.writer.commit(&DeltaCommit {
             transaction_id: &self.transaction_id,
             transaction_version: self.transaction_version(),
@@ -154,8 +155,8 @@ impl DeltaTable {
             files: &files.iter().map(data_file).collect::<Vec<_>>(),
             is_in_utc,
             if_table_exists: late_retry_failure(&self.path, &self.owner),
-            if_partition_exists: rerun_failure(&self.path, &self.owner),
-            older_versions: older_versions(&self.path, &self.owner),
+            if_partition_exists: rerun_failure(&self.path, &self.owner, &receipts),
+            older_versions: older_versions(&self.path, &self.owner, &receipts),
         });
         if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
             remove_folder(folder);
@@ -171,7 +172,7 @@ impl DeltaTable {
         if self.owner.digests().is_none() {
             return Ok(());
         }
-        record_commit(&self.path, &self.owner, false).map_err(|error| Error::unknown(&self.path, error))
+        record_commit(&self.path, &self.owner, false)
     }
 
     fn how_to_repeat(&self) -> String {
@@ -200,8 +201,8 @@ fn late_retry_failure(path: &Path, owner: &Owner) -> Option<Failure> {
 }
 
 /// A job whose commit is no longer in the log may only fill partitions that have no rows, unless all rows are older.
-fn rerun_failure(path: &Path, owner: &Owner) -> Option<Failure> {
-    Receipts::list(path).is_ok_and(|it| it.has_any(owner)).then(|| {
+fn rerun_failure(path: &Path, owner: &Owner, receipts: &Receipts) -> Option<Failure> {
+    receipts.has_any(owner).then(|| {
         Failure::invalid(format!(
             "{} wrote to {} before, which the table's log no longer shows, and the rows that its partitions have now \
              may be newer: use a new request id to write there again",
@@ -213,16 +214,15 @@ fn rerun_failure(path: &Path, owner: &Owner) -> Option<Failure> {
 
 /// Counts the table's versions, from the first on, that were committed by jobs which first wrote here before the owner
 /// did. The count ends at a version that cannot be read.
-fn older_versions(path: &Path, owner: &Owner) -> u64 {
-    let receipts = Receipts::list(path).unwrap_or_default();
+fn older_versions(path: &Path, owner: &Owner, receipts: &Receipts) -> u64 {
     let older: HashSet<_> = receipts.jobs_before(owner).map(transaction_id).collect();
     let names_older_job = |line: &str| {
         let id = line.strip_prefix(r#"{"txn":{"appId":""#).and_then(|rest| rest.split_once('"'));
         id.is_some_and(|(id, _)| older.contains(id))
     };
     let is_older = |version: &u64| {
-        fs::read_to_string(path.join(LOG_FOLDER).join(format!("{version:020}.json")))
-            .is_ok_and(|commit| commit.lines().any(names_older_job))
+        read_text(&path.join(LOG_FOLDER).join(format!("{version:020}.json")))
+            .is_some_and(|commit| commit.lines().any(names_older_job))
     };
     (0..older.len() as u64).take_while(is_older).count() as u64
 }
@@ -231,11 +231,27 @@ fn transaction_id(job: &str) -> String {
     format!("Tidewater {job}")
 }
 
-/// S3 gets no receipts, since whatever empties a prefix removes hidden names too.
-fn record_commit(path: &Path, owner: &Owner, is_late: bool) -> io::Result<()> {
-    match S3Url::parse(&path.to_string_lossy()) {
-        Ok(None) => receipts::record_delta_commit(path, owner, is_late),
-        _ => Ok(()),
+fn read_text(path: &Path) -> Option<String> {
+    match S3Url::parse(&path.to_string_lossy()).ok()? {
+        Some(url) => url.read_version().ok().map(|(text, _)| text),
+        None => fs::read_to_string(path).ok(),
+    }
+}
+
+fn list_receipts(path: &Path) -> Result<Receipts> {
+    match S3Url::parse(&path.to_string_lossy())? {
+        Some(url) => Ok(Receipts::list_in_s3(&url)?),
+        None => Ok(Receipts::list(path).unwrap_or_default()),
+    }
+}
+
+fn record_commit(path: &Path, owner: &Owner, is_late: bool) -> Result<()> {
+    match S3Url::parse(&path.to_string_lossy())? {
+        Some(url) => receipts::record_delta_commit_in_s3(&url, owner, is_late)
+            .map_err(|error| Error::OutputUnknown(error.to_string())),
+        None => {
+            receipts::record_delta_commit(path, owner, is_late).map_err(|error| Error::unknown(path, error))
+        }
     }
 }
 

@@ -10,7 +10,8 @@
 //! PARTITION/.tidewater-rerun-NUMBER/                             such a job has written this partition again
 //! ```
 //!
-//! They hold no files, because Polars and DuckDB's globs take even a hidden file for Parquet.
+//! They hold no files, because Polars and DuckDB's globs take even a hidden file for Parquet. In S3 only a Delta table has
+//! receipts. They are objects with the same names, in the folder [`S3_FOLDER`] of its root.
 //!
 //! A client records the swaps that it intends before it makes any. If it is killed, the next client to lock the folder
 //! finds out which of them were made, before it can replace their files. So a partition counts as finished exactly if
@@ -28,6 +29,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::RenameFlags;
+use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_sys::sync_folder;
 
 use super::owner::{Digests, Owner, format_digests, parse_digests};
@@ -35,6 +37,8 @@ use super::partitions::rename;
 use crate::{Error, Result};
 
 pub(crate) const PREFIX: &str = ".tidewater-written-by-";
+/// One folder holds them all, so that the first page of a listing of the root still has the log.
+const S3_FOLDER: &str = ".tidewater-written-by-jobs";
 const PENDING_SUFFIX: &str = ".pending";
 const EMPTIED_SUFFIX: &str = ".emptied";
 const DELTA_SUFFIX: &str = ".delta";
@@ -154,15 +158,19 @@ pub(super) fn create_first(folder: &Path, owner: &Owner) -> io::Result<()> {
 /// no lock, because no plain files are exported to a table, and equal numbers do no harm.
 pub(super) fn record_delta_commit(folder: &Path, owner: &Owner, is_late: bool) -> io::Result<()> {
     let receipts = Receipts::list(folder)?;
-    if receipts.has_any(owner) {
-        return Ok(());
-    }
-    let number = if is_late { UNKNOWN_NUMBER } else { receipts.number(owner) };
-    let receipt = Receipt { digests: None, ..Receipt::new(owner, number, State::Delta) };
+    let Some(receipt) = receipts.missing_delta_receipt(owner, is_late) else { return Ok(()) };
     match fs::create_dir(receipts.path(&receipt)) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
         _ => sync_folder(folder),
     }
+}
+
+/// Like [`record_delta_commit`], for a table in S3. Credentials that may not write receipts leave none.
+pub(super) fn record_delta_commit_in_s3(table: &S3Url, owner: &Owner, is_late: bool) -> Result<(), S3Error> {
+    let Some(receipt) = Receipts::list_in_s3(table)?.missing_delta_receipt(owner, is_late) else {
+        return Ok(());
+    };
+    ignore_refusal(table.join(S3_FOLDER).join(&receipt.name()).create(&owner.name)).map(drop)
 }
 
 /// Locks the folder that has this path. Only the holder of the lock changes its receipts, or puts another in its place.
@@ -207,6 +215,18 @@ impl Receipts {
             found.receipts.extend(receipt);
         }
         Ok(found)
+    }
+
+    /// Lists the receipts of a Delta table in S3. Credentials that may not list them find none.
+    pub fn list_in_s3(table: &S3Url) -> Result<Self, S3Error> {
+        let objects = ignore_refusal(table.join(S3_FOLDER).list())?;
+        let receipts = objects.iter().filter_map(|object| Receipt::parse(object.url.name())).collect();
+        Ok(Self { receipts, ..Self::default() })
+    }
+
+    fn missing_delta_receipt(&self, owner: &Owner, is_late: bool) -> Option<Receipt> {
+        let number = if is_late { UNKNOWN_NUMBER } else { self.number(owner) };
+        (!self.has_any(owner)).then(|| Receipt { digests: None, ..Receipt::new(owner, number, State::Delta) })
     }
 
     fn path(&self, receipt: &Receipt) -> PathBuf {
@@ -418,4 +438,9 @@ fn unused_path(scratch: &Path) -> PathBuf {
 
 fn ignore_missing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
     outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}
+
+fn ignore_refusal<T: Default>(outcome: Result<T, S3Error>) -> Result<T, S3Error> {
+    outcome
+        .or_else(|error| if error.kind == S3ErrorKind::Unavailable { Err(error) } else { Ok(T::default()) })
 }
