@@ -1,12 +1,13 @@
 //! Commits Parquet files to a Delta table, as one version that appends them or replaces their partitions.
 //!
 //! A commit is a conditional put of the next file of the log. If another writer has taken that version, the commit is
-//! built again on the new snapshot. That is serializable, because what it writes does not depend on the table's rows.
+//! built again on the new snapshot. That is serializable if what it writes does not depend on the table's rows.
+//! Otherwise it fails if the partitions that it replaces have changed.
 //! Each commit records a transaction id (the protocol's `txn` action), and is skipped if the table has that id already.
 //! So a commit whose outcome is unknown can be repeated, by this process or by another.
 
 use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -19,7 +20,7 @@ use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
 use delta_kernel::expressions::Scalar;
-use delta_kernel::scan::state::ScanFile;
+use delta_kernel::scan::state::{DvInfo, ScanFile};
 use delta_kernel::schema::{PrimitiveType, StructField, StructType};
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
@@ -61,6 +62,9 @@ const DECLARED_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
 const ESCAPED_IN_PATH: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'=').remove(b'-').remove(b'_').remove(b'.');
 
+/// The path of each data file, with its deletion vector.
+type LiveFiles = BTreeMap<String, DvInfo>;
+
 /// How a result's rows must be stored in a table.
 #[derive(Clone, Debug, PartialEq)]
 pub struct DeltaLayout {
@@ -92,6 +96,9 @@ pub struct DeltaCommit<'a> {
     pub if_partition_exists: Option<Failure>,
     /// That limit does not apply while the table has no more versions than this.
     pub older_versions: u64,
+    /// If the rows were computed from the table, this is how the commit fails if a partition that it replaces has
+    /// changed since the table was opened.
+    pub if_partition_changed: Option<Failure>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -300,9 +307,16 @@ impl DeltaWriter {
                     .filter(|_| snapshot.version() >= commit.older_versions);
                 if self.replaces_partitions || if_partition_exists.is_some() {
                     self.check_local_times(snapshot, commit)?;
-                    let has_files = self.remove_partitions(&mut update, snapshot, commit).map_err(failure)?;
-                    if let (Some(failure), true) = (if_partition_exists, has_files) {
+                    let removed = self
+                        .files_in_partitions(snapshot, commit, |it| update.remove_files(it))
+                        .map_err(failure)?;
+                    if let (Some(failure), false) = (if_partition_exists, removed.is_empty()) {
                         return Err(failure.clone());
+                    }
+                    if let Some(changed) = &commit.if_partition_changed
+                        && removed != self.files_when_opened(commit).map_err(failure)?
+                    {
+                        return Err(changed.clone());
                     }
                 }
                 self.send(update, commit, added)
@@ -387,13 +401,18 @@ impl DeltaWriter {
         Ok(times)
     }
 
-    /// Removes every file in the partitions that the commit has files for. Returns whether there was any.
-    fn remove_partitions(
+    fn files_when_opened(&self, commit: &DeltaCommit) -> KernelResult<LiveFiles> {
+        let Some(snapshot) = &self.snapshot else { return Ok(LiveFiles::new()) };
+        self.files_in_partitions(snapshot, commit, drop)
+    }
+
+    /// Returns the files in the partitions that the commit has files for, and passes their log entries to `visit`.
+    fn files_in_partitions(
         &self,
-        update: &mut Transaction,
         snapshot: &SnapshotRef,
         commit: &DeltaCommit,
-    ) -> KernelResult<bool> {
+        mut visit: impl FnMut(FilteredEngineData),
+    ) -> KernelResult<LiveFiles> {
         let schema = snapshot.schema();
         let columns: Vec<_> =
             commit.layout.partition_by.iter().filter_map(|name| schema.field(name)).collect();
@@ -403,7 +422,7 @@ impl DeltaWriter {
             .map(|file| partition_key(&columns, file.partition.iter().map(Option::as_ref)));
         let replaced = replaced.collect::<KernelResult<BTreeSet<_>>>()?;
 
-        let mut has_removed = false;
+        let mut found = LiveFiles::new();
         let scan = snapshot.clone().scan_builder().build()?;
         for metadata in scan.scan_metadata(&*self.table.engine)? {
             let metadata = metadata?;
@@ -414,16 +433,18 @@ impl DeltaWriter {
             // as selected.
             selection.resize(rows.len(), true);
             assert_eq!(selection.iter().filter(|&&is_selected| is_selected).count(), files.len());
-            for (is_selected, file) in selection.iter_mut().filter(|is_selected| **is_selected).zip(&files) {
+            for (is_selected, file) in selection.iter_mut().filter(|is_selected| **is_selected).zip(files) {
                 let values = columns.iter().map(|column| file.partition_values.get(column.name()));
                 *is_selected = replaced.contains(&partition_key(&columns, values)?);
+                if *is_selected {
+                    found.insert(file.path, file.dv_info);
+                }
             }
             if selection.contains(&true) {
-                update.remove_files(FilteredEngineData::try_new(rows, selection)?);
-                has_removed = true;
+                visit(FilteredEngineData::try_new(rows, selection)?);
             }
         }
-        Ok(has_removed)
+        Ok(found)
     }
 
     /// Describes the files in the form that [`Transaction::add_files`] takes.

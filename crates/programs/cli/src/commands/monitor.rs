@@ -121,6 +121,17 @@ impl JobMonitor {
             .is_some_and(|it| output.bind_to_own_reader(it)))
     }
 
+    /// If the query replaces partitions of an output that it reads, keeps it from erasing what others write meanwhile.
+    pub async fn protect_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> Result<()> {
+        if let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options())
+            && given.replace_partitions
+            && query.fingerprint_without(&given.path, options).await?.is_some()
+        {
+            output.expect_unchanged_partitions();
+        }
+        Ok(())
+    }
+
     /// Binds the output to a job that the cluster has accepted before. `retry` is the request that it has just recognized.
     pub async fn bind_to_accepted_job(
         &mut self,

@@ -173,6 +173,7 @@ impl QueryRun<'_> {
         }
         if !query.has_jobs() && query.explain_mode() == ExplainMode::No {
             self.check_delivery(&query)?;
+            interrupts.guard(self.monitor.protect_own_input(&query, &options)).await?;
             if self.name.repeatable {
                 if interrupts.guard(self.monitor.has_written_own_input(&query, &options)).await? {
                     return self.skip_published_request();
@@ -259,6 +260,7 @@ impl QueryRun<'_> {
         }
         let is_analyzing = explain == ExplainMode::Analyze;
         self.check_delivery(query)?;
+        interrupts.guard(self.monitor.protect_own_input(query, &options)).await?;
         self.save = query.destination(&options).table;
         if self.name.repeatable {
             if interrupts.guard(self.monitor.has_written_own_input(query, &options)).await? {

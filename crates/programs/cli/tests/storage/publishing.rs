@@ -359,6 +359,46 @@ fn the_retry_of_a_write_to_a_table_that_the_query_reads_succeeds() {
     }
 }
 
+/// Adds 1 to day 1 of an output, and calls `meanwhile` once the query has listed that output.
+fn increment(writer: &Writer, output: &str, has_job: bool, meanwhile: impl FnOnce()) -> Outcome {
+    let rows = "SELECT day, n FROM t WHERE day = 1 UNION ALL SELECT day, n FROM u";
+    let sql = if has_job { &format!("SELECT day, sum(n) AS n FROM ({rows}) GROUP BY day") } else { rows };
+    let flags =
+        ["--table", "u=s3://lake/one", "--output", output, "--partition-by=day", "--replace-partitions"];
+    let (client, release) = writer.hold(
+        |head| head.contains("/lake/one/part-"),
+        || writer.start_over(&format!("t={output}"), sql, &flags),
+    );
+    // Otherwise the client would give the held request up after a few seconds, and go on.
+    signal(client.pid(), Signal::STOP);
+    meanwhile();
+    signal(client.pid(), Signal::CONT);
+    release.wait();
+    client.wait()
+}
+
+/// `add` writes rows to a day of the output.
+fn check_rewrite_of_own_input(writer: &Writer, output: &str, add: impl Fn(&str, u32)) {
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    for (has_job, code) in [(true, 1), (false, 2)] {
+        let outcome = increment(writer, output, has_job, || add("1", 100));
+        assert_eq!(writer.totals(output), [if has_job { "1,110" } else { "1,210" }]);
+        outcome.ended_with(code, "another writer has changed");
+    }
+    increment(writer, output, true, || add("2", 5)).succeeded();
+    assert_eq!(writer.totals(output), ["1,211", "2,5"]);
+}
+
+#[test]
+fn rewriting_a_delta_partition_keeps_what_was_appended_meanwhile() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
+    check_rewrite_of_own_input(&writer, &output, |day, n| {
+        writer.write(&one_row(day, n), &output, "").succeeded();
+    });
+}
+
 #[test]
 fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     let writer = Writer::new();

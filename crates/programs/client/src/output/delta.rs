@@ -39,6 +39,8 @@ pub(super) struct DeltaTable {
     owner: Owner,
     /// The version with which the owner had already committed when the table was checked.
     committed_version: Option<i64>,
+    /// Whether the result is computed from the table, and replaces partitions of it.
+    pub replaces_own_input: bool,
 }
 
 /// Lists the names in a local folder or in S3, or at least the first of them. A missing folder has none.
@@ -89,7 +91,14 @@ impl DeltaTable {
             // The attempt that committed may have been killed before its receipt. This one may lack the right to write.
             _ = record_commit(path, &owner, true);
         }
-        Ok(Self { path: path.into(), writer, transaction_id, owner, committed_version })
+        Ok(Self {
+            path: path.into(),
+            writer,
+            transaction_id,
+            owner,
+            committed_version,
+            replaces_own_input: false,
+        })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -156,6 +165,7 @@ impl DeltaTable {
             if_table_exists: late_retry_failure(&self.path, &self.owner),
             if_partition_exists: rerun_failure(&self.path, &self.owner),
             older_versions: older_versions(&self.path, &self.owner),
+            if_partition_changed: self.replaces_own_input.then(|| super::changed_meanwhile(&self.path)),
         });
         if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
             remove_folder(folder);

@@ -18,7 +18,7 @@ mod receipts;
 mod s3;
 mod tasks;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -131,6 +131,14 @@ impl OutputLocation {
         }
     }
 
+    /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. The
+    /// write then fails if one of those partitions has changed, because the result may lack that change.
+    pub fn expect_unchanged_partitions(&mut self) {
+        if let Storage::Delta(table) = &mut self.storage {
+            table.replaces_own_input = true;
+        }
+    }
+
     /// Returns whether the owner has already written all of the output.
     pub fn is_complete(&self) -> bool {
         match &self.storage {
@@ -240,6 +248,14 @@ impl OutputLocation {
         }
         Ok(OutputLayout { schema: Schema::new_with_metadata(fields, schema.metadata().clone()), ..layout })
     }
+}
+
+fn changed_meanwhile(place: &Path) -> Failure {
+    Failure::invalid(format!(
+        "the query reads {}, and another writer has changed a partition that it would replace, so nothing was \
+         written. Run the statement again, with a new request id if it has one. Do not export this job with `job wait`",
+        place.display()
+    ))
 }
 
 impl TableSnapshot {
