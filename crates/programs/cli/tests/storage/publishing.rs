@@ -400,6 +400,21 @@ fn rewriting_a_delta_partition_keeps_what_was_appended_meanwhile() {
 }
 
 #[test]
+fn rewriting_a_folders_partition_keeps_what_was_added_meanwhile() {
+    let writer = Writer::new();
+    let [output, other] = ["folder", "other"].map(|name| writer.server.path(name));
+    writer.write(TOTALS, &output, "--partition-by day").succeeded();
+    check_rewrite_of_own_input(&writer, &output, |day, n| {
+        writer.write(&one_row(day, n), &other, "--partition-by day").succeeded();
+        let [from, to] = [&other, &output].map(|root| Path::new(root).join(format!("day={day}")));
+        fs::create_dir_all(&to).unwrap();
+        let added = to.join(format!("added-{}.parquet", names_in(&to).len()));
+        fs::rename(from.join(&names_in(&from)[0]), added).unwrap();
+        fs::remove_dir_all(&other).unwrap();
+    });
+}
+
+#[test]
 fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     let writer = Writer::new();
     let output = writer.server.path("out");

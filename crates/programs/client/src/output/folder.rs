@@ -22,6 +22,7 @@ use tidewater_export::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, Stage
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::change_time::ChangeTime;
 use super::owner::{OutputRequest, Owner};
 use super::receipts::{self, Receipts};
 use super::{access, partitions};
@@ -42,6 +43,10 @@ pub(super) struct LocalFolder {
     replaces_partitions: bool,
     /// What the folder held when it was checked.
     receipts: Receipts,
+    /// When it was checked, if its partitions may be replaced.
+    checked_at: Option<ChangeTime>,
+    /// Whether the result is computed from the folder, and replaces partitions of it.
+    pub replaces_own_input: bool,
 }
 
 /// A hidden folder next to the output. It is removed when this is dropped.
@@ -65,7 +70,7 @@ impl LocalFolder {
             return Err(refuse("is not empty: remove it, or choose another"));
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
-        tempfile::tempfile_in(parent).map_err(unusable)?;
+        let scratch = tempfile::tempfile_in(parent).map_err(unusable)?;
         if let (Ok(inside), Ok(outside)) = (path.metadata(), parent.metadata())
             && inside.dev() != outside.dev()
         {
@@ -78,7 +83,9 @@ impl LocalFolder {
         if replaces_partitions {
             partitions::check_not_table_format([path.as_path()])?;
         }
-        Ok(Self { path, owner, replaces_partitions, receipts })
+        let checked_at =
+            replaces_partitions.then(|| ChangeTime::next(&scratch)).transpose().map_err(unusable)?;
+        Ok(Self { path, owner, replaces_partitions, receipts, checked_at, replaces_own_input: false })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -150,7 +157,8 @@ impl StagingFolder {
                 target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
             }
             Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
-                partitions::replace(target, &output, files, columns, owner)
+                let unchanged_since = self.target.checked_at.filter(|_| self.target.replaces_own_input);
+                partitions::replace(target, &output, files, columns, owner, unchanged_since)
             }
             // A network file system can report an error for a rename that its server has made.
             Err(error) if !output.exists() => Err(Error::unknown(target, error)),

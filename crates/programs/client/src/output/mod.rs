@@ -5,6 +5,7 @@
 //! For a Delta table, a commit follows (`delta`).
 
 mod access;
+mod change_time;
 mod checksums;
 mod delta;
 mod dispatch;
@@ -134,8 +135,10 @@ impl OutputLocation {
     /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. The
     /// write then fails if one of those partitions has changed, because the result may lack that change.
     pub fn expect_unchanged_partitions(&mut self) {
-        if let Storage::Delta(table) = &mut self.storage {
-            table.replaces_own_input = true;
+        match &mut self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => folder.replaces_own_input = true,
+            Storage::Files(FileOutput::S3(_)) => {}
+            Storage::Delta(table) => table.replaces_own_input = true,
         }
     }
 

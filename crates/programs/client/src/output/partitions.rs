@@ -18,6 +18,7 @@ use tidewater_export::{STAGING_PREFIX, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::change_time::ChangeTime;
 use super::owner::Owner;
 use super::partition_key::PartitionKey;
 use super::receipts::{self, PartitionAge, Receipts, SwapProgress};
@@ -157,13 +158,15 @@ fn visible_children(folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
 /// Moves the partitions of `staged`, which holds `files`, into `table`. The partitions that they replace are left in
 /// `staged`. After [`Error::Failed`], the table is as it was.
 ///
-/// A partition that the owner has published before, and that has been replaced since, is left alone.
+/// A partition that the owner has published before, and that has been replaced since, is left alone. It fails if any other
+/// that it would replace is not `unchanged_since`.
 pub(super) fn replace(
     table: &Path,
     staged: &Path,
     files: &[StagedFile],
     columns: &[Field],
     owner: &Owner,
+    unchanged_since: Option<ChangeTime>,
 ) -> Result<()> {
     let failed = |error| Error::local(table, error);
     let one_of_each: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, file)).collect();
@@ -207,6 +210,11 @@ pub(super) fn replace(
     }
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
     swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
+    for swap in swaps.iter().filter(|swap| swap.flags == RenameFlags::EXCHANGE) {
+        if unchanged_since.map_or(Ok(false), |time| time.precedes_change_of(&swap.to)).map_err(failed)? {
+            return Err(super::changed_meanwhile(table).into());
+        }
+    }
     progress.write(&pending, staged).map_err(failed)?;
     swap_all(table, &swaps)?;
     receipts.finish(owner, staged).map_err(|error| Error::unknown(table, error))?;
@@ -297,7 +305,7 @@ mod tests {
         };
         let files = Vec::from_iter(values.iter().map(stage));
         let columns = [Field::new("k", DataType::Int64, true)];
-        replace(&root.join("table"), staged.path(), &files, &columns, &Owner::new(job.into())).unwrap();
+        replace(&root.join("table"), staged.path(), &files, &columns, &Owner::new(job.into()), None).unwrap();
     }
 
     #[test]
