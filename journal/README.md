@@ -401,6 +401,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 155 | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
 | 284 | [Rewriting a Delta table from itself erased commits that were made meanwhile](bug-delta-rewrite-erased-appends.md) |
 | 285 | [Rewriting a partition from itself deleted files that were added meanwhile](bug-folder-rewrite-erased-new-files.md) |
+| 286 | [A double gained digits in a Delta table's DECIMAL column](bug-delta-decimal-from-a-double.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

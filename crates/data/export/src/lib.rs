@@ -32,6 +32,7 @@ use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ens
 
 pub use crate::local_time::with_time_zone;
 pub use crate::partition::{PartitionValues, check_partition_columns, with_offset_in_names};
+pub use crate::rewrite::is_float_to_decimal;
 use crate::staging::Stager;
 pub use crate::staging::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, StagedData, StagingArea};
 

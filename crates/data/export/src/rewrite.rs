@@ -5,9 +5,10 @@
 
 use arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options, partition};
-use arrow::datatypes::{Field, SchemaRef};
+use arrow::datatypes::{DataType, Field, SchemaRef};
 use arrow::error::ArrowError;
 use tidewater_datasource::{InputTable, ResultWriter, cast_to_schema, decode_schema, scan_file};
+use tidewater_expr::{decimal_to_float, float_to_decimal};
 use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, InputFile, InputFormat, TaskError, ensure_valid};
 
@@ -108,15 +109,28 @@ fn cast_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef, String> {
         return Ok(column.clone());
     }
     let strict = CastOptions { safe: false, ..CastOptions::default() };
-    let convert =
-        |array: &ArrayRef, to| cast_with_options(array, to, &strict).map_err(|error| error.to_string());
+    let is_as_printed = is_float_to_decimal(column.data_type(), field.data_type());
+    let convert = |array: &ArrayRef, to: &DataType| match to {
+        DataType::Decimal128(..) if is_as_printed => float_to_decimal(array, to).map_err(|it| it.to_string()),
+        _ if is_as_printed => decimal_to_float(array, to).map_err(|it| it.to_string()),
+        _ => cast_with_options(array, to, &strict).map_err(|it| it.to_string()),
+    };
     let converted = convert(column, field.data_type())?;
+    if converted.logical_null_count() > column.logical_null_count() {
+        return Err("a value is out of its range".into());
+    }
     if column.logical_null_count() < column.len()
         && convert(&converted, column.data_type())?.as_ref() != column.as_ref()
     {
         return Err("a value would be rounded. Round it in the query".into());
     }
     Ok(converted)
+}
+
+/// Such a column is converted as CAST does it. Arrow's cast, which release 0.2.0 uses, scales in floating point, and
+/// so invents digits that the cast back does not reveal.
+pub fn is_float_to_decimal(from: &DataType, to: &DataType) -> bool {
+    matches!((from, to), (DataType::Float32 | DataType::Float64, DataType::Decimal128(..)))
 }
 
 fn internal(error: ArrowError) -> Failure {

@@ -39,6 +39,7 @@ mod top_k;
 pub mod types;
 mod validate;
 
+pub use casts::numbers::{decimal_to_float, float_to_decimal};
 pub use evaluate::{
     EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator, is_failure_to_compute,
 };

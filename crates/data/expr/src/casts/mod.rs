@@ -3,7 +3,7 @@
 //! Each conversion gives NULL for a value that it cannot convert, which is what TRY_CAST wants. CAST then
 //! looks for new NULLs. An instant is read and written in the zone of its type, which is the session's.
 
-mod numbers;
+pub(crate) mod numbers;
 mod times;
 
 use std::fmt::Write;

@@ -678,6 +678,21 @@ fn the_lengths_of_a_delta_tables_strings_are_enforced() {
 }
 
 #[test]
+fn a_double_gains_no_digits_in_a_delta_tables_decimal() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    let write =
+        |n: &str| writer.write(&format!("SELECT 1 AS day, {n} AS n"), &output, "--output-format delta");
+    write("CAST(0 AS DECIMAL(38, 18))").succeeded();
+    write("123456789.125e0").succeeded();
+    write("1234.56e0").succeeded();
+    assert_eq!(writer.totals(&output), ["1,123458023.685000000000000000"]);
+    write("1e-19").ended_with(1, "would be rounded");
+    write("1e20").ended_with(1, "out of its range");
+    write("CAST('NaN' AS DOUBLE)").ended_with(1, "out of its range");
+}
+
+#[test]
 fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone() {
     let writer = Writer::new();
     // `rm -r out/*` removes the data too. The newer rows are replaced in one case, and added to in the other.

@@ -26,7 +26,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{PathOpener, is_utc};
-use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
+use tidewater_export::{check_partition_columns, is_float_to_decimal, with_offset_in_names, with_time_zone};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use self::delta::DeltaTable;
@@ -174,7 +174,10 @@ impl OutputLocation {
         }
         let layout = self.layout(&result.schema)?;
         let task_layout = self.with_time_zones(&layout, &result.schema)?;
-        if task_layout.has_column_options() {
+        let mut columns = result.schema.fields().iter().zip(layout.schema.fields());
+        if task_layout.has_column_options()
+            || columns.any(|(from, to)| is_float_to_decimal(from.data_type(), to.data_type()))
+        {
             dispatcher.exclude_old_workers();
         }
         let record = self.record.clone();
