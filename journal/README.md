@@ -402,6 +402,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 284 | [Rewriting a Delta table from itself erased commits that were made meanwhile](bug-delta-rewrite-erased-appends.md) |
 | 285 | [Rewriting a partition from itself deleted files that were added meanwhile](bug-folder-rewrite-erased-new-files.md) |
 | 286 | [A double gained digits in a Delta table's DECIMAL column](bug-delta-decimal-from-a-double.md) |
+| 287 | [A saved table gained a column from the name of the temporary folder](bug-column-from-the-temporary-folder.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

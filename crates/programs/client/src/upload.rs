@@ -166,8 +166,12 @@ pub(crate) async fn upload_rows(
     let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
     let folder = folder.map_err(|error| Error::local(&temp_dir(), error))?;
     let path = folder.path().join("rows.parquet");
-    let text = path.to_string_lossy().into_owned();
+    // In a list, the names of the folders above the file are not taken for partition columns.
+    let list = folder.path().join("list.json");
+    let text = format!("@{}", list.display());
     run_blocking(move || {
+        let listed = serde_json::json!({"format": "parquet", "files": [{"path": path.to_string_lossy()}]});
+        std::fs::write(&list, listed.to_string()).map_err(|error| Error::local(&list, error))?;
         let file = File::create(&path).map_err(|error| Error::local(&path, error))?;
         let mut writer = ResultWriter::new(file, schema, READER_OR_WRITER_MEMORY)?;
         for batch in batches {

@@ -114,6 +114,16 @@ fn a_column_of_the_null_type_takes_inserts() {
 }
 
 #[test]
+fn the_name_of_the_temporary_folder_adds_no_column_to_a_table() {
+    let cluster = Cluster::start(1);
+    let temporary = cluster.path("job=7");
+    std::fs::create_dir(&temporary).unwrap();
+    let mut create = cluster.command(&["run", "CREATE TABLE t AS SELECT 1 AS k"]);
+    Running::start(create.env("TMPDIR", temporary)).wait().succeeded();
+    assert_eq!(cluster.run(&["run", "SELECT * FROM t", "--format=json"]).json(), json!([{"k": 1}]));
+}
+
+#[test]
 fn every_spelling_of_a_name_is_one_version_of_the_table() {
     let cluster = Cluster::start(3);
     let replace = |version: usize| format!("CREATE OR REPLACE TABLE events AS SELECT {version} AS version;");
