@@ -462,6 +462,11 @@ impl DeltaWriter {
                             "would read the empty string in \"{name}\" as NULL. Use nullif"
                         )));
                     }
+                    (Some(time), DataType::Date32 | DataType::Timestamp(..)) if time.starts_with(['+', '-']) => {
+                        return Err(self.refuse(&format!(
+                            "could not be read with the partition {name}={time}, whose year is not from 0 to 9999"
+                        )));
+                    }
                     // Without a zone, a reader would assume its own.
                     (Some(time), DataType::Timestamp(_, Some(_))) => Some(time.replacen(' ', "T", 1) + "Z"),
                     _ => value.clone(),

@@ -693,6 +693,23 @@ fn a_double_gains_no_digits_in_a_delta_tables_decimal() {
 }
 
 #[test]
+fn a_partition_of_a_remote_year_leaves_a_delta_table_readable() {
+    let writer = Writer::new();
+    for kind in ["DATE", "TIMESTAMP"] {
+        let output = writer.server.path(kind);
+        let write = |day: &str| {
+            let sql = format!("SELECT CAST({day} AS {kind}) AS day, 1 AS n");
+            writer.write(&sql, &output, "--output-format delta --partition-by day")
+        };
+        write("DATE '9999-12-31'").succeeded();
+        write("DATE '0001-01-01' - 366").succeeded();
+        let outcomes = ["DATE '9999-12-31' + 1", "DATE '0001-01-01' - 367"].map(write);
+        assert_eq!(writer.totals(&output).len(), 2);
+        outcomes.into_iter().for_each(|outcome| drop(outcome.ended_with(2, "from 0 to 9999")));
+    }
+}
+
+#[test]
 fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone() {
     let writer = Writer::new();
     // `rm -r out/*` removes the data too. The newer rows are replaced in one case, and added to in the other.
