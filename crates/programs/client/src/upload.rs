@@ -3,7 +3,7 @@
 //! The input is divided into splits, and each becomes one file of the table. Every row is decoded before
 //! anything is published, so a table that exists is readable. A split that is one whole local Parquet file is
 //! stored byte for byte. Any other split (CSV, part of a huge file, many tiny files) is rewritten. So is a
-//! file whose columns are not exactly the table's, and a file in S3, to download it only once.
+//! file whose columns are not exactly the table's, as if it has a struct, and a file in S3, to download it only once.
 
 use std::env::temp_dir;
 use std::fs::{File, Permissions};
@@ -111,9 +111,11 @@ async fn upload_declared(
         // A struct is stored as its fields, which the schema lists after it.
         let fields = table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
+        // An insert writes a field as a column with a dot in its name, and the files of one table must agree.
+        let copies_files = table.has_self_contained_files() && schema.fields() == table.schema.fields();
         table.refuse_other_columns();
         table.check_columns(&schema, &PathOpener)?;
-        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, table.has_self_contained_files()))
+        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copies_files))
     })
     .await?;
     let stop = CancelOnDrop(CancellationToken::default());

@@ -124,6 +124,22 @@ fn the_name_of_the_temporary_folder_adds_no_column_to_a_table() {
 }
 
 #[test]
+fn a_table_that_came_from_structs_can_be_read_from_its_files_after_an_insert() {
+    let cluster = Cluster::start(1);
+    let write = "import pyarrow as pa, pyarrow.parquet as pq\n\
+        pq.write_table(pa.table({'s': [{'x': 1}]}), 'structs.parquet')";
+    Running::start(&mut cluster.python("commands", write)).wait().succeeded();
+    cluster.run(&["table", "put", "t", &cluster.path("structs.parquet")]).succeeded();
+    cluster.run(&["run", "INSERT INTO t VALUES (2)"]).succeeded();
+    cluster.run(&["table", "get", "t", &cluster.path("files")]).succeeded();
+    cluster.run(&["table", "put", "u", &cluster.path("files")]).succeeded();
+    assert_eq!(
+        cluster.run(&["run", "SELECT s.x AS x FROM u ORDER BY x", "--format=json"]).json(),
+        json!([{"x": 1}, {"x": 2}])
+    );
+}
+
+#[test]
 fn every_spelling_of_a_name_is_one_version_of_the_table() {
     let cluster = Cluster::start(3);
     let replace = |version: usize| format!("CREATE OR REPLACE TABLE events AS SELECT {version} AS version;");
