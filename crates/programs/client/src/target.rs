@@ -1,6 +1,7 @@
 //! The cluster table that CREATE TABLE, INSERT INTO or DROP TABLE changes.
 
 use tidewater_control::protocol::{CatalogVersion, table_exists};
+use tidewater_s3::without_passwords;
 use tidewater_sql::{IfExists, StatementKind};
 use tidewater_types::{Failure, SaveMode};
 
@@ -16,6 +17,7 @@ pub(crate) struct TargetTable {
 impl TargetTable {
     pub async fn find(name: &str, paths: &[(String, String)], client: Option<&Client>) -> Result<Self> {
         if let Some(path) = find_path(paths, name)? {
+            let path = without_passwords(path);
             let message =
                 format!("\"{name}\" is the files at {path}, and SQL can change only a cluster's own tables");
             return Err(Failure::invalid(message).into());

@@ -39,8 +39,9 @@ pub(super) fn check_depth(folder: &Path, depth: u32) -> Result<(), Failure> {
 }
 
 pub(super) fn unreadable(path: &Path, error: &io::Error) -> Failure {
+    let path = tidewater_s3::without_passwords(&path.to_string_lossy());
     Failure::invalid(match error.kind() {
-        io::ErrorKind::NotFound => format!("{} does not exist", path.display()),
-        _ => format!("cannot read {}: {error}", path.display()),
+        io::ErrorKind::NotFound => format!("{path} does not exist"),
+        _ => format!("cannot read {path}: {error}"),
     })
 }

@@ -140,6 +140,17 @@ fn a_table_that_came_from_structs_can_be_read_from_its_files_after_an_insert() {
 }
 
 #[test]
+fn refusing_a_table_that_is_given_by_a_url_shows_no_password() {
+    let cluster = Cluster::start(1);
+    for (path, sql) in [
+        ("t=db.t#catalog=http://ann:hush@127.0.0.1:1", "DROP TABLE t"),
+        ("t=@s3://ann:hush@lake/list.json", "SELECT * FROM t"),
+    ] {
+        cluster.run(&["run", sql, "--table", path]).ended_with(2, "://***@");
+    }
+}
+
+#[test]
 fn every_spelling_of_a_name_is_one_version_of_the_table() {
     let cluster = Cluster::start(3);
     let replace = |version: usize| format!("CREATE OR REPLACE TABLE events AS SELECT {version} AS version;");
