@@ -400,6 +400,13 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
 |  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |
 | 155 | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
+| 284 | [Rewriting a Delta table from itself erased commits that were made meanwhile](bug-delta-rewrite-erased-appends.md) |
+| 285 | [Rewriting a partition from itself deleted files that were added meanwhile](bug-folder-rewrite-erased-new-files.md) |
+| 286 | [A double gained digits in a Delta table's DECIMAL column](bug-delta-decimal-from-a-double.md) |
+| 287 | [A saved table gained a column from the name of the temporary folder](bug-column-from-the-temporary-folder.md) |
+| 288 | [A partition in the year 10000 made a Delta table unreadable](bug-delta-partition-of-a-remote-year.md) |
+| 289 | [The files of a table that came from structs disagreed after an insert](bug-exported-table-of-structs.md) |
+| 290 | [The refusal to change an external table showed its catalog's password](bug-password-in-a-refused-change.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

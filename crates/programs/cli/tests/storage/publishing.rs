@@ -360,6 +360,61 @@ fn the_retry_of_a_write_to_a_table_that_the_query_reads_succeeds() {
     }
 }
 
+/// Adds 1 to day 1 of an output, and calls `meanwhile` once the query has listed that output.
+fn increment(writer: &Writer, output: &str, has_job: bool, meanwhile: impl FnOnce()) -> Outcome {
+    let rows = "SELECT day, n FROM t WHERE day = 1 UNION ALL SELECT day, n FROM u";
+    let sql = if has_job { &format!("SELECT day, sum(n) AS n FROM ({rows}) GROUP BY day") } else { rows };
+    let flags =
+        ["--table", "u=s3://lake/one", "--output", output, "--partition-by=day", "--replace-partitions"];
+    let (client, release) = writer.hold(
+        |head| head.contains("/lake/one/part-"),
+        || writer.start_over(&format!("t={output}"), sql, &flags),
+    );
+    // Otherwise the client would give the held request up after a few seconds, and go on.
+    signal(client.pid(), Signal::STOP);
+    meanwhile();
+    signal(client.pid(), Signal::CONT);
+    release.wait();
+    client.wait()
+}
+
+/// `add` writes rows to a day of the output.
+fn check_rewrite_of_own_input(writer: &Writer, output: &str, add: impl Fn(&str, u32)) {
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    for (has_job, code) in [(true, 1), (false, 2)] {
+        let outcome = increment(writer, output, has_job, || add("1", 100));
+        assert_eq!(writer.totals(output), [if has_job { "1,110" } else { "1,210" }]);
+        outcome.ended_with(code, "another writer has changed");
+    }
+    increment(writer, output, true, || add("2", 5)).succeeded();
+    assert_eq!(writer.totals(output), ["1,211", "2,5"]);
+}
+
+#[test]
+fn rewriting_a_delta_partition_keeps_what_was_appended_meanwhile() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
+    check_rewrite_of_own_input(&writer, &output, |day, n| {
+        writer.write(&one_row(day, n), &output, "").succeeded();
+    });
+}
+
+#[test]
+fn rewriting_a_folders_partition_keeps_what_was_added_meanwhile() {
+    let writer = Writer::new();
+    let [output, other] = ["folder", "other"].map(|name| writer.server.path(name));
+    writer.write(TOTALS, &output, "--partition-by day").succeeded();
+    check_rewrite_of_own_input(&writer, &output, |day, n| {
+        writer.write(&one_row(day, n), &other, "--partition-by day").succeeded();
+        let [from, to] = [&other, &output].map(|root| Path::new(root).join(format!("day={day}")));
+        fs::create_dir_all(&to).unwrap();
+        let added = to.join(format!("added-{}.parquet", names_in(&to).len()));
+        fs::rename(from.join(&names_in(&from)[0]), added).unwrap();
+        fs::remove_dir_all(&other).unwrap();
+    });
+}
+
 #[test]
 fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     let writer = Writer::new();
@@ -621,6 +676,38 @@ fn the_lengths_of_a_delta_tables_strings_are_enforced() {
     let sql = "SELECT code || name || '.' AS text FROM t";
     let read = writer.start_over(&format!("t={output}"), sql, &["--format", "csv"]).wait();
     assert_eq!(read.succeeded().stdout, "text\na øøø.\n");
+}
+
+#[test]
+fn a_double_gains_no_digits_in_a_delta_tables_decimal() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    let write =
+        |n: &str| writer.write(&format!("SELECT 1 AS day, {n} AS n"), &output, "--output-format delta");
+    write("CAST(0 AS DECIMAL(38, 18))").succeeded();
+    write("123456789.125e0").succeeded();
+    write("1234.56e0").succeeded();
+    assert_eq!(writer.totals(&output), ["1,123458023.685000000000000000"]);
+    write("1e-19").ended_with(1, "would be rounded");
+    write("1e20").ended_with(1, "out of its range");
+    write("CAST('NaN' AS DOUBLE)").ended_with(1, "out of its range");
+}
+
+#[test]
+fn a_partition_of_a_remote_year_leaves_a_delta_table_readable() {
+    let writer = Writer::new();
+    for kind in ["DATE", "TIMESTAMP"] {
+        let output = writer.server.path(kind);
+        let write = |day: &str| {
+            let sql = format!("SELECT CAST({day} AS {kind}) AS day, 1 AS n");
+            writer.write(&sql, &output, "--output-format delta --partition-by day")
+        };
+        write("DATE '9999-12-31'").succeeded();
+        write("DATE '0001-01-01' - 366").succeeded();
+        let outcomes = ["DATE '9999-12-31' + 1", "DATE '0001-01-01' - 367"].map(write);
+        assert_eq!(writer.totals(&output).len(), 2);
+        outcomes.into_iter().for_each(|outcome| drop(outcome.ended_with(2, "from 0 to 9999")));
+    }
 }
 
 #[test]

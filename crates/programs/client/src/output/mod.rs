@@ -5,6 +5,7 @@
 //! For a Delta table, a commit follows (`delta`).
 
 mod access;
+mod change_time;
 mod checksums;
 mod delta;
 mod dispatch;
@@ -18,14 +19,14 @@ mod receipts;
 mod s3;
 mod tasks;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{PathOpener, is_utc};
-use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
+use tidewater_export::{check_partition_columns, is_float_to_decimal, with_offset_in_names, with_time_zone};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use self::delta::DeltaTable;
@@ -131,6 +132,16 @@ impl OutputLocation {
         }
     }
 
+    /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. The
+    /// write then fails if one of those partitions has changed, because the result may lack that change.
+    pub fn expect_unchanged_partitions(&mut self) {
+        match &mut self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => folder.replaces_own_input = true,
+            Storage::Files(FileOutput::S3(_)) => {}
+            Storage::Delta(table) => table.replaces_own_input = true,
+        }
+    }
+
     /// Returns whether the owner has already written all of the output.
     pub fn is_complete(&self) -> bool {
         match &self.storage {
@@ -163,7 +174,10 @@ impl OutputLocation {
         }
         let layout = self.layout(&result.schema)?;
         let task_layout = self.with_time_zones(&layout, &result.schema)?;
-        if task_layout.has_column_options() {
+        let mut columns = result.schema.fields().iter().zip(layout.schema.fields());
+        if task_layout.has_column_options()
+            || columns.any(|(from, to)| is_float_to_decimal(from.data_type(), to.data_type()))
+        {
             dispatcher.exclude_old_workers();
         }
         let record = self.record.clone();
@@ -240,6 +254,14 @@ impl OutputLocation {
         }
         Ok(OutputLayout { schema: Schema::new_with_metadata(fields, schema.metadata().clone()), ..layout })
     }
+}
+
+fn changed_meanwhile(place: &Path) -> Failure {
+    Failure::invalid(format!(
+        "the query reads {}, and another writer has changed a partition that it would replace, so nothing was \
+         written. Run the statement again, with a new request id if it has one. Do not export this job with `job wait`",
+        place.display()
+    ))
 }
 
 impl TableSnapshot {
