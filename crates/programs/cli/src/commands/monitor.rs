@@ -33,6 +33,8 @@ pub struct JobMonitor {
     id: JobId,
     delivery: DeliveryArgs,
     output: Option<OutputLocation>,
+    /// The request, once the output has been found to hold no other under its id.
+    request: Option<OutputRequest>,
     /// The latest report.
     report: JobReport,
     /// Whether the job saves a table that is not yet confirmed to survive the loss of a machine.
@@ -60,6 +62,7 @@ impl JobMonitor {
             id,
             delivery,
             output: None,
+            request: None,
             report,
             has_unconfirmed_save: false,
             pending_save: None,
@@ -115,7 +118,19 @@ impl JobMonitor {
 
     /// See [`OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
-        Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?)
+        self.request = None;
+        self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?;
+        self.request = Some(request);
+        Ok(())
+    }
+
+    pub fn request(&self) -> Option<OutputRequest> {
+        self.request
+    }
+
+    /// Whether the output was complete under the job's id when it was checked.
+    pub fn was_written_before(&self) -> bool {
+        self.output.as_ref().is_some_and(OutputLocation::is_complete)
     }
 
     /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster
@@ -333,7 +348,7 @@ impl JobMonitor {
 
     /// Tells the user if the export will be skipped, since they may have deleted some of it and want it back.
     fn note_earlier_write(&self) {
-        if self.output.as_ref().is_some_and(OutputLocation::is_complete) {
+        if self.was_written_before() {
             PUBLICATION.record_published();
             note("The output records that this job has written it before, so nothing is written again.");
         }

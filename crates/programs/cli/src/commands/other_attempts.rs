@@ -36,6 +36,21 @@ impl OtherAttempts<'_> {
         {
             return error;
         }
+        // An unknown outcome asks for a retry, so it must not come from a failure and an output that the retry meets too.
+        if let Error::Failed(failure) = &error
+            && self.monitor.was_written_before()
+        {
+            use FailureKind::{Data, Internal, Invalid};
+            if failure.kind == Invalid {
+                return error;
+            } else if matches!(failure.kind, Data | Internal)
+                || self.monitor.report().state == JobState::Failed
+            {
+                let message =
+                    format!("{failure}.\nThe output was written earlier under this request id, and stays");
+                return Failure::new(failure.kind, message).into();
+            }
+        }
         // A bad argument and a reused request id stay refused, unless this very request has been accepted meanwhile.
         let is_invalid = matches!(error, Error::Failed(Failure { kind: FailureKind::Invalid, .. }));
         if is_invalid && self.new_request.is_none() {

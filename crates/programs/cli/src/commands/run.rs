@@ -52,6 +52,10 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         has_begun_rows: false,
     };
     let outcome = match (last.run_script(&interrupts).await, &args.request_id) {
+        (Err(Error::Failed(failure)), _) if last.has_nothing_left_to_do() => {
+            note(format!("warning: {failure}"));
+            last.skip_published_request()
+        }
         (Err(error), Some(id)) => Err(last.other_attempts(id).consider(error, &interrupts).await),
         (outcome, _) => outcome,
     };
@@ -328,6 +332,12 @@ impl QueryRun<'_> {
 
     fn tell_monitor_the_time_zone(&mut self) {
         self.monitor.set_time_zone(Some(self.time_zone.as_deref().unwrap_or(UTC)));
+    }
+
+    /// Whether the command asks only for an output, and this very request had written that before it began.
+    fn has_nothing_left_to_do(&self) -> bool {
+        let asks_for_more = self.save.is_some() || self.monitor.format().is_some() || self.args.detach;
+        self.monitor.was_written_before() && self.monitor.request().is_some() && !asks_for_more
     }
 
     fn skip_published_request(&mut self) -> Result<()> {

@@ -166,3 +166,38 @@ fn a_client_whose_earlier_job_fails_does_not_deny_what_another_attempt_publishes
         cluster.run(request).succeeded();
     }
 }
+
+#[test]
+fn a_bad_argument_stays_refused_if_the_output_was_written_before() {
+    let cluster = Cluster::start(1);
+    let table = trips(cluster.path(""));
+    let output = cluster.path("out");
+    let ranked = format!("SELECT city, rank() OVER (ORDER BY fares) AS place FROM ({TOTALS})");
+    let request = ["run", &ranked, "--table", &table, "--request-id", "night", "--output", &output];
+    cluster.run(&request).succeeded();
+    cluster.run(&[&request[..], &["--format", "csv"]].concat()).ended_with(2, "cannot have both");
+}
+
+#[test]
+fn a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_output() {
+    let [first, second] = [0, 0].map(|_| Cluster::start(1));
+    let input = first.path("t.csv");
+    let output = first.path("out");
+    // The job fails while the file has a zero, and the fingerprint sees only its size and its time.
+    let write = |text: &str| {
+        fs::write(&input, text).unwrap();
+        fs::File::open(&input).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    };
+    let table = format!("t={input}");
+    let request = ["run", "SELECT sum(6 % n) FROM t", "--table", &table, "--request-id", "night"];
+    let run = |cluster: &Cluster, flags: &[&str]| {
+        cluster.run(&[&request, &["--output", &output][..], flags].concat())
+    };
+    write("n\n0\n");
+    run(&first, &[]).ended_with(1, "failed");
+    write("n\n4\n");
+    run(&second, &[]).succeeded();
+
+    run(&first, &[]).ended_with(0, "has written its output before");
+    run(&first, &["--format", "csv"]).ended_with(1, "written earlier under this request id");
+}
