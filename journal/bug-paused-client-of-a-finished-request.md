@@ -18,7 +18,8 @@ the cluster did not know the request at first, and the cluster or the output now
 **What it cannot see.** An attempt that is planning, or is in the client's part of its statement, has no job. To the failing client it is the same as one that starts later,
 and nothing has been published when the 1 is decided. An output that cannot be read within 10 s counts as not written, so that a failed export still exits with 1.
 
-**Test.** `a_client_whose_earlier_job_fails_does_not_deny_what_another_attempt_publishes` in `crates/programs/cli/tests/commands/request_ids.rs`, and
+**Test.** `a_client_whose_earlier_job_fails_does_not_deny_what_another_attempt_publishes` in `crates/programs/cli/tests/commands/request_ids.rs`,
+`job_wait_does_not_deny_an_export_that_another_client_has_made_meanwhile` in `crates/programs/cli/tests/storage/publishing.rs`, and
 `a_paused_client_reports_no_failure_once_another_has_finished_its_request` in `tools/reproductions/history_cases.py`.
 
 **Cost.** None on success. A failure with a request id takes a new connection, two more requests to the leader, and one more check of the output. Without a majority it waits for

@@ -162,6 +162,26 @@ fn a_failure_after_publishing_has_exit_code_4() {
 }
 
 #[test]
+fn job_wait_does_not_deny_an_export_that_another_client_has_made_meanwhile() {
+    let writer = Writer::new();
+    let cluster = writer.server.cluster(1);
+    cluster.run(&["run", TOTALS, "--table", &writer.table, "--request-id", "night"]).succeeded();
+    let is_write = |head: &str| head.starts_with("PUT") || head.starts_with("POST");
+    let output = "s3://lake/t";
+    let wait = ["job", "wait", "--request-id", "night", "--output", output, "--output-format", "delta"];
+    let (slow, release) = writer.hold(is_write, || cluster.spawn(&wait));
+    cluster.run(&wait).succeeded();
+    writer.server.proxy.set(move |head| match is_write(head) {
+        true => Fault::error("403 Forbidden", "AccessDenied"),
+        false => Fault::None,
+    });
+    release.wait();
+    slow.wait().ended_with(4, "has been written");
+    cluster.run(&wait).ended_with(0, "nothing is written again");
+    assert_eq!(writer.totals(output), ["1,10"]);
+}
+
+#[test]
 fn the_partitions_of_a_table_format_are_not_replaced() {
     let writer = Writer::new();
     let markers = [(".hoodie", 2), ("_spark_metadata", 2), ("../_delta_log", 2), ("day=1/_delta_log", 1)];
