@@ -38,6 +38,7 @@ pub struct InputDetails {
     pub others: InputFingerprint,
     /// The number of the other cluster tables plus that of their files, which every insert raises. Inserts into the
     /// destination are left out. The job may have made them, and its retry saves nothing whoever did.
+    /// A digest of the columns that explicit lists of files declare is added to it.
     pub other_files: u32,
 }
 
@@ -119,8 +120,9 @@ impl InputDetails {
         let destination =
             |details: Self| details.destination.map_or(InputFingerprint::Absent, InputFingerprint::Table);
         let change = destination(self).change_to(destination(now), result);
-        let insert =
-            (self.other_files != now.other_files).then_some("read a table that has had rows inserted since");
+        let insert = (self.other_files != now.other_files).then_some(
+            "read a table that has had rows inserted since, or a list of files that declared other columns",
+        );
         change.or(self.others.change_to(now.others, None)).or(insert)
     }
 }

@@ -40,7 +40,7 @@ pub fn open_files(
     allowed: &AllowedPaths,
     open: &dyn FileOpener,
 ) -> Result<InputTable, Failure> {
-    let Listing { format, files, mut partition_fields, are_values_listed, declared } =
+    let Listing { format, files, mut partition_fields, are_values_listed, declared, declaration_digest } =
         listing::list(&mut spec, allowed)?;
     let sampled = sample_files(&files, &mut spec)?;
     let mut stated = stated_types(&mut spec)?;
@@ -100,6 +100,7 @@ pub fn open_files(
     table.partition_columns.names = partition_names;
     table.partition_columns.are_listed = are_values_listed;
     table.options = inferred.options;
+    table.declaration_digest = declaration_digest;
     file_digests::record(digested, &mut table.options, open)?;
     table.checks = Arc::new(inferred.checks);
     Ok(table)

@@ -23,6 +23,8 @@ pub struct InputTable {
     pub options: ReadOptions,
     pub checks: Arc<DeferredChecks>,
     pub statistics: Option<Arc<dyn FileStatistics>>,
+    /// A digest of the format and the columns that an explicit list declares. It is zero for any other table.
+    pub declaration_digest: u32,
 }
 
 /// The minimum and maximum values that a table's metadata records for each file.
@@ -84,6 +86,7 @@ impl InputTable {
             options: ReadOptions::default(),
             checks: Arc::default(),
             statistics: None,
+            declaration_digest: 0,
         }
     }
 

@@ -102,6 +102,12 @@ pub(crate) fn fingerprint_statement(
     RequestFingerprint { details: Some(details), ..fingerprint(sql, paths, input, options) }
 }
 
+/// Adds what explicit lists declare to the details, so that the part which release 0.2.0 compares stays the same.
+pub(crate) fn with_declarations(fingerprint: RequestFingerprint, digest: u32) -> RequestFingerprint {
+    let add = |it: InputDetails| InputDetails { other_files: it.other_files.wrapping_add(digest), ..it };
+    RequestFingerprint { details: fingerprint.details.map(add), ..fingerprint }
+}
+
 /// Combines the fingerprints of a statement's tables. One that is absent or unreadable decides for all.
 fn combine_inputs(inputs: impl Iterator<Item = InputFingerprint>) -> InputFingerprint {
     use InputFingerprint::*;
@@ -249,7 +255,7 @@ fn the_digests_for_markers_are_those_of_the_first_format_version() {
     };
     let table = FoundInput::Cluster { name: "t".into(), state: TableState { version: 7, files: 2 } };
     let old = fingerprint("SELECT 1", &[], table.fingerprint(), &options);
-    let new = fingerprint_statement("SELECT 1", &[], &[table], None, &options);
+    let new = with_declarations(fingerprint_statement("SELECT 1", &[], &[table], None, &options), 5);
     assert_ne!(new, old);
     assert_eq!(request_digests(new), request_digests(old));
 }

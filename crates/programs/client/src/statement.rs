@@ -28,7 +28,7 @@ use tidewater_types::{
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 
-use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty};
+use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty, with_declarations};
 use crate::options::JobOptions;
 use crate::planner::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
@@ -354,7 +354,8 @@ impl CheckedQuery {
         let paths = Vec::from_iter(self.sources().filter_map(|(_, path)| path));
         let destination = self.destination(options).table;
         let text = self.environment.request_text(&self.sql);
-        fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options)
+        let fingerprint = fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options);
+        with_declarations(fingerprint, self.bound.as_ref().map_or(0, |bound| bound.declarations))
     }
 
     /// Plans every job for workers that need not exist, and says what runs where.

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::Value;
 use tidewater_s3::{S3Error, S3Url};
+use tidewater_types::format::encode_oldest;
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::unreadable;
 use super::{local, names};
@@ -26,6 +28,7 @@ pub(super) struct ExplicitList {
     pub files: Vec<InputFile>,
     pub columns: Option<Vec<Field>>,
     pub partition_columns: Vec<Field>,
+    pub declaration_digest: u32,
 }
 
 #[derive(Deserialize)]
@@ -85,7 +88,25 @@ pub(super) fn read(path: &str, allowed: &AllowedPaths) -> Result<ExplicitList, F
     };
     let files = parallel_map_with(&document.files, || (), file)?;
     let columns = document.columns.as_deref().map(fields).transpose()?;
-    Ok(ExplicitList { format, files, columns, partition_columns })
+    Ok(ExplicitList {
+        format,
+        files,
+        columns,
+        partition_columns,
+        declaration_digest: document.declaration_digest(),
+    })
+}
+
+impl Document {
+    /// The markers of exports depend on this, so it must be the same in every release. It is never zero.
+    fn declaration_digest(&self) -> u32 {
+        let texts = |columns: &[ColumnEntry]| {
+            Vec::from_iter(columns.iter().map(|it| (it.name.clone(), it.type_name.to_ascii_uppercase())))
+        };
+        let format = self.format.as_deref().unwrap_or("parquet");
+        let declared = (format, self.columns.as_deref().map(texts), texts(&self.partition_columns));
+        (xxh3_64(&encode_oldest(&declared)) as u32).max(1)
+    }
 }
 
 impl FileEntry {

@@ -31,12 +31,13 @@ pub(crate) struct Listing {
     pub are_values_listed: bool,
     /// The files' columns, if an explicit list has given them.
     pub declared: Option<Vec<Field>>,
+    pub declaration_digest: u32,
 }
 
 /// Returns the files in the order of their names, or in the order of an explicit list.
 pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listing, Failure> {
     if let Some(path) = spec.path.strip_prefix('@') {
-        let explicit::ExplicitList { format, files, columns, partition_columns } =
+        let explicit::ExplicitList { format, files, columns, partition_columns, declaration_digest } =
             explicit::read(path, allowed)?;
         return Ok(Listing {
             format,
@@ -44,6 +45,7 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
             partition_fields: partition_columns,
             are_values_listed: true,
             declared: columns,
+            declaration_digest,
         });
     }
     let stated = spec.take_parsed("format", "parquet, csv or json", names::parse_format)?;
@@ -68,5 +70,6 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
         files: found.into_iter().map(|found| found.file).collect(),
         are_values_listed: false,
         declared: None,
+        declaration_digest: 0,
     })
 }

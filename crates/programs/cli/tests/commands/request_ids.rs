@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, Running, Signal, duckdb, eventually, signal};
+use crate::common::{Cluster, Running, Signal, duckdb, eventually, signal, tidewater};
 use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
 fn job_count(cluster: &Cluster) -> usize {
@@ -200,4 +200,47 @@ fn a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_ou
 
     run(&first, &[]).ended_with(0, "has written its output before");
     run(&first, &["--format", "csv"]).ended_with(1, "written earlier under this request id");
+}
+
+#[test]
+fn a_list_that_declares_other_types_is_another_request() {
+    let cluster = Cluster::start(1);
+    let [input, list, output] = ["t.csv", "list.json", "out"].map(|name| cluster.path(name));
+    fs::write(&input, "n\n9\n10\n").unwrap();
+    let declare = |column: &str, partition: &str| {
+        let document = serde_json::json!({
+            "format": "csv",
+            "columns": [{"name": "n", "type": column}],
+            "partition_columns": [{"name": "day", "type": partition}],
+            "files": [{"path": input, "partition_values": {"day": "01"}}],
+        });
+        fs::write(&list, document.to_string()).unwrap();
+    };
+    let table = format!("t=@{list}");
+    let request =
+        ["run", "SELECT day, max(n) FROM t GROUP BY day", "--table", &table, "--request-id", "night"];
+    let export = [&request[..], &["--output", &output]].concat();
+    let local_output = cluster.path("local");
+    let without_job = [
+        "run",
+        "SELECT * FROM t LIMIT 1",
+        "--table",
+        &table,
+        "--request-id",
+        "local",
+        "--output",
+        &local_output,
+    ];
+    for _ in 0..2 {
+        declare("INT", "INT");
+        cluster.run(&export).succeeded();
+        tidewater(&export).ended_with(0, "nothing is written again");
+        tidewater(&without_job).succeeded();
+        for (column, partition) in [("STRING", "INT"), ("INT", "STRING")] {
+            declare(column, partition);
+            cluster.run(&request).ended_with(2, "a list of files that declared other columns");
+            tidewater(&export).ended_with(2, "a different request");
+            tidewater(&without_job).ended_with(2, "a different request");
+        }
+    }
 }

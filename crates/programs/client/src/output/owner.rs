@@ -5,6 +5,7 @@
 //!
 //! An insert into a cluster table changes neither digest. So a request that reads such tables records, in place of the
 //! first, the second with an *insert mark* in its lowest bits. Release 0.2.0 still recognizes the second.
+//! The columns that an explicit list declares are marked in the same way.
 
 use std::fmt::Display;
 
@@ -44,7 +45,7 @@ pub(super) struct Owner {
     /// If the request reads its own output, a digest that leaves that input out, and so outlasts the write. It is
     /// recorded in place of the first digest.
     lasting_digest: Option<u64>,
-    /// Present if the request reads cluster tables, and the cluster has not compared it with an earlier attempt.
+    /// Present if the request reads cluster tables or explicit lists, and the cluster has not compared it with an earlier attempt.
     insert_mark: Option<u64>,
     mismatch: Mismatch,
     /// Whether a record without digests counts as this request's. A job without a request id leaves such a record, and
@@ -76,7 +77,10 @@ impl Owner {
     pub fn bind(&mut self, request: OutputRequest) {
         self.accepts_no_digests = !matches!(request, OutputRequest::New(_));
         self.mismatch = Mismatch::DifferentRequest;
-        self.insert_mark = if let OutputRequest::New(new) = request { insert_mark(new) } else { None };
+        self.insert_mark = match request {
+            OutputRequest::New(new) | OutputRequest::Local(new) => insert_mark(new),
+            OutputRequest::Accepted { .. } => None,
+        };
         let fingerprints = match request {
             OutputRequest::New(fingerprint) | OutputRequest::Local(fingerprint) => vec![fingerprint],
             OutputRequest::Accepted { original, retry } => {

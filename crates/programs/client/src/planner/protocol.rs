@@ -82,6 +82,8 @@ pub struct BoundStatement {
     pub result_schema: Bytes,
     /// One for each table. Those of cluster tables are not used.
     pub fingerprints: Vec<InputFingerprint>,
+    /// A digest of what the explicit lists among the tables declare, or zero if there are none.
+    pub declarations: u32,
     pub jobs: usize,
     pub ends_with_job: bool,
     /// The size of the CSV files that the jobs read.

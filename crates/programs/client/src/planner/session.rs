@@ -130,6 +130,11 @@ impl PlannerSession {
         Ok(BoundStatement {
             result_schema: encode_schema(&self.plan.result_schema()),
             fingerprints: (0..self.inputs.tables.len()).map(|table| self.fingerprint(table)).collect(),
+            declarations: self
+                .inputs
+                .tables
+                .iter()
+                .fold(0, |all, it| all.rotate_left(1) ^ it.table.declaration_digest),
             jobs: phases.iter().map(|phase| phase.jobs.len()).sum(),
             ends_with_job: phases.last().is_some_and(|phase| phase.local.is_none()),
             csv_size: total_size(read_by_jobs.filter(|table| table.format == InputFormat::Csv)),
