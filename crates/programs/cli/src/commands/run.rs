@@ -137,6 +137,7 @@ impl QueryRun<'_> {
         // Invalid SQL is refused without a cluster, but a retry may come when its input has gone.
         let query = if self.name.repeatable && self.args.cluster.is_some() { query } else { Ok(query?) };
         if let Ok(StatementKind::SetTimeZone(zone)) = query.as_ref().map(CheckedQuery::kind) {
+            self.refuse_destination()?;
             self.time_zone = Some(zone.clone());
             self.monitor.succeed_locally(None);
             return Ok(());
@@ -354,15 +355,19 @@ impl QueryRun<'_> {
         }
     }
 
+    /// Call this for a statement that has no result.
+    fn refuse_destination(&self) -> Result<()> {
+        if self.save.is_some() || self.monitor.has_output() {
+            let message = "--save and --output are for queries, and this statement has no result";
+            return Err(Failure::invalid(message).into());
+        }
+        Ok(())
+    }
+
     fn check_delivery(&mut self, query: &CheckedQuery) -> Result<()> {
         self.monitor.check_schema(&*query.result_schema()?)?;
         if query.kind().target().is_some() {
-            if self.save.is_some() || self.monitor.has_output() {
-                return Err(Failure::invalid(
-                    "--save and --output are for queries, and this statement has no result",
-                )
-                .into());
-            }
+            self.refuse_destination()?;
             self.monitor.print_nothing();
         }
         // The cluster remembers request ids only for jobs, so it cannot recognize a retry of the client's own commit.

@@ -170,3 +170,12 @@ fn every_spelling_of_a_name_is_one_version_of_the_table() {
     }
     writer.wait().succeeded();
 }
+
+#[test]
+fn a_script_that_ends_by_setting_the_zone_has_no_result_to_save() {
+    let cluster = Cluster::start(1);
+    let script = "SELECT 1 AS n; SET TIME ZONE '+02:00'";
+    cluster.run(&["run", script]).succeeded();
+    cluster.run(&["run", script, "--save", "t"]).ended_with(2, "has no result");
+    cluster.run(&["run", script, "--output", &cluster.path("out")]).ended_with(2, "has no result");
+}
