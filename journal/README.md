@@ -409,6 +409,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 290 | [The refusal to change an external table showed its catalog's password](bug-password-in-a-refused-change.md) |
 | 294 | [A reused request id missed a change of the types in a list of files](bug-reused-id-with-other-declared-types.md) |
 | 295 | [A script that ended in `SET TIME ZONE` ignored `--output` and `--save`](bug-script-that-ends-in-set.md) |
+| 296 | [`EXPLAIN (ANALYZE)` ran nothing](bug-explain-options-in-parentheses.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

@@ -28,8 +28,12 @@ pub struct ParsedStatement {
 pub fn parse(sql: &str) -> Result<ParsedStatement> {
     let (explain, statement) = match parse_one(sql)? {
         ast::Statement::Explain {
-            describe_alias: ast::DescribeAlias::Explain, analyze, statement, ..
-        } => (if analyze { ExplainMode::Analyze } else { ExplainMode::Plan }, *statement),
+            describe_alias: ast::DescribeAlias::Explain,
+            analyze,
+            options,
+            statement,
+            ..
+        } => (explain_mode(analyze, options.as_deref())?, *statement),
         statement => (ExplainMode::No, statement),
     };
     let declared_timestamps = match &statement {
@@ -51,6 +55,17 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         summary: StatementSummary { explain, kind, tables: finder.tables, declared_timestamps },
         query,
     })
+}
+
+fn explain_mode(analyze: bool, options: Option<&[ast::UtilityOption]>) -> Result<ExplainMode> {
+    match options {
+        None if analyze => Ok(ExplainMode::Analyze),
+        None => Ok(ExplainMode::Plan),
+        Some([ast::UtilityOption { name, arg: None }]) if name.value.eq_ignore_ascii_case("analyze") => {
+            Ok(ExplainMode::Analyze)
+        }
+        Some(_) => not_impl_err!("these options of EXPLAIN; write EXPLAIN or EXPLAIN ANALYZE"),
+    }
 }
 
 fn declared_timestamp(column: &ast::ColumnDef) -> Option<DeclaredTimestamp> {

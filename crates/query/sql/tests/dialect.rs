@@ -320,6 +320,15 @@ fn results_have_unique_names_and_share_their_aggregates() {
 }
 
 #[test]
+fn options_of_explain_in_parentheses_are_honoured_or_refused() {
+    let mode = |options: &str| summarize(&format!("EXPLAIN ({options}) SELECT 1")).map(|it| it.explain);
+    assert_eq!(mode("analyze").unwrap(), ExplainMode::Analyze);
+    for options in ["ANALYZE false", "ANALYZE, VERBOSE", "FORMAT JSON", "ANALYSE"] {
+        assert_eq!(mode(options).unwrap_err().kind, FailureKind::Invalid, "{options}");
+    }
+}
+
+#[test]
 fn groups_are_filtered_finished_and_given_sort_keys() {
     let sql =
         "SELECT i, depot, GROUPING(i, depot), count(low) AS low FROM t GROUP BY GROUPING SETS (i, depot)
