@@ -238,6 +238,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 4 | [Replicas that came to share a failure domain were never moved apart](bug-replicas-in-one-failure-domain.md) |
 | 5 | [A late retry put old partitions back over newer ones](bug-late-retry-replaces-newer-partitions.md) |
 | 240 | [A late retry replaced newer rows of a Delta table that had been deleted and made again](bug-late-retry-into-a-deleted-delta-table.md) |
+| 236 | [A late retry replaced newer rows in S3 after a Delta log had been deleted](bug-late-retry-into-a-deleted-delta-log-in-s3.md) |
 | 6 | [`--replace-partitions` deleted live files of Delta, Hudi and Structured Streaming tables](bug-replacing-partitions-of-a-table-format.md) |
 | 7 | [The client deleted the data files of a Delta commit that was stored](bug-delta-files-deleted-after-commit.md) |
 | 8 | [A closed pipe gave exit code 0 although the work was not done](bug-closed-pipe.md) |
@@ -399,6 +400,16 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
 |  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |
 | 155 | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
+| 284 | [Rewriting a Delta table from itself erased commits that were made meanwhile](bug-delta-rewrite-erased-appends.md) |
+| 285 | [Rewriting a partition from itself deleted files that were added meanwhile](bug-folder-rewrite-erased-new-files.md) |
+| 286 | [A double gained digits in a Delta table's DECIMAL column](bug-delta-decimal-from-a-double.md) |
+| 287 | [A saved table gained a column from the name of the temporary folder](bug-column-from-the-temporary-folder.md) |
+| 288 | [A partition in the year 10000 made a Delta table unreadable](bug-delta-partition-of-a-remote-year.md) |
+| 289 | [The files of a table that came from structs disagreed after an insert](bug-exported-table-of-structs.md) |
+| 290 | [The refusal to change an external table showed its catalog's password](bug-password-in-a-refused-change.md) |
+| 294 | [A reused request id missed a change of the types in a list of files](bug-reused-id-with-other-declared-types.md) |
+| 295 | [A script that ended in `SET TIME ZONE` ignored `--output` and `--save`](bug-script-that-ends-in-set.md) |
+| 296 | [`EXPLAIN (ANALYZE)` ran nothing](bug-explain-options-in-parentheses.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |
@@ -457,7 +468,8 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 239 | [A move was reported although its fetch had failed](bug-failed-fetch-was-reported.md) |
 | 248 | [Jobs could not read a file whose last replicas were unlisted and had different bad pages](bug-corrupt-unlisted-replicas.md) |
 | 234 | [Wide queries after a burst of jobs take a small worker over its cap](bug-wide-queries-after-a-burst.md), which is open |
-| 235 | [A paused client exits with 1 although another has finished its request](bug-paused-client-of-a-finished-request.md), which is open |
+| 235 | [A paused client exited with 1 although another had finished its request](bug-paused-client-of-a-finished-request.md) |
+| 237 | [Every retry exited with 4 if the output had been written before](bug-unknown-outcome-on-every-retry.md) |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
 | 153 | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
