@@ -314,7 +314,8 @@ impl DeltaWriter {
                         return Err(failure.clone());
                     }
                     if let Some(changed) = &commit.if_partition_changed
-                        && removed != self.files_when_opened(commit).map_err(failure)?
+                        && (self.is_replaced_by(snapshot)
+                            || removed != self.files_when_opened(commit).map_err(failure)?)
                     {
                         return Err(changed.clone());
                     }
@@ -399,6 +400,13 @@ impl DeltaWriter {
             times.extend(values.filter(|value| is_in_unknown_zone(value, || *is_from_delta_rs)));
         }
         Ok(times)
+    }
+
+    /// Whether another table has taken the place of the one that was opened. A snapshot reads its log only when it is
+    /// scanned, so the old one would then list the new table's files.
+    fn is_replaced_by(&self, latest: &SnapshotRef) -> bool {
+        let id = |snapshot: &SnapshotRef| snapshot.table_configuration().metadata().id().to_owned();
+        self.snapshot.as_ref().is_some_and(|opened| id(opened) != id(latest))
     }
 
     fn files_when_opened(&self, commit: &DeltaCommit) -> KernelResult<LiveFiles> {

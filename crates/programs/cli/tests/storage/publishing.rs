@@ -414,6 +414,31 @@ fn rewriting_a_folders_partition_keeps_what_was_added_meanwhile() {
     });
 }
 
+/// Adds 1 to the Delta table `s3://lake/t`, and calls `meanwhile` during the first request that `is_held`.
+fn increment_in_s3(writer: &Writer, is_held: fn(&str) -> bool, meanwhile: impl FnOnce()) -> Outcome {
+    let sql = "SELECT day, sum(n) + 1 AS n FROM t GROUP BY day";
+    let flags = ["--output", "s3://lake/t", "--replace-partitions"];
+    let (client, release) = writer.hold(is_held, || writer.start_over("t=s3://lake/t", sql, &flags));
+    signal(client.pid(), Signal::STOP);
+    meanwhile();
+    signal(client.pid(), Signal::CONT);
+    release.wait();
+    client.wait()
+}
+
+#[test]
+fn rewriting_a_delta_table_keeps_another_that_has_taken_its_place() {
+    let writer = Writer::new();
+    let create = |n| drop(writer.write(&one_row("1", n), "s3://lake/t", "--output-format delta").succeeded());
+    create(10);
+    let outcome = increment_in_s3(&writer, is_completion, || {
+        fs::remove_dir_all(writer.server.path("buckets/lake/t/_delta_log")).unwrap();
+        create(50);
+    });
+    assert_eq!(writer.totals("s3://lake/t"), ["1,50"]);
+    outcome.ended_with(1, "another writer has changed");
+}
+
 #[test]
 fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     let writer = Writer::new();
