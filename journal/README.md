@@ -407,6 +407,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 289 | [The files of a table that came from structs disagreed after an insert](bug-exported-table-of-structs.md) |
 | 290 | [The refusal to change an external table showed its catalog's password](bug-password-in-a-refused-change.md) |
 | 292 | [Rewriting a Delta table from itself erased a new table in its place](bug-delta-rewrite-of-a-replaced-table.md) |
+| 293 | [Rewriting a folder from itself erased another that had been moved to its place](bug-folder-rewrite-after-a-move.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

@@ -440,6 +440,25 @@ fn rewriting_a_delta_table_keeps_another_that_has_taken_its_place() {
 }
 
 #[test]
+fn rewriting_a_folder_keeps_another_that_has_been_moved_to_its_place() {
+    let writer = Writer::new();
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    let [output, newer, old] = ["folder", "newer", "old"].map(|name| writer.server.path(name));
+    writer.write(TOTALS, &output, "--partition-by day").succeeded();
+    writer.write(&one_row("1", 100), &newer, "--partition-by day").succeeded();
+    // The query reads this file only after the move.
+    let [from, to] = [&output, &newer].map(|root| Path::new(root).join("day=1"));
+    let name = &names_in(&from)[0];
+    fs::hard_link(from.join(name), to.join(name)).unwrap();
+    let outcome = increment(&writer, &output, true, || {
+        fs::rename(&output, &old).unwrap();
+        fs::rename(&newer, &output).unwrap();
+    });
+    assert_eq!(writer.totals(&output), ["1,110"]);
+    outcome.ended_with(1, "another writer has changed");
+}
+
+#[test]
 fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     let writer = Writer::new();
     let output = writer.server.path("out");

@@ -27,14 +27,14 @@ enum Staging {
 }
 
 impl FileOutput {
-    /// This blocks.
-    pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self> {
+    /// See [`LocalFolder::check`]. This blocks.
+    pub fn check(path: &Path, owner: Owner, replaced_levels: Option<usize>) -> Result<Self> {
         match S3Url::parse(&path.to_string_lossy())? {
-            Some(url) if replaces_partitions => {
+            Some(url) if replaced_levels.is_some() => {
                 Err(partitions::not_atomic(&url, "S3 cannot rename a folder").into())
             }
             Some(url) => S3Folder::check(url, owner).map(Self::S3),
-            None => Ok(Self::Folder(LocalFolder::check(path, owner, replaces_partitions)?)),
+            None => Ok(Self::Folder(LocalFolder::check(path, owner, replaced_levels)?)),
         }
     }
 

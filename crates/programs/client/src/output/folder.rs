@@ -22,7 +22,7 @@ use tidewater_export::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, Stage
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
-use super::change_time::ChangeTime;
+use super::change_time::FolderState;
 use super::owner::{OutputRequest, Owner};
 use super::receipts::{self, Receipts};
 use super::{access, partitions};
@@ -43,8 +43,8 @@ pub(super) struct LocalFolder {
     replaces_partitions: bool,
     /// What the folder held when it was checked.
     receipts: Receipts,
-    /// When it was checked, if its partitions may be replaced.
-    checked_at: Option<ChangeTime>,
+    /// Its state when it was checked, if its partitions may be replaced.
+    checked: Option<Box<FolderState>>,
     /// Whether the result is computed from the folder, and replaces partitions of it.
     pub replaces_own_input: bool,
 }
@@ -60,7 +60,9 @@ pub(super) struct StagingFolder {
 }
 
 impl LocalFolder {
-    pub fn check(given: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
+    /// `replaced_levels` is the number of partition columns, if partitions are to be replaced.
+    pub fn check(given: &Path, owner: Owner, replaced_levels: Option<usize>) -> Result<Self, Failure> {
+        let replaces_partitions = replaced_levels.is_some();
         let refuse = |why: &str| Failure::invalid(format!("the output folder {} {why}", given.display()));
         let unusable = |error: io::Error| refuse(&format!("cannot be used: {error}"));
         // A rename would replace a symbolic link instead of the folder that it points to.
@@ -83,9 +85,9 @@ impl LocalFolder {
         if replaces_partitions {
             partitions::check_not_table_format([path.as_path()])?;
         }
-        let checked_at =
-            replaces_partitions.then(|| ChangeTime::next(&scratch)).transpose().map_err(unusable)?;
-        Ok(Self { path, owner, replaces_partitions, receipts, checked_at, replaces_own_input: false })
+        let checked = replaced_levels.map(|levels| FolderState::now(&path, levels, &scratch).map(Box::new));
+        let checked = checked.transpose().map_err(unusable)?;
+        Ok(Self { path, owner, replaces_partitions, receipts, checked, replaces_own_input: false })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -157,7 +159,8 @@ impl StagingFolder {
                 target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
             }
             Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
-                let unchanged_since = self.target.checked_at.filter(|_| self.target.replaces_own_input);
+                let unchanged_since =
+                    self.target.checked.as_deref().filter(|_| self.target.replaces_own_input);
                 partitions::replace(target, &output, files, columns, owner, unchanged_since)
             }
             // A network file system can report an error for a rename that its server has made.
@@ -302,7 +305,7 @@ mod tests {
     }
 
     fn check(root: &TempDir) -> Result<LocalFolder, Failure> {
-        LocalFolder::check(&root.path().join("out"), Owner::new("job 1".into()), false)
+        LocalFolder::check(&root.path().join("out"), Owner::new("job 1".into()), None)
     }
 
     fn stage(root: &TempDir) -> StagingFolder {

@@ -75,7 +75,8 @@ impl OutputLocation {
         let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
         let owner = Owner::new(owner);
         run_blocking(move || {
-            let files = FileOutput::check(&path, owner.clone(), replace_partitions);
+            let files =
+                FileOutput::check(&path, owner.clone(), replace_partitions.then_some(partition_by.len()));
             // A place that is free for a new folder is empty, so it cannot be a table.
             let may_be_table = replace_partitions
                 || files
@@ -98,7 +99,7 @@ impl OutputLocation {
 
     /// Like [`Self::check`], for a new folder. It refuses a Delta table, as it does any folder that is not empty.
     pub async fn check_new_folder(path: PathBuf, owner: String, record: PublicationRecord) -> Result<Self> {
-        let files = run_blocking(move || FileOutput::check(&path, Owner::new(owner), false)).await?;
+        let files = run_blocking(move || FileOutput::check(&path, Owner::new(owner), None)).await?;
         Ok(Self { storage: Storage::Files(files), partition_by: Vec::new(), time_zone: None, record })
     }
 
@@ -188,10 +189,9 @@ impl OutputLocation {
             Storage::Delta(table) => {
                 let folder = table.new_data_folder();
                 let path = folder.clone();
-                let output = run_blocking(move || {
-                    FileOutput::check(&path, Owner::new("a Delta commit".into()), false)
-                })
-                .await?;
+                let output =
+                    run_blocking(move || FileOutput::check(&path, Owner::new("a Delta commit".into()), None))
+                        .await?;
                 // No reader sees the data folder before the commit, so writing it publishes nothing.
                 let written =
                     output.write(result, &task_layout, dispatcher, progress, PublicationRecord::default());

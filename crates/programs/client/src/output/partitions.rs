@@ -18,7 +18,7 @@ use tidewater_export::{STAGING_PREFIX, StagedFile};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
-use super::change_time::ChangeTime;
+use super::change_time::FolderState;
 use super::owner::Owner;
 use super::partition_key::PartitionKey;
 use super::receipts::{self, PartitionAge, Receipts, SwapProgress};
@@ -166,7 +166,7 @@ pub(super) fn replace(
     files: &[StagedFile],
     columns: &[Field],
     owner: &Owner,
-    unchanged_since: Option<ChangeTime>,
+    unchanged_since: Option<&FolderState>,
 ) -> Result<()> {
     let failed = |error| Error::local(table, error);
     let one_of_each: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, file)).collect();
@@ -211,7 +211,7 @@ pub(super) fn replace(
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
     swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
     for swap in swaps.iter().filter(|swap| swap.flags == RenameFlags::EXCHANGE) {
-        if unchanged_since.map_or(Ok(false), |time| time.precedes_change_of(&swap.to)).map_err(failed)? {
+        if unchanged_since.map_or(Ok(false), |state| state.precedes_change_of(&swap.to)).map_err(failed)? {
             return Err(super::changed_meanwhile(table).into());
         }
     }
