@@ -259,6 +259,14 @@ impl DeltaWriter {
                     FailureKind::Faults,
                     format!("other writers keep changing {}", self.table.name),
                 ),
+                // Every put so far found its version taken, and the log shows that this commit did not take it.
+                Err(failure)
+                    if storage_failures == 0
+                        && commit.if_partition_changed.as_ref() == Some(&failure)
+                        && !self.forgets_transactions() =>
+                {
+                    return Err(CommitError::Failed(failure));
+                }
                 Err(failure) => failure,
             };
             storage_failures += 1;
@@ -273,6 +281,12 @@ impl DeltaWriter {
             }
             sleep(RETRY_DELAY);
         }
+    }
+
+    fn forgets_transactions(&self) -> bool {
+        self.snapshot
+            .as_ref()
+            .is_some_and(|it| it.table_properties().set_transaction_retention_duration.is_some())
     }
 
     /// Returns `None` if another writer took the version.

@@ -459,6 +459,17 @@ fn rewriting_a_folder_keeps_another_that_has_been_moved_to_its_place() {
 }
 
 #[test]
+fn a_rewrite_that_loses_its_version_to_an_append_fails_for_certain() {
+    let writer = Writer::new();
+    writer.write(&one_row("1", 10), "s3://lake/t", "--output-format delta").succeeded();
+    let outcome = increment_in_s3(&writer, is_delta_commit, || {
+        writer.write(&one_row("1", 100), "s3://lake/t", "").succeeded();
+    });
+    assert_eq!(writer.totals("s3://lake/t"), ["1,110"]);
+    outcome.ended_with(1, "another writer has changed");
+}
+
+#[test]
 fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     let writer = Writer::new();
     let output = writer.server.path("out");

@@ -190,8 +190,10 @@ impl DeltaTable {
         }
         format!(
             "Without --request-id, running the statement again could add its rows twice. The commit was made if the \
-             table's log has the transaction \"{}\", which `job wait --output` checks",
-            self.transaction_id
+             table's log has the transaction \"{}\"{}",
+            self.transaction_id,
+            // That command would not notice what others have written since the query read the table.
+            if self.replaces_own_input { "" } else { ", which `job wait --output` checks" }
         )
     }
 }
