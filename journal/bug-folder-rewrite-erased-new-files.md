@@ -13,5 +13,9 @@ Comparing listings would have made every replacement list all files first, since
 
 **Test.** `rewriting_a_folders_partition_keeps_what_was_added_meanwhile` in `crates/programs/cli/tests/storage/publishing.rs`.
 
+The first form of this fix took the swaps of a concurrent attempt at the same request for another writer's. If that attempt was killed half-way, the folder stayed
+half rewritten, and the advice to use a new request id would have rewritten some partitions twice. Such partitions are now skipped, which
+`a_rewrite_is_finished_although_a_killed_attempt_has_changed_a_partition` in `crates/programs/client/src/output/partitions.rs` tests.
+
 **Cost.** `--replace-partitions` waits for one tick of the file system's clock, a few milliseconds. A `chmod` counts as a change, and a clock that is set back can hide one.
 Not noticed are a file that another program adds between the comparison and the swap, the removal of a whole partition, and anything in `job wait --output`.

@@ -190,7 +190,9 @@ pub(super) fn replace(
     for file in one_of_each.into_values() {
         let swap = Swap::plan(table, staged, file, columns, &existing)?;
         let partition = swap.to.strip_prefix(table).expect("it is in the table");
-        if progress.is_superseded(table, partition).map_err(failed)? {
+        // The swap of another attempt must not count as another writer's change.
+        let is_done = unchanged_since.is_some() && progress.has_published(partition);
+        if is_done || progress.is_superseded(table, partition).map_err(failed)? {
             continue;
         }
         if let Some(rerun) = &rerun {
@@ -289,6 +291,10 @@ mod tests {
 
     /// Replaces partitions of `root/table`. Each gets one file, which is named after the job.
     fn replace_as(root: &Path, job: &str, values: &[&str]) {
+        replace_if_unchanged(root, job, values, None);
+    }
+
+    fn replace_if_unchanged(root: &Path, job: &str, values: &[&str], since: Option<&FolderState>) {
         let staged = tempfile::tempdir_in(root).unwrap();
         let stage = |value: &&str| {
             let path = format!("k={value}/{job}");
@@ -305,7 +311,8 @@ mod tests {
         };
         let files = Vec::from_iter(values.iter().map(stage));
         let columns = [Field::new("k", DataType::Int64, true)];
-        replace(&root.join("table"), staged.path(), &files, &columns, &Owner::new(job.into()), None).unwrap();
+        replace(&root.join("table"), staged.path(), &files, &columns, &Owner::new(job.into()), since)
+            .unwrap();
     }
 
     #[test]
@@ -325,6 +332,24 @@ mod tests {
         replace_as(root.path(), "later", &["1", "2"]);
         replace_as(root.path(), "killed", &["1", "2"]);
         assert!(table.join("k=1/later").exists() && table.join("k=2/killed").exists() && !pending.exists());
+    }
+
+    #[test]
+    fn a_rewrite_is_finished_although_a_killed_attempt_has_changed_a_partition() {
+        let root = tempfile::tempdir().unwrap();
+        let table = root.path().join("table");
+        fs::create_dir_all(table.join("k=1")).unwrap();
+        fs::create_dir_all(table.join("k=2")).unwrap();
+        let state = FolderState::now(&table, 1, &tempfile::tempfile_in(&root).unwrap()).unwrap();
+        fs::write(table.join("k=1/killed"), "").unwrap();
+        fs::write(table.join("k=1/added"), "").unwrap();
+        let mut progress = SwapProgress::default();
+        progress.intend(Path::new("k=1"), Path::new("killed"));
+        let pending = Receipts::list(&table).unwrap().pending_path(&Owner::new("killed".into()));
+        progress.write(&pending, root.path()).unwrap();
+
+        replace_if_unchanged(root.path(), "killed", &["1", "2"], Some(&state));
+        assert!(table.join("k=1/added").exists() && table.join("k=2/killed").exists() && !pending.exists());
     }
 
     #[test]
