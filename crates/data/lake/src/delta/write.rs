@@ -259,6 +259,14 @@ impl DeltaWriter {
                     FailureKind::Faults,
                     format!("other writers keep changing {}", self.table.name),
                 ),
+                // Every put so far found its version taken, and the log shows that this commit did not take it.
+                Err(failure)
+                    if storage_failures == 0
+                        && commit.if_partition_changed.as_ref() == Some(&failure)
+                        && !self.forgets_transactions() =>
+                {
+                    return Err(CommitError::Failed(failure));
+                }
                 Err(failure) => failure,
             };
             storage_failures += 1;
@@ -273,6 +281,12 @@ impl DeltaWriter {
             }
             sleep(RETRY_DELAY);
         }
+    }
+
+    fn forgets_transactions(&self) -> bool {
+        self.snapshot
+            .as_ref()
+            .is_some_and(|it| it.table_properties().set_transaction_retention_duration.is_some())
     }
 
     /// Returns `None` if another writer took the version.
@@ -314,7 +328,8 @@ impl DeltaWriter {
                         return Err(failure.clone());
                     }
                     if let Some(changed) = &commit.if_partition_changed
-                        && removed != self.files_when_opened(commit).map_err(failure)?
+                        && (self.is_replaced_by(snapshot)
+                            || removed != self.files_when_opened(commit).map_err(failure)?)
                     {
                         return Err(changed.clone());
                     }
@@ -399,6 +414,13 @@ impl DeltaWriter {
             times.extend(values.filter(|value| is_in_unknown_zone(value, || *is_from_delta_rs)));
         }
         Ok(times)
+    }
+
+    /// Whether another table has taken the place of the one that was opened. A snapshot reads its log only when it is
+    /// scanned, so the old one would then list the new table's files.
+    fn is_replaced_by(&self, latest: &SnapshotRef) -> bool {
+        let id = |snapshot: &SnapshotRef| snapshot.table_configuration().metadata().id().to_owned();
+        self.snapshot.as_ref().is_some_and(|opened| id(opened) != id(latest))
     }
 
     fn files_when_opened(&self, commit: &DeltaCommit) -> KernelResult<LiveFiles> {

@@ -435,6 +435,61 @@ fn rewriting_a_folders_partition_keeps_what_was_added_meanwhile() {
     });
 }
 
+/// Adds 1 to the Delta table `s3://lake/t`, and calls `meanwhile` during the first request that `is_held`.
+fn increment_in_s3(writer: &Writer, is_held: fn(&str) -> bool, meanwhile: impl FnOnce()) -> Outcome {
+    let sql = "SELECT day, sum(n) + 1 AS n FROM t GROUP BY day";
+    let flags = ["--output", "s3://lake/t", "--replace-partitions"];
+    let (client, release) = writer.hold(is_held, || writer.start_over("t=s3://lake/t", sql, &flags));
+    signal(client.pid(), Signal::STOP);
+    meanwhile();
+    signal(client.pid(), Signal::CONT);
+    release.wait();
+    client.wait()
+}
+
+#[test]
+fn rewriting_a_delta_table_keeps_another_that_has_taken_its_place() {
+    let writer = Writer::new();
+    let create = |n| drop(writer.write(&one_row("1", n), "s3://lake/t", "--output-format delta").succeeded());
+    create(10);
+    let outcome = increment_in_s3(&writer, is_completion, || {
+        fs::remove_dir_all(writer.server.path("buckets/lake/t/_delta_log")).unwrap();
+        create(50);
+    });
+    assert_eq!(writer.totals("s3://lake/t"), ["1,50"]);
+    outcome.ended_with(1, "another writer has changed");
+}
+
+#[test]
+fn rewriting_a_folder_keeps_another_that_has_been_moved_to_its_place() {
+    let writer = Writer::new();
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    let [output, newer, old] = ["folder", "newer", "old"].map(|name| writer.server.path(name));
+    writer.write(TOTALS, &output, "--partition-by day").succeeded();
+    writer.write(&one_row("1", 100), &newer, "--partition-by day").succeeded();
+    // The query reads this file only after the move.
+    let [from, to] = [&output, &newer].map(|root| Path::new(root).join("day=1"));
+    let name = &names_in(&from)[0];
+    fs::hard_link(from.join(name), to.join(name)).unwrap();
+    let outcome = increment(&writer, &output, true, || {
+        fs::rename(&output, &old).unwrap();
+        fs::rename(&newer, &output).unwrap();
+    });
+    assert_eq!(writer.totals(&output), ["1,110"]);
+    outcome.ended_with(1, "another writer has changed");
+}
+
+#[test]
+fn a_rewrite_that_loses_its_version_to_an_append_fails_for_certain() {
+    let writer = Writer::new();
+    writer.write(&one_row("1", 10), "s3://lake/t", "--output-format delta").succeeded();
+    let outcome = increment_in_s3(&writer, is_delta_commit, || {
+        writer.write(&one_row("1", 100), "s3://lake/t", "").succeeded();
+    });
+    assert_eq!(writer.totals("s3://lake/t"), ["1,110"]);
+    outcome.ended_with(1, "another writer has changed");
+}
+
 #[test]
 fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     let writer = Writer::new();
