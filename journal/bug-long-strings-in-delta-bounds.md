@@ -9,8 +9,7 @@ Bug 266, found while checking the fixes for 0.2.1.
 **Fix.** The bounds of strings prune no file of a table whose commit 0 is a conversion by delta-rs. In other tables they prune only the files that are named like
 `part-00000-…`, which pyarrow's are not.
 
-One case remains, as part of [bug 166](bug-false-parquet-statistics.md): converted files that have such names, once commit 0 has been cleaned up. A checkpoint does not
-say who took a file's bounds, so the only fix would be to prune no Delta file by strings.
+[Bug 273](bug-unrecognized-delta-conversions.md) covers the conversions that this did not recognize.
 
 **Test.** `long_strings_are_not_pruned_from_a_delta_table` in `crates/programs/cli/tests/storage/lake.rs`.
 

@@ -5,6 +5,7 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::io::Cursor;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -247,18 +248,41 @@ fn has_padded_microseconds(timestamp: &str) -> bool {
 
 /// Whether delta-rs made the snapshot's last commit or its first, where those can still be read.
 pub(super) fn is_from_delta_rs(table: &DeltaEngine, snapshot: &SnapshotRef) -> bool {
-    [snapshot.version(), 0].into_iter().any(|version| delta_rs_operation(table, version).is_some())
+    [snapshot.version(), 0]
+        .into_iter()
+        .any(|version| actions_of(table, version).any(|it| names_delta_rs(&it)))
 }
 
-/// Returns the operation of a commit, if delta-rs made it and it can still be read.
-pub(super) fn delta_rs_operation(table: &DeltaEngine, version: u64) -> Option<Value> {
-    let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER)).ok()?;
-    let commit = storage::read(&table.allowed, &location, None).ok()?;
-    let mut actions =
-        serde_json::Deserializer::from_slice(&commit).into_iter::<Value>().map_while(Result::ok);
-    let info = actions
-        .find(|it| it["commitInfo"]["clientVersion"].as_str().is_some_and(|it| it.starts_with("delta-rs")))?;
-    Some(info["commitInfo"]["operation"].clone())
+/// Whether the table may have begun with files that delta-rs converted, which only commit 0 can rule out.
+pub(super) fn may_be_converted(table: &DeltaEngine) -> bool {
+    let mut actions = actions_of(table, 0).peekable();
+    if actions.peek().is_none() {
+        return true;
+    }
+    let (mut info, mut has_files) = (None, false);
+    for action in actions {
+        has_files |= action.get("add").is_some();
+        info = info.or_else(|| action.get("commitInfo").is_some().then_some(action));
+        if has_files && info.is_some() {
+            break;
+        }
+    }
+    let Some(info) = info else { return false };
+    // A clone has the statistics of its source. Older releases of delta-rs call a conversion `CREATE TABLE`.
+    let operation = &info["commitInfo"]["operation"];
+    has_files && (operation == "CLONE" || names_delta_rs(&info) && operation != "WRITE")
+}
+
+/// Returns the actions of a commit, or none if it can no longer be read.
+fn actions_of(table: &DeltaEngine, version: u64) -> impl Iterator<Item = Value> {
+    let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER));
+    let commit =
+        location.and_then(|location| storage::read(&table.allowed, &location, None)).unwrap_or_default();
+    serde_json::Deserializer::from_reader(Cursor::new(commit)).into_iter().map_while(Result::ok)
+}
+
+fn names_delta_rs(action: &Value) -> bool {
+    action["commitInfo"]["clientVersion"].as_str().is_some_and(|it| it.starts_with("delta-rs"))
 }
 
 fn read_deletion_vector(table: &DeltaEngine, vector: &DvInfo) -> Result<bytes::Bytes, Failure> {

@@ -7,7 +7,7 @@
 //! - Delta 3 writes them in the session's zone, without the seconds of its offset. So early ones are widened by a minute.
 //! - Strings may be truncated, so the maximum is raised above every string that starts with it.
 //! - A footer may lack the bounds of a row group with a string of over 4 KiB, which `deltalake` overlooks. So the bounds
-//!   of strings are ignored for files that it has converted, or has written through pyarrow.
+//!   of strings are ignored for files that it may have converted, or has written through pyarrow.
 //! - Some writers print decimals through a double, so those of more than 15 digits are ignored.
 //! - Floats are ignored, because writers differ on NaN.
 
@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray, new_null_array};
 use arrow::compute::concat;
-use arrow::datatypes::{DataType, Schema, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Int64Type, Schema, TimestampMicrosecondType};
 use delta_kernel::engine::arrow_data::EngineDataArrowExt;
 use delta_kernel::snapshot::SnapshotRef;
 use serde_json::value::RawValue;
@@ -25,10 +25,12 @@ use tidewater_datasource::{FileStatistics, parallel_map_with, parse_value};
 use tidewater_types::Failure;
 
 use super::engine::DeltaEngine;
-use super::read::delta_rs_operation;
+use super::read::may_be_converted;
 
 const MICROSECONDS_PER_MILLISECOND: i64 = 1000;
 const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
+/// A file's time and its table's come from different clocks, which are taken to differ by less than a day.
+const MAX_CLOCK_ERROR_MS: i64 = 86_400_000;
 /// 1973-01-01 in microseconds since 1970. Since then every zone's offset has been a whole number of minutes.
 const START_OF_WHOLE_OFFSETS: i64 = 94_694_400_000_000;
 
@@ -56,22 +58,33 @@ impl FileStatistics for DeltaStatistics {
     ) -> Result<(), Failure> {
         let failed = |error| self.table.failure(error);
         let has_strings = columns.fields().iter().any(|field| *field.data_type() == DataType::Utf8);
-        let is_converted =
-            has_strings && delta_rs_operation(&self.table, 0).is_some_and(|it| it == "CONVERT");
+        let may_be_converted = has_strings && may_be_converted(&self.table);
+        // A converted file is older than its table.
+        let created = self.snapshot.table_configuration().metadata().created_time();
+        let is_later = |modified: Option<i64>| {
+            modified
+                .zip(created)
+                .is_some_and(|(modified, created)| modified.saturating_sub(created) > MAX_CLOCK_ERROR_MS)
+        };
         let scan = self.snapshot.clone().scan_builder().without_row_transforms().build().map_err(failed)?;
         for batch in scan.scan_metadata(&*self.table.engine).map_err(failed)? {
             let batch = batch.and_then(|it| it.scan_files.apply_selection_vector()?.try_into_record_batch());
             let batch = batch.map_err(failed)?;
             let strings = |name| batch.column_by_name(name)?.as_string_opt::<i32>();
             let Some((paths, statistics)) = strings("path").zip(strings("stats")) else { continue };
+            let times =
+                batch.column_by_name("modificationTime").and_then(|it| it.as_primitive_opt::<Int64Type>());
+            let Some(times) = times else { continue };
+            let files = paths.iter().zip(statistics).zip(times);
             let files =
-                Vec::from_iter(paths.iter().zip(statistics).filter_map(|(path, json)| path.zip(json)));
+                Vec::from_iter(files.filter_map(|((path, json), modified)| Some((path?, json?, modified))));
             let bounds = parallel_map_with(
                 &files,
                 || (),
-                |&(path, json), ()| {
+                |&(path, json, modified), ()| {
                     let name = self.table.locate(path)?;
-                    let bounds = || self.bounds(json, columns, !is_converted && is_numbered_part(&name));
+                    let bounds_strings = is_numbered_part(&name) && (!may_be_converted || is_later(modified));
+                    let bounds = || self.bounds(json, columns, bounds_strings);
                     Ok::<_, Failure>(is_wanted(&name).then(bounds).flatten().map(|it| (name, it)))
                 },
             );

@@ -193,3 +193,8 @@ fn an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it() {
 fn an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column() {
     check_case("an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column");
 }
+
+#[test]
+fn long_strings_are_found_whatever_the_log_says_of_a_conversion() {
+    check_case("long_strings_are_found_whatever_the_log_says_of_a_conversion");
+}

@@ -573,3 +573,32 @@ def an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column():
     check("SELECT p, sum(n) FROM t GROUP BY p", "db/t", [(1, 1), (None, 2)])
     check("SELECT sum(n) FROM t WHERE p IS NULL", "db/t", [(2,)])
     check("SELECT sum(n) FROM t WHERE p = 1", "db/t", [(1,)])
+
+
+def long_strings_are_found_whatever_the_log_says_of_a_conversion():
+    first = Path(f"t/_delta_log/{0:020}.json")
+    os.mkdir("t")
+    pq.write_table(LONG_WORDS, "t/part-00000-a.parquet", row_group_size=2)
+    deltalake.convert_to_deltalake("t")
+    conversion = first.read_text()
+    # The first is what deltalake 0.22 writes.
+    for operation in ["CREATE TABLE", "CLONE"]:
+        first.write_text(conversion.replace('"CONVERT"', f'"{operation}"'))
+        check_long_words("t")
+    deltalake.DeltaTable("t").create_checkpoint()
+    first.unlink()
+    check_long_words("t")
+
+    # Strings still prune the files of a table that was not converted, and those that are younger than their table.
+    def pruned():
+        return run(f"{COUNT} WHERE word > 'x'", "plain")[1]["pruned"]["files"]
+
+    for word in ["a", "z"]:
+        deltalake.write_deltalake("plain", pa.table({"word": [word]}), mode="append")
+    assert pruned() == 1
+    first = Path(f"plain/_delta_log/{0:020}.json")
+    created = deltalake.DeltaTable("plain").metadata().created_time
+    first.write_text(first.read_text().replace(f'"createdTime":{created}', f'"createdTime":{created - 2 * 86_400_000}'))
+    deltalake.DeltaTable("plain").create_checkpoint()
+    first.unlink()
+    assert pruned() == 1
