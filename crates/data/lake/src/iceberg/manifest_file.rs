@@ -42,6 +42,8 @@ pub(super) struct ContentFile {
     pub lower_bounds: HashMap<i64, Vec<u8>>,
     pub upper_bounds: HashMap<i64, Vec<u8>>,
     pub has_one_row_group: bool,
+    /// Iceberg's Java library records one for each data file, even if it is unsorted. PyIceberg records none.
+    pub has_sort_order: bool,
     pub equality_ids: Vec<i32>,
     /// These three locate a deletion vector.
     pub referenced_data_file: Option<String>,
@@ -50,9 +52,10 @@ pub(super) struct ContentFile {
 }
 
 impl ContentFile {
-    /// Iceberg's Java library names a file `00000-TASK-UUID-…`, and PyIceberg puts nothing after the UUID.
+    /// Iceberg's Java library names a file `00000-TASK-UUID-…`, and PyIceberg puts nothing after the UUID. But PyIceberg
+    /// may have imported a file of any name.
     pub fn is_from_java(&self) -> bool {
-        self.name_after_uuid().is_some_and(|rest| rest.starts_with('-'))
+        self.has_sort_order && self.name_after_uuid().is_some_and(|rest| rest.starts_with('-'))
     }
 
     /// Whether the file is named as one that Iceberg's Java library or PyIceberg has written.
@@ -163,6 +166,7 @@ fn content_file(mut file: Record, positions: &[Option<usize>]) -> Result<Content
         lower_bounds: file.by_field_id("lower_bounds", bytes)?,
         upper_bounds: file.by_field_id("upper_bounds", bytes)?,
         has_one_row_group: file.optional("split_offsets", array)?.is_some_and(|offsets| offsets.len() == 1),
+        has_sort_order: file.optional("sort_order_id", int)?.is_some(),
         equality_ids: file.optional("equality_ids", ids)?.unwrap_or_default(),
         referenced_data_file: file.optional("referenced_data_file", string)?,
         content_offset: file.optional("content_offset", long)?,

@@ -198,3 +198,8 @@ fn an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column() {
 fn long_strings_are_found_whatever_the_log_says_of_a_conversion() {
     check_case("long_strings_are_found_whatever_the_log_says_of_a_conversion");
 }
+
+#[test]
+fn long_strings_are_not_pruned_from_a_file_of_another_iceberg_table() {
+    check_case("long_strings_are_not_pruned_from_a_file_of_another_iceberg_table");
+}

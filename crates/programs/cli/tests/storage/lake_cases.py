@@ -602,3 +602,10 @@ def long_strings_are_found_whatever_the_log_says_of_a_conversion():
     deltalake.DeltaTable("plain").create_checkpoint()
     first.unlink()
     assert pruned() == 1
+
+
+def long_strings_are_not_pruned_from_a_file_of_another_iceberg_table():
+    path = os.path.abspath(f"00000-1-{uuid.uuid4()}-0-00001.parquet")
+    pq.write_table(LONG_WORDS, path, row_group_size=2)
+    create("t", LONG_WORDS.schema).add_files([path])
+    check_long_words("db/t")

@@ -166,3 +166,9 @@ def check_imported_bounds():
     for condition in ["at > '2027-01-01'", "price = 1"]:
         found, report = run(f"SELECT count(*) FROM t WHERE {condition}", "ice/db/imported")
         assert found == [(1,)] and report["pruned"]["files"] == 1, (condition, found, report)
+
+    # Strings prune a file that the Java library has written, although it has several row groups.
+    sql("CREATE TABLE ice.db.words USING iceberg TBLPROPERTIES ('write.parquet.row-group-size-bytes' = '1000') "
+        "AS SELECT md5(string(id)) AS word FROM range(0, 1000, 1, 1)")
+    assert pq.read_metadata(glob.glob("ice/db/words/data/*.parquet")[0]).num_row_groups > 1
+    assert run("SELECT count(*) FROM t WHERE word > 'x'", "ice/db/words")[1]["pruned"]["files"] == 1
