@@ -13,7 +13,7 @@ use iceberg::spec::{
     Datum, MappedField, NameMapping, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
     StructType, TableMetadata, Transform, Type,
 };
-use tidewater_datasource::{FileOpener, InputTable, parse_value, scan_file};
+use tidewater_datasource::{FileOpener, InputTable, SplitScan, parse_value, scan_file};
 use tidewater_types::{ColumnMapping, Failure, InputFormat, TaskError};
 
 use super::deletes::SCAN_BYTES;
@@ -100,10 +100,11 @@ impl IcebergColumns {
         for (field, value) in identities.filter(|(field, _)| field.transform == Transform::Identity) {
             let Some(column) = self.by_id(field.source_id) else { continue };
             let name = column.field.name().as_str();
-            if value
-                .as_ref()
-                .is_some_and(|value| column.is_read_from(file, value) || column.is_partly_null_in(file))
-            {
+            if value.as_ref().is_some_and(|value| {
+                column.is_read_from(file, value)
+                    || column.is_partly_null_in(file)
+                    || column.may_differ_in(file, value, open)
+            }) {
                 continue;
             }
             match value.as_ref().map(|value| column.partition_text(value)) {
@@ -155,20 +156,51 @@ impl IcebergColumn {
         file.lower_bounds.contains_key(&id) && file.null_counts.get(&id).is_some_and(|&nulls| nulls > 0)
     }
 
+    /// Those bounds also leave out NaN, and a row group that has a value of over 4 KiB.
+    fn may_differ_in(
+        &self,
+        file: &ContentFile,
+        value: &PrimitiveLiteral,
+        open: &Arc<dyn FileOpener>,
+    ) -> bool {
+        let may_be_imported_by_python = self.physical_names.is_some() && !file.has_sort_order;
+        if !may_be_imported_by_python || !file.lower_bounds.contains_key(&self.id.into()) {
+            return false;
+        }
+        match value {
+            PrimitiveLiteral::Float(_) | PrimitiveLiteral::Double(_) => true,
+            PrimitiveLiteral::Binary(_) => !file.has_one_row_group,
+            // The footer decides, so that an ordinary file is still pruned, and keeps its fingerprint.
+            PrimitiveLiteral::String(_) => !file.has_one_row_group && !self.bounds_each_row_group(file, open),
+            _ => false,
+        }
+    }
+
+    /// Whether a file's footer can be read, and has bounds of this column for each row group.
+    fn bounds_each_row_group(&self, file: &ContentFile, open: &Arc<dyn FileOpener>) -> bool {
+        let keeps_unbounded = Box::new(|bounds: &[Option<ArrayRef>]| bounds[0].is_none());
+        self.scan(file, open).is_ok_and(|scan| scan.with_pruning(keeps_unbounded).next().is_none())
+    }
+
     /// Returns whether a file lacks this partition column, whose value in it is not NULL.
     fn is_missing_from(&self, file: &ContentFile, open: &Arc<dyn FileOpener>) -> Result<bool, Failure> {
         if self.has_statistics_in(file) {
             return Ok(false);
         }
+        let first = self.scan(file, open)?.next().transpose();
+        let first = first.map_err(TaskError::into_client_failure)?;
+        Ok(first.is_some_and(|batch| batch.column(0).logical_null_count() > 0))
+    }
+
+    /// Reads this column from the file itself.
+    fn scan(&self, file: &ContentFile, open: &Arc<dyn FileOpener>) -> Result<SplitScan, Failure> {
         let schema = arrow::datatypes::Schema::new(vec![self.field.clone()]);
         let mut table = InputTable::new(InputFormat::Parquet, Vec::new(), schema.into());
         // Otherwise the name of an imported file's folder would stand in for the column.
         table.partition_columns.are_listed = true;
         table.options.has_declared_types = true;
         table.options.column_mapping = vec![self.mapping()];
-        let first = scan_file(&table, parquet_file(file)?, SCAN_BYTES, open.clone()).next().transpose();
-        let first = first.map_err(TaskError::into_client_failure)?;
-        Ok(first.is_some_and(|batch| batch.column(0).logical_null_count() > 0))
+        Ok(scan_file(&table, parquet_file(file)?, SCAN_BYTES, open.clone()))
     }
 
     /// A file has statistics only of columns that it holds.

@@ -203,3 +203,8 @@ fn long_strings_are_found_whatever_the_log_says_of_a_conversion() {
 fn long_strings_are_not_pruned_from_a_file_of_another_iceberg_table() {
     check_case("long_strings_are_not_pruned_from_a_file_of_another_iceberg_table");
 }
+
+#[test]
+fn an_imported_iceberg_file_keeps_the_values_that_its_bounds_omit() {
+    check_case("an_imported_iceberg_file_keeps_the_values_that_its_bounds_omit");
+}

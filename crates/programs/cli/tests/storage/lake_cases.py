@@ -609,3 +609,16 @@ def long_strings_are_not_pruned_from_a_file_of_another_iceberg_table():
     pq.write_table(LONG_WORDS, path, row_group_size=2)
     create("t", LONG_WORDS.schema).add_files([path])
     check_long_words("db/t")
+
+
+def an_imported_iceberg_file_keeps_the_values_that_its_bounds_omit():
+    for name, values, rows_per_group in [("nan", [1.0, float("nan")], 2), ("word", ["a", "z" * 5000], 1), ("bytes", [b"a", b"z" * 5000], 1)]:
+        rows = pa.table({"p": values})
+        pq.write_table(rows, f"{name}.parquet", row_group_size=rows_per_group)
+        create(name, rows.schema, "p").add_files([os.path.abspath(f"{name}.parquet")])
+        check("SELECT count(*) FROM t GROUP BY p", f"db/{name}", [(1,), (1,)])
+    check(f"{COUNT} WHERE p > 'x'", "db/word", [(1,)])
+    rows = pa.table({"p": ["a", "a"]})
+    pq.write_table(rows, "plain.parquet", row_group_size=1)
+    create("plain", rows.schema, "p").add_files([os.path.abspath("plain.parquet")])
+    assert run(f"{COUNT} WHERE p > 'x'", "db/plain")[1]["pruned"]["files"] == 1
