@@ -84,7 +84,7 @@ pub(crate) fn check_names(columns: &[Field]) -> Result<(), Failure> {
 /// Whether a value may have a type other than text. The rule is stricter than for CSV, because a folder's name is
 /// usually a label: `version=1.10` is not `version=1.1`.
 fn may_be_typed(value: &str) -> bool {
-    let starts_with_a_date = matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', ..]);
+    let starts_with_a_date = matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', ..]);
     let is_integer = value.parse::<i64>().is_ok_and(|number| number.to_string() == value);
     starts_with_a_date || is_integer || matches!(value, "true" | "false")
 }
@@ -203,6 +203,7 @@ mod tests {
         {
             check([&format!("k={}", values[0]), &format!("k={}", values[1])], "Utf8", values);
         }
+        check(["k=2027-01-1", "k=2027-01-01"], "Utf8", ["2027-01-1", "2027-01-01"]);
         check(["k=a%2Fb=c", "k=Troms%C3%B8+"], "Utf8", ["a/b=c", "Tromsø+"]);
     }
 }
