@@ -13,7 +13,8 @@ pub struct ReadOptions {
     /// decides whether a timestamp is an instant or a local time, whatever the file says.
     pub has_declared_types: bool,
     /// The columns of a text file whose types the user has stated. Their numbers may have leading zeros.
-    /// For Parquet, these are the columns of an explicit list, if one of them may be a struct's field.
+    /// For Parquet, these are the columns of an explicit list, if one of them may be a struct's field. Without such
+    /// a list, they are those with stated types, if the client has left some files unchecked.
     pub stated_columns: Vec<String>,
     pub csv: CsvOptions,
     /// How a table's columns are found in its files. A column that is not here is found by its name.
@@ -99,6 +100,12 @@ impl ReadOptions {
             exact: names.iter().cloned().collect(),
             by_lowercase: in_any_case.map(|name| (name.to_lowercase(), name.clone())).collect(),
         })
+    }
+
+    /// Whether this column's type comes from the table's metadata or from the user.
+    pub fn has_declared_type(&self, column: &str) -> bool {
+        self.has_declared_types
+            && (self.stated_columns.is_empty() || self.stated_columns.iter().any(|it| it == column))
     }
 
     /// Whether a file may have this column in another case. If some of a table's columns must be spelled exactly, it

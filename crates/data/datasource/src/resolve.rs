@@ -45,6 +45,7 @@ pub fn open_files(
     let sampled = sample_files(&files, &mut spec)?;
     let mut stated = stated_types(&mut spec)?;
     stated.extend(declared.iter().flatten().cloned());
+    let has_unseen_files = declared.is_none() && sampled.len() < files.len();
     let may_lack_columns = declared.is_none() && (format == InputFormat::Json || sampled.len() < files.len());
     // A list that declares its columns is promised that no file is read before the job.
     let digested = even_sample(&sampled, if declared.is_some() { 0 } else { file_digests::MAX_FILES });
@@ -92,7 +93,7 @@ pub fn open_files(
     crate::partition_columns::check_names(&partition_fields)?;
     let partition_names = partition_fields.iter().map(|field| field.name().clone()).collect();
     inferred.fields.extend(partition_fields);
-    inferred.apply_stated_types(stated, format, &spec)?;
+    inferred.apply_stated_types(stated, format, has_unseen_files, &spec)?;
 
     let mut table = InputTable::new(format, files, Arc::new(Schema::new(inferred.fields)));
     table.partition_columns.names = partition_names;
@@ -169,6 +170,7 @@ impl InferredSchema {
         &mut self,
         stated: Vec<Field>,
         format: InputFormat,
+        has_unseen_files: bool,
         spec: &TableSpec,
     ) -> Result<(), Failure> {
         for field in stated {
@@ -190,7 +192,8 @@ impl InferredSchema {
             }
             self.checks.untyped_columns.retain(|untyped| *untyped != name);
             self.options.has_declared_types = true;
-            if format != InputFormat::Parquet {
+            // The workers must still find the conflicts of the other columns in those files.
+            if format != InputFormat::Parquet || has_unseen_files {
                 self.options.stated_columns.push(name);
             }
         }

@@ -381,3 +381,21 @@ fn a_field_of_an_explicit_list_cannot_be_read_if_its_struct_is_something_else() 
     write(&at("a.parquet"), &[("s", numbers(0..1)), ("s.x", numbers(0..1))]);
     assert_eq!(read(&["s.x"]), Ok(()));
 }
+
+#[test]
+fn a_stated_type_settles_no_conflict_of_another_column() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    let time = |zone: Option<&str>| -> ArrayRef {
+        Arc::new(TimestampMicrosecondArray::from(vec![0]).with_timezone_opt(zone))
+    };
+    for (first, second, stated) in [
+        (time(None), time(Some("UTC")), "TIMESTAMP"),
+        (value("a", &DataType::Utf8), value("a", &DataType::Binary), "VARCHAR"),
+    ] {
+        write(&at("a.parquet"), &[("n", numbers(0..1)), ("v", first)]);
+        write(&at("b.parquet"), &[("n", numbers(0..1)), ("v", second)]);
+        check_refused(&at("#schema_files=1&types=n:BIGINT"), &["b.parquet", "column \"v\"", "disagree"]);
+        assert_eq!(read_column(&at(&format!("#schema_files=1&types=v:{stated}")), "v", |_| true).len(), 2);
+    }
+}

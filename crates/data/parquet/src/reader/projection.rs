@@ -140,12 +140,12 @@ impl ProjectedColumn {
             (DataType::Timestamp(found, Some(_)), DataType::Timestamp(stored, Some(_))) => found != stored,
             // INT96 does not say whether it is an instant.
             (DataType::Timestamp(..), DataType::Timestamp(..))
-                if options.has_declared_types || leaf.physical == Type::INT96 =>
+                if options.has_declared_type(wanted.name()) || leaf.physical == Type::INT96 =>
             {
                 true
             }
             // Old writers do not annotate strings.
-            (DataType::Binary, DataType::Utf8) if options.has_declared_types => true,
+            (DataType::Binary, DataType::Utf8) if options.has_declared_type(wanted.name()) => true,
             (found, _) if !table_type.is_null() && common_type(found, table_type).is_some() => true,
             _ => return Err(conflict()),
         };
