@@ -27,11 +27,11 @@ build, whose code was about 1 MiB smaller. For the row above it, a preloaded lib
 
 The old monitor's sum would have passed all of those 110 runs too, with at most 45.3. The release of 0.2.0 fails the same three cases with either monitor.
 
-**Test.** `the_smallest_workers_executor_maps_its_code_in_pieces_of_32_kib` in `crates/programs/cli/tests/isolation/main.rs`, and the test above.
+**Test.** `a_small_worker_and_its_executor_map_their_code_in_pieces_of_32_kib` in `crates/programs/cli/tests/isolation/main.rs`, and the test above.
 The spare pages have no test of their own.
 
 **Cost.** Such an executor has about twice as many mappings, spends the time to split them once, and takes up to twice as many faults for its code. The
-cases took no longer, within the noise of a busy machine. An executor of a worker of 64 MiB without TLS is unchanged until it meets such a query.
+cases took no longer, within the noise of a busy machine. [A later fix](bug-flood-beside-a-wide-query.md) extended this to every worker under 2 GiB.
 An executor then has about 5,100 mappings. On one machine with 32 workers of 48 MiB, the first query took 1.4 s, and not 1.0 s.
 
 ## An encrypted leader in a flood

@@ -34,12 +34,7 @@ between them. Their limits stay the same. `a_flooded_leader_finishes_its_jobs_wi
 code also come only from the buffers. Taken from the limit, they made joins and wide scans that 48 MiB accepts run out of memory, which
 `the_smallest_encrypted_worker_runs_a_scan_that_it_accepts` in `tools/reproductions/engine.py` shows.
 
-**Still open (bug 221).** A task that needs its whole limit leaves no room for a flood. With 360 clients' connections, 600 more that send no hello and a stalled
-request of 4 MiB, a sort of 300 string columns takes a worker of 64 MiB without TLS to between 64 and 66 MiB. It took 0.2.0 to 69. With TLS, a flood from a holder of
-`client.pem` brought the widest queries to 59.5 MiB of 64, and to 48.0 of 48, but the kernel would have allowed them 4 to 5 MiB more than the cap.
-Without a key, neither came to the cap. Two fixes were considered and not built. A lower limit for tasks fails queries that are
-accepted, as above. Reading a large request only once it has a slot's memory lets one slow client hold up the leader's tasks.
-The case is `a_flood_beside_the_widest_sort_leaves_a_worker_within_its_cap` in `tools/reproductions/engine.py`.
+A task that needed its whole limit still left no room for a flood. That was [bug 221](bug-flood-beside-a-wide-query.md).
 
 **Test.** `the_pages_of_a_worker_and_its_executor_together_fit_the_cap` in `tools/reproductions/engine.py`, and
 `the_code_of_many_different_functions_stays_within_the_smallest_cap` in `crates/programs/cli/tests/hostile/main.rs`, whose four cases all

@@ -230,10 +230,8 @@ async fn serve(
     let driver = Driver::new(control, dialer.clone(), store, blocking, prober, crash_notes, events.clone());
 
     if memory.must_unmap_code {
-        if config.credentials.is_some() {
-            // A flood of connections takes the memory that code which never runs would have.
-            process::halve_fault_around();
-        }
+        // Plans, frames and connections need the memory that code which never runs would take.
+        process::halve_fault_around();
         // Starting up runs several MiB of code that a worker never needs again.
         process::release_program_text();
     }

@@ -101,22 +101,28 @@ fn a_task_that_needs_more_than_its_share_gets_the_whole_workers_memory() {
     }
 }
 
+/// Returns the size of most mappings of a process's code. The pieces at the ends of a file may have other sizes.
+fn code_piece_bytes(pid: u32) -> Option<u64> {
+    let maps = fs::read_to_string(format!("/proc/{pid}/maps")).ok()?;
+    let ranges = maps.lines().filter_map(|line| line.split_once(" r-xp ")?.0.split_once('-'));
+    let address = |digits| u64::from_str_radix(digits, 16).unwrap();
+    let mut sizes: Vec<_> = ranges.map(|(start, end)| address(end) - address(start)).collect();
+    sizes.sort_unstable();
+    sizes.get(sizes.len() * 9 / 10).copied()
+}
+
 /// A page fault maps at most one mapping. See `journal/bug-no-margin-for-code.md`.
 #[test]
-fn the_smallest_workers_executor_maps_its_code_in_pieces_of_32_kib() {
-    let cluster = Cluster::with_memory(1, "48MiB");
-    let worker = cluster.leader().pid.unwrap();
-    let mut sizes = eventually("an idle executor", || {
-        check_good_query(&cluster);
-        let maps = fs::read_to_string(format!("/proc/{}/maps", descendants(worker).pop()?)).ok()?;
-        let ranges = maps.lines().filter_map(|line| line.split_once(" r-xp ")?.0.split_once('-'));
-        let address = |digits| u64::from_str_radix(digits, 16).unwrap();
-        let sizes: Vec<_> = ranges.map(|(start, end)| address(end) - address(start)).collect();
-        (!sizes.is_empty()).then_some(sizes)
-    });
-    // The pieces at the ends of a file may have other sizes.
-    sizes.sort_unstable();
-    assert_eq!(sizes[sizes.len() * 9 / 10], 32 << 10);
+fn a_small_worker_and_its_executor_map_their_code_in_pieces_of_32_kib() {
+    for memory in ["48MiB", "64MiB"] {
+        let cluster = Cluster::with_memory(1, memory);
+        let worker = cluster.leader().pid.unwrap();
+        let of_executor = eventually("an idle executor", || {
+            check_good_query(&cluster);
+            code_piece_bytes(descendants(worker).pop()?)
+        });
+        assert_eq!((code_piece_bytes(worker), of_executor), (Some(32 << 10), 32 << 10), "at {memory}");
+    }
 }
 
 #[test]

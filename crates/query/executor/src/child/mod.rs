@@ -27,8 +27,6 @@ use crate::protocol::{ExecutorCall, ExecutorSetup, Launch, LaunchTask, SharedLay
 const EXPORT_PROGRAM_TEXT: ByteCount = ByteCount::mib(10);
 /// Above this, a small worker does not keep both the code that builds a query's expressions and the code that runs them.
 const MUCH_PROGRAM_TEXT: ByteCount = ByteCount::mib(6);
-/// Below this, a worker has no memory to spare for code that is mapped but never runs, whatever the query.
-const SMALL_TASK: ByteCount = ByteCount::mib(32);
 
 /// A kind of job other than a query, which the program adds to its executors.
 ///
@@ -121,8 +119,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                 process::limit_private_memory(job.allocation_limit(limit).0)
                     .expect("a soft limit can be changed");
                 let has_much_code = memory.must_unmap_code && job.program_text() > MUCH_PROGRAM_TEXT;
-                let expects_floods = memory.usual_task() < memory.task;
-                if has_much_code || memory.task < SMALL_TASK || expects_floods {
+                if memory.must_unmap_code {
                     process::halve_fault_around();
                 }
                 if has_much_code && is_new_plan {
