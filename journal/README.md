@@ -446,7 +446,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 231 | [A job fails while the leader alone is cut off from a file's holders](bug-leader-cut-off-from-the-holders.md) |
 | 232 | [A worker deleted a surplus replica that was the last intact one](bug-surplus-replica-was-the-last-intact.md) |
 | 233 | [A drain trusted an old replica on the move's target](bug-move-trusted-an-old-replica.md) |
-| 234 | [Wide queries after a burst of jobs take a small worker over its cap](bug-wide-queries-after-a-burst.md), which is open |
+| 234 | [Wide queries after a burst of jobs took a small worker over its cap](bug-wide-queries-after-a-burst.md) |
 | 235 | [A paused client exits with 1 although another has finished its request](bug-paused-client-of-a-finished-request.md), which is open |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |

@@ -365,7 +365,7 @@ def a_gateway_stays_near_its_documented_size_after_many_queries(folder):
 def wide_queries_after_a_burst_of_rollups_leave_the_workers_within_their_cap(folder):
     """No worker of 64 MiB exceeds its cap when two queries of 900 sums follow 52 rollups.
 
-    Promise 3.1. The cause is not known. See journal/bug-wide-queries-after-a-burst.md.
+    Promise 3.1. See journal/bug-wide-queries-after-a-burst.md.
     """
     sys.path.append(str(options.project / "crates/programs/cli/tests/hostile"))
     from memory_monitor import MemoryMonitor

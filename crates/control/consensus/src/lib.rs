@@ -70,7 +70,8 @@ pub struct ConsensusConfig {
     pub is_log_current: bool,
     #[cfg(feature = "forgery")]
     pub omitted_check: Option<ClaimCheck>,
-    /// The log is compacted into a snapshot once it is larger than both this and the last snapshot.
+    /// The log is compacted into a snapshot once its entries and the obsolete part of the last snapshot are together
+    /// larger than both this and the rest of that snapshot.
     pub snapshot_threshold: ByteCount,
     pub build: Build,
 }
@@ -278,10 +279,11 @@ impl Consensus {
     }
 
     /// Takes a snapshot if one is needed. `encode` must return the state with every event so far applied.
-    pub fn compact_if_due(&mut self, now: Duration, encode: impl FnOnce() -> Bytes) {
+    /// `obsolete` is how much of the latest snapshot holds data that the state has dropped since.
+    pub fn compact_if_due(&mut self, now: Duration, obsolete: ByteCount, encode: impl FnOnce() -> Bytes) {
         if let Lifecycle::Joined(node) = &mut self.phase
             && self.output.events.is_empty()
-            && node.wants_snapshot()
+            && node.wants_snapshot(obsolete)
         {
             node.compact(&encode());
             self.process_ready(now);

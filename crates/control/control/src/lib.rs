@@ -34,8 +34,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 use tidewater_consensus::{Consensus, ConsensusConfig, ConsensusEvent, PersistentState};
-use tidewater_types::WorkerId;
+use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{self, FormatVersion};
+use tidewater_types::{ByteCount, WorkerId};
 
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
@@ -59,6 +60,8 @@ pub struct ControlPlane {
     /// Whether this worker was draining. It is kept after the worker leaves the catalog, to report why it was
     /// removed.
     draining: bool,
+    /// The size of the plans in the log's latest snapshot.
+    plans_in_snapshot: ByteCount,
 }
 
 impl ControlPlane {
@@ -72,6 +75,7 @@ impl ControlPlane {
             next_tick: now + TICK,
             last_tick_uptime: Duration::ZERO,
             draining: false,
+            plans_in_snapshot: ByteCount(0),
         }
     }
 
@@ -215,7 +219,16 @@ impl ControlPlane {
         let cx = &mut self.cx;
         cx.consensus.set_busy(cx.catalog.jobs.all_open().next().is_some());
         let version = cx.consensus.cluster_version();
-        cx.consensus.compact_if_due(cx.now, || encode_for_log(version, &cx.catalog));
+        // Large plans take memory from the tasks only while their jobs are open, so the snapshot must not keep them longer.
+        let plans = cx.catalog.jobs.plan_bytes();
+        let obsolete = match WorkerBudget::are_plans_charged(self.plans_in_snapshot) {
+            true => ByteCount(self.plans_in_snapshot.0.saturating_sub(plans.0)),
+            false => ByteCount(0),
+        };
+        cx.consensus.compact_if_due(cx.now, obsolete, || {
+            self.plans_in_snapshot = plans;
+            encode_for_log(version, &cx.catalog)
+        });
         while let Some(transmit) = cx.consensus.poll_transmit() {
             cx.act(ControlAction::Send {
                 to: transmit.to,
@@ -244,6 +257,7 @@ impl ControlPlane {
             }
             ConsensusEvent::Restore(snapshot) => {
                 cx.catalog = decode_from_log(&snapshot);
+                self.plans_in_snapshot = cx.catalog.jobs.plan_bytes();
                 cx.update_job_clocks();
                 self.draining |= cx.catalog.members.is_draining(cx.me);
                 self.worker.catalog_replaced(cx);

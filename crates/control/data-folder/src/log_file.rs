@@ -229,7 +229,7 @@ mod tests {
                 writes.push(write);
                 consensus.handle_written(now);
                 while consensus.poll_event().is_some() {}
-                consensus.compact_if_due(now, || "a state".into());
+                consensus.compact_if_due(now, ByteCount(0), || "a state".into());
             }
         }
         assert!(writes.iter().filter(|write| write.replaces_all()).count() > 1);

@@ -23,8 +23,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, SnapshotStatus, StateRole};
-use tidewater_types::WorkerId;
 use tidewater_types::format::FormatVersion;
+use tidewater_types::{ByteCount, WorkerId};
 
 use self::context::RaftContext;
 use self::election::ElectionTimer;
@@ -551,11 +551,13 @@ impl RaftNode {
         }
     }
 
-    pub fn wants_snapshot(&self) -> bool {
+    pub fn wants_snapshot(&self, obsolete: ByteCount) -> bool {
         let log = self.cx.raw_node.store();
-        let threshold = self.cx.config.snapshot_threshold.as_usize().max(log.latest_snapshot().data.len());
+        let current = log.latest_snapshot().data.len().saturating_sub(obsolete.as_usize());
+        let threshold = self.cx.config.snapshot_threshold.as_usize().max(current);
+        let reclaimable = self.applied_bytes_since_snapshot + obsolete.as_usize();
         self.cx.applied.index > log.latest_snapshot().at.index
-            && (self.applied_bytes_since_snapshot > threshold || log.snapshot_lacks_learner())
+            && (reclaimable > threshold || log.snapshot_lacks_learner())
     }
 
     pub fn compact(&mut self, state_bytes: &[u8]) {

@@ -307,7 +307,9 @@ impl RaftCluster {
                 self.handle_event(index, event);
             }
             let state = &self.machines[index].state;
-            process.compact_if_due(self.now, || state.iter().flat_map(|it| it.to_le_bytes()).collect());
+            process.compact_if_due(self.now, ByteCount(0), || {
+                state.iter().flat_map(|it| it.to_le_bytes()).collect()
+            });
         }
         if let Some(write) = process.poll_write() {
             self.machines[index].writing = Some((self.now, write));

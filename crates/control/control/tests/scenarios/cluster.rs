@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
-use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
+use tidewater_types::format::{self, Build, FormatVersion, Release, VersionRange};
 use tidewater_types::{
     AttemptId, ByteCount, Failure, FileId, JobId, JobPlan, Member, StageKind, StoredFile, TaskDescription,
     TaskError, TaskOutput, TaskStats, WorkerId,
@@ -19,6 +19,8 @@ pub const FREE_DISK: ByteCount = ByteCount::mib(1000);
 #[derive(Clone, Default)]
 pub struct Disk {
     pub log: Option<PersistentState>,
+    /// The size of the latest snapshot and of the writes since, which the worker also holds in memory.
+    pub log_bytes: usize,
     /// The installed program, if it is not this one.
     pub build: Option<Build>,
     /// The failure domain that the worker is started with, if it is not the usual one.
@@ -280,7 +282,9 @@ impl TestCluster {
         match due {
             Pending::ControlEvent(event) => *event,
             Pending::LogWrite(write) => {
-                let log = &mut self.machines[index].disk.log;
+                let Disk { log, log_bytes, .. } = &mut self.machines[index].disk;
+                let kept = if write.replaces_all() { 0 } else { *log_bytes };
+                *log_bytes = kept + format::encode(write.version(), &write).unwrap().len();
                 *log = Some(PersistentState::after(log.take(), write));
                 ControlEvent::LogWritten
             }

@@ -259,6 +259,25 @@ fn a_job_waits_for_the_memory_that_the_finished_tasks_of_another_take() {
     cluster.finish(many);
 }
 
+/// The tasks get the memory of these plans back when the jobs end. One worker knows its snapshot only from its disk.
+#[test]
+fn the_log_does_not_keep_the_plans_of_jobs_that_have_ended() {
+    const PLAN_BYTES: usize = 100 << 10;
+    let mut cluster = TestCluster::new(3);
+    let large = JobPlan { physical_plan: vec![0; PLAN_BYTES].into(), ..plan(1, 100_000, None) };
+    let jobs = Vec::from_iter((0..16).map(|_| cluster.submit(large.clone())));
+    cluster.restart(cluster.follower());
+    cluster.run_for(5 * SECOND);
+    cluster.wait_until_up(3);
+    let log_sizes =
+        |cluster: &TestCluster| Vec::from_iter(cluster.machines.iter().map(|it| it.disk.log_bytes));
+    assert!(log_sizes(&cluster).iter().all(|&bytes| bytes > jobs.len() * PLAN_BYTES));
+    jobs.into_iter().for_each(|job| _ = cluster.request(ClientRequest::Cancel(job)));
+    cluster.run_for(SECOND);
+    let sizes = log_sizes(&cluster);
+    assert!(sizes.iter().all(|&bytes| bytes < 3 * PLAN_BYTES), "{sizes:?}");
+}
+
 #[test]
 fn tasks_leave_room_for_the_records_of_finished_tasks() {
     let mut cluster = TestCluster::new(1);
