@@ -348,6 +348,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The audit took its own memory for a worker's](bug-audit-measured-itself.md) |
 |  | [A test of the plug-in could take another thread for a worker that had ended](bug-reused-process-id-in-a-test.md) |
 | 111 | [The smallest worker had no margin for its code, and its test added up two moments](bug-no-margin-for-code.md) |
+| 221 | [A flood beside a wide query took a small worker over its cap](bug-flood-beside-a-wide-query.md) |
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |
@@ -478,6 +479,8 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 234 | [Wide queries after a burst of jobs take a small worker over its cap](bug-wide-queries-after-a-burst.md), which is open |
 | 235 | [A paused client exited with 1 although another had finished its request](bug-paused-client-of-a-finished-request.md) |
 | 237 | [Every retry exited with 4 if the output had been written before](bug-unknown-outcome-on-every-retry.md) |
+| 234 | [Wide queries after a burst of jobs took a small worker over its cap](bug-wide-queries-after-a-burst.md) |
+| 235 | [A paused client exits with 1 although another has finished its request](bug-paused-client-of-a-finished-request.md), which is open |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
 | 153 | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
