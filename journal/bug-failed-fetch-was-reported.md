@@ -10,6 +10,11 @@ but it reported the move, and the drained worker deleted its replica. The other 
 **Fix.** `FetchEnded` says whether the fetch succeeded. After a failure the target reports the file as missing and tries again after 5 s, as it does when it has no old replica.
 So the leader can choose another target. The event stays within the process, and no format or message changed.
 
+**At first a draining target could then delete the last intact replica.** The holders had lost a file, and repair planned to list a draining worker's old replica again. Its
+fetch failed, so the leader chose another worker, whose replica was corrupt. The first worker took the end of its listing for a move by its own drain, and
+[deleted without the read](bug-surplus-replica-was-the-last-intact.md). Only a holder now skips that read, and never a mere target. The test is
+`a_draining_worker_keeps_the_last_intact_replica_if_a_move_to_it_is_given_up` in `crates/control/control/tests/scenarios/repair.rs`.
+
 **Test.** `a_drain_waits_until_its_target_has_read_an_old_replica` in `crates/control/control/tests/scenarios/members.rs`, and
 `a_drain_does_not_trust_an_old_replica_that_its_target_cannot_open` in `tools/reproductions/saved.py`. The simulator has no such error.
 

@@ -90,7 +90,8 @@ struct HeldReplica {
     is_under_replicated: bool,
     /// Whether a table has this file. Each sweep recomputes it for the replicas that are not listed.
     is_in_table: bool,
-    /// Whether this worker was draining when the catalog last listed the replica.
+    /// Whether this worker was a draining holder when the catalog last listed the replica. A move's target does not count,
+    /// because a move can be given up although no other worker has read the file.
     is_drained: bool,
 }
 
@@ -282,7 +283,7 @@ impl ReplicaReconciler {
             let retry_at = earlier_missing.get(&file.id).copied();
             let is_due = retry_at.is_none_or(|at| at <= cx.now);
             if let Some(local) = self.files.get_mut(&file.id) {
-                (local.is_listed, local.is_drained) = (true, is_draining);
+                (local.is_listed, local.is_drained) = (true, is_draining && file.is_held_by(cx.me));
                 if !local.needs_fetch() {
                     if self.is_unverified(cx, file.id) {
                         self.missing.extend(retry_at.map(|at| (file.id, at)));

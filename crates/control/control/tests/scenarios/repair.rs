@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_types::TableManifest;
 
@@ -141,4 +142,35 @@ fn a_new_leader_ends_no_drain_before_the_other_holders_have_reported() {
         cluster.run_for(10 * SECOND);
         assert_eq!(cluster.cluster_status().workers.len(), 3, "{delay:?}");
     }
+}
+
+#[test]
+fn a_draining_worker_keeps_the_last_intact_replica_if_a_move_to_it_is_given_up() {
+    let mut cluster = TestCluster::new(5);
+    let table = cluster.put("scans", 1);
+    let file = &table.files[0];
+    let holders: Vec<_> = file.holders.iter().map(|&id| cluster.index_of(id)).collect();
+    let others: Vec<_> = (0..5).filter(|index| !holders.contains(index)).collect();
+    let (drained, stale) = (others[0], others[1]);
+    let (owner, _) = cluster.machines[holders[0]].disk.files[&file.id];
+    for &index in &holders {
+        cluster.machines[index].disk.files.clear();
+        cluster.inject(index, ControlEvent::FileDeleted(file.id));
+    }
+    // An open upload keeps the drain from ending.
+    cluster.upload(0);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.machines[drained].fails_fetches = true;
+    cluster.store(drained, file.id, owner);
+    cluster.run_for(5 * SECOND);
+    cluster.store(stale, file.id, owner);
+    cluster.machines[stale].disk.files.insert(file.id, (owner, false));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.machines[drained].removed, None);
+    assert_eq!(cluster.machines[drained].disk.files.get(&file.id), Some(&(owner, true)));
+
+    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    cluster.machines[drained].disk.log = None;
+    cluster.restart(drained);
+    cluster.run_until(60 * SECOND, |cluster| cluster.is_fully_replicated(&table));
 }
