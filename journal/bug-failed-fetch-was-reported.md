@@ -15,6 +15,10 @@ fetch failed, so the leader chose another worker, whose replica was corrupt. The
 [deleted without the read](bug-surplus-replica-was-the-last-intact.md). Only a holder now skips that read, and never a mere target. The test is
 `a_draining_worker_keeps_the_last_intact_replica_if_a_move_to_it_is_given_up` in `crates/control/control/tests/scenarios/repair.rs`.
 
+**At first a move that succeeded after a failure could stay unfinished.** The target reported the move before it withdrew the file from those that it lacks. If a lost message
+came between the two, the leader discarded the move's report, which is sent only once. A file with no readable holder then stayed so. The withdrawal now comes first. The test is
+`moves_that_succeed_after_failed_fetches_are_finished_although_messages_are_lost` in the same file.
+
 **Test.** `a_drain_waits_until_its_target_has_read_an_old_replica` in `crates/control/control/tests/scenarios/members.rs`, and
 `a_drain_does_not_trust_an_old_replica_that_its_target_cannot_open` in `tools/reproductions/saved.py`. The simulator has no such error.
 

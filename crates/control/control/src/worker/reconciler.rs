@@ -389,6 +389,8 @@ impl ReplicaReconciler {
     }
 
     fn report_changes(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
+        // This comes first, because the leader discards the report of a move whose file it still takes to be missing.
+        self.report_missing(events);
         let moves =
             cx.catalog.tables.moves().filter(|&(file, planned)| {
                 planned.to == cx.me && self.has(file) && self.fetched.contains(&file)
@@ -398,7 +400,6 @@ impl ReplicaReconciler {
             events.push(WorkerEvent::Received { file, planned });
         }
         self.reported_received = received;
-        self.report_missing(events);
         self.report_lost(cx, events);
         let kept = self.files.iter().filter(|&(&file, local)| {
             !local.is_listed && (local.is_under_replicated || self.verifier.has_failed(file))

@@ -174,3 +174,29 @@ fn a_draining_worker_keeps_the_last_intact_replica_if_a_move_to_it_is_given_up()
     cluster.restart(drained);
     cluster.run_until(60 * SECOND, |cluster| cluster.is_fully_replicated(&table));
 }
+
+#[test]
+fn moves_that_succeed_after_failed_fetches_are_finished_although_messages_are_lost() {
+    for period in [3, 10, 13] {
+        let mut cluster = TestCluster::new(4);
+        let table = cluster.put("scans", 300);
+        let last = cluster.add();
+        cluster.wait_until_up(5);
+        cluster.machines[last].fails_fetches = true;
+        let owner = cluster.machines[0].disk.files.values().next().unwrap().0;
+        for file in &table.files {
+            for index in 0..4 {
+                cluster.machines[index].disk.files.clear();
+                cluster.inject(index, ControlEvent::FileDeleted(file.id));
+            }
+            cluster.store(last, file.id, owner);
+        }
+        cluster.run_for(20 * SECOND);
+        cluster.machines[last].fails_fetches = false;
+        cluster.network_fault_period = Some(period);
+        cluster.run_for(60 * SECOND);
+        cluster.network_fault_period = None;
+        cluster
+            .run_until(60 * SECOND, |cluster| cluster.files() == 900 && cluster.is_fully_replicated(&table));
+    }
+}
