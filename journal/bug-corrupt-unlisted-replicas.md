@@ -11,6 +11,7 @@ the table from them, but jobs could not, and it was never repaired.
 for the file, as clients do, and assembles a temporary replica from the intact pages. That replaces the corrupt one only once every page has passed its checksum. From then on it is
 like any intact unlisted replica: repair lists it again after a fetch has read it, or it is deleted once the holders serve the file.
 The leader is unchanged, and so are the conditions for a deletion, except that one waits for a running rebuild. No format or message changed.
+A replica that gives a read error, as a bad sector does, is rebuilt too. At first only one that had failed a checksum was.
 
 **Test.** `corrupt_unlisted_replicas_are_listed_again_only_once_one_has_been_rebuilt` in `crates/control/control/tests/scenarios/tables.rs`,
 `a_rebuild_finds_unlisted_replicas_and_replaces_nothing_unless_every_page_is_intact` in `crates/data/storage/tests/replicas.rs`, and the two cases

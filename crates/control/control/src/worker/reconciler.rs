@@ -372,10 +372,10 @@ impl ReplicaReconciler {
         self.verifier.sweep(cx.now, surplus)
     }
 
-    /// Queues the unlisted replicas that would be reported if they were not corrupt.
+    /// Queues the unlisted replicas that would be reported if they were not damaged. A bad sector counts too.
     fn queue_rebuilds(&mut self, cx: &ControlContext) {
         let needs_rebuild = |file: FileId, local: &HeldReplica| {
-            local.is_corrupt
+            !local.is_intact
                 && !local.is_listed
                 && local.state != FileState::Deleting
                 && (local.is_under_replicated || self.verifier.has_failed(file))

@@ -348,7 +348,9 @@ fn a_corrupt_surplus_replica_is_kept_until_the_holders_can_serve_the_file() {
 
 #[test]
 fn corrupt_unlisted_replicas_are_listed_again_only_once_one_has_been_rebuilt() {
-    for are_holders_up in [false, true] {
+    use tidewater_control::ControlEvent::{FileCorrupted, FileUnreadable};
+    // A bad sector gives a read error, and not a wrong checksum.
+    for (are_holders_up, is_bad_sector) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut cluster = TestCluster::new(7);
         let table = cluster.put("scans", 1);
         let file = &table.files[0];
@@ -363,7 +365,8 @@ fn corrupt_unlisted_replicas_are_listed_again_only_once_one_has_been_rebuilt() {
         for &index in &others {
             cluster.store(index, file.id, owner);
             cluster.machines[index].disk.files.insert(file.id, (owner, false));
-            cluster.inject(index, tidewater_control::ControlEvent::FileCorrupted(file.id));
+            cluster
+                .inject(index, if is_bad_sector { FileUnreadable(file.id) } else { FileCorrupted(file.id) });
         }
         cluster.run_for(30 * SECOND);
         assert_eq!(
