@@ -6,7 +6,7 @@ Bug 249, which is open. The fix of [bug 232](bug-surplus-replica-was-the-last-in
 other, although [the guide](../docs/using.md) says that it can join a cluster again. A restart during the drain can do the same. Nothing is deleted.
 If the holders of such a file have all lost it, the table cannot be read until the folder joins its own cluster again.
 
-**Cause.** A drain waits only for the files that list the worker as a holder. A surplus replica is deleted only after it has been read from its holders, which can take longer than the drain.
+**Cause.** A drain waits only for the files that list the worker as a holder, or [as the target that may have the last replica](bug-failed-fetch-was-reported.md). A surplus replica is deleted only after it has been read from its holders, which can take longer than the drain.
 0.2.0 deleted it without that read, and so left it only if the drain ended within moments of the worker's return.
 
 **Why it is open.** Each small fix is worse than the bug.

@@ -19,7 +19,11 @@ fetch failed, so the leader chose another worker, whose replica was corrupt. The
 came between the two, the leader discarded the move's report, which is sent only once. A file with no readable holder then stayed so. The withdrawal now comes first. The test is
 `moves_that_succeed_after_failed_fetches_are_finished_although_messages_are_lost` in the same file.
 
+**At first such a target could also leave with that replica,** because a drain waited only for holders. From cluster version 11 it also waits for a target that is up, while no holder
+can read the file and the target has not reported its replica as corrupt or gone. The test is `a_drain_waits_until_the_last_replica_is_listed_again_or_proves_corrupt`.
+A worker that is not yet, or no longer, the target [can still leave with it](bug-drained-folder-keeps-replicas.md).
+
 **Test.** `a_drain_waits_until_its_target_has_read_an_old_replica` in `crates/control/control/tests/scenarios/members.rs`, and
 `a_drain_does_not_trust_an_old_replica_that_its_target_cannot_open` in `tools/reproductions/saved.py`. The simulator has no such error.
 
-**Cost.** A drain waits while its only possible target cannot open files.
+**Cost.** A drain waits while its only possible target cannot open files, and while the draining worker cannot open what may be a file's last replica.

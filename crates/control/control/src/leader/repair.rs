@@ -15,6 +15,7 @@ use std::mem;
 use std::time::Duration;
 
 use tidewater_scheduler::ReplicaPlacement;
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileId, WorkerId};
 
 use super::jobs::JobManager;
@@ -358,9 +359,16 @@ pub(super) fn finish_drains(
                 confirmed.count() < health.wanted
             }
         };
+        // A target may have the last replica of a file that no holder can read. Older versions cannot report that it has not.
+        let may_have_last_replica = |(_, table, file): (FileRef, &TableVersion, &TableFile)| {
+            tables.move_of(file.id).is_some_and(|planned| planned.to == worker)
+                && cx.consensus.cluster_version() >= FormatVersion::V11
+                && sessions.get(worker).is_some_and(|session| !session.has_lost(file.id))
+                && ReplicaHealth::of(cx, sessions, placement, table, file).readable == 0
+        };
         cx.catalog.jobs.oldest_upload().is_none_or(|began| began > since)
             && !jobs.depends_on(worker)
-            && !tables.files().any(is_missed)
+            && !tables.files().any(|file| is_missed(file) || may_have_last_replica(file))
     };
     let leaving: Vec<_> = members.draining().filter(may_leave).collect();
     for (worker, _) in leaving {

@@ -169,10 +169,39 @@ fn a_draining_worker_keeps_the_last_intact_replica_if_a_move_to_it_is_given_up()
     assert_eq!(cluster.machines[drained].removed, None);
     assert_eq!(cluster.machines[drained].disk.files.get(&file.id), Some(&(owner, true)));
 
-    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
-    cluster.machines[drained].disk.log = None;
-    cluster.restart(drained);
+    cluster.machines[drained].fails_fetches = false;
+    cluster.inject(stale, ControlEvent::FileCorrupted(file.id));
     cluster.run_until(60 * SECOND, |cluster| cluster.is_fully_replicated(&table));
+}
+
+#[test]
+fn a_drain_waits_until_the_last_replica_is_listed_again_or_proves_corrupt() {
+    for is_corrupt in [false, true] {
+        let mut cluster = TestCluster::new(5);
+        let table = cluster.put("scans", 1);
+        let file = &table.files[0];
+        let holders: Vec<_> = file.holders.iter().map(|&id| cluster.index_of(id)).collect();
+        let drained = (0..5).find(|index| !holders.contains(index)).unwrap();
+        let (owner, _) = cluster.machines[holders[0]].disk.files[&file.id];
+        for &index in &holders {
+            cluster.machines[index].disk.files.clear();
+            cluster.inject(index, ControlEvent::FileDeleted(file.id));
+        }
+        cluster.machines[drained].fails_fetches = true;
+        cluster.store(drained, file.id, owner);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.machines[drained].removed, None);
+
+        cluster.machines[drained].fails_fetches = false;
+        if is_corrupt {
+            cluster.machines[drained].disk.files.insert(file.id, (owner, false));
+            cluster.inject(drained, ControlEvent::FileCorrupted(file.id));
+        }
+        cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+        assert_eq!(cluster.replicas(file.id), if is_corrupt { 0 } else { 3 });
+    }
 }
 
 #[test]
