@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_types::TableManifest;
 
@@ -140,5 +141,91 @@ fn a_new_leader_ends_no_drain_before_the_other_holders_have_reported() {
         cluster.stalled_links.insert((restored, leader), cluster.now + delay);
         cluster.run_for(10 * SECOND);
         assert_eq!(cluster.cluster_status().workers.len(), 3, "{delay:?}");
+    }
+}
+
+#[test]
+fn a_draining_worker_keeps_the_last_intact_replica_if_a_move_to_it_is_given_up() {
+    let mut cluster = TestCluster::new(5);
+    let table = cluster.put("scans", 1);
+    let file = &table.files[0];
+    let holders: Vec<_> = file.holders.iter().map(|&id| cluster.index_of(id)).collect();
+    let others: Vec<_> = (0..5).filter(|index| !holders.contains(index)).collect();
+    let (drained, stale) = (others[0], others[1]);
+    let (owner, _) = cluster.machines[holders[0]].disk.files[&file.id];
+    for &index in &holders {
+        cluster.machines[index].disk.files.clear();
+        cluster.inject(index, ControlEvent::FileDeleted(file.id));
+    }
+    // An open upload keeps the drain from ending.
+    cluster.upload(0);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.machines[drained].fails_fetches = true;
+    cluster.store(drained, file.id, owner);
+    cluster.run_for(5 * SECOND);
+    cluster.store(stale, file.id, owner);
+    cluster.machines[stale].disk.files.insert(file.id, (owner, false));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.machines[drained].removed, None);
+    assert_eq!(cluster.machines[drained].disk.files.get(&file.id), Some(&(owner, true)));
+
+    cluster.machines[drained].fails_fetches = false;
+    cluster.inject(stale, ControlEvent::FileCorrupted(file.id));
+    cluster.run_until(60 * SECOND, |cluster| cluster.is_fully_replicated(&table));
+}
+
+#[test]
+fn a_drain_waits_until_the_last_replica_is_listed_again_or_proves_corrupt() {
+    for is_corrupt in [false, true] {
+        let mut cluster = TestCluster::new(5);
+        let table = cluster.put("scans", 1);
+        let file = &table.files[0];
+        let holders: Vec<_> = file.holders.iter().map(|&id| cluster.index_of(id)).collect();
+        let drained = (0..5).find(|index| !holders.contains(index)).unwrap();
+        let (owner, _) = cluster.machines[holders[0]].disk.files[&file.id];
+        for &index in &holders {
+            cluster.machines[index].disk.files.clear();
+            cluster.inject(index, ControlEvent::FileDeleted(file.id));
+        }
+        cluster.machines[drained].fails_fetches = true;
+        cluster.store(drained, file.id, owner);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.machines[drained].removed, None);
+
+        cluster.machines[drained].fails_fetches = false;
+        if is_corrupt {
+            cluster.machines[drained].disk.files.insert(file.id, (owner, false));
+            cluster.inject(drained, ControlEvent::FileCorrupted(file.id));
+        }
+        cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+        assert_eq!(cluster.replicas(file.id), if is_corrupt { 0 } else { 3 });
+    }
+}
+
+#[test]
+fn moves_that_succeed_after_failed_fetches_are_finished_although_messages_are_lost() {
+    for period in [3, 10, 13] {
+        let mut cluster = TestCluster::new(4);
+        let table = cluster.put("scans", 300);
+        let last = cluster.add();
+        cluster.wait_until_up(5);
+        cluster.machines[last].fails_fetches = true;
+        let owner = cluster.machines[0].disk.files.values().next().unwrap().0;
+        for file in &table.files {
+            for index in 0..4 {
+                cluster.machines[index].disk.files.clear();
+                cluster.inject(index, ControlEvent::FileDeleted(file.id));
+            }
+            cluster.store(last, file.id, owner);
+        }
+        cluster.run_for(20 * SECOND);
+        cluster.machines[last].fails_fetches = false;
+        cluster.network_fault_period = Some(period);
+        cluster.run_for(60 * SECOND);
+        cluster.network_fault_period = None;
+        cluster
+            .run_until(60 * SECOND, |cluster| cluster.files() == 900 && cluster.is_fully_replicated(&table));
     }
 }
