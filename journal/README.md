@@ -469,4 +469,5 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 261 | [Two aggregates over IN or EXISTS were refused](bug-two-tests-of-subqueries.md) |
 | 262 | [Some sorts and windows over a union were refused](bug-sorted-union-of-repeated-keys.md) |
 | 263 | [A part of a function's definition was taken for a key](bug-definition-matched-a-key.md) |
+| 305 | [`nvl2` did not match a key of `IS NOT NULL`](bug-nvl2-and-its-key.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

@@ -11,4 +11,4 @@ Bug 263, found by comparing statements with Spark and DuckDB.
 **Test.** `grouping_sets` in `crates/programs/cli/tests/slt`.
 
 **Cost.** `dayname(seen)` with only `ROLLUP (CAST(seen AS DATE))` is refused, as in Spark. Write `dayname(CAST(seen AS DATE))`.
-Spark itself matches `nvl2(k, …)` with a key of `k IS NOT NULL`, which is now read from `k` here.
+`nvl2(k, …)` no longer matched a key of `k IS NOT NULL`, until [bug 305](bug-nvl2-and-its-key.md) was fixed.

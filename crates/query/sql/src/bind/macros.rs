@@ -133,7 +133,8 @@ pub fn expand(expr: &mut ast::Expr, enclose: Enclose) -> Result<()> {
         operations += usize::from(!matches!(node, ast::Expr::Value(_)));
         ControlFlow::<()>::Continue(())
     });
-    if operations > 1 {
+    // Spark also defines nvl2 in this way, and does match its test with a key.
+    if operations > 1 && name != "nvl2" {
         arguments = arguments.into_iter().map(enclose).collect::<Result<_>>()?;
     }
     let _ = ast::visit_expressions_mut(expr, |node| {
