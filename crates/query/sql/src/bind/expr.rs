@@ -127,8 +127,12 @@ impl<'a> ExprBinder<'a> {
         if !self.has_grouping_sets {
             return Ok(operand);
         }
-        let identity = self.context.defer(ast::Expr::Identifier(quoted("0")), 1, Role::Operand)?;
-        Ok(call_of(&identity, [operand]))
+        Ok(call_of(&self.enclosure()?, [operand]))
+    }
+
+    /// The name of the identity that encloses an operand.
+    pub fn enclosure(&self) -> Result<String> {
+        self.context.defer(ast::Expr::Identifier(quoted("0")), 1, Role::Operand)
     }
 
     /// An ambiguous name counts too.
@@ -171,7 +175,7 @@ fn name_of(call: &ast::Function) -> String {
     call.name.to_string().to_lowercase()
 }
 
-fn is_aggregate(call: &ast::Function) -> bool {
+pub fn is_aggregate(call: &ast::Function) -> bool {
     call.over.is_none() && is_aggregate_name(&name_of(call))
 }
 

@@ -8,6 +8,7 @@ use datafusion_sql::sqlparser::ast::{
     WildcardAdditionalOptions,
 };
 
+use super::enclosed::open_ungrouped;
 use super::expr::{ExprBinder, Item, find_aggregate, find_node, refuse_aggregates};
 use super::grouping_sets;
 use super::rewrite::number;
@@ -32,7 +33,7 @@ impl<'a> SelectBinder<'a> {
     pub fn bind(
         mut expressions: ExprBinder<'a>,
         select: &mut ast::Select,
-        order_by: Option<&mut ast::OrderBy>,
+        mut order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         refuse_extensions(select)?;
         expressions.has_grouping_sets = grouping_sets::are_used(&select.group_by);
@@ -56,7 +57,7 @@ impl<'a> SelectBinder<'a> {
                 *key = expressions.finish(binder.sort_key(key)?)?;
             }
         }
-        binder.order_by(order_by)?;
+        binder.order_by(order_by.as_deref_mut())?;
         select.projection.clear();
         let mut columns = Vec::new();
         for Item { name, expr } in binder.items {
@@ -65,6 +66,10 @@ impl<'a> SelectBinder<'a> {
                 .projection
                 .push(SelectItem::ExprWithAlias { expr: expressions.finish(expr)?, alias: quoted(&id) });
             columns.push(OutputColumn { name, id });
+        }
+        if let Some(keys) = binder.keys.filter(|_| expressions.has_grouping_sets) {
+            open_ungrouped(&expressions, &keys, select)?;
+            order_by.map_or(Ok(()), |order_by| open_ungrouped(&expressions, &keys, order_by))?;
         }
         Ok(columns)
     }
