@@ -38,6 +38,8 @@ pub struct ExprBinder<'a> {
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
     pub has_grouping_sets: bool,
+    /// The keys of grouping sets as they are written, apart from positions.
+    pub written_keys: &'a [ast::Expr],
 }
 
 impl<'a> ExprBinder<'a> {
@@ -56,6 +58,7 @@ impl<'a> ExprBinder<'a> {
             keys: None,
             prefers_outer: false,
             has_grouping_sets: false,
+            written_keys: &[],
         }
     }
 
@@ -83,6 +86,11 @@ impl<'a> ExprBinder<'a> {
         }
         let operands = self.take_operands(&mut bound);
         Ok(call_of(&self.context.defer(bound, operands.len(), Role::Operand)?, operands))
+    }
+
+    /// A constant in PARTITION BY or ORDER BY is taken for a key of grouping sets that is spelled like it.
+    pub fn finish_window_key(&self, bound: ast::Expr) -> Result<ast::Expr> {
+        if self.written_keys.contains(&bound) { self.finish(bound) } else { self.finish_operand(bound) }
     }
 
     pub fn value(&self, expr: &ast::Expr) -> Result<ast::Expr> {
@@ -329,9 +337,11 @@ impl BindingVisitor<'_> {
         let mut exprs = Vec::from_iter(call.filter.as_deref_mut());
         exprs.extend(call.within_group.iter_mut().map(|key| &mut key.expr));
         if let Some(ast::WindowType::WindowSpec(window)) = &mut call.over {
-            exprs.extend(
-                window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)),
-            );
+            for key in
+                window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
+            {
+                update(key, |key| self.binder.finish_window_key(key))?;
+            }
         }
         if let ast::FunctionArguments::List(list) = &mut call.args {
             // An order has passed the check of the call only if it has no effect.

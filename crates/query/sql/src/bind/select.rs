@@ -31,13 +31,16 @@ impl<'a> SelectBinder<'a> {
     }
 
     pub fn bind(
-        mut expressions: ExprBinder<'a>,
+        expressions: ExprBinder<'a>,
         select: &mut ast::Select,
         mut order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         refuse_extensions(select)?;
+        let written_keys = written_keys(&select.group_by);
+        let mut expressions: ExprBinder = expressions;
+        expressions.written_keys = &written_keys;
         expressions.has_grouping_sets = grouping_sets::are_used(&select.group_by);
-        let mut binder = Self { expressions, items: Vec::new(), keys: None };
+        let mut binder = SelectBinder { expressions, items: Vec::new(), keys: None };
         select.projection.iter().try_for_each(|item| binder.add_item(item))?;
         if binder.items.is_empty() {
             return plan_err!("the select list is empty");
@@ -232,7 +235,7 @@ impl<'a> SelectBinder<'a> {
             for key in
                 window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
             {
-                *key = self.expressions.finish_operand(self.with_aliases().bind(key)?)?;
+                *key = self.expressions.finish_window_key(self.with_aliases().bind(key)?)?;
             }
         }
         Ok(())
@@ -274,6 +277,18 @@ impl<'a> SelectBinder<'a> {
         });
         Ok(())
     }
+}
+
+/// A mistake in the clause is reported when it is bound.
+fn written_keys(group_by: &GroupByExpr) -> Vec<ast::Expr> {
+    let GroupByExpr::Expressions(entries, modifiers) = group_by else { return Vec::new() };
+    if !grouping_sets::are_used(group_by) {
+        return Vec::new();
+    }
+    let sets = grouping_sets::expand(entries, modifiers, &|key| Ok(without_parentheses(key).clone()));
+    let mut keys = distinct(sets.unwrap_or_default().concat());
+    keys.retain(|key| !matches!(key, ast::Expr::Value(it) if matches!(it.value, ast::Value::Number(..))));
+    keys
 }
 
 fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
