@@ -1,6 +1,7 @@
 //! Binds the clauses of one SELECT, other than FROM.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::ControlFlow;
 
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{
@@ -214,7 +215,9 @@ impl<'a> SelectBinder<'a> {
             }
             GroupByExpr::All(modifiers) if modifiers.is_empty() => {
                 let items = self.items.iter().map(|item| &item.expr);
-                vec![items.filter(|expr| is_implicit_key(expr)).cloned().collect()]
+                let columns = self.expressions.scope.columns.iter().map(|column| &column.expr);
+                let unlisted = Vec::from_iter(columns.filter(|it| !items.clone().any(|item| item == *it)));
+                vec![items.filter(|expr| is_implicit_key(expr, &unlisted)).cloned().collect()]
             }
             other => return not_impl_err!("{other}"),
         };
@@ -299,9 +302,15 @@ fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
 }
 
 /// Whether GROUP BY ALL groups by this item: it reads a column, and has no aggregate or window function.
-fn is_implicit_key(item: &ast::Expr) -> bool {
+/// In a subquery only the `unlisted` columns count, which are not keys themselves. Otherwise it can run once for each group.
+fn is_implicit_key(item: &ast::Expr, unlisted: &[&ast::Expr]) -> bool {
+    let find_unlisted = |node: &ast::Expr| match unlisted.contains(&node) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    };
     let has = |test: fn(&ast::Expr) -> bool| find_node(item, |node| test(node).then_some(())).is_some();
-    has(|node| matches!(node, ast::Expr::CompoundIdentifier(_)))
+    (has(|node| matches!(node, ast::Expr::CompoundIdentifier(_)))
+        || ast::visit_expressions(item, find_unlisted).is_break())
         && !has(|node| matches!(node, ast::Expr::Function(call) if call.over.is_some()))
         && find_aggregate(item).is_none()
 }
