@@ -473,4 +473,5 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](bug-argument-that-is-not-a-key.md) |
 | 307 | [A window did not partition by a constant key](bug-window-over-a-constant-key.md) |
 | 308 | [`GROUP BY ALL` left out a correlated subquery](bug-group-by-all-and-a-subquery.md) |
+| 309 | [A key with a subquery could not be written out again](bug-subquery-key-written-twice.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |

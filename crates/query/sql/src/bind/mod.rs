@@ -16,6 +16,7 @@ mod rewrite;
 mod scope;
 mod select;
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
@@ -81,6 +82,25 @@ impl BindSubquery for Binder<'_> {
         let mut binder: Binder = self.clone();
         binder.outer.push(enclosing);
         binder.query(query).map(drop)
+    }
+}
+
+/// Binds equal subqueries of one SELECT alike, so that they match as keys. Each binding would give their columns new ids.
+struct SharedSubqueries<'a> {
+    binder: &'a Binder<'a>,
+    bound: RefCell<HashMap<ast::Query, ast::Query>>,
+}
+
+impl BindSubquery for SharedSubqueries<'_> {
+    fn bind_subquery(&self, query: &mut ast::Query, enclosing: &Scope) -> Result<()> {
+        if let Some(bound) = self.bound.borrow().get(query) {
+            query.clone_from(bound);
+            return Ok(());
+        }
+        let written = query.clone();
+        self.binder.bind_subquery(query, enclosing)?;
+        self.bound.borrow_mut().insert(written, query.clone());
+        Ok(())
     }
 }
 
@@ -182,7 +202,13 @@ impl Binder<'_> {
             let joined = self.joined_tables(from, &scope)?;
             scope.columns.extend(joined.columns);
         }
-        SelectBinder::bind(self.expressions(&scope), select, order_by)
+        let subquery_in_keys = expr::find_node(&select.group_by, |node| {
+            matches!(node, ast::Expr::Subquery(_) | ast::Expr::InSubquery { .. } | ast::Expr::Exists { .. })
+                .then_some(())
+        });
+        let shared = SharedSubqueries { binder: self, bound: RefCell::default() };
+        let subqueries: &dyn BindSubquery = if subquery_in_keys.is_some() { &shared } else { self };
+        SelectBinder::bind(ExprBinder::new(self.context, &scope, &self.outer, subqueries), select, order_by)
     }
 
     /// `earlier` has the columns of the tables before a comma.
