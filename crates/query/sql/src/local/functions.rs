@@ -190,6 +190,15 @@ pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCa
             result.expr = lit(ScalarValue::try_from(&result.storage)?);
         }
     }
+    if let ("lag" | "lead", [_, _, default]) = (function.name(), &arguments[..])
+        && default.expr.any_column_refs()
+    {
+        return plan_err!(
+            "the default of {} must be a constant, unlike {}: leave it out, and use CASE or coalesce",
+            function.name(),
+            default.name
+        );
+    }
     Ok(match (function.name(), arguments.first()) {
         ("percent_rank" | "cume_dist", _) => as_they_are(&arguments, DataType::Float64),
         ("ntile", _) | (_, None) => {
