@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::thread::available_parallelism;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext};
@@ -34,7 +34,7 @@ use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::prelude::SessionConfig;
 use datafusion_common::tree_node::Transformed;
 use datafusion_common::{DataFusionError, Result};
-use datafusion_expr::{LogicalPlan, LogicalPlanBuilder};
+use datafusion_expr::{ColumnarValue, Expr, LogicalPlan, LogicalPlanBuilder, Volatility, create_udf};
 use futures::StreamExt;
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::is_failure_to_compute;
@@ -234,6 +234,7 @@ impl LocalPlan {
 
 /// DataFusion sorts each branch of a union by itself. It then rejects its own plan if it cannot prove that their orders agree,
 /// as when a key is constant in one branch and repeated in another. It moves no sort below a limit.
+/// It can also drop a sort because a rank seems to be in order, and then forget that order. A function of the rank has none.
 async fn create_physical_plan(session: &SessionState, plan: &LogicalPlan) -> Result<Arc<dyn ExecutionPlan>> {
     let error = match session.create_physical_plan(plan).await {
         Ok(physical) => return Ok(physical),
@@ -243,6 +244,15 @@ async fn create_physical_plan(session: &SessionState, plan: &LogicalPlan) -> Res
         LogicalPlan::Union(_) => {
             LogicalPlanBuilder::new(node).limit(0, Some(ALL_ROWS))?.build().map(Transformed::yes)
         }
+        LogicalPlan::Window(ref window) => {
+            let inputs = window.input.schema().fields().len();
+            let columns = node.schema().iter().enumerate().map(|(position, (qualifier, field))| {
+                let column = Expr::from((qualifier, field));
+                if position < inputs { column } else { opaque(column, field.data_type()).alias(field.name()) }
+            });
+            let columns = Vec::from_iter(columns);
+            LogicalPlanBuilder::new(node).project(columns)?.build().map(Transformed::yes)
+        }
         _ => Ok(Transformed::no(node)),
     });
     match limited {
@@ -251,6 +261,13 @@ async fn create_physical_plan(session: &SessionState, plan: &LogicalPlan) -> Res
         }
         _ => Err(error),
     }
+}
+
+/// Returns the same value, through a function that DataFusion knows nothing of.
+fn opaque(value: Expr, data_type: &DataType) -> Expr {
+    let identity = Arc::new(|operands: &[ColumnarValue]| Ok(operands[0].clone()));
+    create_udf("identity", vec![data_type.clone()], data_type.clone(), Volatility::Immutable, identity)
+        .call(vec![value])
 }
 
 fn session(inputs: Arc<dyn LocalInputs>, memory: ByteCount, threads: usize) -> Result<SessionState> {
@@ -319,7 +336,7 @@ fn execution_failure(error: &DataFusionError, memory: ByteCount) -> Failure {
 
 #[cfg(test)]
 mod tests {
-    use arrow::datatypes::{DataType, Field, Schema};
+    use arrow::datatypes::{Field, Schema};
     use tidewater_expr::PruningPredicate;
 
     use super::*;
