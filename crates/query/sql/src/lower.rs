@@ -223,6 +223,11 @@ pub fn to_supported_type(value: TypedExpr, name: &str) -> Result<TypedExpr> {
     match types::logical(&value.storage) {
         Some(storage) if storage == value.storage => Ok(value),
         Some(storage) => value.cast(&storage),
+        None if matches!(value.storage, DataType::Interval(_)) => not_impl_err!(
+            "{name} is of type {}, which cannot be grouped, aggregated or returned: add the interval to a date or a \
+             timestamp in the SELECT that makes it",
+            value.storage
+        ),
         None => not_impl_err!(
             "{name} is of type {}, which cannot be grouped, aggregated or returned",
             value.storage
