@@ -504,6 +504,14 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 261 | [Two aggregates over IN or EXISTS were refused](bug-two-tests-of-subqueries.md) |
 | 262 | [Some sorts and windows over a union were refused](bug-sorted-union-of-repeated-keys.md) |
 | 263 | [A part of a function's definition was taken for a key](bug-definition-matched-a-key.md) |
+| 305 | [`nvl2` did not match a key of `IS NOT NULL`](bug-nvl2-and-its-key.md) |
+| 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](bug-argument-that-is-not-a-key.md) |
+| 307 | [A window did not partition by a constant key](bug-window-over-a-constant-key.md) |
+| 308 | [`GROUP BY ALL` left out a correlated subquery](bug-group-by-all-and-a-subquery.md) |
+| 309 | [A key with a subquery could not be written out again](bug-subquery-key-written-twice.md) |
+| 310 | [A column as the default of `lag` gave an obscure message](bug-default-of-lag.md) |
+| 311 | [A window over the ranks of one row was refused](bug-window-over-ranks-of-one-row.md) |
+| 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
 | 274 | [The plug-in read a column as NULL if the query spelled it in two ways](bug-spark-two-spellings.md) |
 | 275 | [The plug-in read the wrong field of an Iceberg file if the table had forgotten its history](bug-spark-forgotten-iceberg-schemas.md) |

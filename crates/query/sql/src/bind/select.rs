@@ -1,6 +1,7 @@
 //! Binds the clauses of one SELECT, other than FROM.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::ControlFlow;
 
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{
@@ -8,6 +9,7 @@ use datafusion_sql::sqlparser::ast::{
     WildcardAdditionalOptions,
 };
 
+use super::enclosed::open_ungrouped;
 use super::expr::{ExprBinder, Item, find_aggregate, find_node, refuse_aggregates};
 use super::grouping_sets;
 use super::rewrite::number;
@@ -30,13 +32,16 @@ impl<'a> SelectBinder<'a> {
     }
 
     pub fn bind(
-        mut expressions: ExprBinder<'a>,
+        expressions: ExprBinder<'a>,
         select: &mut ast::Select,
-        order_by: Option<&mut ast::OrderBy>,
+        mut order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         refuse_extensions(select)?;
+        let written_keys = written_keys(&select.group_by);
+        let mut expressions: ExprBinder = expressions;
+        expressions.written_keys = &written_keys;
         expressions.has_grouping_sets = grouping_sets::are_used(&select.group_by);
-        let mut binder = Self { expressions, items: Vec::new(), keys: None };
+        let mut binder = SelectBinder { expressions, items: Vec::new(), keys: None };
         select.projection.iter().try_for_each(|item| binder.add_item(item))?;
         if binder.items.is_empty() {
             return plan_err!("the select list is empty");
@@ -56,7 +61,7 @@ impl<'a> SelectBinder<'a> {
                 *key = expressions.finish(binder.sort_key(key)?)?;
             }
         }
-        binder.order_by(order_by)?;
+        binder.order_by(order_by.as_deref_mut())?;
         select.projection.clear();
         let mut columns = Vec::new();
         for Item { name, expr } in binder.items {
@@ -65,6 +70,10 @@ impl<'a> SelectBinder<'a> {
                 .projection
                 .push(SelectItem::ExprWithAlias { expr: expressions.finish(expr)?, alias: quoted(&id) });
             columns.push(OutputColumn { name, id });
+        }
+        if let Some(keys) = binder.keys.filter(|_| expressions.has_grouping_sets) {
+            open_ungrouped(&expressions, &keys, select)?;
+            order_by.map_or(Ok(()), |order_by| open_ungrouped(&expressions, &keys, order_by))?;
         }
         Ok(columns)
     }
@@ -206,7 +215,9 @@ impl<'a> SelectBinder<'a> {
             }
             GroupByExpr::All(modifiers) if modifiers.is_empty() => {
                 let items = self.items.iter().map(|item| &item.expr);
-                vec![items.filter(|expr| is_implicit_key(expr)).cloned().collect()]
+                let columns = self.expressions.scope.columns.iter().map(|column| &column.expr);
+                let unlisted = Vec::from_iter(columns.filter(|it| !items.clone().any(|item| item == *it)));
+                vec![items.filter(|expr| is_implicit_key(expr, &unlisted)).cloned().collect()]
             }
             other => return not_impl_err!("{other}"),
         };
@@ -227,7 +238,7 @@ impl<'a> SelectBinder<'a> {
             for key in
                 window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
             {
-                *key = self.expressions.finish_operand(self.with_aliases().bind(key)?)?;
+                *key = self.expressions.finish_window_key(self.with_aliases().bind(key)?)?;
             }
         }
         Ok(())
@@ -271,6 +282,18 @@ impl<'a> SelectBinder<'a> {
     }
 }
 
+/// A mistake in the clause is reported when it is bound.
+fn written_keys(group_by: &GroupByExpr) -> Vec<ast::Expr> {
+    let GroupByExpr::Expressions(entries, modifiers) = group_by else { return Vec::new() };
+    if !grouping_sets::are_used(group_by) {
+        return Vec::new();
+    }
+    let sets = grouping_sets::expand(entries, modifiers, &|key| Ok(without_parentheses(key).clone()));
+    let mut keys = distinct(sets.unwrap_or_default().concat());
+    keys.retain(|key| !matches!(key, ast::Expr::Value(it) if matches!(it.value, ast::Value::Number(..))));
+    keys
+}
+
 fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
     while let ast::Expr::Nested(inner) = expr {
         expr = inner;
@@ -279,9 +302,15 @@ fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
 }
 
 /// Whether GROUP BY ALL groups by this item: it reads a column, and has no aggregate or window function.
-fn is_implicit_key(item: &ast::Expr) -> bool {
+/// In a subquery only the `unlisted` columns count, which are not keys themselves. Otherwise it can run once for each group.
+fn is_implicit_key(item: &ast::Expr, unlisted: &[&ast::Expr]) -> bool {
+    let find_unlisted = |node: &ast::Expr| match unlisted.contains(&node) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    };
     let has = |test: fn(&ast::Expr) -> bool| find_node(item, |node| test(node).then_some(())).is_some();
-    has(|node| matches!(node, ast::Expr::CompoundIdentifier(_)))
+    (has(|node| matches!(node, ast::Expr::CompoundIdentifier(_)))
+        || ast::visit_expressions(item, find_unlisted).is_break())
         && !has(|node| matches!(node, ast::Expr::Function(call) if call.over.is_some()))
         && find_aggregate(item).is_none()
 }
