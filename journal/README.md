@@ -238,6 +238,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 4 | [Replicas that came to share a failure domain were never moved apart](bug-replicas-in-one-failure-domain.md) |
 | 5 | [A late retry put old partitions back over newer ones](bug-late-retry-replaces-newer-partitions.md) |
 | 240 | [A late retry replaced newer rows of a Delta table that had been deleted and made again](bug-late-retry-into-a-deleted-delta-table.md) |
+| 236 | [A late retry replaced newer rows in S3 after a Delta log had been deleted](bug-late-retry-into-a-deleted-delta-log-in-s3.md) |
 | 6 | [`--replace-partitions` deleted live files of Delta, Hudi and Structured Streaming tables](bug-replacing-partitions-of-a-table-format.md) |
 | 7 | [The client deleted the data files of a Delta commit that was stored](bug-delta-files-deleted-after-commit.md) |
 | 8 | [A closed pipe gave exit code 0 although the work was not done](bug-closed-pipe.md) |
@@ -347,6 +348,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The audit took its own memory for a worker's](bug-audit-measured-itself.md) |
 |  | [A test of the plug-in could take another thread for a worker that had ended](bug-reused-process-id-in-a-test.md) |
 | 111 | [The smallest worker had no margin for its code, and its test added up two moments](bug-no-margin-for-code.md) |
+| 221 | [A flood beside a wide query took a small worker over its cap](bug-flood-beside-a-wide-query.md) |
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |
@@ -399,6 +401,19 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
 |  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |
 | 155 | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
+| 284 | [Rewriting a Delta table from itself erased commits that were made meanwhile](bug-delta-rewrite-erased-appends.md) |
+| 285 | [Rewriting a partition from itself deleted files that were added meanwhile](bug-folder-rewrite-erased-new-files.md) |
+| 286 | [A double gained digits in a Delta table's DECIMAL column](bug-delta-decimal-from-a-double.md) |
+| 287 | [A saved table gained a column from the name of the temporary folder](bug-column-from-the-temporary-folder.md) |
+| 288 | [A partition in the year 10000 made a Delta table unreadable](bug-delta-partition-of-a-remote-year.md) |
+| 289 | [The files of a table that came from structs disagreed after an insert](bug-exported-table-of-structs.md) |
+| 290 | [The refusal to change an external table showed its catalog's password](bug-password-in-a-refused-change.md) |
+| 294 | [A reused request id missed a change of the types in a list of files](bug-reused-id-with-other-declared-types.md) |
+| 295 | [A script that ended in `SET TIME ZONE` ignored `--output` and `--save`](bug-script-that-ends-in-set.md) |
+| 296 | [`EXPLAIN (ANALYZE)` ran nothing](bug-explain-options-in-parentheses.md) |
+| 292 | [Rewriting a Delta table from itself erased a new table in its place](bug-delta-rewrite-of-a-replaced-table.md) |
+| 293 | [Rewriting a folder from itself erased another that had been moved to its place](bug-folder-rewrite-after-a-move.md) |
+| 298 | [A rewrite that lost a race for its version was reported as in doubt](bug-refused-rewrite-was-in-doubt.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |
@@ -410,6 +425,20 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The plug-in wrote unencrypted temporary files for an application that encrypts its own](bug-spark-io-encryption.md) |
 |  | [The tags and branches of an Iceberg table of format version 1 were not found](bug-references-of-iceberg-version-1.md) |
 |  | [A BINARY partition column that `deltalake` wrote was read as the text of its escapes](bug-escaped-bytes-of-a-delta-partition.md) |
+| 264 | [A filter on strings missed rows of a table that PyIceberg wrote](bug-long-strings-in-iceberg-bounds.md) |
+| 265 | [A filter missed the rows of files that were imported into an Iceberg table](bug-bounds-of-imported-iceberg-files.md) |
+| 266 | [A filter on strings missed rows of a Delta table that `deltalake` converted](bug-long-strings-in-delta-bounds.md) |
+| 267 | [A filter missed rows at the bounds that older releases of Delta wrote](bug-bounds-of-older-delta-writers.md) |
+| 268 | [A glob read files that it should have left out](bug-globs-that-read-too-much.md) |
+| 269 | [A Delta commit whose file was empty was skipped](bug-empty-delta-commit.md) |
+| 270 | [A folder `år=1` and a column `År` were two columns](bug-folder-and-column-in-another-case.md) |
+| 271 | [One ambiguous name made a Delta table unreadable](bug-ambiguous-name-in-a-delta-table.md) |
+| 272 | [NULLs in an imported Iceberg file were read as its partition's value](bug-nulls-in-an-imported-partition.md) |
+| 273 | [A filter on strings still missed rows of some converted Delta tables](bug-unrecognized-delta-conversions.md) |
+| 300 | [A filter on strings missed rows of an imported file that had an Iceberg name](bug-imported-file-with-an-iceberg-name.md) |
+| 301 | [NaN and long strings in an imported Iceberg file were read as its partition's value](bug-values-outside-an-imported-partition.md) |
+| 302 | [The folders `k=2027-01-1` and `k=2027-01-01` were one group](bug-folder-with-a-short-date.md) |
+| 303 | [The option `types` hid the conflicts of other columns](bug-stated-type-hid-other-conflicts.md) |
 | 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md) |
 | 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md) |
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |
@@ -445,7 +474,13 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 231 | [A job fails while the leader alone is cut off from a file's holders](bug-leader-cut-off-from-the-holders.md) |
 | 232 | [A worker deleted a surplus replica that was the last intact one](bug-surplus-replica-was-the-last-intact.md) |
 | 233 | [A drain trusted an old replica on the move's target](bug-move-trusted-an-old-replica.md) |
+| 239 | [A move was reported although its fetch had failed](bug-failed-fetch-was-reported.md) |
+| 248 | [Jobs could not read a file whose last replicas were unlisted and had different bad pages](bug-corrupt-unlisted-replicas.md) |
+| 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md), which is open |
 | 234 | [Wide queries after a burst of jobs take a small worker over its cap](bug-wide-queries-after-a-burst.md), which is open |
+| 235 | [A paused client exited with 1 although another had finished its request](bug-paused-client-of-a-finished-request.md) |
+| 237 | [Every retry exited with 4 if the output had been written before](bug-unknown-outcome-on-every-retry.md) |
+| 234 | [Wide queries after a burst of jobs took a small worker over its cap](bug-wide-queries-after-a-burst.md) |
 | 235 | [A paused client exits with 1 although another has finished its request](bug-paused-client-of-a-finished-request.md), which is open |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
@@ -481,4 +516,17 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 324 | [Parts of a table in FROM or WITH were ignored](bug-ignored-parts-of-a-table.md) |
 | 325 | [`GROUP BY ALL` of constants gave a row for no rows](bug-group-by-all-of-constants.md) |
 | 326 | [A stray END dropped the rest of a statement](bug-stray-end.md) |
+| 305 | [`nvl2` did not match a key of `IS NOT NULL`](bug-nvl2-and-its-key.md) |
+| 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](bug-argument-that-is-not-a-key.md) |
+| 307 | [A window did not partition by a constant key](bug-window-over-a-constant-key.md) |
+| 308 | [`GROUP BY ALL` left out a correlated subquery](bug-group-by-all-and-a-subquery.md) |
+| 309 | [A key with a subquery could not be written out again](bug-subquery-key-written-twice.md) |
+| 310 | [A column as the default of `lag` gave an obscure message](bug-default-of-lag.md) |
+| 311 | [A window over the ranks of one row was refused](bug-window-over-ranks-of-one-row.md) |
+| 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
+| 274 | [The plug-in read a column as NULL if the query spelled it in two ways](bug-spark-two-spellings.md) |
+| 275 | [The plug-in read the wrong field of an Iceberg file if the table had forgotten its history](bug-spark-forgotten-iceberg-schemas.md) |
+| 277 | [Python returned a drawn table as the result of a script whose rows were written](bug-python-script-with-an-output.md) |
+| 278 | [Python raised other exceptions than its own if the command could not be started](bug-python-errors-before-the-start.md) |
+| 276 | [Summer time ends for good with the year 2099](bug-summer-time-after-2099.md) |

@@ -40,11 +40,12 @@ pub fn open_files(
     allowed: &AllowedPaths,
     open: &dyn FileOpener,
 ) -> Result<InputTable, Failure> {
-    let Listing { format, files, mut partition_fields, are_values_listed, declared } =
+    let Listing { format, files, mut partition_fields, are_values_listed, declared, declaration_digest } =
         listing::list(&mut spec, allowed)?;
     let sampled = sample_files(&files, &mut spec)?;
     let mut stated = stated_types(&mut spec)?;
     stated.extend(declared.iter().flatten().cloned());
+    let has_unseen_files = declared.is_none() && sampled.len() < files.len();
     let may_lack_columns = declared.is_none() && (format == InputFormat::Json || sampled.len() < files.len());
     // A list that declares its columns is promised that no file is read before the job.
     let digested = even_sample(&sampled, if declared.is_some() { 0 } else { file_digests::MAX_FILES });
@@ -74,16 +75,14 @@ pub fn open_files(
 
     // A file's own column hides a folder of its name, but a value in a list is meant to be used. The scan still gives
     // the folder's value to a file that lacks the column.
-    let has = |fields: &[Field], field: &Field| {
-        fields.iter().any(|it| it.name().eq_ignore_ascii_case(field.name()))
-    };
+    let has = |fields: &[Field], field: &Field| fields.iter().any(|it| has_same_name(it, field));
     if are_values_listed {
         inferred.fields.retain(|field| !has(&partition_fields, field));
     } else {
         let untyped = &inferred.checks.untyped_columns;
         let has_no_type = |field: &Field| field.data_type().is_null() || untyped.contains(field.name());
         for field in inferred.fields.iter_mut().filter(|field| has_no_type(field)) {
-            let folder = partition_fields.iter().find(|it| it.name().eq_ignore_ascii_case(field.name()));
+            let folder = partition_fields.iter().find(|it| has_same_name(it, field));
             if let Some(folder) = folder {
                 field.set_data_type(folder.data_type().clone());
                 inferred.checks.has_identical_files = false;
@@ -94,15 +93,21 @@ pub fn open_files(
     crate::partition_columns::check_names(&partition_fields)?;
     let partition_names = partition_fields.iter().map(|field| field.name().clone()).collect();
     inferred.fields.extend(partition_fields);
-    inferred.apply_stated_types(stated, format, &spec)?;
+    inferred.apply_stated_types(stated, format, has_unseen_files, &spec)?;
 
     let mut table = InputTable::new(format, files, Arc::new(Schema::new(inferred.fields)));
     table.partition_columns.names = partition_names;
     table.partition_columns.are_listed = are_values_listed;
     table.options = inferred.options;
+    table.declaration_digest = declaration_digest;
     file_digests::record(digested, &mut table.options, open)?;
     table.checks = Arc::new(inferred.checks);
     Ok(table)
+}
+
+/// Ignores case as [`ReadOptions::find_column`] does, also beyond ASCII.
+fn has_same_name(one: &Field, other: &Field) -> bool {
+    one.name().to_lowercase() == other.name().to_lowercase()
 }
 
 fn sample_files(files: &[InputFile], spec: &mut TableSpec) -> Result<Vec<InputFile>, Failure> {
@@ -166,6 +171,7 @@ impl InferredSchema {
         &mut self,
         stated: Vec<Field>,
         format: InputFormat,
+        has_unseen_files: bool,
         spec: &TableSpec,
     ) -> Result<(), Failure> {
         for field in stated {
@@ -187,7 +193,8 @@ impl InferredSchema {
             }
             self.checks.untyped_columns.retain(|untyped| *untyped != name);
             self.options.has_declared_types = true;
-            if format != InputFormat::Parquet {
+            // The workers must still find the conflicts of the other columns in those files.
+            if format != InputFormat::Parquet || has_unseen_files {
                 self.options.stated_columns.push(name);
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
-use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
+use tidewater_types::format::{self, Build, FormatVersion, Release, VersionRange};
 use tidewater_types::{
     AttemptId, ByteCount, Failure, FileId, JobId, JobPlan, Member, StageKind, StoredFile, TaskDescription,
     TaskError, TaskOutput, TaskStats, WorkerId,
@@ -19,6 +19,8 @@ pub const FREE_DISK: ByteCount = ByteCount::mib(1000);
 #[derive(Clone, Default)]
 pub struct Disk {
     pub log: Option<PersistentState>,
+    /// The size of the latest snapshot and of the writes since, which the worker also holds in memory.
+    pub log_bytes: usize,
     /// The installed program, if it is not this one.
     pub build: Option<Build>,
     /// The failure domain that the worker is started with, if it is not the usual one.
@@ -48,6 +50,8 @@ pub struct Machine {
     pub drops_inbound: bool,
     /// Whether the machine's log cannot be written while it holds runs.
     pub is_full: bool,
+    /// Whether every fetch fails with an error that is not damage, as when no file can be opened.
+    pub fails_fetches: bool,
     /// How much longer each write of the log takes than on an idle disk.
     pub write_delay: Duration,
     /// When the machine's link will have sent everything that is queued on it.
@@ -73,6 +77,8 @@ pub struct TestCluster {
     pub network_fault_period: Option<u64>,
     /// How much longer each fetch takes than on an idle disk.
     pub fetch_delay: Duration,
+    /// Whether the bad pages of damaged replicas are all different, so that a rebuild succeeds with any two.
+    pub bad_pages_differ: bool,
     /// Whether a cancelled attempt stops at once. Otherwise it runs to its end.
     pub cancels_at_once: bool,
     /// The size of the plans for which the latest attempt had to leave room.
@@ -280,7 +286,9 @@ impl TestCluster {
         match due {
             Pending::ControlEvent(event) => *event,
             Pending::LogWrite(write) => {
-                let log = &mut self.machines[index].disk.log;
+                let Disk { log, log_bytes, .. } = &mut self.machines[index].disk;
+                let kept = if write.replaces_all() { 0 } else { *log_bytes };
+                *log_bytes = kept + format::encode(write.version(), &write).unwrap().len();
                 *log = Some(PersistentState::after(log.take(), write));
                 ControlEvent::LogWritten
             }
@@ -389,6 +397,7 @@ impl TestCluster {
             ControlAction::DropJob(job) => machine.runs.retain(|run| run.0 != job),
             ControlAction::FetchReplica(file) => self.fetch(index, &file),
             ControlAction::VerifyHolders(file) => self.verify_holders(index, &file),
+            ControlAction::RebuildReplica(file) => self.rebuild(index, file.id),
             ControlAction::DeleteFiles(files) => {
                 machine.disk.files.retain(|file, _| !files.contains(file));
                 files.into_iter().for_each(|file| self.inject(index, ControlEvent::FileDeleted(file)));
@@ -465,18 +474,28 @@ impl TestCluster {
         self.schedule(index, 10 * MS, Pending::ControlEvent(ended.into()));
     }
 
+    fn rebuild(&mut self, index: usize, file: FileId) {
+        let running = self.machines.iter().filter(|it| it.control.is_some());
+        let found: Vec<_> = running.filter_map(|it| it.disk.files.get(&file).copied()).collect();
+        if found.iter().any(|held| held.1) || (self.bad_pages_differ && found.len() > 1) {
+            self.store(index, file, found[0].0);
+        }
+        self.schedule(index, 10 * MS, Pending::ControlEvent(ControlEvent::RebuildEnded(file).into()));
+    }
+
     fn fetch(&mut self, index: usize, file: &StoredFile) {
         let holders = self.machines.iter().filter(|it| it.id.is_some_and(|id| file.holders.contains(&id)));
         let mut replicas =
             holders.filter(|it| it.control.is_some()).filter_map(|it| it.disk.files.get(&file.id));
-        if let Some(&(owner, _)) = replicas.find(|held| held.1) {
+        let Machine { disk, fails_fetches, .. } = &self.machines[index];
+        let was_intact = disk.files.get(&file.id).is_some_and(|held| held.1);
+        let source = replicas.find(|held| held.1).filter(|_| !fails_fetches);
+        let has_succeeded = source.is_some() || (was_intact && !fails_fetches);
+        if let Some(&(owner, _)) = source {
             self.store(index, file.id, owner);
         }
-        self.schedule(
-            index,
-            10 * MS + self.fetch_delay,
-            Pending::ControlEvent(ControlEvent::FetchEnded(file.id).into()),
-        );
+        let ended = ControlEvent::FetchEnded { file: file.id, has_succeeded };
+        self.schedule(index, 10 * MS + self.fetch_delay, Pending::ControlEvent(ended.into()));
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::io::Cursor;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -17,7 +18,7 @@ use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 use tidewater_datasource::{
-    AllowedPaths, DeferredChecks, InputTable, RowDeletes, TableSpec, encode_partition_values,
+    AllowedPaths, DeferredChecks, InputTable, RowDeletes, TableSpec, ambiguous_name, encode_partition_values,
     parallel_map_with,
 };
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
@@ -62,7 +63,11 @@ pub(crate) fn open_table(
         |column: &&DeltaColumn| partition_names.iter().any(|it| it.eq_ignore_ascii_case(column.field.name()));
     let partitions = Vec::from_iter(columns.iter().filter(is_partition));
 
-    let schema = Schema::new(Vec::from_iter(columns.iter().map(|column| column.field.clone())));
+    // A column with a dot in its name may have the name of a struct's field.
+    let mut names = BTreeSet::new();
+    let (fields, repeated): (Vec<_>, Vec<_>) =
+        columns.iter().map(|column| column.field.clone()).partition(|it| names.insert(it.name().clone()));
+    let schema = Schema::new(fields);
     let mut doubts = AmbiguousPartitions::default();
     let files = list_files(&table, &snapshot, &partitions, &mut doubts)?;
     let mut input = InputTable::new(InputFormat::Parquet, files, schema.into());
@@ -81,7 +86,10 @@ pub(crate) fn open_table(
         ));
         (name, failure)
     };
-    let checks = DeferredChecks::refusing(doubts.escaped_bytes.into_iter().map(escape_refusal).collect());
+    let ambiguous = repeated.iter().map(|it| (it.name().clone(), spec.invalid(ambiguous_name(it.name()))));
+    let checks = DeferredChecks::refusing(
+        ambiguous.chain(doubts.escaped_bytes.into_iter().map(escape_refusal)).collect(),
+    );
     input.checks = checks.and_outside_utc(doubts.local_times.into_iter().map(refusal).collect()).into();
     input.partition_columns.names = partitions.iter().map(|column| column.field.name().clone()).collect();
     input.partition_columns.are_listed = true;
@@ -240,15 +248,41 @@ fn has_padded_microseconds(timestamp: &str) -> bool {
 
 /// Whether delta-rs made the snapshot's last commit or its first, where those can still be read.
 pub(super) fn is_from_delta_rs(table: &DeltaEngine, snapshot: &SnapshotRef) -> bool {
-    [snapshot.version(), 0].into_iter().any(|version| {
-        let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER));
-        let commit =
-            location.and_then(|location| storage::read(&table.allowed, &location, None)).unwrap_or_default();
-        let mut actions =
-            serde_json::Deserializer::from_slice(&commit).into_iter::<Value>().map_while(Result::ok);
-        actions
-            .any(|it| it["commitInfo"]["clientVersion"].as_str().is_some_and(|it| it.starts_with("delta-rs")))
-    })
+    [snapshot.version(), 0]
+        .into_iter()
+        .any(|version| actions_of(table, version).any(|it| names_delta_rs(&it)))
+}
+
+/// Whether the table may have begun with files that delta-rs converted, which only commit 0 can rule out.
+pub(super) fn may_be_converted(table: &DeltaEngine) -> bool {
+    let mut actions = actions_of(table, 0).peekable();
+    if actions.peek().is_none() {
+        return true;
+    }
+    let (mut info, mut has_files) = (None, false);
+    for action in actions {
+        has_files |= action.get("add").is_some();
+        info = info.or_else(|| action.get("commitInfo").is_some().then_some(action));
+        if has_files && info.is_some() {
+            break;
+        }
+    }
+    let Some(info) = info else { return false };
+    // A clone has the statistics of its source. Older releases of delta-rs call a conversion `CREATE TABLE`.
+    let operation = &info["commitInfo"]["operation"];
+    has_files && (operation == "CLONE" || names_delta_rs(&info) && operation != "WRITE")
+}
+
+/// Returns the actions of a commit, or none if it can no longer be read.
+fn actions_of(table: &DeltaEngine, version: u64) -> impl Iterator<Item = Value> {
+    let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER));
+    let commit =
+        location.and_then(|location| storage::read(&table.allowed, &location, None)).unwrap_or_default();
+    serde_json::Deserializer::from_reader(Cursor::new(commit)).into_iter().map_while(Result::ok)
+}
+
+fn names_delta_rs(action: &Value) -> bool {
+    action["commitInfo"]["clientVersion"].as_str().is_some_and(|it| it.starts_with("delta-rs"))
 }
 
 fn read_deletion_vector(table: &DeltaEngine, vector: &DvInfo) -> Result<bytes::Bytes, Failure> {

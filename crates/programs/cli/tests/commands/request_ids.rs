@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use crate::common::Cluster;
-use crate::{TOTALS, TOTALS_CSV, trips};
+use crate::common::{Cluster, Running, Signal, duckdb, eventually, signal, tidewater};
+use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
 fn job_count(cluster: &Cluster) -> usize {
     cluster.run_json(&["job", "list"]).as_array().unwrap().len()
@@ -113,4 +113,134 @@ fn a_change_that_the_client_would_commit_on_every_retry_is_refused() {
     let saved = cluster.run(&["run", "SELECT * FROM totals ORDER BY city", "--format", "csv"]);
     assert_eq!(saved.succeeded().stdout, TOTALS_CSV);
     run(&ranked, &[]).succeeded();
+}
+
+/// Starts a client whose first job does not end, and returns it with that job's id.
+fn start_endless(cluster: &Cluster, arguments: &[&str]) -> (Running, String) {
+    let ids = || {
+        let jobs = cluster.run_json(&["job", "list"]);
+        Vec::from_iter(jobs.as_array().unwrap().iter().map(|job| job["id"].as_str().unwrap().to_string()))
+    };
+    let before = ids();
+    let client = cluster.spawn(arguments);
+    (client, eventually("the first job", || ids().into_iter().find(|id| !before.contains(id))))
+}
+
+#[test]
+fn a_client_whose_earlier_job_fails_does_not_deny_what_another_attempt_publishes() {
+    let cluster = Cluster::with_memory(1, "256MiB");
+    let table = endless(cluster.path(""));
+    let cancel = |job: &str| cluster.run(&["job", "cancel", job]).succeeded();
+    let output = cluster.path("out");
+    // The first has a final job, and an id that job lists cut short. The second ends in the client.
+    let saved = format!("SELECT count(*) AS n FROM t WHERE n > ({ENDLESS})");
+    let ranked = format!("SELECT n, rank() OVER (ORDER BY n) AS place FROM ({ENDLESS}) AS sums(n)");
+    let long_id = "night".repeat(30);
+    let requests = [
+        ["run", &saved, "--table", &table, "--request-id", &long_id, "--save", "a"],
+        ["run", &ranked, "--table", &table, "--request-id", "ranked", "--output", &output],
+    ];
+
+    let [(first, first_job), (second, second_job)] = [0, 0].map(|_| start_endless(&cluster, &requests[0]));
+    cancel(&first_job);
+    first.wait().ended_with(4, &format!("job {second_job} has the same request id and is still running"));
+    let (unrelated, _) = start_endless(&cluster, &requests[1]);
+    cancel(&second_job);
+    second.wait().ended_with(1, "cancelled");
+    signal(unrelated.pid(), Signal::INT);
+    unrelated.wait().ended_with(1, "cancelled");
+
+    let paused = requests.map(|request| {
+        let (client, job) = start_endless(&cluster, &[&request[..], &["--leader-timeout", "180s"]].concat());
+        signal(client.pid(), Signal::STOP);
+        cancel(&job);
+        client
+    });
+    // With less input, the other attempts end.
+    (1..2000).for_each(|name| fs::remove_file(cluster.path(&format!("endless/{name}.parquet"))).unwrap());
+    duckdb(&format!("COPY (SELECT 1::BIGINT AS n) TO '{}'", cluster.path("endless/0.parquet")));
+    for ((request, client), found) in requests.iter().zip(paused).zip(["has succeeded", "has been written"]) {
+        cluster.run(request).succeeded();
+        signal(client.pid(), Signal::CONT);
+        client.wait().ended_with(4, found);
+        cluster.run(request).succeeded();
+    }
+}
+
+#[test]
+fn a_bad_argument_stays_refused_if_the_output_was_written_before() {
+    let cluster = Cluster::start(1);
+    let table = trips(cluster.path(""));
+    let output = cluster.path("out");
+    let ranked = format!("SELECT city, rank() OVER (ORDER BY fares) AS place FROM ({TOTALS})");
+    let request = ["run", &ranked, "--table", &table, "--request-id", "night", "--output", &output];
+    cluster.run(&request).succeeded();
+    cluster.run(&[&request[..], &["--format", "csv"]].concat()).ended_with(2, "cannot have both");
+}
+
+#[test]
+fn a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_output() {
+    let [first, second] = [0, 0].map(|_| Cluster::start(1));
+    let input = first.path("t.csv");
+    let output = first.path("out");
+    // The job fails while the file has a zero, and the fingerprint sees only its size and its time.
+    let write = |text: &str| {
+        fs::write(&input, text).unwrap();
+        fs::File::open(&input).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    };
+    let table = format!("t={input}");
+    let request = ["run", "SELECT sum(6 % n) FROM t", "--table", &table, "--request-id", "night"];
+    let run = |cluster: &Cluster, flags: &[&str]| {
+        cluster.run(&[&request, &["--output", &output][..], flags].concat())
+    };
+    write("n\n0\n");
+    run(&first, &[]).ended_with(1, "failed");
+    write("n\n4\n");
+    run(&second, &[]).succeeded();
+
+    run(&first, &[]).ended_with(0, "has written its output before");
+    run(&first, &["--format", "csv"]).ended_with(1, "written earlier under this request id");
+}
+
+#[test]
+fn a_list_that_declares_other_types_is_another_request() {
+    let cluster = Cluster::start(1);
+    let [input, list, output] = ["t.csv", "list.json", "out"].map(|name| cluster.path(name));
+    fs::write(&input, "n\n9\n10\n").unwrap();
+    let declare = |column: &str, partition: &str| {
+        let document = serde_json::json!({
+            "format": "csv",
+            "columns": [{"name": "n", "type": column}],
+            "partition_columns": [{"name": "day", "type": partition}],
+            "files": [{"path": input, "partition_values": {"day": "01"}}],
+        });
+        fs::write(&list, document.to_string()).unwrap();
+    };
+    let table = format!("t=@{list}");
+    let request =
+        ["run", "SELECT day, max(n) FROM t GROUP BY day", "--table", &table, "--request-id", "night"];
+    let export = [&request[..], &["--output", &output]].concat();
+    let local_output = cluster.path("local");
+    let without_job = [
+        "run",
+        "SELECT * FROM t LIMIT 1",
+        "--table",
+        &table,
+        "--request-id",
+        "local",
+        "--output",
+        &local_output,
+    ];
+    for _ in 0..2 {
+        declare("INT", "INT");
+        cluster.run(&export).succeeded();
+        tidewater(&export).ended_with(0, "nothing is written again");
+        tidewater(&without_job).succeeded();
+        for (column, partition) in [("STRING", "INT"), ("INT", "STRING")] {
+            declare(column, partition);
+            cluster.run(&request).ended_with(2, "a list of files that declared other columns");
+            tidewater(&export).ended_with(2, "a different request");
+            tidewater(&without_job).ended_with(2, "a different request");
+        }
+    }
 }

@@ -114,6 +114,43 @@ fn a_column_of_the_null_type_takes_inserts() {
 }
 
 #[test]
+fn the_name_of_the_temporary_folder_adds_no_column_to_a_table() {
+    let cluster = Cluster::start(1);
+    let temporary = cluster.path("job=7");
+    std::fs::create_dir(&temporary).unwrap();
+    let mut create = cluster.command(&["run", "CREATE TABLE t AS SELECT 1 AS k"]);
+    Running::start(create.env("TMPDIR", temporary)).wait().succeeded();
+    assert_eq!(cluster.run(&["run", "SELECT * FROM t", "--format=json"]).json(), json!([{"k": 1}]));
+}
+
+#[test]
+fn a_table_that_came_from_structs_can_be_read_from_its_files_after_an_insert() {
+    let cluster = Cluster::start(1);
+    let write = "import pyarrow as pa, pyarrow.parquet as pq\n\
+        pq.write_table(pa.table({'s': [{'x': 1}]}), 'structs.parquet')";
+    Running::start(&mut cluster.python("commands", write)).wait().succeeded();
+    cluster.run(&["table", "put", "t", &cluster.path("structs.parquet")]).succeeded();
+    cluster.run(&["run", "INSERT INTO t VALUES (2)"]).succeeded();
+    cluster.run(&["table", "get", "t", &cluster.path("files")]).succeeded();
+    cluster.run(&["table", "put", "u", &cluster.path("files")]).succeeded();
+    assert_eq!(
+        cluster.run(&["run", "SELECT s.x AS x FROM u ORDER BY x", "--format=json"]).json(),
+        json!([{"x": 1}, {"x": 2}])
+    );
+}
+
+#[test]
+fn refusing_a_table_that_is_given_by_a_url_shows_no_password() {
+    let cluster = Cluster::start(1);
+    for (path, sql) in [
+        ("t=db.t#catalog=http://ann:hush@127.0.0.1:1", "DROP TABLE t"),
+        ("t=@s3://ann:hush@lake/list.json", "SELECT * FROM t"),
+    ] {
+        cluster.run(&["run", sql, "--table", path]).ended_with(2, "://***@");
+    }
+}
+
+#[test]
 fn every_spelling_of_a_name_is_one_version_of_the_table() {
     let cluster = Cluster::start(3);
     let replace = |version: usize| format!("CREATE OR REPLACE TABLE events AS SELECT {version} AS version;");
@@ -132,4 +169,13 @@ fn every_spelling_of_a_name_is_one_version_of_the_table() {
         assert!(rows.as_array().unwrap().iter().all(|row| *row == rows[0]), "{rows}");
     }
     writer.wait().succeeded();
+}
+
+#[test]
+fn a_script_that_ends_by_setting_the_zone_has_no_result_to_save() {
+    let cluster = Cluster::start(1);
+    let script = "SELECT 1 AS n; SET TIME ZONE '+02:00'";
+    cluster.run(&["run", script]).succeeded();
+    cluster.run(&["run", script, "--save", "t"]).ended_with(2, "has no result");
+    cluster.run(&["run", script, "--output", &cluster.path("out")]).ended_with(2, "has no result");
 }

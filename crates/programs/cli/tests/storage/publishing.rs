@@ -8,13 +8,14 @@ use std::sync::{Arc, Barrier, OnceLock};
 use std::time::Duration;
 
 use crate::common::{
-    Cluster, Outcome, Running, Signal, command, duckdb, eventually, names_in, scratch, signal,
+    Cluster, Outcome, Running, Signal, command, duckdb, eventually, names_in, python, scratch, signal,
 };
 use crate::proxy::Fault;
 use crate::server::Server;
 
 const TOTALS: &str = "SELECT day, sum(n) AS n FROM t GROUP BY day ORDER BY day";
 const REPLACE_DAYS: &str = "--partition-by day --replace-partitions";
+const RECEIPTS: &str = ".tidewater-written-by-";
 
 /// A query with one row, which needs a job.
 fn one_row(day: &str, n: u32) -> String {
@@ -158,6 +159,26 @@ fn a_failure_after_publishing_has_exit_code_4() {
     let save = ["run", "SELECT '' AS k, 1 AS n", "--save", "local", "--output", &cluster.path("delta")];
     let refused = cluster.run(&[&save[..], &["--output-format", "delta", "--partition-by", "k"]].concat());
     refused.ended_with(1, "the table was saved, but");
+}
+
+#[test]
+fn job_wait_does_not_deny_an_export_that_another_client_has_made_meanwhile() {
+    let writer = Writer::new();
+    let cluster = writer.server.cluster(1);
+    cluster.run(&["run", TOTALS, "--table", &writer.table, "--request-id", "night"]).succeeded();
+    let is_write = |head: &str| head.starts_with("PUT") || head.starts_with("POST");
+    let output = "s3://lake/t";
+    let wait = ["job", "wait", "--request-id", "night", "--output", output, "--output-format", "delta"];
+    let (slow, release) = writer.hold(is_write, || cluster.spawn(&wait));
+    cluster.run(&wait).succeeded();
+    writer.server.proxy.set(move |head| match is_write(head) {
+        true => Fault::error("403 Forbidden", "AccessDenied"),
+        false => Fault::None,
+    });
+    release.wait();
+    slow.wait().ended_with(4, "has been written");
+    cluster.run(&wait).ended_with(0, "nothing is written again");
+    assert_eq!(writer.totals(output), ["1,10"]);
 }
 
 #[test]
@@ -357,6 +378,116 @@ fn the_retry_of_a_write_to_a_table_that_the_query_reads_succeeds() {
         run(TOTALS).ended_with(2, "request id");
         assert_eq!(writer.totals(&output), ["1,10", "2,10"]);
     }
+}
+
+/// Adds 1 to day 1 of an output, and calls `meanwhile` once the query has listed that output.
+fn increment(writer: &Writer, output: &str, has_job: bool, meanwhile: impl FnOnce()) -> Outcome {
+    let rows = "SELECT day, n FROM t WHERE day = 1 UNION ALL SELECT day, n FROM u";
+    let sql = if has_job { &format!("SELECT day, sum(n) AS n FROM ({rows}) GROUP BY day") } else { rows };
+    let flags =
+        ["--table", "u=s3://lake/one", "--output", output, "--partition-by=day", "--replace-partitions"];
+    let (client, release) = writer.hold(
+        |head| head.contains("/lake/one/part-"),
+        || writer.start_over(&format!("t={output}"), sql, &flags),
+    );
+    // Otherwise the client would give the held request up after a few seconds, and go on.
+    signal(client.pid(), Signal::STOP);
+    meanwhile();
+    signal(client.pid(), Signal::CONT);
+    release.wait();
+    client.wait()
+}
+
+/// `add` writes rows to a day of the output.
+fn check_rewrite_of_own_input(writer: &Writer, output: &str, add: impl Fn(&str, u32)) {
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    for (has_job, code) in [(true, 1), (false, 2)] {
+        let outcome = increment(writer, output, has_job, || add("1", 100));
+        assert_eq!(writer.totals(output), [if has_job { "1,110" } else { "1,210" }]);
+        outcome.ended_with(code, "another writer has changed");
+    }
+    increment(writer, output, true, || add("2", 5)).succeeded();
+    assert_eq!(writer.totals(output), ["1,211", "2,5"]);
+}
+
+#[test]
+fn rewriting_a_delta_partition_keeps_what_was_appended_meanwhile() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
+    check_rewrite_of_own_input(&writer, &output, |day, n| {
+        writer.write(&one_row(day, n), &output, "").succeeded();
+    });
+}
+
+#[test]
+fn rewriting_a_folders_partition_keeps_what_was_added_meanwhile() {
+    let writer = Writer::new();
+    let [output, other] = ["folder", "other"].map(|name| writer.server.path(name));
+    writer.write(TOTALS, &output, "--partition-by day").succeeded();
+    check_rewrite_of_own_input(&writer, &output, |day, n| {
+        writer.write(&one_row(day, n), &other, "--partition-by day").succeeded();
+        let [from, to] = [&other, &output].map(|root| Path::new(root).join(format!("day={day}")));
+        fs::create_dir_all(&to).unwrap();
+        let added = to.join(format!("added-{}.parquet", names_in(&to).len()));
+        fs::rename(from.join(&names_in(&from)[0]), added).unwrap();
+        fs::remove_dir_all(&other).unwrap();
+    });
+}
+
+/// Adds 1 to the Delta table `s3://lake/t`, and calls `meanwhile` during the first request that `is_held`.
+fn increment_in_s3(writer: &Writer, is_held: fn(&str) -> bool, meanwhile: impl FnOnce()) -> Outcome {
+    let sql = "SELECT day, sum(n) + 1 AS n FROM t GROUP BY day";
+    let flags = ["--output", "s3://lake/t", "--replace-partitions"];
+    let (client, release) = writer.hold(is_held, || writer.start_over("t=s3://lake/t", sql, &flags));
+    signal(client.pid(), Signal::STOP);
+    meanwhile();
+    signal(client.pid(), Signal::CONT);
+    release.wait();
+    client.wait()
+}
+
+#[test]
+fn rewriting_a_delta_table_keeps_another_that_has_taken_its_place() {
+    let writer = Writer::new();
+    let create = |n| drop(writer.write(&one_row("1", n), "s3://lake/t", "--output-format delta").succeeded());
+    create(10);
+    let outcome = increment_in_s3(&writer, is_completion, || {
+        fs::remove_dir_all(writer.server.path("buckets/lake/t/_delta_log")).unwrap();
+        create(50);
+    });
+    assert_eq!(writer.totals("s3://lake/t"), ["1,50"]);
+    outcome.ended_with(1, "another writer has changed");
+}
+
+#[test]
+fn rewriting_a_folder_keeps_another_that_has_been_moved_to_its_place() {
+    let writer = Writer::new();
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    let [output, newer, old] = ["folder", "newer", "old"].map(|name| writer.server.path(name));
+    writer.write(TOTALS, &output, "--partition-by day").succeeded();
+    writer.write(&one_row("1", 100), &newer, "--partition-by day").succeeded();
+    // The query reads this file only after the move.
+    let [from, to] = [&output, &newer].map(|root| Path::new(root).join("day=1"));
+    let name = &names_in(&from)[0];
+    fs::hard_link(from.join(name), to.join(name)).unwrap();
+    let outcome = increment(&writer, &output, true, || {
+        fs::rename(&output, &old).unwrap();
+        fs::rename(&newer, &output).unwrap();
+    });
+    assert_eq!(writer.totals(&output), ["1,110"]);
+    outcome.ended_with(1, "another writer has changed");
+}
+
+#[test]
+fn a_rewrite_that_loses_its_version_to_an_append_fails_for_certain() {
+    let writer = Writer::new();
+    writer.write(&one_row("1", 10), "s3://lake/t", "--output-format delta").succeeded();
+    let outcome = increment_in_s3(&writer, is_delta_commit, || {
+        writer.write(&one_row("1", 100), "s3://lake/t", "").succeeded();
+    });
+    assert_eq!(writer.totals("s3://lake/t"), ["1,110"]);
+    outcome.ended_with(1, "another writer has changed");
 }
 
 #[test]
@@ -623,6 +754,38 @@ fn the_lengths_of_a_delta_tables_strings_are_enforced() {
 }
 
 #[test]
+fn a_double_gains_no_digits_in_a_delta_tables_decimal() {
+    let writer = Writer::new();
+    let output = writer.server.path("delta");
+    let write =
+        |n: &str| writer.write(&format!("SELECT 1 AS day, {n} AS n"), &output, "--output-format delta");
+    write("CAST(0 AS DECIMAL(38, 18))").succeeded();
+    write("123456789.125e0").succeeded();
+    write("1234.56e0").succeeded();
+    assert_eq!(writer.totals(&output), ["1,123458023.685000000000000000"]);
+    write("1e-19").ended_with(1, "would be rounded");
+    write("1e20").ended_with(1, "out of its range");
+    write("CAST('NaN' AS DOUBLE)").ended_with(1, "out of its range");
+}
+
+#[test]
+fn a_partition_of_a_remote_year_leaves_a_delta_table_readable() {
+    let writer = Writer::new();
+    for kind in ["DATE", "TIMESTAMP"] {
+        let output = writer.server.path(kind);
+        let write = |day: &str| {
+            let sql = format!("SELECT CAST({day} AS {kind}) AS day, 1 AS n");
+            writer.write(&sql, &output, "--output-format delta --partition-by day")
+        };
+        write("DATE '9999-12-31'").succeeded();
+        write("DATE '0001-01-01' - 366").succeeded();
+        let outcomes = ["DATE '9999-12-31' + 1", "DATE '0001-01-01' - 367"].map(write);
+        assert_eq!(writer.totals(&output).len(), 2);
+        outcomes.into_iter().for_each(|outcome| drop(outcome.ended_with(2, "from 0 to 9999")));
+    }
+}
+
+#[test]
 fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone() {
     let writer = Writer::new();
     // `rm -r out/*` removes the data too. The newer rows are replaced in one case, and added to in the other.
@@ -657,6 +820,74 @@ fn a_retry_from_before_a_delta_table_was_deleted_leaves_newer_partitions_alone()
         write("third", "3", 300).ended_with(1, "may be newer");
         assert_eq!(writer.totals(&output), ["1,7", "2,200", "3,8"]);
     }
+}
+
+#[test]
+fn a_retry_from_before_a_delta_log_in_s3_was_deleted_leaves_newer_partitions_alone() {
+    let writer = Writer::new();
+    let on_disk = writer.server.path("buckets/lake/t");
+    let write = |day: &str, n: u32| {
+        let flags = format!("--output-format delta {REPLACE_DAYS} --request-id {n}");
+        writer.write(&one_row(day, n), "s3://lake/t", &flags)
+    };
+    let delete_log = || fs::remove_dir_all(format!("{on_disk}/_delta_log")).unwrap();
+    write("1", 100).succeeded();
+    write("2", 200).succeeded();
+    delete_log();
+    write("1", 7).succeeded();
+
+    // Neither a VACUUM nor an outage makes the retry look new.
+    let vacuum = "import deltalake, os, sys\n\
+        table = deltalake.DeltaTable(sys.argv[1])\n\
+        removed = table.vacuum(0, dry_run=True, enforce_retention_duration=False, full=True)\n\
+        print(table.to_pyarrow_table()['n'].to_pylist(), *removed, flush=True)\n\
+        os._exit(0)";
+    let found = python(vacuum, &[&on_disk]);
+    assert!(found.starts_with("[7]") && found.contains(".parquet") && !found.contains(RECEIPTS), "{found}");
+    write("1", 100).ended_with(1, "may be newer");
+    writer.server.proxy.set(|head| match head.contains(RECEIPTS) {
+        true => Fault::error("503 Slow Down", "SlowDown"),
+        false => Fault::None,
+    });
+    write("1", 100).ended_with(1, "is not available");
+    writer.server.proxy.set(|_| Fault::None);
+    write("2", 200).succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,7", "2,200"]);
+
+    // Requests can be run again in their order.
+    delete_log();
+    write("1", 100).succeeded();
+    write("1", 7).succeeded();
+    assert_eq!(writer.totals("s3://lake/t"), ["1,7"]);
+}
+
+#[test]
+fn a_delta_commit_in_s3_needs_no_right_to_its_receipt_and_a_retry_adds_one_that_failed() {
+    let writer = Writer::new();
+    let write = |n: u32| {
+        let flags = format!("--output-format delta {REPLACE_DAYS} --request-id {n}");
+        writer.write(&one_row("1", n), "s3://lake/t", &flags)
+    };
+    let fail = |method: &'static str, status, code| {
+        writer.server.proxy.set(move |head| match head.starts_with(method) && head.contains(RECEIPTS) {
+            true => Fault::error(status, code),
+            false => Fault::None,
+        })
+    };
+    for (method, n) in [("", 1), ("PUT", 2)] {
+        fail(method, "403 Forbidden", "AccessDenied");
+        write(n).succeeded();
+        write(n).ended_with(0, "nothing is written again");
+    }
+    fail("PUT", "503 Slow Down", "SlowDown");
+    write(3).ended_with(4, "is not available");
+    writer.server.proxy.set(|_| Fault::None);
+    write(3).ended_with(0, "nothing is written again");
+
+    fs::remove_dir_all(writer.server.path("buckets/lake/t/_delta_log")).unwrap();
+    write(4).succeeded();
+    write(3).ended_with(1, "may be newer");
+    assert_eq!(writer.totals("s3://lake/t"), ["1,4"]);
 }
 
 #[test]

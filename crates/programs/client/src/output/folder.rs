@@ -22,6 +22,7 @@ use tidewater_export::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, Stage
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::change_time::FolderState;
 use super::owner::{OutputRequest, Owner};
 use super::receipts::{self, Receipts};
 use super::{access, partitions};
@@ -42,6 +43,10 @@ pub(super) struct LocalFolder {
     replaces_partitions: bool,
     /// What the folder held when it was checked.
     receipts: Receipts,
+    /// Its state when it was checked, if its partitions may be replaced.
+    checked: Option<Box<FolderState>>,
+    /// Whether the result is computed from the folder, and replaces partitions of it.
+    pub replaces_own_input: bool,
 }
 
 /// A hidden folder next to the output. It is removed when this is dropped.
@@ -55,7 +60,9 @@ pub(super) struct StagingFolder {
 }
 
 impl LocalFolder {
-    pub fn check(given: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
+    /// `replaced_levels` is the number of partition columns, if partitions are to be replaced.
+    pub fn check(given: &Path, owner: Owner, replaced_levels: Option<usize>) -> Result<Self, Failure> {
+        let replaces_partitions = replaced_levels.is_some();
         let refuse = |why: &str| Failure::invalid(format!("the output folder {} {why}", given.display()));
         let unusable = |error: io::Error| refuse(&format!("cannot be used: {error}"));
         // A rename would replace a symbolic link instead of the folder that it points to.
@@ -65,7 +72,7 @@ impl LocalFolder {
             return Err(refuse("is not empty: remove it, or choose another"));
         }
         let parent = path.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&path);
-        tempfile::tempfile_in(parent).map_err(unusable)?;
+        let scratch = tempfile::tempfile_in(parent).map_err(unusable)?;
         if let (Ok(inside), Ok(outside)) = (path.metadata(), parent.metadata())
             && inside.dev() != outside.dev()
         {
@@ -78,7 +85,9 @@ impl LocalFolder {
         if replaces_partitions {
             partitions::check_not_table_format([path.as_path()])?;
         }
-        Ok(Self { path, owner, replaces_partitions, receipts })
+        let checked = replaced_levels.map(|levels| FolderState::now(&path, levels, &scratch).map(Box::new));
+        let checked = checked.transpose().map_err(unusable)?;
+        Ok(Self { path, owner, replaces_partitions, receipts, checked, replaces_own_input: false })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -150,7 +159,9 @@ impl StagingFolder {
                 target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
             }
             Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
-                partitions::replace(target, &output, files, columns, owner)
+                let unchanged_since =
+                    self.target.checked.as_deref().filter(|_| self.target.replaces_own_input);
+                partitions::replace(target, &output, files, columns, owner, unchanged_since)
             }
             // A network file system can report an error for a rename that its server has made.
             Err(error) if !output.exists() => Err(Error::unknown(target, error)),
@@ -294,7 +305,7 @@ mod tests {
     }
 
     fn check(root: &TempDir) -> Result<LocalFolder, Failure> {
-        LocalFolder::check(&root.path().join("out"), Owner::new("job 1".into()), false)
+        LocalFolder::check(&root.path().join("out"), Owner::new("job 1".into()), None)
     }
 
     fn stage(root: &TempDir) -> StagingFolder {
