@@ -360,7 +360,31 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
         ("ln" | "log" | "log2" | "log10", _) if types.iter().all(DataType::is_floating) => {
             args = args.into_iter().map(|value| value.through(kernels::IF_POSITIVE)).collect::<Result<_>>()?
         }
-        ("sha2", [_, DataType::Int64]) | ("width_bucket", [_, _, _, DataType::Int64]) => {
+        ("width_bucket", [bounded @ .., _])
+            if bounded.len() == 3 && bounded.iter().all(coerce::is_length_of_time) =>
+        {
+            for length in &mut args[..3] {
+                let duration = match length.storage {
+                    DataType::Interval(_) => length.clone().through(kernels::INTERVAL_LENGTH)?,
+                    _ => length.clone().cast(&crate::typed::DURATION)?,
+                };
+                *length = duration.cast(&DataType::Int64)?.cast(&DataType::Float64)?;
+            }
+            return call_with_corrections(function, args);
+        }
+        // Our kernels would convert anything to a number.
+        ("width_bucket", _)
+            if !matches!(
+                types[..],
+                [DataType::Float64, DataType::Float64, DataType::Float64, DataType::Int64]
+            ) =>
+        {
+            return plan_err!("width_bucket takes three numbers or three intervals, and a number of buckets");
+        }
+        ("split_part" | "substr_index", [_, _, position]) if *position != DataType::Int64 => {
+            return plan_err!("the third argument of {name} must be a number");
+        }
+        ("sha2", [_, DataType::Int64]) | ("width_bucket", _) => {
             let count = args.pop().expect("it has arguments");
             args.push(count.cast(&DataType::Int32)?);
         }

@@ -115,7 +115,14 @@ pub fn width_bucket(operands: &[ArrayRef]) -> Result<ArrayRef> {
         Some(match value {
             _ if value < first => 0,
             _ if value >= last => count + 1,
-            _ => ((count as f64 * (value - first) / (last - first)) as i64).min(count) + 1,
+            _ => {
+                let (scaled, range) = (count as f64 * (value - first), last - first);
+                let before = match scaled.is_finite() && range.is_finite() {
+                    true => scaled / range,
+                    false => count as f64 * ((value / 2.0 - first / 2.0) / (last / 2.0 - first / 2.0)),
+                };
+                (before as i64).min(count) + 1
+            }
         })
     };
     let rows = values.iter().zip(&firsts).zip(&lasts).zip(&counts);
