@@ -6,7 +6,7 @@ Bug 325, found by comparing statements with Spark and DuckDB.
 
 **Cause.** Constants are not keys of `GROUP BY ALL`, so it became an aggregation of the whole input.
 
-**Fix.** If the select list has neither a key nor an aggregate, it is grouped by a constant. If it then has a window function, it is refused, as in Spark.
+**Fix.** If the select list has neither a key nor an aggregate, it is grouped by a constant. If it then has a window function, it is refused: Spark gives one row or fails, and DuckDB does not group.
 
 **Test.** `clauses` in `crates/programs/cli/tests/slt`.
 

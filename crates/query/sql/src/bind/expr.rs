@@ -137,10 +137,20 @@ impl<'a> ExprBinder<'a> {
     pub fn only_meaning(&self, name: &str, found: &Item) -> Result<ast::Expr> {
         let is_rival =
             |it: &&Item| if found.name == name { it.name == name } else { is_same_name(&it.name, name) };
-        if self.aliases.iter().filter(is_rival).any(|it| it.expr != found.expr) {
-            return plan_err!("\"{name}\" could mean several results: rename one, or qualify the column");
+        let rivals = || self.aliases.iter().filter(is_rival);
+        if rivals().all(|it| it.expr == found.expr) {
+            return Ok(found.expr.clone());
         }
-        Ok(found.expr.clone())
+        // Among the columns that USING has merged, the bare name means the merged one.
+        let is_own_column = |item: &Item| {
+            self.scope.columns.iter().any(|it| it.expr == item.expr && is_same_name(&it.name, name))
+        };
+        match self.scope.position(None, name) {
+            Ok(Some(position)) if rivals().all(is_own_column) => {
+                Ok(self.scope.columns[position].expr.clone())
+            }
+            _ => plan_err!("\"{name}\" could mean several results: rename one, or qualify the column"),
+        }
     }
 
     /// Keeps an operation that the user did not write from matching a key, which is NULL in some grouping sets.
