@@ -105,6 +105,7 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
         restore_name(expr);
         precedence::regroup(expr);
         precedence::lift_not(expr);
+        precedence::attach_minus(expr);
         ControlFlow::<()>::Continue(())
     });
     count_nodes(&statements)?;

@@ -7,7 +7,7 @@
 use std::iter::Peekable;
 use std::vec::IntoIter;
 
-use datafusion_sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator, Value};
+use datafusion_sql::sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator, Value};
 
 /// A higher precedence binds more tightly. All of these operators are left-associative.
 fn precedence(operator: &BinaryOperator) -> Option<u8> {
@@ -71,6 +71,20 @@ pub fn lift_not(expr: &mut Expr) {
     }
     let test = std::mem::replace(expr, Expr::value(Value::Null));
     *expr = Expr::UnaryOp { op: UnaryOperator::Not, expr: test.into() };
+}
+
+/// In Spark a minus is part of the number after it, so `-1::string` casts -1.
+pub fn attach_minus(expr: &mut Expr) {
+    let Expr::UnaryOp { op: UnaryOperator::Minus, expr: casts } = expr else { return };
+    let mut operand = &mut **casts;
+    let mut is_cast = false;
+    while let Expr::Cast { kind: CastKind::DoubleColon, expr: inner, .. } = operand {
+        (operand, is_cast) = (inner, true);
+    }
+    if is_cast && matches!(operand, Expr::Value(it) if matches!(it.value, Value::Number(..))) {
+        *operand = Expr::UnaryOp { op: UnaryOperator::Minus, expr: operand.clone().into() };
+        *expr = std::mem::replace(&mut **casts, Expr::value(Value::Null));
+    }
 }
 
 /// Gives a chain's first operand, and appends each operator with the operand that follows it.
