@@ -289,6 +289,17 @@ fn round(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
         ("ceil" | "floor", 1) if storage.is_floating() => {
             return with_datafusion_coercion(function, args)?.through(kernels::SATURATE);
         }
+        // DataFusion scales by a power of ten. As in DuckDB, the value is kept if that overflows.
+        ("trunc", 2) if storage.is_floating() && args[1].storage == DataType::Int64 => {
+            args[1] = args[1].clone().cast(&DataType::Int32)?;
+            let value = args[0].clone();
+            let truncated = with_datafusion_coercion(function, args)?;
+            let infinity = TypedExpr::constant(f64::INFINITY)?.cast(&truncated.storage)?;
+            let overflows =
+                TypedExpr::call("abs", vec![truncated.clone()])?.binary(Operator::GtEq, infinity)?;
+            let kept = value.cast(&truncated.storage)?;
+            return TypedExpr::apply(Operation::Case, vec![overflows, kept, truncated]);
+        }
         // DataFusion goes through a double, which changes integers above 2^53.
         ("ceil" | "floor", 1) if nominal.is_integer() => {
             let storage = rules::wider_type(&rules::nominal_type(&storage), &DataType::Int64)
