@@ -520,6 +520,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 328 | [ORDER BY refused a column that USING had merged](bug-order-by-a-merged-column.md) |
 | 329 | [A minus was applied after `::`](bug-minus-before-a-cast.md) |
 | 353 | [`trunc` of a float overflowed](bug-trunc-overflowed.md) |
+| 354 | [`next_day` gave NULL for an unknown day](bug-unknown-day-of-the-week.md) |
 | 305 | [`nvl2` did not match a key of `IS NOT NULL`](bug-nvl2-and-its-key.md) |
 | 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](bug-argument-that-is-not-a-key.md) |
 | 307 | [A window did not partition by a constant key](bug-window-over-a-constant-key.md) |

@@ -40,7 +40,7 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
     string: ascii bit_length btrim chr concat concat_ws contains ends_with levenshtein lower ltrim
         octet_length repeat replace rtrim starts_with to_hex upper uuid;
     unicode: character_length find_in_set left lpad reverse right rpad strpos substr translate;
-    spark_datetime: last_day next_day;
+    spark_datetime: last_day;
     spark_hash: crc32 sha1 sha2;
     spark_math: expm1 hex hypot rint;
     spark_string: soundex;

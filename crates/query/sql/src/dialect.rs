@@ -395,6 +395,9 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
         ("split_part" | "substr_index", [_, _, position]) if *position != DataType::Int64 => {
             return plan_err!("the third argument of {name} must be a number");
         }
+        ("next_day", _) if !matches!(types[..], [DataType::Date32 | DataType::Date64, DataType::Utf8]) => {
+            return plan_err!("next_day takes a date and the name of a day");
+        }
         ("sha2", [_, DataType::Int64]) | ("width_bucket", _) => {
             let count = args.pop().expect("it has arguments");
             args.push(count.cast(&DataType::Int32)?);

@@ -3,11 +3,11 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, Date32Array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::try_binary;
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    ArrowPrimitiveType, DataType, Date32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
@@ -17,6 +17,28 @@ use datafusion_common::{Result, exec_err};
 use super::convert;
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+
+/// Takes a date and the name of a day of the week. As in Spark, an unknown name fails.
+pub fn next_day(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    /// 1970 began on a Thursday.
+    const DAYS: [&str; 7] = ["thursday", "friday", "saturday", "sunday", "monday", "tuesday", "wednesday"];
+    let dates = convert(&operands[0], &DataType::Date32)?;
+    let names = convert(&operands[1], &DataType::Utf8)?;
+    let next = |date: i32, name: &str| {
+        let is_named =
+            |day: &&str| [&day[..2], &day[..3], day].iter().any(|it| it.eq_ignore_ascii_case(name));
+        let Some(day) = DAYS.iter().position(is_named) else {
+            return exec_err!("'{name:.100}' is not a day of the week, such as 'TU', 'Tue' or 'Tuesday'");
+        };
+        match date.checked_add(7 - (date.rem_euclid(7) - day as i32).rem_euclid(7)) {
+            Some(next) => Ok(next),
+            None => exec_err!("the next {name} is beyond the range of dates"),
+        }
+    };
+    let rows = dates.as_primitive::<Date32Type>().iter().zip(names.as_string::<i32>());
+    let results = rows.map(|(date, name)| date.zip(name).map(|(date, name)| next(date, name)).transpose());
+    Ok(Arc::new(results.collect::<Result<Date32Array>>()?))
+}
 
 /// Takes the results of adding a length of time by the calendar and as elapsed time, and fails unless they are equal.
 pub fn same_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {

@@ -19,7 +19,8 @@ use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 
-pub const PUBLIC: [Kernel; 10] = [
+pub const PUBLIC: [Kernel; 11] = [
+    NEXT_DAY,
     WIDTH_BUCKET,
     SPLIT_PART,
     SUBSTRING_INDEX,
@@ -79,6 +80,7 @@ pub const INTERVAL_OF: Kernel = Kernel::of_arrays(
     |_| DataType::Interval(IntervalUnit::MonthDayNano),
     dates::interval_of,
 );
+const NEXT_DAY: Kernel = Kernel::of_arrays("next_day", 2, |_| DataType::Date32, dates::next_day);
 const WHOLE_UNITS_BETWEEN: Kernel =
     Kernel::of_arrays("whole_units_between", 3, |_| DataType::Int64, dates::whole_units_between);
 const BOUNDARIES_BETWEEN: Kernel =
