@@ -35,7 +35,7 @@ impl RegexOperation {
     pub fn of(name: &str) -> Option<Self> {
         let flags_position = match name {
             "~" | "~*" | "!~" | "!~*" | "regexp_like" => 2,
-            "regexp_count" | "regexp_extract" | "regexp_replace" => 3,
+            "count_matches" | "regexp_count" | "regexp_extract" | "regexp_replace" => 3,
             "regexp_instr" => 4,
             _ => return None,
         };

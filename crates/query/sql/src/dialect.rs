@@ -419,6 +419,14 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
         }
         (_, [_, _, ..]) if name.starts_with("regexp_") => {
             args[1] = rewrite_text(kernels::REGEX_PATTERN, args[1].clone())?;
+            // DataFusion skips an empty match that follows another. Only these characters let a pattern give both kinds.
+            if name == "regexp_count" && args[1].text().is_none_or(|it| it.contains(['*', '?', '{', '|'])) {
+                // This refuses other types.
+                with_datafusion_coercion(function, args.clone())?;
+                let defaults = [TypedExpr::constant(1i64)?, TypedExpr::constant("")?];
+                args.extend(defaults.into_iter().skip(types.len() - 2));
+                return TypedExpr::call(kernels::COUNT_MATCHES.name(), args);
+            }
             if name == "regexp_replace" && args.len() > 2 {
                 args[2] = rewrite_text(kernels::REPLACEMENT_PATTERN, args[2].clone())?;
                 // DataFusion rejects an empty string of flags.

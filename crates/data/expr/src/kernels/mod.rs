@@ -73,6 +73,8 @@ pub const REGEX_PATTERN: Kernel = Kernel::of_text("regex_pattern", patterns::reg
 pub const REPLACEMENT_PATTERN: Kernel = Kernel::of_text("replacement_pattern", patterns::replacement);
 const REGEXP_EXTRACT: Kernel =
     Kernel::of_arrays("regexp_extract", 3, |_| DataType::Utf8, text::regexp_extract);
+pub const COUNT_MATCHES: Kernel =
+    Kernel::of_arrays("count_matches", 4, |_| DataType::Int64, text::count_matches);
 pub const STRFTIME_PATTERN: Kernel = Kernel::of_text("strftime_pattern", patterns::from_duckdb);
 pub const INTERVAL_OF: Kernel = Kernel::of_arrays(
     "interval_of",
@@ -86,7 +88,8 @@ const WHOLE_UNITS_BETWEEN: Kernel =
 const BOUNDARIES_BETWEEN: Kernel =
     Kernel::of_arrays("boundaries_between", 3, |_| DataType::Int64, dates::boundaries_between);
 
-const PRIVATE: [Kernel; 23] = [
+const PRIVATE: [Kernel; 24] = [
+    COUNT_MATCHES,
     PAIR,
     REJECT_UUID,
     DECIMAL_ADD,
