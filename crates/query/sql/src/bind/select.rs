@@ -152,6 +152,11 @@ impl<'a> SelectBinder<'a> {
     /// Binds an entry of GROUP BY or ORDER BY, where a bare number is a position in the select list.
     fn entry(&self, expr: &ast::Expr) -> Result<ast::Expr> {
         let expr = without_parentheses(expr);
+        if let ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: number } = expr
+            && matches!(&**number, ast::Expr::Value(it) if it.to_string().parse::<i32>().is_ok())
+        {
+            return plan_err!("{expr} is not a position in the select list, 1 to {}", self.items.len());
+        }
         let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = expr else {
             return self.with_aliases().bind(expr);
         };
