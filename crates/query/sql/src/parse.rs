@@ -152,6 +152,14 @@ fn check_interval(expr: &ast::Expr) -> Result<()> {
         ast::Expr::Value(value) => value.value.clone().into_string(),
         _ => None,
     };
+    let number = interval.value.to_string().replace(['\'', '(', ')', ' '], "");
+    if interval.leading_field.as_ref().is_some_and(|unit| !unit.to_string().contains("SECOND"))
+        && number.parse::<f64>().is_ok_and(|it| it.fract() != 0.0)
+    {
+        return plan_err!(
+            "{interval} fails in Spark and loses its fraction in DuckDB: write it in a smaller unit"
+        );
+    }
     if interval.leading_field.is_none() && !text.is_some_and(|text| has_units(&text)) {
         return plan_err!("{interval} needs a unit: YEAR, MONTH, WEEK, DAY, HOUR, MINUTE or SECOND");
     }
