@@ -348,6 +348,16 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
         {
             args[1] = args[1].clone().through(kernels::IN_CALENDAR)?;
         }
+        // In the epoch of DuckDB, a month has 30 days but a year has 365.25.
+        ("date_part", [_, DataType::Interval(_)])
+            if date_part_of(&args[0]).is_none() && coerce::may_have_months(&args[1]) =>
+        {
+            let years = TypedExpr::call(name, vec![TypedExpr::constant("year")?, args[1].clone()])?;
+            let further_seconds = years
+                .cast(&DataType::Float64)?
+                .binary(Operator::Multiply, TypedExpr::constant(5.25 * 86_400f64)?)?;
+            return binary(with_datafusion_coercion(function, args)?, Operator::Plus, further_seconds);
+        }
         // Arrow gives the whole duration in that unit, but SQL wants a remainder: the hour of 25 hours is 1.
         ("date_part", [_, DataType::Duration(_)]) => {
             let per_larger_unit = match date_part_of(&args[0]) {
