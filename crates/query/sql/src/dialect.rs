@@ -484,6 +484,11 @@ fn check_call(name: &str, args: &[TypedExpr], types: &[DataType]) -> Result<()> 
         ("from_unixtime", [_, _]) if args[1].text().is_some_and(|it| is_date_pattern(&it)) => {
             "the second argument of from_unixtime is a time zone: write date_format(from_unixtime(x), pattern)"
         }
+        ("left" | "lpad" | "rpad", [DataType::Binary, _])
+        | ("lpad" | "rpad", [DataType::Binary, _, DataType::Binary])
+        | ("overlay", [DataType::Binary, ..]) => {
+            "Spark counts the bytes of binary here, which is not supported: cast it to a string to count characters"
+        }
         ("character_length", [DataType::Binary]) => "length takes a string, not binary: cast it to one first",
         _ => return Ok(()),
     };
