@@ -113,6 +113,7 @@ fn copy_quoted<'a>(pattern: &'a str, out: &mut String) -> Option<&'a str> {
 
 fn specifier(field: &str, direction: Direction) -> Option<&'static str> {
     Some(match field {
+        "y" if direction == Direction::Format => "%-Y",
         "y" | "yyyy" => "%Y",
         // Java reads 70 as 2070, and strftime as 1970.
         "yy" if direction == Direction::Format => "%y",
