@@ -198,6 +198,11 @@ impl JobMonitor {
         self.output.is_some()
     }
 
+    /// See [`OutputLocation::is_outdated_result`].
+    pub fn is_outdated_result(&self, failure: &Failure) -> bool {
+        self.output.as_ref().is_some_and(|output| output.is_outdated_result(failure))
+    }
+
     pub fn print_nothing(&mut self) {
         self.delivery.format = None;
     }
@@ -343,8 +348,11 @@ impl JobMonitor {
         };
         let delivering = async {
             let snapshot = open.await.map_err(|error| export_error(error.into()))?;
-            if let Some(output) = output {
-                export(&snapshot, output).await.map_err(export_error)?;
+            if let Some(output) = output
+                && let Err(error) = export(&snapshot, output).await
+            {
+                snapshot.close().await;
+                return Err(export_error(error));
             }
             if let Some(format) = self.delivery.format {
                 print_rows(&snapshot, format, usize::MAX).await?;

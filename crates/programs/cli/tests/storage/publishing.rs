@@ -470,6 +470,31 @@ fn a_rewrite_that_loses_its_version_to_an_append_fails_for_certain() {
 }
 
 #[test]
+fn job_wait_cannot_export_a_rewrite_that_has_been_refused() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let output = cluster.path("delta");
+    writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
+    let export = ["--request-id", "night", "--output", &output, "--replace-partitions"];
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    // Only the client reads `u`, so the workers need no credentials.
+    let sql = "SELECT day, sum(n) AS n FROM t WHERE n >= (SELECT n FROM u LIMIT 1) GROUP BY day";
+    let run = ["run", sql, "--table", &format!("t={output}"), "--table", "u=s3://lake/one"];
+    let start =
+        || Running::start(cluster.command(&[&run[..], &export].concat()).envs(writer.server.environment()));
+    let (client, release) = writer.hold(|head| head.contains("/lake/one/part-"), start);
+    signal(client.pid(), Signal::STOP);
+    writer.write(&one_row("1", 100), &output, "").succeeded();
+    signal(client.pid(), Signal::CONT);
+    release.wait();
+    client.wait().ended_with(1, "another writer has changed");
+
+    let retry = cluster.run(&[&["job", "wait"], &export[..]].concat());
+    assert_eq!(writer.totals(&output), ["1,110"]);
+    retry.ended_with(1, "has expired");
+}
+
+#[test]
 fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     let writer = Writer::new();
     let output = writer.server.path("out");
