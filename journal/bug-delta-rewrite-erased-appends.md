@@ -15,6 +15,4 @@ partitions that it replaces with those of that first snapshot, and fails if they
 
 **Cost.** Such a commit reads the log once more. It also fails if the other writer only compacted the partition, or if the query did not read that partition,
 or if another writer has meanwhile cleaned the first snapshot's files out of the log.
-
-**Still open, as bug 291.** `job wait --output` is not checked, because a job does not record the paths and the versions that it read. That needs a new
-format of the log. `job_wait_erases_no_commit_to_a_table_that_its_job_has_read` in `tools/reproductions/output.py` shows it.
+`job wait --output` needed [a check of its own](bug-job-wait-erased-commits.md).

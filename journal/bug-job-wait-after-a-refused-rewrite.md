@@ -5,9 +5,9 @@ Bug 299, found while checking the fixes for 0.2.1.
 **How it showed.** A rewrite of a table from itself was [refused](bug-delta-rewrite-erased-appends.md), with exit code 1. A script then repeated the export with
 `job wait --output`, as after any failed export. That erased the other writer's rows, with exit code 0.
 
-**Cause.** The outdated result stayed in the cluster, and `job wait` does not know what its job read, which is bug 291.
+**Cause.** The outdated result stayed in the cluster, and `job wait` did not know what its job read, which is [bug 291](bug-job-wait-erased-commits.md).
 
-**Fix.** The client that is refused deletes the result, and waits until it is gone. Bug 291 stays open for a result that is saved as a table, and for one that no `run` has been refused.
+**Fix.** The client that is refused deletes the result, and waits until it is gone. That also stops a `job wait` of release 0.2.0.
 
 **Test.** `job_wait_cannot_export_a_rewrite_that_has_been_refused` in `crates/programs/cli/tests/storage/publishing.rs`.
 

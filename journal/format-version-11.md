@@ -41,4 +41,5 @@ A fix without a format also protects a cluster that has not been finalized, so t
 - **A reader whose replicas have moved.** A file's id never changes, so the reader can take its holders from the table's current list, or ask the other members for it.
 - **Digests of input files, and the columns that `*` stands for.** Each is an entry of `ReadOptions::column_mapping` whose name starts with a NUL. A worker of 0.2.0 ignores both,
   and so makes neither check.
+- **[The paths that a job has read](bug-job-wait-erased-commits.md).** Their digests follow the bytes of the result's schema, which 0.2.0 stores and ignores.
 - **[Calling retired founders](bug-second-cluster.md).** The call is a `Removed` for id 0, which every worker that has a log ignores.

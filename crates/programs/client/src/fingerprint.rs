@@ -158,7 +158,7 @@ fn normalized(path: &str) -> PathBuf {
 }
 
 /// Resolves the links in a path, which need not exist. This blocks.
-fn resolved(path: &str) -> PathBuf {
+pub(crate) fn resolved(path: &str) -> PathBuf {
     let path = normalized(path);
     let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
     path.ancestors().find_map(resolve).unwrap_or(path.clone())

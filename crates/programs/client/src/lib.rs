@@ -23,6 +23,7 @@ mod open_upload;
 mod options;
 mod output;
 mod planner;
+mod provenance;
 mod publication;
 mod query;
 mod snapshot;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use tidewater_client::InputFingerprint::Files;
 use tidewater_client::{
     CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputRequest, PendingPublication,
     PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
@@ -43,6 +44,8 @@ pub struct JobMonitor {
     has_final_job: bool,
     /// The report of the last job that ran before the statement's last step.
     intermediate_report: Option<JobReport>,
+    /// Whether this client has listed the job's input itself, after it checked the output.
+    has_listed_input: bool,
 }
 
 impl JobMonitor {
@@ -58,6 +61,7 @@ impl JobMonitor {
             pending_save: None,
             has_final_job: true,
             intermediate_report: None,
+            has_listed_input: false,
         };
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
@@ -123,6 +127,7 @@ impl JobMonitor {
 
     /// If the query replaces partitions of an output that it reads, keeps it from erasing what others write meanwhile.
     pub async fn protect_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> Result<()> {
+        self.has_listed_input = true;
         if let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options())
             && given.replace_partitions
             && query.fingerprint_without(&given.path, options).await?.is_some()
@@ -141,6 +146,8 @@ impl JobMonitor {
         if self.output.is_none() {
             return Ok(());
         }
+        // If one of a retry's tables is empty, the cluster may have compared none of its files.
+        self.has_listed_input &= retry.is_some_and(|it| matches!(it.input, Files { .. }));
         let original = client.job_fingerprint(self.id).await?;
         self.bind_to_request(OutputRequest::Accepted { original, retry })
     }
@@ -349,7 +356,7 @@ impl JobMonitor {
         let delivering = async {
             let snapshot = open.await.map_err(|error| export_error(error.into()))?;
             if let Some(output) = output
-                && let Err(error) = export(&snapshot, output).await
+                && let Err(error) = self.export_checked(&snapshot, output.clone()).await
             {
                 snapshot.close().await;
                 return Err(export_error(error));
@@ -361,6 +368,16 @@ impl JobMonitor {
             Ok::<_, Error>(())
         };
         interrupts.guard(delivering).await
+    }
+
+    async fn export_checked(&self, result: &TableSnapshot, mut output: OutputLocation) -> Result<()> {
+        if let Some(given) = self.delivery.output_options()
+            && given.replace_partitions
+            && !self.has_listed_input
+        {
+            output.protect_input_of(result, &given.path).await?;
+        }
+        export(result, &output).await
     }
 
     /// Writes the report, whatever the outcome.

@@ -431,7 +431,7 @@ impl QueryRun<'_> {
         if let (Err(Error::Failed(cause)), None) = (&outcome, &self.temporary)
             && self.monitor.is_outdated_result(cause)
         {
-            // `job wait` does not know what the job read, and would make the export that has just been refused.
+            // A `job wait` of release 0.2.0 would make the export that has just been refused.
             _ = interrupts.guard(TableSnapshot::delete_result(client, self.name.id)).await;
         }
         outcome?;

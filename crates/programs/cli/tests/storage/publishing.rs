@@ -95,6 +95,77 @@ fn a_delta_commit_that_was_stored_keeps_its_files_whatever_the_answer() {
     assert_eq!(writer.totals("s3://lake/t"), ["1,7"]);
 }
 
+/// Adds the rows of `u` to the totals that `t` has.
+const MERGE: &str =
+    "SELECT day, sum(n) AS n FROM (SELECT day, n FROM t UNION ALL SELECT day, n FROM u) GROUP BY day";
+
+/// Merges a new file of these rows into an output, under a request id.
+fn merge_detached(cluster: &Cluster, table: &str, id: &str, rows: &str) {
+    let added = cluster.path(&format!("{id}.csv"));
+    fs::write(&added, format!("day,n\n{rows}\n")).unwrap();
+    let [t, u] = [format!("t={table}"), format!("u={added}")];
+    cluster.run(&["run", MERGE, "--table", &t, "--table", &u, "--request-id", id, "--detach"]).succeeded();
+    cluster.run(&["job", "wait", "--request-id", id]).succeeded();
+}
+
+fn replace_days_later(cluster: &Cluster, output: &str, id: &str) -> Outcome {
+    let wait = ["job", "wait", "--request-id", id, "--output", output];
+    cluster.run(&[&wait[..], &Vec::from_iter(REPLACE_DAYS.split(' '))].concat())
+}
+
+#[test]
+fn job_wait_replaces_its_own_input_only_if_that_is_unchanged() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    for (format, glob) in [("delta", ""), ("parquet", ""), ("parquet", "/*/*.parquet")] {
+        let name = |what: &str| format!("{what}-{format}-{}", glob.len());
+        let [output, other] = ["out", "other"].map(|it| cluster.path(&name(it)));
+        for path in [&output, &other] {
+            writer.write(TOTALS, path, &format!("--partition-by day --output-format {format}")).succeeded();
+        }
+        merge_detached(&cluster, &format!("{output}{glob}"), &name("first"), "1,100");
+        merge_detached(&cluster, &format!("{output}{glob}"), &name("second"), "1,1");
+        for _ in 0..2 {
+            replace_days_later(&cluster, &output, &name("first")).succeeded();
+            let outdated = replace_days_later(&cluster, &output, &name("second"));
+            assert_eq!(writer.totals(&output), ["1,110"]);
+            outdated.ended_with(1, "could erase");
+        }
+        replace_days_later(&cluster, &other, &name("second")).succeeded();
+        assert_eq!(writer.totals(&other), ["1,11"]);
+    }
+}
+
+#[test]
+fn job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    for (id, day, totals) in [("swapped", 1, ["1,16", "2,22"]), ("unswapped", 2, ["1,11", "2,25"])] {
+        let [output, whole, late] = ["out", "whole", "late"].map(|it| cluster.path(&format!("{it}-{id}")));
+        writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+        writer.write(&one_row("2", 20), &output, REPLACE_DAYS).succeeded();
+        writer.write(&one_row("1", 5), &late, REPLACE_DAYS).succeeded();
+        merge_detached(&cluster, &output, id, "1,1\n2,2");
+        replace_days_later(&cluster, &whole, id).succeeded();
+
+        // This is what a client leaves that is killed after its first swap.
+        let [root, whole, late] = [&output, &whole, &late].map(Path::new);
+        let receipt = names_in(whole).into_iter().find(|name| name.starts_with(".tidewater")).unwrap();
+        let intended = root.join(format!("{}.3.pending/intended", receipt.strip_suffix(".1").unwrap()));
+        for day in ["day=1", "day=2"] {
+            fs::create_dir_all(intended.join(day).join(&names_in(whole.join(day))[0])).unwrap();
+        }
+        fs::remove_dir_all(root.join("day=1")).unwrap();
+        fs::rename(whole.join("day=1"), root.join("day=1")).unwrap();
+
+        let file = late.join("day=1").join(&names_in(late.join("day=1"))[0]);
+        fs::rename(file, root.join(format!("day={day}/late.parquet"))).unwrap();
+        let outcome = replace_days_later(&cluster, &output, id);
+        assert_eq!(writer.totals(&output), totals);
+        _ = if day == 1 { outcome.succeeded() } else { outcome.ended_with(1, "another writer has changed") };
+    }
+}
+
 #[test]
 fn a_closed_pipe_neither_skips_work_nor_hides_a_failure() {
     let writer = Writer::new();

@@ -36,6 +36,11 @@ impl FolderState {
         Ok(Self { time, parents: parents.collect() })
     }
 
+    /// Counts every change since that of this file too.
+    pub fn backdate_to(&mut self, file: Metadata) {
+        self.time = self.time.min(ChangeTime::of(file));
+    }
+
     /// Whether a partition that exists has changed since.
     pub fn precedes_change_of(&self, partition: &Path) -> io::Result<bool> {
         let is_same = |parent: &Path| self.parents.get(parent).is_some_and(|&old| inode(parent) == Some(old));

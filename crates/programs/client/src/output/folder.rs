@@ -24,7 +24,7 @@ use tidewater_types::Failure;
 
 use super::change_time::FolderState;
 use super::owner::{OutputRequest, Owner};
-use super::receipts::{self, Receipts};
+use super::receipts::{self, Receipts, SwapProgress};
 use super::{access, partitions};
 use crate::{Error, Result};
 
@@ -88,6 +88,14 @@ impl LocalFolder {
         let checked = replaced_levels.map(|levels| FolderState::now(&path, levels, &scratch).map(Box::new));
         let checked = checked.transpose().map_err(unusable)?;
         Ok(Self { path, owner, replaces_partitions, receipts, checked, replaces_own_input: false })
+    }
+
+    /// Returns whether a client that was killed has swapped some of the owner's partitions. It found none of them changed
+    /// after it had written their files, so the rest must be unchanged since then.
+    pub fn resume_swaps(&mut self) -> Result<bool> {
+        let progress = SwapProgress::read(&self.receipts.pending_path(&self.owner));
+        let swapped = progress.map_err(|error| Error::local(&self.path, error))?.swapped_file(&self.path);
+        Ok(self.checked.as_mut().zip(swapped).map(|(checked, file)| checked.backdate_to(file)).is_some())
     }
 
     pub fn is_complete(&self) -> bool {

@@ -38,7 +38,7 @@ use self::owner::Owner;
 pub(crate) use self::receipts::PREFIX as RECEIPT_PREFIX;
 use self::tasks::{ExportSources, OutputLayout};
 use crate::environment::UTC;
-use crate::{Error, PublicationRecord, Result, TableSnapshot, run_blocking};
+use crate::{Error, PublicationRecord, Result, TableSnapshot, provenance, run_blocking};
 
 #[derive(Clone, Debug, Default)]
 pub struct OutputOptions {
@@ -141,6 +141,29 @@ impl OutputLocation {
             Storage::Files(FileOutput::S3(_)) => {}
             Storage::Delta(table) => table.replaces_own_input = true,
         }
+    }
+
+    /// Like [`Self::expect_unchanged_partitions`], for the result of a job that was planned before this output, at `path`,
+    /// was checked. If the job has read the output, this fails unless that still has the same files.
+    pub async fn protect_input_of(&mut self, result: &TableSnapshot, path: &Path) -> Result<()> {
+        let (path, schema) = (path.to_string_lossy().into_owned(), result.manifest().schema.clone());
+        let mut output = self.clone();
+        let protecting = run_blocking(move || {
+            let inputs = provenance::inputs_in(&path, &schema);
+            if !inputs.is_empty() {
+                output.expect_unchanged_partitions();
+                let has_resumed = match &mut output.storage {
+                    Storage::Files(FileOutput::Folder(folder)) => folder.resume_swaps()?,
+                    _ => false,
+                };
+                if !has_resumed {
+                    provenance::check_unchanged(&path, &inputs)?;
+                }
+            }
+            Ok(output)
+        });
+        *self = protecting.await?;
+        Ok(())
     }
 
     /// Returns whether a write failed because the result lacks a change of the partitions that it would replace.

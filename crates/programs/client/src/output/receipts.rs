@@ -377,6 +377,12 @@ impl SwapProgress {
         Ok(!table.join(partition).join(file).try_exists()?)
     }
 
+    /// Returns one of the job's files that is in the table.
+    pub fn swapped_file(&self, table: &Path) -> Option<fs::Metadata> {
+        let mut swaps = self.finished.iter().chain(&self.intended);
+        swaps.find_map(|(partition, file)| table.join(partition).join(file).metadata().ok())
+    }
+
     pub fn has_published(&self, partition: &Path) -> bool {
         self.finished.contains_key(partition)
     }

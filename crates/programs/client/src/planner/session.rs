@@ -29,6 +29,7 @@ use crate::InputFingerprint;
 use crate::environment::job_text;
 use crate::fingerprint::{digest_files, fingerprint_outside};
 use crate::open_upload::MAX_REPLICAS;
+use crate::provenance::{PathInput, with_inputs};
 use crate::snapshot;
 
 /// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
@@ -61,6 +62,7 @@ pub struct PlannerSession {
     job_text: String,
     plan: QueryPlan,
     inputs: PhaseInputs,
+    path_inputs: Vec<PathInput>,
     stored_files: Arc<dyn FileOpener>,
     /// The jobs of the current phase that EXPLAIN has planned already, by position.
     planned: HashMap<usize, PlannedJob>,
@@ -79,10 +81,15 @@ impl PlannerSession {
     ) -> Result<(Self, BoundStatement), Failure> {
         let BindRequest { sql, tables, allowed, listing, time_zone } = request;
         let mut inputs = Vec::new();
+        let mut path_inputs = Vec::new();
         let mut catalog = PlanningCatalog { tables: Vec::new(), listing, time_zone };
         for (name, source) in tables {
             let mut input = match source {
-                TableSource::Path(path) => open_path(&path, allowed.clone())?,
+                TableSource::Path(path) => {
+                    let input = open_path(&path, allowed.clone())?;
+                    path_inputs.push(PathInput::new(&path, &input.table.files));
+                    input
+                }
                 TableSource::Stored(table) => open_stored(&table, &stored_files)?,
             };
             if let Some(zone) = &catalog.time_zone {
@@ -106,6 +113,7 @@ impl PlannerSession {
             job_text,
             plan,
             inputs,
+            path_inputs,
             stored_files,
             planned: HashMap::new(),
             earlier_results: 0,
@@ -209,10 +217,13 @@ impl PlannerSession {
             let position = self.inputs.results.len();
             if let Some(job) = phase.jobs.get(position) {
                 let is_final = phase.is_final(position);
-                let planned = self
+                let mut planned = self
                     .planned
                     .remove(&position)
                     .map_or_else(|| self.plan_job(phase, position, request), Ok)?;
+                if is_final {
+                    planned.plan.result_schema = with_inputs(planned.plan.result_schema, &self.path_inputs);
+                }
                 // The parent numbers the results of all phases together.
                 let renumber =
                     |table| table + if table < self.inputs.tables.len() { 0 } else { self.earlier_results };
