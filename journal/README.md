@@ -406,6 +406,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 288 | [A partition in the year 10000 made a Delta table unreadable](bug-delta-partition-of-a-remote-year.md) |
 | 289 | [The files of a table that came from structs disagreed after an insert](bug-exported-table-of-structs.md) |
 | 290 | [The refusal to change an external table showed its catalog's password](bug-password-in-a-refused-change.md) |
+| 243 | [Rewriting a partition from itself deleted a file that was added during the swaps](bug-file-added-during-the-swaps.md) |
 | 291 | [`job wait` erased commits to a table that its job had read](bug-job-wait-erased-commits.md) |
 | 292 | [Rewriting a Delta table from itself erased a new table in its place](bug-delta-rewrite-of-a-replaced-table.md) |
 | 293 | [Rewriting a folder from itself erased another that had been moved to its place](bug-folder-rewrite-after-a-move.md) |

@@ -18,4 +18,4 @@ half rewritten, and the advice to use a new request id would have rewritten some
 `a_rewrite_is_finished_although_a_killed_attempt_has_changed_a_partition` in `crates/programs/client/src/output/partitions.rs` tests.
 
 **Cost.** `--replace-partitions` waits for one tick of the file system's clock, a few milliseconds. A `chmod` counts as a change, and a clock that is set back can hide one.
-Not noticed are a file that another program adds between the comparison and the swap, and the removal of a whole partition. `job wait --output` is [bug 291](bug-job-wait-erased-commits.md).
+The removal of a whole partition is not noticed. A file that is added between the comparison and the swap is [bug 243](bug-file-added-during-the-swaps.md). `job wait --output` is [bug 291](bug-job-wait-erased-commits.md).

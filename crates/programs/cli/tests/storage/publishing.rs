@@ -5,10 +5,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::common::{
-    Cluster, Outcome, Running, Signal, command, duckdb, eventually, names_in, scratch, signal,
+    Cluster, HANG_TIMEOUT, Outcome, Running, Signal, command, duckdb, eventually, names_in, scratch, signal,
 };
 use crate::proxy::Fault;
 use crate::server::Server;
@@ -164,6 +164,31 @@ fn job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed() {
         assert_eq!(writer.totals(&output), totals);
         _ = if day == 1 { outcome.succeeded() } else { outcome.ended_with(1, "another writer has changed") };
     }
+}
+
+#[test]
+fn a_file_that_is_added_during_the_swaps_of_a_rewrite_is_kept() {
+    let writer = Writer::new();
+    let [output, late, days] = ["out", "late", "days.csv"].map(|name| writer.server.path(name));
+    fs::write(
+        &days,
+        String::from_iter(["day,n\n".into()].into_iter().chain((100..300).map(|day| format!("{day},1\n")))),
+    )
+    .unwrap();
+    let flags = ["--output", &output, "--partition-by=day", "--replace-partitions"];
+    writer.start_over(&format!("t={days}"), TOTALS, &flags).wait().succeeded();
+    writer.write(&one_row("299", 5), &late, "--partition-by day").succeeded();
+    let [root, late] = [Path::new(&output).into(), Path::new(&late).join("day=299")];
+
+    let client = writer.start_over(&format!("t={output}"), TOTALS, &flags);
+    // The job's receipt appears after the partitions have been checked, and before the first is swapped.
+    let deadline = Instant::now() + HANG_TIMEOUT;
+    while !names_in(&root).iter().any(|name| name.ends_with(".2.pending") || name.ends_with(".2")) {
+        assert!(Instant::now() < deadline);
+    }
+    fs::rename(late.join(&names_in(&late)[0]), root.join("day=299/late.parquet")).unwrap();
+    client.wait().succeeded();
+    assert_eq!(writer.totals(&output).last().unwrap(), "299,6");
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! the swap fails to open them instead of reading a mixture. Different partitions are swapped one after another.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -212,19 +213,32 @@ pub(super) fn replace(
     }
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
     swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
+    let mut checked = Vec::new();
     for swap in swaps.iter().filter(|swap| swap.flags == RenameFlags::EXCHANGE) {
-        if unchanged_since.map_or(Ok(false), |state| state.precedes_change_of(&swap.to)).map_err(failed)? {
+        let Some(state) = unchanged_since else { break };
+        checked.push((swap, names_in(&swap.to).map_err(failed)?));
+        if state.precedes_change_of(&swap.to).map_err(failed)? {
             return Err(super::changed_meanwhile(table).into());
         }
     }
     progress.write(&pending, staged).map_err(failed)?;
     swap_all(table, &swaps)?;
+    let keep_late_files = || {
+        let outcome = checked.iter().try_for_each(|(swap, names)| swap.keep_all_but(names));
+        outcome.map_err(|error| Error::unknown(table, error))
+    };
+    keep_late_files()?;
     receipts.finish(owner, staged).map_err(|error| Error::unknown(table, error))?;
     drop(lock);
     if swaps.iter().any(|swap| swap.flags == RenameFlags::EXCHANGE) {
         std::thread::sleep(DELETION_DELAY);
     }
-    Ok(())
+    // A writer may have opened an old folder just before its swap.
+    keep_late_files()
+}
+
+fn names_in(folder: &Path) -> io::Result<BTreeSet<OsString>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
 }
 
 struct Swap {
@@ -234,6 +248,16 @@ struct Swap {
 }
 
 impl Swap {
+    /// After the swap, moves any other file than these from the old partition to the new. Other programs take no lock,
+    /// so they can add one after the partition has been checked.
+    fn keep_all_but(&self, replaced: &BTreeSet<OsString>) -> io::Result<()> {
+        for name in names_in(&self.from)?.difference(replaced) {
+            rename(&self.from.join(name), &self.to.join(name), RenameFlags::NOREPLACE)?;
+            sync_folder(&self.to)?;
+        }
+        Ok(())
+    }
+
     /// Finds the place for the staged partition that has this file. It reuses the table's folders at every level.
     fn plan(
         table: &Path,
