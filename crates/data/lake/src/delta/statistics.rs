@@ -4,7 +4,10 @@
 //! writers lose precision:
 //!
 //! - Timestamps are truncated to milliseconds, so the maximum is raised by one.
+//! - Delta 3 writes them in the session's zone, without the seconds of its offset. So early ones are widened by a minute.
 //! - Strings may be truncated, so the maximum is raised above every string that starts with it.
+//! - A footer may lack the bounds of a row group with a string of over 4 KiB, which `deltalake` overlooks. So the bounds
+//!   of strings are ignored for files that it has converted, or has written through pyarrow.
 //! - Some writers print decimals through a double, so those of more than 15 digits are ignored.
 //! - Floats are ignored, because writers differ on NaN.
 
@@ -22,8 +25,12 @@ use tidewater_datasource::{FileStatistics, parallel_map_with, parse_value};
 use tidewater_types::Failure;
 
 use super::engine::DeltaEngine;
+use super::read::delta_rs_operation;
 
 const MICROSECONDS_PER_MILLISECOND: i64 = 1000;
+const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
+/// 1973-01-01 in microseconds since 1970. Since then every zone's offset has been a whole number of minutes.
+const START_OF_WHOLE_OFFSETS: i64 = 94_694_400_000_000;
 
 type JsonObject<'a> = HashMap<String, &'a RawValue>;
 
@@ -48,6 +55,9 @@ impl FileStatistics for DeltaStatistics {
         visit: &mut dyn FnMut(&str, Vec<Option<ArrayRef>>),
     ) -> Result<(), Failure> {
         let failed = |error| self.table.failure(error);
+        let has_strings = columns.fields().iter().any(|field| *field.data_type() == DataType::Utf8);
+        let is_converted =
+            has_strings && delta_rs_operation(&self.table, 0).is_some_and(|it| it == "CONVERT");
         let scan = self.snapshot.clone().scan_builder().without_row_transforms().build().map_err(failed)?;
         for batch in scan.scan_metadata(&*self.table.engine).map_err(failed)? {
             let batch = batch.and_then(|it| it.scan_files.apply_selection_vector()?.try_into_record_batch());
@@ -61,9 +71,8 @@ impl FileStatistics for DeltaStatistics {
                 || (),
                 |&(path, json), ()| {
                     let name = self.table.locate(path)?;
-                    Ok::<_, Failure>(
-                        is_wanted(&name).then(|| self.bounds(json, columns)).flatten().map(|it| (name, it)),
-                    )
+                    let bounds = || self.bounds(json, columns, !is_converted && is_numbered_part(&name));
+                    Ok::<_, Failure>(is_wanted(&name).then(bounds).flatten().map(|it| (name, it)))
                 },
             );
             bounds?.into_iter().flatten().for_each(|(name, bounds)| visit(&name, bounds));
@@ -73,20 +82,28 @@ impl FileStatistics for DeltaStatistics {
 }
 
 impl DeltaStatistics {
-    fn bounds(&self, json: &str, columns: &Schema) -> Option<Vec<Option<ArrayRef>>> {
+    fn bounds(&self, json: &str, columns: &Schema, bounds_strings: bool) -> Option<Vec<Option<ArrayRef>>> {
         let statistics: JsonObject = serde_json::from_str(json).ok()?;
         let section = |name: &str| serde_json::from_str::<JsonObject>(statistics.get(name)?.get()).ok();
         let (minima, maxima) = section("minValues").zip(section("maxValues"))?;
         let null_counts = section("nullCount").unwrap_or_default();
         let column_bounds = |name: &String, data_type: &DataType| {
-            let path = self.paths.get(name)?;
-            let min = parse(lookup(&minima, path)?, data_type)?;
+            let path = self.paths.get(name).filter(|_| bounds_strings || *data_type != DataType::Utf8)?;
+            let min =
+                shift_early_instant(parse(lookup(&minima, path)?, data_type)?, -MICROSECONDS_PER_MINUTE);
             let max = raise(parse(lookup(&maxima, path)?, data_type)?)?;
+            let max = shift_early_instant(max, MICROSECONDS_PER_MINUTE);
             let may_have_nulls = lookup(&null_counts, path) != Some("0");
             concat(&[&min, &max, &new_null_array(data_type, may_have_nulls.into())]).ok()
         };
         Some(columns.fields().iter().map(|field| column_bounds(field.name(), field.data_type())).collect())
     }
+}
+
+/// Whether a file is named like `part-00000-…`, as those of Spark, delta-rs and Tidewater are, and pyarrow's are not.
+fn is_numbered_part(path: &str) -> bool {
+    let name = path.rsplit('/').next().and_then(|name| name.strip_prefix("part-")?.split_once('-'));
+    name.is_some_and(|(number, _)| number.len() >= "00000".len() && number.parse::<u64>().is_ok())
 }
 
 /// Returns the JSON text at a path of nested objects.
@@ -109,6 +126,17 @@ fn parse(json: &str, data_type: &DataType) -> Option<ArrayRef> {
     }
 }
 
+/// Moves a bound of instants that may have been written with a truncated offset.
+fn shift_early_instant(bound: ArrayRef, microseconds: i64) -> ArrayRef {
+    if !matches!(bound.data_type(), DataType::Timestamp(_, Some(_))) {
+        return bound;
+    }
+    let shift = |it: i64| if it < START_OF_WHOLE_OFFSETS { it.saturating_add(microseconds) } else { it };
+    let shifted =
+        bound.as_primitive::<TimestampMicrosecondType>().unary::<_, TimestampMicrosecondType>(shift);
+    Arc::new(shifted.with_data_type(bound.data_type().clone()))
+}
+
 /// Returns an upper bound for the values that a recorded maximum may stand for.
 fn raise(max: ArrayRef) -> Option<ArrayRef> {
     match max.data_type() {
@@ -121,7 +149,8 @@ fn raise(max: ArrayRef) -> Option<ArrayRef> {
         DataType::Utf8 => {
             let mut text = max.as_string::<i32>().value(0).to_owned();
             // Writers append one of these to a truncated maximum, in the belief that nothing sorts above it.
-            while text.ends_with(['\u{7F}', '\u{FFFD}', char::MAX]) {
+            // Older ones may also cut a surrogate pair in two, whose first half becomes `?`.
+            while text.ends_with(['?', '\u{7F}', '\u{FFFD}', char::MAX]) {
                 text.pop();
             }
             let last = (text.pop()?..=char::MAX).nth(1)?;

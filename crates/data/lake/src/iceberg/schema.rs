@@ -100,7 +100,10 @@ impl IcebergColumns {
         for (field, value) in identities.filter(|(field, _)| field.transform == Transform::Identity) {
             let Some(column) = self.by_id(field.source_id) else { continue };
             let name = column.field.name().as_str();
-            if value.as_ref().is_some_and(|value| column.is_read_from(file, value)) {
+            if value
+                .as_ref()
+                .is_some_and(|value| column.is_read_from(file, value) || column.is_partly_null_in(file))
+            {
                 continue;
             }
             match value.as_ref().map(|value| column.partition_text(value)) {
@@ -146,6 +149,12 @@ impl IcebergColumn {
             && self.has_statistics_in(file)
     }
 
+    /// PyIceberg takes an imported file's partition from its bounds, which leave out its NULLs.
+    fn is_partly_null_in(&self, file: &ContentFile) -> bool {
+        let id = i64::from(self.id);
+        file.lower_bounds.contains_key(&id) && file.null_counts.get(&id).is_some_and(|&nulls| nulls > 0)
+    }
+
     /// Returns whether a file lacks this partition column, whose value in it is not NULL.
     fn is_missing_from(&self, file: &ContentFile, open: &Arc<dyn FileOpener>) -> Result<bool, Failure> {
         if self.has_statistics_in(file) {
@@ -170,6 +179,14 @@ impl IcebergColumn {
     /// Returns a file's bounds of this column, in the form that a filter is pruned with.
     pub fn bounds(&self, file: &ContentFile) -> Option<ArrayRef> {
         let data_type = self.field.data_type();
+        // An import sets the name mapping, and copies bounds from the footer in the file's own unit and scale.
+        if self.physical_names.is_some() && !file.is_from_iceberg() {
+            return None;
+        }
+        // A row group with a string of over 4 KiB may have no bounds in the footer, which PyIceberg overlooks.
+        if *data_type == DataType::Utf8 && !file.has_one_row_group && !file.is_from_java() {
+            return None;
+        }
         let id = i64::from(self.id);
         let decode = |bytes: &[u8]| {
             arrow_value(Datum::try_from_bytes(bytes, self.primitive_type.clone()?).ok()?.literal(), data_type)

@@ -11,8 +11,8 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_client::InputFingerprint::Files;
 use tidewater_client::{
-    CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputRequest, PendingPublication,
-    PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
+    CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputOptions, OutputRequest,
+    PendingPublication, PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, TableManifest};
 use tokio::time::timeout;
@@ -34,6 +34,8 @@ pub struct JobMonitor {
     id: JobId,
     delivery: DeliveryArgs,
     output: Option<OutputLocation>,
+    /// The request, once the output has been found to hold no other under its id.
+    request: Option<OutputRequest>,
     /// The latest report.
     report: JobReport,
     /// Whether the job saves a table that is not yet confirmed to survive the loss of a machine.
@@ -51,11 +53,19 @@ pub struct JobMonitor {
 impl JobMonitor {
     /// Checks, before anything runs, that the result and the report can be written.
     pub async fn new(id: JobId, delivery: DeliveryArgs) -> Result<Self> {
+        let mut monitor = Self::without_output(id, delivery)?;
+        monitor.check_output().await.map_err(|error| monitor.record_failure(error))?;
+        Ok(monitor)
+    }
+
+    /// Like [`Self::new`], but the caller must call [`Self::check_output`].
+    pub fn without_output(id: JobId, delivery: DeliveryArgs) -> Result<Self> {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
-        let mut monitor = Self {
+        let monitor = Self {
             id,
             delivery,
             output: None,
+            request: None,
             report,
             has_unconfirmed_save: false,
             pending_save: None,
@@ -65,13 +75,19 @@ impl JobMonitor {
         };
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
-        if let Some(options) = monitor.delivery.output_options() {
-            match OutputLocation::check(options, format!("job {id}"), PUBLICATION.clone()).await {
-                Ok(output) => monitor.output = Some(output),
-                Err(error) => return Err(monitor.record_failure(error.into())),
-            }
-        }
         Ok(monitor)
+    }
+
+    pub async fn check_output(&mut self) -> Result<()> {
+        if let Some((options, owner)) = self.output_with_owner() {
+            self.output = Some(OutputLocation::check(options, owner, PUBLICATION.clone()).await?);
+        }
+        Ok(())
+    }
+
+    /// The output, if there is one, and the name under which the job writes there.
+    pub fn output_with_owner(&self) -> Option<(OutputOptions, String)> {
+        Some((self.delivery.output_options()?, format!("job {}", self.id)))
     }
 
     /// Follows another job in the place of one that has failed.
@@ -106,7 +122,19 @@ impl JobMonitor {
 
     /// See [`OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
-        Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?)
+        self.request = None;
+        self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?;
+        self.request = Some(request);
+        Ok(())
+    }
+
+    pub fn request(&self) -> Option<OutputRequest> {
+        self.request
+    }
+
+    /// Whether the output was complete under the job's id when it was checked.
+    pub fn was_written_before(&self) -> bool {
+        self.output.as_ref().is_some_and(OutputLocation::is_complete)
     }
 
     /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster
@@ -332,7 +360,7 @@ impl JobMonitor {
 
     /// Tells the user if the export will be skipped, since they may have deleted some of it and want it back.
     fn note_earlier_write(&self) {
-        if self.output.as_ref().is_some_and(OutputLocation::is_complete) {
+        if self.was_written_before() {
             PUBLICATION.record_published();
             note("The output records that this job has written it before, so nothing is written again.");
         }

@@ -30,11 +30,12 @@ impl<'a> SelectBinder<'a> {
     }
 
     pub fn bind(
-        expressions: ExprBinder<'a>,
+        mut expressions: ExprBinder<'a>,
         select: &mut ast::Select,
         order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         refuse_extensions(select)?;
+        expressions.has_grouping_sets = grouping_sets::are_used(&select.group_by);
         let mut binder = Self { expressions, items: Vec::new(), keys: None };
         select.projection.iter().try_for_each(|item| binder.add_item(item))?;
         if binder.items.is_empty() {
@@ -85,7 +86,12 @@ impl<'a> SelectBinder<'a> {
             }
             _ => return not_impl_err!("SELECT {item}"),
         };
-        self.items.push(Item { name, expr: self.with_aliases().bind(expr)? });
+        let mut expr = self.with_aliases().bind(expr)?;
+        // A constant that is a key is NULL in the sets without it, so it must not be copied into other templates.
+        if self.expressions.has_grouping_sets {
+            expr = self.expressions.finish(expr)?;
+        }
+        self.items.push(Item { name, expr });
         Ok(())
     }
 
@@ -136,6 +142,7 @@ impl<'a> SelectBinder<'a> {
 
     /// Binds an entry of GROUP BY or ORDER BY, where a bare number is a position in the select list.
     fn entry(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+        let expr = without_parentheses(expr);
         let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = expr else {
             return self.with_aliases().bind(expr);
         };
@@ -147,7 +154,7 @@ impl<'a> SelectBinder<'a> {
 
     /// The position of the item that an entry refers to by its name or its number. `key` is the bound entry.
     fn item_named_by(&self, entry: &ast::Expr, key: &ast::Expr) -> Option<usize> {
-        let position = match entry {
+        let position = match without_parentheses(entry) {
             ast::Expr::Identifier(name) => self.with_aliases().alias(&name.value)?.0,
             ast::Expr::Value(number) => number.to_string().parse::<usize>().ok()?.checked_sub(1)?,
             _ => return None,
@@ -220,7 +227,7 @@ impl<'a> SelectBinder<'a> {
             for key in
                 window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
             {
-                *key = self.with_aliases().value(key)?;
+                *key = self.expressions.finish_operand(self.with_aliases().bind(key)?)?;
             }
         }
         Ok(())
@@ -228,7 +235,7 @@ impl<'a> SelectBinder<'a> {
 
     /// As a whole entry of ORDER BY or DISTINCT ON, the name of a result wins over that of a column.
     fn sort_key(&self, expr: &ast::Expr) -> Result<ast::Expr> {
-        match expr {
+        match without_parentheses(expr) {
             ast::Expr::Identifier(name) if let Some((_, item)) = self.with_aliases().alias(&name.value) => {
                 Ok(item.expr.clone())
             }
@@ -262,6 +269,13 @@ impl<'a> SelectBinder<'a> {
         });
         Ok(())
     }
+}
+
+fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
 }
 
 /// Whether GROUP BY ALL groups by this item: it reads a column, and has no aggregate or window function.
