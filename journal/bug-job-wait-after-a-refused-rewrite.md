@@ -7,9 +7,9 @@ Bug 299, found while checking the fixes for 0.2.1.
 
 **Cause.** The outdated result stayed in the cluster, and `job wait` did not know what its job read, which is [bug 291](bug-job-wait-erased-commits.md).
 
-**Fix.** The client that is refused deletes the result, and waits until it is gone. That also stops a `job wait` of release 0.2.0.
+**Fix.** That of bug 291: `job wait` refuses by itself. At first the refused client deleted the result instead. That broke the promises that a result is kept for
+10 min and that `job wait` can write it elsewhere, and was undone.
 
 **Test.** `job_wait_cannot_export_a_rewrite_that_has_been_refused` in `crates/programs/cli/tests/storage/publishing.rs`.
 
-**Cost.** The refusal takes about 3 s longer, and that result cannot be exported to another place either. The promise that no other writer's commit
-is lost goes before those that a result is kept, and that `job wait` repeats a failed export.
+**Cost.** None beyond that of bug 291. A `job wait` of release 0.2.0 still makes the export.

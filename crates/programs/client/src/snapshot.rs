@@ -2,13 +2,10 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use tidewater_control::protocol::{
-    CatalogVersion, ClientReply, ClientRequest, LEASE_DURATION, ReadTarget, ReaderId,
-};
+use tidewater_control::protocol::{CatalogVersion, ClientReply, ClientRequest, ReadTarget, ReaderId};
 use tidewater_datasource::{
     FileOpener, InputTable, SplitScan, build_input, cast_to_schema, decode_schema, prefetch_files, scan,
     scan_file, without_null_types,
@@ -16,7 +13,7 @@ use tidewater_datasource::{
 use tidewater_expr::PruningPredicate;
 use tidewater_sql::Batches;
 use tidewater_types::{
-    ByteCount, Failure, FileLocation, InputFile, InputFormat, InputSplits, JobId, TableManifest, TableState,
+    ByteCount, Failure, FileLocation, InputFile, InputFormat, InputSplits, TableManifest, TableState,
     TaskError,
 };
 
@@ -24,8 +21,6 @@ use crate::lease::Lease;
 use crate::table_names::find;
 use crate::upload::READER_MEMORY_PER_COLUMN;
 use crate::{Client, Result, no_table, unexpected_reply};
-
-const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 const READER_MEMORY: usize = 64 << 20;
 /// Each partition gets several splits, which evens out the partitions' sizes.
@@ -66,20 +61,6 @@ impl TableSnapshot {
             return Err(Failure::data(format!("the table \"{table}\" has been replaced since")).into());
         }
         Ok(snapshot)
-    }
-
-    /// Releases a job's unnamed result, and waits until it can no longer be opened. That takes a few seconds. The wait
-    /// ends early if another client goes on reading it.
-    pub async fn delete_result(client: &Client, job: JobId) -> Result<()> {
-        client.release_and_wait(job).await?;
-        let deadline = Instant::now() + 2 * LEASE_DURATION;
-        while Instant::now() < deadline
-            && let Some(result) = Self::try_open(client, ReadTarget::Result(job)).await?
-        {
-            result.close().await;
-            tokio::time::sleep(DELETION_POLL_INTERVAL).await;
-        }
-        Ok(())
     }
 
     async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {

@@ -233,11 +233,6 @@ impl JobMonitor {
         self.output.is_some()
     }
 
-    /// See [`OutputLocation::is_outdated_result`].
-    pub fn is_outdated_result(&self, failure: &Failure) -> bool {
-        self.output.as_ref().is_some_and(|output| output.is_outdated_result(failure))
-    }
-
     pub fn print_nothing(&mut self) {
         self.delivery.format = None;
     }

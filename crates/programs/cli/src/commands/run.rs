@@ -5,7 +5,7 @@ use std::time::Instant;
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
     OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
-    QueryStep, RequestFingerprint, StatementKind, TableSnapshot, UTC, check_table_names, split_script,
+    QueryStep, RequestFingerprint, StatementKind, UTC, check_table_names, split_script,
 };
 use tidewater_types::{
     ByteCount, Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest,
@@ -461,14 +461,7 @@ impl QueryRun<'_> {
         if !is_analyzing && self.save.is_none() {
             self.monitor.print_unless_exported(Format::Table);
         }
-        let outcome = run_job(client, self.name, prepared, &mut self.monitor, interrupts).await;
-        if let (Err(Error::Failed(cause)), None) = (&outcome, &self.temporary)
-            && self.monitor.is_outdated_result(cause)
-        {
-            // A `job wait` of release 0.2.0 would make the export that has just been refused.
-            _ = interrupts.guard(TableSnapshot::delete_result(client, self.name.id)).await;
-        }
-        outcome?;
+        run_job(client, self.name, prepared, &mut self.monitor, interrupts).await?;
         if is_analyzing {
             print(format!("\n{}", describe(self.monitor.report())))?;
         } else {

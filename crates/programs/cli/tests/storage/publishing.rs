@@ -609,7 +609,10 @@ fn job_wait_cannot_export_a_rewrite_that_has_been_refused() {
 
     let retry = cluster.run(&[&["job", "wait"], &export[..]].concat());
     assert_eq!(writer.totals(&output), ["1,110"]);
-    retry.ended_with(1, "has expired");
+    retry.ended_with(1, "could erase");
+    let elsewhere = cluster.path("elsewhere");
+    cluster.run(&["job", "wait", "--request-id", "night", "--output", &elsewhere]).succeeded();
+    assert_eq!(writer.totals(&elsewhere), ["1,10"]);
 }
 
 #[test]

@@ -33,7 +33,7 @@ const DIGEST_MASK: u64 = (1 << DIGEST_BITS) - 1;
 /// Every method blocks.
 #[derive(Clone)]
 pub(super) struct DeltaTable {
-    pub path: PathBuf,
+    path: PathBuf,
     writer: DeltaWriter,
     transaction_id: String,
     owner: Owner,

@@ -38,7 +38,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// that fails or is killed.
 #[derive(Clone, Debug)]
 pub(super) struct LocalFolder {
-    pub path: PathBuf,
+    path: PathBuf,
     owner: Owner,
     replaces_partitions: bool,
     /// What the folder held when it was checked.

@@ -166,15 +166,6 @@ impl OutputLocation {
         Ok(())
     }
 
-    /// Returns whether a write failed because the result lacks a change of the partitions that it would replace.
-    pub fn is_outdated_result(&self, failure: &Failure) -> bool {
-        match &self.storage {
-            Storage::Files(FileOutput::Folder(folder)) => *failure == changed_meanwhile(&folder.path),
-            Storage::Files(FileOutput::S3(_)) => false,
-            Storage::Delta(table) => *failure == changed_meanwhile(&table.path),
-        }
-    }
-
     /// Returns whether the owner has already written all of the output.
     pub fn is_complete(&self) -> bool {
         match &self.storage {
