@@ -41,6 +41,7 @@ pub use output::{ExportSummary, OutputLocation, OutputOptions, OutputRequest};
 pub use planner::{
     Explanation, PLANNER_ARGUMENT, ParameterMessage, Planner, PlannerLimits, bind_parameters, planner_main,
 };
+pub use provenance::PathInput;
 pub use publication::{PendingPublication, PublicationRecord, PublicationState};
 pub use query::{JobIdentity, PreparedJob, unix_ms};
 pub use snapshot::TableSnapshot;

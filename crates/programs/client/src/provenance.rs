@@ -25,7 +25,7 @@ const MAX_FOLDERS: usize = 512;
 
 /// A table that was given by a path. It holds only digests, since a path may have a password.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct PathInput {
+pub struct PathInput {
     /// Of all of its files, before any pruning.
     files: u64,
     /// The folders that have some of its files, at any depth.
@@ -36,7 +36,7 @@ pub(crate) struct PathInput {
 
 impl PathInput {
     /// This blocks.
-    pub fn new(table: &str, files: &[InputFile]) -> Self {
+    pub(crate) fn new(table: &str, files: &[InputFile]) -> Self {
         let path = TableSpec::parse(table).map_or_else(|_| table.into(), |spec| spec.path);
         let root = resolved(&path);
         let mut seen = HashSet::new();
@@ -66,7 +66,7 @@ impl PathInput {
     }
 
     /// Whether it may have files in the output, whose links have been resolved.
-    fn overlaps(&self, output: &Path) -> bool {
+    pub(crate) fn overlaps(&self, output: &Path) -> bool {
         let is_hidden =
             |it: &Path| it.file_name().is_some_and(|it| it.to_string_lossy().starts_with(['.', '_']));
         let visible = output.ancestors().take_while(|folder| !is_hidden(folder));

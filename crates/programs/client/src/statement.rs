@@ -28,11 +28,14 @@ use tidewater_types::{
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 
-use crate::fingerprint::{FoundInput, fingerprint, fingerprint_statement, is_known_empty, with_declarations};
+use crate::fingerprint::{
+    FoundInput, fingerprint, fingerprint_statement, is_known_empty, resolved, with_declarations,
+};
 use crate::options::JobOptions;
 use crate::planner::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
 };
+use crate::provenance::{PathInput, with_inputs};
 use crate::query::PreparedJob;
 use crate::table_names::{find, find_path};
 use crate::target::TargetTable;
@@ -58,6 +61,8 @@ pub struct CheckedQuery {
     /// The files of those results, which stay listed here once the final job has taken them.
     result_files: Vec<FileId>,
     restarts: u32,
+    /// What the earlier statements of its script have read.
+    earlier_inputs: Vec<PathInput>,
     planner: Planner,
 }
 
@@ -184,6 +189,7 @@ impl CheckedQuery {
             results: Vec::new(),
             result_files: Vec::new(),
             restarts: 0,
+            earlier_inputs: Vec::new(),
             planner,
         })
     }
@@ -301,6 +307,27 @@ impl CheckedQuery {
         self.target.as_ref().is_some_and(|target| target.was_created_meanwhile(self.kind(), failure))
     }
 
+    /// Counts these as its input too, since they may have reached it through a table of the cluster.
+    pub fn set_earlier_inputs(&mut self, inputs: Vec<PathInput>) {
+        self.earlier_inputs = inputs;
+    }
+
+    /// The tables that it reads by their paths, after the earlier inputs.
+    pub fn path_inputs(&self) -> Vec<PathInput> {
+        let own = self.bound().path_inputs.iter().filter(|input| !self.earlier_inputs.contains(input));
+        Vec::from_iter(self.earlier_inputs.iter().chain(own).cloned())
+    }
+
+    /// Whether one of the earlier inputs may have had files in `output`.
+    pub async fn follows_reader_of(&self, output: &Path) -> Result<bool> {
+        let (inputs, output) = (self.earlier_inputs.clone(), output.to_string_lossy().into_owned());
+        run_blocking(move || {
+            let output = resolved(&output);
+            Ok(inputs.iter().any(|input| input.overlaps(&output)))
+        })
+        .await
+    }
+
     pub fn has_jobs(&self) -> bool {
         self.bound().jobs > 0
     }
@@ -408,6 +435,9 @@ impl CheckedQuery {
                     Some(result) => Some(&self.results[result]),
                 };
                 let mut plan = planned.plan;
+                if is_final {
+                    plan.result_schema = with_inputs(plan.result_schema, &self.path_inputs());
+                }
                 // The leader takes a version without files as a request to list them, so an empty input names none.
                 let read = |(input, &table): (&JobInput, &usize)| {
                     snapshot(table).filter(|_| !input.files.is_empty()).map(|it| it.version)
@@ -464,7 +494,8 @@ impl CheckedQuery {
     pub async fn restart(&mut self, client: &Client) -> Result<()> {
         let parsed = Self::parse(self.sql.clone(), self.environment.clone(), self.planner.renewed()).await?;
         let restarts = self.restarts + 1;
-        std::mem::replace(self, Self { restarts, ..parsed }).close().await;
+        let earlier_inputs = std::mem::take(&mut self.earlier_inputs);
+        std::mem::replace(self, Self { restarts, earlier_inputs, ..parsed }).close().await;
         self.bind(Some(client)).await
     }
 

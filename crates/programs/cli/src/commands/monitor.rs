@@ -90,9 +90,18 @@ impl JobMonitor {
         Some((self.delivery.output_options()?, format!("job {}", self.id)))
     }
 
-    /// Follows another job in the place of one that has failed.
-    pub async fn restart(&mut self, id: JobId) -> Result<()> {
+    /// Follows another job of the query in the place of one that has failed.
+    pub async fn restart(&mut self, id: JobId, query: &CheckedQuery) -> Result<()> {
+        let earlier = self.output.clone();
         *self = Self::new(id, std::mem::take(&mut self.delivery)).await?;
+        // The earlier statements of a script do not run again.
+        if let (Some((output, earlier)), Some(given)) =
+            (self.output.as_mut().zip(earlier), self.delivery.output_options())
+            && given.replace_partitions
+            && query.follows_reader_of(&given.path).await?
+        {
+            output.backdate_to(earlier, &given.path)?;
+        }
         Ok(())
     }
 
@@ -153,12 +162,13 @@ impl JobMonitor {
             .is_some_and(|it| output.bind_to_own_reader(it)))
     }
 
-    /// If the query replaces partitions of an output that it reads, keeps it from erasing what others write meanwhile.
+    /// If the query replaces partitions of an output that its script reads, keeps it from erasing what others write meanwhile.
     pub async fn protect_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> Result<()> {
         self.has_listed_input = true;
         if let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options())
             && given.replace_partitions
-            && query.fingerprint_without(&given.path, options).await?.is_some()
+            && (query.fingerprint_without(&given.path, options).await?.is_some()
+                || query.follows_reader_of(&given.path).await?)
         {
             output.expect_unchanged_partitions();
         }

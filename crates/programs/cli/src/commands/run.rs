@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
-    OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
-    QueryStep, RequestFingerprint, StatementKind, UTC, check_table_names, split_script,
+    OutputRequest, PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState,
+    QueryEnvironment, QueryStep, RequestFingerprint, StatementKind, UTC, check_table_names, split_script,
 };
 use tidewater_types::{
     ByteCount, Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest,
@@ -46,6 +46,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         monitor,
         save,
         time_zone,
+        path_inputs: Vec::new(),
         temporary: None,
         is_retry: false,
         new_request: None,
@@ -74,6 +75,8 @@ struct QueryRun<'a> {
     /// The table that the statement saves to.
     save: Option<String>,
     time_zone: Option<String>,
+    /// The paths that the script has read so far.
+    path_inputs: Vec<PathInput>,
     temporary: Option<TemporaryCluster>,
     /// Whether the cluster had accepted this request before.
     is_retry: bool,
@@ -115,6 +118,7 @@ impl QueryRun<'_> {
                 monitor,
                 save: None,
                 time_zone: self.time_zone.take(),
+                path_inputs: std::mem::take(&mut self.path_inputs),
                 temporary: None,
                 is_retry: false,
                 new_request: None,
@@ -122,6 +126,7 @@ impl QueryRun<'_> {
             };
             let outcome = run.run(statement.to_string(), interrupts).await;
             self.time_zone = run.time_zone;
+            self.path_inputs = run.path_inputs;
             run.monitor.finish(outcome)?;
             if self.args.events && PUBLICATION.state() == PublicationState::Published {
                 events::Event::Changed.emit();
@@ -137,7 +142,10 @@ impl QueryRun<'_> {
             .guard(async { Ok::<_, Error>(with_spinner("Looking at the input", checking).await) })
             .await?;
         // Invalid SQL is refused without a cluster, but a retry may come when its input has gone.
-        let query = if self.name.repeatable && self.args.cluster.is_some() { query } else { Ok(query?) };
+        let mut query = if self.name.repeatable && self.args.cluster.is_some() { query } else { Ok(query?) };
+        if let Ok(query) = &mut query {
+            query.set_earlier_inputs(self.path_inputs.clone());
+        }
         if let Ok(StatementKind::SetTimeZone(zone)) = query.as_ref().map(CheckedQuery::kind) {
             self.refuse_destination()?;
             self.time_zone = Some(zone.clone());
@@ -252,7 +260,7 @@ impl QueryRun<'_> {
             note(format!("The result of an earlier job was lost, so the statement starts again: {failure}"));
             if has_failed_job {
                 self.name = JobIdentity::new(None);
-                interrupts.guard(self.monitor.restart(self.name.id)).await?;
+                interrupts.guard(self.monitor.restart(self.name.id, query)).await?;
                 self.tell_monitor_the_time_zone();
             }
             self.save = save.clone();
@@ -281,6 +289,7 @@ impl QueryRun<'_> {
         }
         let is_analyzing = explain == ExplainMode::Analyze;
         self.check_delivery(query)?;
+        self.path_inputs = query.path_inputs();
         interrupts.guard(self.monitor.protect_own_input(query, &options)).await?;
         self.save = query.destination(&options).table;
         if self.name.repeatable {

@@ -616,6 +616,78 @@ fn job_wait_cannot_export_a_rewrite_that_has_been_refused() {
 }
 
 #[test]
+fn a_script_erases_no_commit_to_an_output_that_an_earlier_statement_has_read() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    for format in ["delta", "parquet"] {
+        let [output, report] = [format, "report.json"].map(|name| cluster.path(name));
+        writer.write(TOTALS, &output, &format!("--partition-by day --output-format {format}")).succeeded();
+        let script = "CREATE OR REPLACE TABLE copy AS SELECT day, n FROM t; SELECT n FROM u LIMIT 1; \
+                      SELECT day, sum(n) + 1 AS n FROM copy GROUP BY day";
+        let export = ["--output", &output, "--partition-by=day", "--replace-partitions"];
+        let table = format!("t={output}");
+        let run = ["run", script, "--table", &table, "--table", "u=s3://lake/one", "--report", &report];
+        let start = || {
+            Running::start(cluster.command(&[&run[..], &export].concat()).envs(writer.server.environment()))
+        };
+        let (client, release) = writer.hold(|head| head.contains("/lake/one/part-"), start);
+        signal(client.pid(), Signal::STOP);
+        writer.write(&one_row("1", 100), &output, REPLACE_DAYS).succeeded();
+        signal(client.pid(), Signal::CONT);
+        release.wait();
+        let outcome = client.wait();
+        assert_eq!(writer.totals(&output), ["1,100"]);
+        outcome.ended_with(1, "another writer has changed");
+
+        let report: serde_json::Value = serde_json::from_slice(&fs::read(&report).unwrap()).unwrap();
+        let wait = ["job", "wait", report["id"].as_str().unwrap()];
+        cluster.run(&[&wait[..], &export].concat()).ended_with(1, "could erase");
+        start().wait().succeeded();
+        assert_eq!(writer.totals(&output), ["1,101"]);
+    }
+}
+
+#[test]
+fn a_retry_that_is_planned_only_at_its_second_attempt_erases_no_commit() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let output = cluster.path("delta");
+    writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    let sql = "SELECT day, sum(n) AS n FROM t WHERE n >= (SELECT n FROM u LIMIT 1) GROUP BY day";
+    let table = format!("t={output}");
+    let run = ["run", sql, "--table", &table, "--table", "u=s3://lake/one", "--request-id", "night"];
+    let start = |flags: &[&str]| {
+        Running::start(cluster.command(&[&run[..], flags].concat()).envs(writer.server.environment()))
+    };
+    start(&[]).wait().succeeded();
+
+    // The first planning is denied `u`. The second has listed `t` when it is held.
+    let (has_arrived, release) = (Arc::new(AtomicBool::new(false)), Arc::new(Barrier::new(2)));
+    let (has_denied, shared) = (AtomicBool::new(false), (has_arrived.clone(), release.clone()));
+    writer.server.proxy.set(move |head| {
+        if head.contains("/lake/one/part-") {
+            if !has_denied.swap(true, SeqCst) {
+                return Fault::error("403 Forbidden", "AccessDenied");
+            } else if !shared.0.swap(true, SeqCst) {
+                shared.1.wait();
+            }
+        }
+        Fault::None
+    });
+    let retry = start(&["--output", &output, "--replace-partitions"]);
+    eventually("the second planning", || has_arrived.load(SeqCst).then_some(()));
+    signal(retry.pid(), Signal::STOP);
+    writer.write(&one_row("1", 100), &output, "").succeeded();
+    signal(retry.pid(), Signal::CONT);
+    release.wait();
+    let outcome = retry.wait();
+    assert_eq!(writer.totals(&output), ["1,110"]);
+    outcome.ended_with(1, "could erase");
+}
+
+#[test]
 fn a_bit_that_flips_in_an_exported_page_is_noticed() {
     let writer = Writer::new();
     let output = writer.server.path("out");

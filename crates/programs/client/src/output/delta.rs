@@ -34,7 +34,7 @@ const DIGEST_MASK: u64 = (1 << DIGEST_BITS) - 1;
 #[derive(Clone)]
 pub(super) struct DeltaTable {
     path: PathBuf,
-    writer: DeltaWriter,
+    pub writer: DeltaWriter,
     transaction_id: String,
     owner: Owner,
     /// The version with which the owner had already committed when the table was checked.

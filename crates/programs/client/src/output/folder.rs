@@ -44,7 +44,7 @@ pub(super) struct LocalFolder {
     /// What the folder held when it was checked.
     receipts: Receipts,
     /// Its state when it was checked, if its partitions may be replaced.
-    checked: Option<Box<FolderState>>,
+    pub checked: Option<Box<FolderState>>,
     /// Whether the result is computed from the folder, and replaces partitions of it.
     pub replaces_own_input: bool,
 }

@@ -143,6 +143,18 @@ impl OutputLocation {
         }
     }
 
+    /// Counts changes from the moment of an earlier check of the same place, `path`.
+    pub fn backdate_to(&mut self, earlier: Self, path: &Path) -> Result<()> {
+        match (&mut self.storage, earlier.storage) {
+            (Storage::Files(FileOutput::Folder(folder)), Storage::Files(FileOutput::Folder(earlier))) => {
+                folder.checked = earlier.checked
+            }
+            (Storage::Delta(table), Storage::Delta(earlier)) => table.writer = earlier.writer,
+            _ => return Err(changed_meanwhile(path).into()),
+        }
+        Ok(())
+    }
+
     /// Like [`Self::expect_unchanged_partitions`], for the result of a job that was planned before this output, at `path`,
     /// was checked. If the job has read the output, this fails unless that still has the same files.
     pub async fn protect_input_of(&mut self, result: &TableSnapshot, path: &Path) -> Result<()> {

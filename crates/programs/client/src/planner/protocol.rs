@@ -15,6 +15,7 @@ use tidewater_types::{ByteCount, Failure, InputFile, IoLimits, Member, OutputDes
 
 use super::ParameterMessage;
 use crate::InputFingerprint;
+use crate::provenance::PathInput;
 
 #[derive(Serialize, Deserialize)]
 pub enum ToChild {
@@ -84,6 +85,8 @@ pub struct BoundStatement {
     pub fingerprints: Vec<InputFingerprint>,
     /// A digest of what the explicit lists among the tables declare, or zero if there are none.
     pub declarations: u32,
+    /// One for each table that is given by a path.
+    pub path_inputs: Vec<PathInput>,
     pub jobs: usize,
     pub ends_with_job: bool,
     /// The size of the CSV files that the jobs read.

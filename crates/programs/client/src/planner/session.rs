@@ -29,7 +29,7 @@ use crate::InputFingerprint;
 use crate::environment::job_text;
 use crate::fingerprint::{digest_files, fingerprint_outside};
 use crate::open_upload::MAX_REPLICAS;
-use crate::provenance::{PathInput, with_inputs};
+use crate::provenance::PathInput;
 use crate::snapshot;
 
 /// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
@@ -143,6 +143,7 @@ impl PlannerSession {
                 .tables
                 .iter()
                 .fold(0, |all, it| all.rotate_left(1) ^ it.table.declaration_digest),
+            path_inputs: self.path_inputs.clone(),
             jobs: phases.iter().map(|phase| phase.jobs.len()).sum(),
             ends_with_job: phases.last().is_some_and(|phase| phase.local.is_none()),
             csv_size: total_size(read_by_jobs.filter(|table| table.format == InputFormat::Csv)),
@@ -222,13 +223,10 @@ impl PlannerSession {
             let position = self.inputs.results.len();
             if let Some(job) = phase.jobs.get(position) {
                 let is_final = phase.is_final(position);
-                let mut planned = self
+                let planned = self
                     .planned
                     .remove(&position)
                     .map_or_else(|| self.plan_job(phase, position, request), Ok)?;
-                if is_final {
-                    planned.plan.result_schema = with_inputs(planned.plan.result_schema, &self.path_inputs);
-                }
                 // The parent numbers the results of all phases together.
                 let renumber =
                     |table| table + if table < self.inputs.tables.len() { 0 } else { self.earlier_results };
