@@ -13,4 +13,4 @@ folder to the new one. The query has not read such a file, so the outcome is tha
 **Test.** `a_file_that_is_added_during_the_swaps_of_a_rewrite_is_kept` in `crates/programs/cli/tests/storage/publishing.rs`.
 
 **Cost.** Three more listings of each partition. Such a file is missing between the swap and its move, and is still lost if the client is killed in between.
-A file that is overwritten under its old name in that moment is not noticed. Only a table format, such as Delta, can rule those out.
+A file that is overwritten under its old name in that moment is not noticed. Those two are [bug 245](bug-late-writer-of-a-plain-folder.md).
