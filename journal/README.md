@@ -410,6 +410,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 243 | [Rewriting a partition from itself deleted a file that was added during the swaps](bug-file-added-during-the-swaps.md) |
 | 291 | [`job wait` erased commits to a table that its job had read](bug-job-wait-erased-commits.md) |
 | 294 | [A reused request id missed a change of the types in a list of files](bug-reused-id-with-other-declared-types.md) |
+| 238 | [A reused request id missed a change of a lake table's columns](bug-reused-id-after-a-schema-change.md) |
 | 295 | [A script that ended in `SET TIME ZONE` ignored `--output` and `--save`](bug-script-that-ends-in-set.md) |
 | 296 | [`EXPLAIN (ANALYZE)` ran nothing](bug-explain-options-in-parentheses.md) |
 | 292 | [Rewriting a Delta table from itself erased a new table in its place](bug-delta-rewrite-of-a-replaced-table.md) |

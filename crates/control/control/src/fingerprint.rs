@@ -35,6 +35,7 @@ pub struct InputDetails {
     /// The version of the table that the request saves to, if it also reads it.
     pub destination: Option<CatalogVersion>,
     /// The other inputs together. Tables that are empty make this absent only if all of them are.
+    /// Its digests also cover the columns that are read from lake tables.
     pub others: InputFingerprint,
     /// The number of the other cluster tables plus that of their files, which every insert raises. Inserts into the
     /// destination are left out. The job may have made them, and its retry saves nothing whoever did.
@@ -138,7 +139,7 @@ impl InputFingerprint {
             // out change which are listed. Neither alone makes this another request.
             (Self::Files { listed, read }, Self::Files { listed: listed_now, read: read_now }) => {
                 (listed != listed_now && read != read_now)
-                    .then_some("read other files: some have been added, changed or removed since")
+                    .then_some("read other files: some have been added, changed or removed since, or a lake table's columns have")
             }
             // A job may replace the table that it reads.
             (Self::Table(version), Self::Table(current)) => (current != version && Some(current) != result)

@@ -3,16 +3,17 @@
 //! A fingerprint covers what the job computes and saves. It leaves out how the client delivers the result
 //! (`--output`, `--format`), because each attempt delivers the job's result itself.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::ErrorKind;
 use std::path::{self, Path, PathBuf};
 
+use arrow::datatypes::FieldRef;
 use tidewater_control::protocol::{CatalogVersion, InputDetails, InputFingerprint, RequestFingerprint};
 use tidewater_datasource::TableSpec;
 use tidewater_planner::PlanOverrides;
 use tidewater_s3::S3Url;
 use tidewater_types::format::encode_oldest;
-use tidewater_types::{InputFile, TableState};
+use tidewater_types::{InputFile, ReadOptions, TableState};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::JobOptions;
@@ -106,6 +107,27 @@ pub(crate) fn fingerprint_statement(
 pub(crate) fn with_declarations(fingerprint: RequestFingerprint, digest: u32) -> RequestFingerprint {
     let add = |it: InputDetails| InputDetails { other_files: it.other_files.wrapping_add(digest), ..it };
     RequestFingerprint { details: fingerprint.details.map(add), ..fingerprint }
+}
+
+/// Adds the digest of lake tables' columns to the details, where release 0.2.0 does not look.
+pub(crate) fn with_lake_columns(mut fingerprint: RequestFingerprint, digest: u64) -> RequestFingerprint {
+    if let Some(InputDetails { others: InputFingerprint::Files { listed, read }, .. }) =
+        &mut fingerprint.details
+    {
+        *listed ^= digest;
+        *read ^= digest;
+    }
+    fingerprint
+}
+
+/// Hashes each column's name and type, and how it is found in the files.
+pub(crate) fn digest_columns<'a>(columns: impl Iterator<Item = &'a FieldRef>, options: &ReadOptions) -> u64 {
+    let mappings: HashMap<_, _> = options.column_mapping.iter().map(|it| (&it.name, it)).collect();
+    let describe = |column: &'a FieldRef| {
+        let identity = mappings.get(column.name()).map(|it| (it.field_id, &it.physical_names));
+        (column.name(), (column.data_type().to_string(), identity))
+    };
+    xxh3_64(&encode_oldest(&BTreeMap::from_iter(columns.map(describe))))
 }
 
 /// Combines the fingerprints of a statement's tables. One that is absent or unreadable decides for all.

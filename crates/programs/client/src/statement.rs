@@ -30,6 +30,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::fingerprint::{
     FoundInput, fingerprint, fingerprint_statement, is_known_empty, resolved, with_declarations,
+    with_lake_columns,
 };
 use crate::options::JobOptions;
 use crate::planner::{
@@ -382,7 +383,9 @@ impl CheckedQuery {
         let destination = self.destination(options).table;
         let text = self.environment.request_text(&self.sql);
         let fingerprint = fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options);
-        with_declarations(fingerprint, self.bound.as_ref().map_or(0, |bound| bound.declarations))
+        self.bound.as_ref().map_or(fingerprint, |bound| {
+            with_lake_columns(with_declarations(fingerprint, bound.declarations), bound.lake_columns)
+        })
     }
 
     /// Plans every job for workers that need not exist, and says what runs where.

@@ -203,6 +203,44 @@ fn a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_ou
 }
 
 #[test]
+fn a_lake_table_whose_columns_have_changed_is_another_request_if_it_reads_them() {
+    let cluster = Cluster::start(1);
+    let [input, delta] = ["t.csv", "delta"].map(|name| cluster.path(name));
+    fs::write(&input, "a,b\n1,2\n").unwrap();
+    let [csv, table] = [&input, &delta].map(|path| format!("t={path}"));
+    let copy = ["run", "SELECT a, b FROM t", "--table", &csv, "--output", &delta, "--output-format=delta"];
+    cluster.run(&copy).succeeded();
+    let commit = |version: u32| format!("{delta}/_delta_log/{version:020}.json");
+    let first = fs::read_to_string(commit(0)).unwrap();
+    let metadata = first.lines().find(|line| line.contains("\"metaData\"")).unwrap();
+    // Each column has a name, and the name that it has in the files.
+    let alter = |version, columns: &[(&str, &str)]| {
+        let field = |&(name, physical): &(&str, &str)| {
+            let mapping = serde_json::json!({
+                "delta.columnMapping.id": physical.as_bytes()[0],
+                "delta.columnMapping.physicalName": physical,
+            });
+            serde_json::json!({"name": name, "type": "long", "nullable": true, "metadata": mapping})
+        };
+        let schema =
+            serde_json::json!({"type": "struct", "fields": Vec::from_iter(columns.iter().map(field))});
+        let mut action: serde_json::Value = serde_json::from_str(metadata).unwrap();
+        action["metaData"]["schemaString"] = schema.to_string().into();
+        action["metaData"]["configuration"] = serde_json::json!({"delta.columnMapping.mode": "name"});
+        let protocol = r#"{"protocol":{"minReaderVersion":2,"minWriterVersion":5}}"#;
+        fs::write(commit(version), format!("{protocol}\n{action}\n")).unwrap();
+    };
+    let run = |id| cluster.run(&["run", "SELECT sum(a) AS n FROM t", "--table", &table, "--request-id", id]);
+    alter(1, &[("a", "a"), ("b", "b")]);
+    let old = run("night").succeeded().stdout.clone();
+    alter(2, &[("a", "a"), ("renamed", "b"), ("added", "c")]);
+    run("night").ended_with(0, "accepted before");
+    alter(3, &[("a", "b"), ("b", "a")]);
+    assert_ne!(run("morning").succeeded().stdout, old);
+    run("night").ended_with(2, "the request id already belongs to");
+}
+
+#[test]
 fn a_list_that_declares_other_types_is_another_request() {
     let cluster = Cluster::start(1);
     let [input, list, output] = ["t.csv", "list.json", "out"].map(|name| cluster.path(name));

@@ -85,6 +85,8 @@ pub struct BoundStatement {
     pub fingerprints: Vec<InputFingerprint>,
     /// A digest of what the explicit lists among the tables declare, or zero if there are none.
     pub declarations: u32,
+    /// A digest of the columns of lake tables that the statement reads, or zero if it reads no such table.
+    pub lake_columns: u64,
     /// One for each table that is given by a path.
     pub path_inputs: Vec<PathInput>,
     pub jobs: usize,

@@ -27,7 +27,7 @@ use super::protocol::{
 };
 use crate::InputFingerprint;
 use crate::environment::job_text;
-use crate::fingerprint::{digest_files, fingerprint_outside};
+use crate::fingerprint::{digest_columns, digest_files, fingerprint_outside};
 use crate::open_upload::MAX_REPLICAS;
 use crate::provenance::PathInput;
 use crate::snapshot;
@@ -143,11 +143,26 @@ impl PlannerSession {
                 .tables
                 .iter()
                 .fold(0, |all, it| all.rotate_left(1) ^ it.table.declaration_digest),
+            lake_columns: self.digest_lake_columns(),
             path_inputs: self.path_inputs.clone(),
             jobs: phases.iter().map(|phase| phase.jobs.len()).sum(),
             ends_with_job: phases.last().is_some_and(|phase| phase.local.is_none()),
             csv_size: total_size(read_by_jobs.filter(|table| table.format == InputFormat::Csv)),
             local_scan_size: total_size(local_plans().flat_map(|local| &local.tables).map(table)),
+        })
+    }
+
+    /// All columns count for a table that the client scans itself.
+    fn digest_lake_columns(&self) -> u64 {
+        let phases = self.plan.phases();
+        let reads =
+            Vec::from_iter(phases.iter().flat_map(|it| &it.jobs).flat_map(|job| job.query.table_reads()));
+        let tables = self.inputs.tables.iter().map(|input| &input.table).enumerate();
+        tables.filter(|(_, table)| table.options.snapshot.is_some()).fold(0, |all, (position, table)| {
+            let is_local = phases.iter().flat_map(|it| &it.local).any(|it| it.tables.contains(&position));
+            let read = reads.iter().filter(|read| read.table == position).map(|read| &read.columns);
+            let columns = read.chain(is_local.then_some(&table.schema)).flat_map(|it| it.fields());
+            all.rotate_left(1) ^ digest_columns(columns, &table.options)
         })
     }
 
