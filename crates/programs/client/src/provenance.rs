@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{AllowedPaths, FileOpener, PathOpener, TableSpec};
-use tidewater_types::{Failure, InputFile};
+use tidewater_types::{Failure, FileLocation, InputFile};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::{digest_files, is_known_empty, resolved};
@@ -59,7 +59,7 @@ impl PathInput {
         }
         others.insert(root, true);
         Self {
-            files: digest_files(files),
+            files: digest_resolved(files),
             folders: others.keys().flat_map(|folder| folder.ancestors()).map(digest).collect(),
             trees: others.iter().filter(|(_, is_tree)| **is_tree).map(|(tree, _)| digest(tree)).collect(),
         }
@@ -73,6 +73,23 @@ impl PathInput {
         self.folders.contains(&digest(output))
             || visible.filter_map(Path::parent).any(|folder| self.trees.contains(&digest(folder)))
     }
+}
+
+/// Like [`digest_files`], but the same whatever links lead to the files' folders. This blocks.
+fn digest_resolved(files: &[InputFile]) -> u64 {
+    let mut last_folder = (String::new(), PathBuf::new());
+    files.iter().fold(0, |all, file| {
+        let mut file = file.clone();
+        if let FileLocation::Path { path, .. } = &mut file.location
+            && let Some((folder, name)) = path.rsplit_once('/')
+        {
+            if last_folder.0 != folder {
+                last_folder = (folder.into(), resolved(folder));
+            }
+            *path = last_folder.1.join(name).to_string_lossy().into();
+        }
+        xxh3_64([all, digest_files([&file])].map(u64::to_le_bytes).as_flattened())
+    })
 }
 
 fn insert_cut(folders: &mut BTreeMap<PathBuf, bool>, (folder, is_tree): (PathBuf, bool), depth: usize) {
@@ -113,7 +130,7 @@ pub(crate) fn check_unchanged(output: &str, inputs: &[PathInput]) -> Result<(), 
     }
     let opener: Arc<dyn FileOpener> = Arc::new(PathOpener);
     let files =
-        digest_files(&tidewater_lake::open_table(output, &AllowedPaths::unrestricted(), &opener)?.files);
+        digest_resolved(&tidewater_lake::open_table(output, &AllowedPaths::unrestricted(), &opener)?.files);
     if inputs.iter().all(|input| input.files == files) {
         return Ok(());
     }

@@ -139,6 +139,23 @@ fn job_wait_replaces_its_own_input_only_if_that_is_unchanged() {
 }
 
 #[test]
+fn job_wait_recognizes_its_input_behind_a_link() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let [output, link] = ["out", "link"].map(|name| cluster.path(name));
+    writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+    std::os::unix::fs::symlink(&output, &link).unwrap();
+    for (id, read, written) in [("read", &link, &output), ("written", &output, &link)] {
+        let outdated = format!("{id}-outdated");
+        merge_detached(&cluster, read, id, "1,100");
+        merge_detached(&cluster, read, &outdated, "1,1");
+        replace_days_later(&cluster, written, id).succeeded();
+        replace_days_later(&cluster, written, &outdated).ended_with(1, "could erase");
+    }
+    assert_eq!(writer.totals(&output), ["1,210"]);
+}
+
+#[test]
 fn job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed() {
     let writer = Writer::new();
     let cluster = Cluster::start(1);
