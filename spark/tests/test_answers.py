@@ -198,3 +198,23 @@ def test_what_tidewater_cannot_read_falls_back(spark, tmp_path):
     table = spark.read.schema("s string").parquet(str(tmp_path))
     with configured(spark, {"spark.tidewater.fallback": "true"}):
         check(spark, lambda: table.groupBy("s").count().select(functions.hex("s"), "count"))
+
+
+@pytest.mark.parametrize("page_checksums", ["true", "false"])
+def test_damage_that_spark_detects_is_not_aggregated(spark, tmp_path, page_checksums):
+    options = {"compression": "none", "parquet.page.write-checksum.enabled": page_checksums}
+    spark.range(0, 100_000, 1, 1).write.options(**options).parquet(str(tmp_path), "overwrite")
+    [file] = tmp_path.glob("*.parquet")
+    content = bytearray(file.read_bytes())
+    content[5000] ^= 1
+    file.write_bytes(content)
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        with pytest.raises(Exception, match="FAILED_READ_FILE"):
+            spark.read.parquet(str(tmp_path)).groupBy().sum("id").collect()
+        check(spark, lambda: spark.read.option("ignoreCorruptFiles", "true").parquet(str(tmp_path)).groupBy().sum("id"))
+
+
+def test_sparks_own_files_need_no_fallback_even_if_one_is_empty(spark, tmp_path):
+    spark.range(0, 10, 1, 2).where("id >= 5").write.parquet(str(tmp_path), "overwrite")
+    assert sorted(pq.read_metadata(file).num_rows for file in tmp_path.glob("*.parquet")) == [0, 5]
+    check(spark, lambda: spark.read.parquet(str(tmp_path)).groupBy().sum("id"))

@@ -44,13 +44,16 @@ private object FileTypes {
   private def conflictIn(file: URI, hadoop: Configuration, columns: Seq[StructField]): Option[String] =
     try {
       val options = HadoopReadOptions.builder(hadoop).withMetadataFilter(SKIP_ROW_GROUPS).build()
-      val reader = ParquetFileReader.open(HadoopInputFile.fromPath(new Path(file), hadoop), options)
+      val input = HadoopInputFile.fromPath(new Path(file), hadoop)
+      val reader = ParquetFileReader.open(input, options)
       val footer = Using.resource(reader)(_.getFileMetaData)
       val conflict = columns.find { column =>
         val fields = footer.getSchema.getFields.asScala.filter(_.getName.equalsIgnoreCase(column.name))
         fields.size > 1 || !fields.forall(isReadAlike(_, column.dataType, footer))
       }
-      conflict.map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
+      conflict
+        .map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
+        .orElse(Option.when(Checksums.areOnlyHadoops(input))(s"$file has a .crc file, and no checksums of its pages"))
     } catch {
       // Spark's own scan decides whether to skip such a file or to fail.
       case NonFatal(error) => Some(s"the footer of $file could not be read: $error")
