@@ -218,3 +218,11 @@ def test_sparks_own_files_need_no_fallback_even_if_one_is_empty(spark, tmp_path)
     spark.range(0, 10, 1, 2).where("id >= 5").write.parquet(str(tmp_path), "overwrite")
     assert sorted(pq.read_metadata(file).num_rows for file in tmp_path.glob("*.parquet")) == [0, 5]
     check(spark, lambda: spark.read.parquet(str(tmp_path)).groupBy().sum("id"))
+
+
+def test_the_fallback_does_not_pad_a_comparison_that_was_a_like(spark):
+    spark.sql("CREATE TABLE padded (c CHAR(4)) USING parquet")
+    spark.sql("INSERT INTO padded VALUES ('a')")
+    unreachable = {"spark.tidewater.cluster": "127.0.0.1:1", "spark.tidewater.timeout": "1s"}
+    with configured(spark, unreachable | {"spark.tidewater.fallback": "true", "spark.sql.readSideCharPadding": "false"}):
+        check(spark, "SELECT count(*) FROM padded WHERE c LIKE 'a'")

@@ -43,7 +43,7 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
       case failure: TidewaterException if Settings(session).mayFallBack =>
         logWarning(s"Falling back to Spark for an aggregation. ${failure.getMessage}")
         post(Seq(Fallbacks -> 1L))
-        toRdd(job.original)
+        toRdd(job.original, isAnalyzed = true)
     }
 
   private def run(listing: Try[FileList]): RDD[InternalRow] =
@@ -56,16 +56,22 @@ final case class TidewaterAggregateExec(output: Seq[Attribute], @transient job: 
         val (result, report) = new JobRunner(session, job.sql, files, folder).run()
         post(ReportedMetrics.map(metric => metric.key -> metric.read(report)))
         val rows = report.at("/output/rows").asLong
-        toRdd(job.finish(ResultReader.plan(session, folder, result, job.resultColumns, rows)))
+        toRdd(job.finish(ResultReader.plan(session, folder, result, job.resultColumns, rows)), isAnalyzed = false)
       }
     } catch {
       case error @ (_: IOException | _: Unsupported) =>
         throw new TidewaterException(s"Tidewater could not be started: ${error.getMessage}", error)
     }
 
-  /** The plan is part of a query that has chosen its tables' versions, so it is neither refreshed nor sought in the cache. */
-  private def toRdd(plan: LogicalPlan): RDD[InternalRow] = {
+  /**
+   * The plan is part of a query that has chosen its tables' versions, so it is neither refreshed nor sought in the cache.
+   *
+   * To analyze an optimized plan again can change its meaning, as by padding a comparison that was a LIKE.
+   */
+  private def toRdd(plan: LogicalPlan, isAnalyzed: Boolean): RDD[InternalRow] = {
     val execution = new QueryExecution(session, plan, refreshPhaseEnabled = false) {
+      override def analyzed: LogicalPlan = if (isAnalyzed) logical else super.analyzed
+
       override def withCachedData: LogicalPlan = normalized
     }
     PushDownAggregates.suspended(execution.executedPlan)
