@@ -226,3 +226,12 @@ def test_the_fallback_does_not_pad_a_comparison_that_was_a_like(spark):
     unreachable = {"spark.tidewater.cluster": "127.0.0.1:1", "spark.tidewater.timeout": "1s"}
     with configured(spark, unreachable | {"spark.tidewater.fallback": "true", "spark.sql.readSideCharPadding": "false"}):
         check(spark, "SELECT count(*) FROM padded WHERE c LIKE 'a'")
+
+
+def test_the_buckets_that_spark_skips_are_not_read(spark, tmp_path):
+    spark.range(0, 100, 1, 1).selectExpr("id", "id % 5 AS n").write.bucketBy(4, "id").saveAsTable("by_id", path=str(tmp_path))
+    spark.sql(f"CREATE TABLE by_n (id BIGINT, n BIGINT) USING parquet CLUSTERED BY (n) INTO 4 BUCKETS LOCATION '{tmp_path}'")
+    for enabled in ["true", "false"]:
+        with configured(spark, {"spark.sql.sources.bucketing.enabled": enabled}):
+            check(spark, "SELECT sum(n) FROM by_id WHERE id IN (1, 2)")
+            check(spark, "SELECT sum(id) FROM by_n WHERE n = 1")

@@ -6,6 +6,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, FileSourceMetadataAttribute}
 import org.apache.spark.sql.catalyst.util.ResolveDefaultColumns
 import org.apache.spark.sql.execution.FileSourceScanExec
+import org.apache.spark.sql.execution.datasources.BucketingUtils
 import org.apache.spark.sql.execution.datasources.parquet.{ParquetFileFormat, ParquetOptions}
 import org.apache.spark.sql.types.{DateType, Decimal, DecimalType, StructField, TimestampNTZType, TimestampType}
 
@@ -39,7 +40,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     Buckets.requireSameStore(listing.flatMap(_.files).map(_.getPath), relation.sparkSession.sparkContext.getConf, hadoop)
     val files = listing.flatMap { partition =>
       val values = partitioned.keys.toSeq.map(partitionValue(partition.values, _))
-      partition.files.map { file =>
+      partition.files.filter(file => isInWantedBucket(file.getPath.getName)).map { file =>
         Unsupported.when(file.metadata.keys.exists(_.startsWith("row_index_filter")), ParquetScan.HasDeletions)
         DataFile(file.getPath, file.getLen, values)
       }
@@ -54,6 +55,10 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     val files = list.files.map(_.path.toUri)
     if (stored.isEmpty) None else FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq)
   }
+
+  /** Spark skips the buckets that a filter rules out, even if their files have rows that pass it. */
+  private def isInWantedBucket(fileName: String): Boolean =
+    !scan.conf.bucketingEnabled || scan.optionalBucketSet.forall(set => BucketingUtils.getBucketId(fileName).forall(set.get))
 
   private def partitionValue(values: InternalRow, index: Int): String = {
     val dataType = relation.partitionSchema(index).dataType
