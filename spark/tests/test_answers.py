@@ -235,3 +235,8 @@ def test_the_buckets_that_spark_skips_are_not_read(spark, tmp_path):
         with configured(spark, {"spark.sql.sources.bucketing.enabled": enabled}):
             check(spark, "SELECT sum(n) FROM by_id WHERE id IN (1, 2)")
             check(spark, "SELECT sum(id) FROM by_n WHERE n = 1")
+
+
+@pytest.mark.parametrize("key", ["array(-0.0D)", "named_struct('x', array(-0.0F))"])
+def test_a_constant_key_with_a_nested_float_stays_in_spark(spark, key):
+    check(spark, f"SELECT k, count(*) FROM (SELECT {key} AS k, n FROM t) GROUP BY ROLLUP(k, n)", declined="is not supported")

@@ -2,7 +2,7 @@ package tidewater.spark.plan
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Expand, Filter, LogicalPlan}
-import org.apache.spark.sql.types.{IntegerType, LongType, StringType}
+import org.apache.spark.sql.types._
 
 import tidewater.spark.Unsupported
 
@@ -73,9 +73,15 @@ final class GroupByClause private (keys: Seq[Seq[Expression]], input: Expression
 
   private def sqlOf(key: Seq[Expression]) = input.sql(key.find(!isConstant(_)).get)
 
-  /** A constant float is grouped by in Tidewater, which makes -0 into 0 as Spark does. */
-  private def isConstant(value: Expression) =
-    isNull(value) || value.isInstanceOf[Literal] && !ExpressionTranslator.isFloat(value.dataType)
+  /** A constant float is grouped by in Tidewater, which makes -0 into 0 as Spark does. A nested one is left to Spark. */
+  private def isConstant(value: Expression) = isNull(value) || value.isInstanceOf[Literal] && !hasFloat(value.dataType)
+
+  private def hasFloat(dataType: DataType): Boolean = dataType match {
+    case ArrayType(element, _) => hasFloat(element)
+    case MapType(key, value, _) => hasFloat(key) || hasFloat(value)
+    case StructType(fields) => fields.exists(field => hasFloat(field.dataType))
+    case _ => ExpressionTranslator.isFloat(dataType)
+  }
 
   private def isNull(value: Expression) = value match {
     case Literal(null, _) => true
