@@ -469,3 +469,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
 | 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |
 | 333 | [The plug-in kept -0 in a constant key that was an array](bug-spark-nested-constant-keys.md) |
+| 334 | [The plug-in aggregated a page whose header was damaged](bug-spark-page-headers.md) |

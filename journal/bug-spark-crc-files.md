@@ -7,8 +7,8 @@ skipped the file with `ignoreCorruptFiles`. The plug-in gave a wrong sum.
 
 **Cause.** Spark verifies the `.crc` file that Hadoop writes beside a local file. Tidewater verifies only the checksums of pages.
 
-**Fix.** The check of the footers makes the aggregation fall back if a file has a `.crc` file and its first page has no checksum. The headers of
-pages remain unchecked, since only Spark's reading the whole file would check them.
+**Fix.** The check of the footers makes the aggregation fall back if a file has a `.crc` file and its first page has no checksum. [Bug 334](bug-spark-page-headers.md)
+extends this to every page that is read, to the pages' headers and to Iceberg.
 
 **Test.** `test_damage_that_spark_detects_is_not_aggregated` in `spark/tests/test_answers.py`.
 

@@ -7,6 +7,7 @@ import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import pyarrow.parquet as pq
 from pyspark.sql import functions
 
 HANG_TIMEOUT_S = 180
@@ -75,6 +76,15 @@ def check(spark, query, declined=None):
     else:
         assert "Tidewater" not in plan and "NotPushedDown" in plan and declined in plan, plan
     assert rows_of(make()) == without_plugin(spark, lambda: rows_of(make()))
+
+
+def damage_page_header(file):
+    """Makes the last page of a column of plain numbers claim the encoding BYTE_STREAM_SPLIT, in which its bytes are valid too."""
+    assert pq.read_metadata(file).num_columns == 1
+    # In Thrift, these are the encodings of the values, the definition levels and the repetition levels.
+    before, found, after = file.read_bytes().rpartition(bytes.fromhex("15 00 15 06 15 08"))
+    assert found
+    file.write_bytes(before + bytes.fromhex("15 12 15 06 15 08") + after)
 
 
 def eventually(what, condition):

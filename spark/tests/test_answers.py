@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from pyspark.sql import functions
 
-from harness import check, configured, plan_of, rows_of, without_plugin
+from harness import check, configured, damage_page_header, plan_of, rows_of, without_plugin
 from random_queries import TEMPLATES, Generator, write_table
 
 
@@ -212,6 +212,14 @@ def test_damage_that_spark_detects_is_not_aggregated(spark, tmp_path, page_check
         with pytest.raises(Exception, match="FAILED_READ_FILE"):
             spark.read.parquet(str(tmp_path)).groupBy().sum("id").collect()
         check(spark, lambda: spark.read.option("ignoreCorruptFiles", "true").parquet(str(tmp_path)).groupBy().sum("id"))
+
+
+def test_a_damaged_page_header_that_spark_detects_is_not_aggregated(spark, tmp_path):
+    spark.range(0, 50_000, 1, 1).selectExpr("nullif(id, 0) AS id").write.parquet(str(tmp_path), "overwrite")
+    [file] = tmp_path.glob("*.parquet")
+    damage_page_header(file)
+    with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="FAILED_READ_FILE"):
+        print(spark.read.parquet(str(tmp_path)).groupBy().max("id").collect())
 
 
 def test_sparks_own_files_need_no_fallback_even_if_one_is_empty(spark, tmp_path):

@@ -1,9 +1,11 @@
 """Tests Delta and Iceberg tables on a worker that the plug-in starts. Both formats exist only for Spark 4.1."""
 
+from pathlib import Path
+
 import pyspark
 import pytest
 
-from harness import check, configured, plan_of
+from harness import check, configured, damage_page_header, plan_of
 
 pytestmark = pytest.mark.skipif(not pyspark.__version__.startswith("4.1"), reason="needs Spark 4.1")
 
@@ -158,3 +160,14 @@ def test_the_fallback_reads_the_iceberg_snapshot_that_was_planned(spark):
         assert "TidewaterAggregate" in plan_of(total)
         spark.sql("INSERT INTO ice.growing VALUES (1000)")
         assert total.collect()[0][0] == 45
+
+
+@pytest.mark.parametrize("table, kind", [("damaged", "delta"), ("ice.db.damaged", "iceberg")])
+def test_a_damaged_page_header_that_spark_detects_is_not_aggregated(spark, table, kind):
+    spark.sql(f"CREATE TABLE {table} USING {kind} AS SELECT nullif(id, 0) AS id FROM range(0, 50000, 1, 1)")
+    query = f"SELECT count(DISTINCT id % 1000) FROM {table}"
+    check(spark, query)
+    file = spark.sql(f"SELECT input_file_name() FROM {table}").first()[0]
+    damage_page_header(Path(file.removeprefix("file:")))
+    with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="ChecksumException"):
+        print(spark.sql(query).collect())

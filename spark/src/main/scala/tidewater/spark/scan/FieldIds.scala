@@ -5,6 +5,7 @@ import scala.util.Using
 import scala.util.control.NonFatal
 
 import org.apache.iceberg.{SerializableTable, Table}
+import org.apache.iceberg.hadoop.HadoopInputFile
 import org.apache.iceberg.io.FileIO
 import org.apache.parquet.ParquetReadOptions
 import org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS
@@ -42,11 +43,16 @@ private object FieldIds {
         val named = fields.filter(_.getName.equalsIgnoreCase(name))
         named == fields.filter(_.getId.intValue == id) && (named.nonEmpty || !file.partitionIds(id))
       }
-      if (fields.exists(_.getId == null)) Some(s"${file.location} has columns without ids")
-      else ids.collectFirst { case (name, id) if !isReadAlike(name, id) => s"in ${file.location}, $name is not the field $id" }
+      val conflict =
+        if (fields.exists(_.getId == null)) Some(s"${file.location} has columns without ids")
+        else ids.collectFirst { case (name, id) if !isReadAlike(name, id) => s"in ${file.location}, $name is not the field $id" }
+      conflict.orElse(io.newInputFile(file.location, file.size) match {
+        case input: HadoopInputFile => Checksums.findConflict(input.getPath, input.getConf, ids.keys)
+        case _ => None
+      })
     } catch {
       // Spark's own scan decides whether to fail.
-      case NonFatal(error) => Some(s"the footer of ${file.location} could not be read: $error")
+      case NonFatal(error) => Some(s"the metadata of ${file.location} could not be read: $error")
     }
 
   private def open(file: IcebergFile, io: FileIO): InputFile = new InputFile {

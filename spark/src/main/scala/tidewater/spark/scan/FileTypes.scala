@@ -44,8 +44,7 @@ private object FileTypes {
   private def conflictIn(file: URI, hadoop: Configuration, columns: Seq[StructField]): Option[String] =
     try {
       val options = HadoopReadOptions.builder(hadoop).withMetadataFilter(SKIP_ROW_GROUPS).build()
-      val input = HadoopInputFile.fromPath(new Path(file), hadoop)
-      val reader = ParquetFileReader.open(input, options)
+      val reader = ParquetFileReader.open(HadoopInputFile.fromPath(new Path(file), hadoop), options)
       val footer = Using.resource(reader)(_.getFileMetaData)
       val conflict = columns.find { column =>
         val fields = footer.getSchema.getFields.asScala.filter(_.getName.equalsIgnoreCase(column.name))
@@ -53,10 +52,10 @@ private object FileTypes {
       }
       conflict
         .map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
-        .orElse(Option.when(Checksums.areOnlyHadoops(input))(s"$file has a .crc file, and no checksums of its pages"))
+        .orElse(Checksums.findConflict(new Path(file), hadoop, columns.map(_.name)))
     } catch {
       // Spark's own scan decides whether to skip such a file or to fail.
-      case NonFatal(error) => Some(s"the footer of $file could not be read: $error")
+      case NonFatal(error) => Some(s"the metadata of $file could not be read: $error")
     }
 
   private def isReadAlike(field: Type, wanted: DataType, footer: FileMetaData): Boolean = {
