@@ -518,3 +518,8 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 277 | [Python returned a drawn table as the result of a script whose rows were written](bug-python-script-with-an-output.md) |
 | 278 | [Python raised other exceptions than its own if the command could not be started](bug-python-errors-before-the-start.md) |
 | 276 | [Summer time ends for good with the year 2099](bug-summer-time-after-2099.md) |
+| 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
+| 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
+| 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |
+| 333 | [The plug-in kept -0 in a constant key that was an array](bug-spark-nested-constant-keys.md) |
+| 334 | [The plug-in aggregated a page whose header was damaged](bug-spark-page-headers.md) |
