@@ -573,3 +573,52 @@ def an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column():
     check("SELECT p, sum(n) FROM t GROUP BY p", "db/t", [(1, 1), (None, 2)])
     check("SELECT sum(n) FROM t WHERE p IS NULL", "db/t", [(2,)])
     check("SELECT sum(n) FROM t WHERE p = 1", "db/t", [(1,)])
+
+
+def long_strings_are_found_whatever_the_log_says_of_a_conversion():
+    first = Path(f"t/_delta_log/{0:020}.json")
+    os.mkdir("t")
+    pq.write_table(LONG_WORDS, "t/part-00000-a.parquet", row_group_size=2)
+    deltalake.convert_to_deltalake("t")
+    conversion = first.read_text()
+    # The first is what deltalake 0.22 writes.
+    for operation in ["CREATE TABLE", "CLONE"]:
+        first.write_text(conversion.replace('"CONVERT"', f'"{operation}"'))
+        check_long_words("t")
+    deltalake.DeltaTable("t").create_checkpoint()
+    first.unlink()
+    check_long_words("t")
+
+    # Strings still prune the files of a table that was not converted, and those that are younger than their table.
+    def pruned():
+        return run(f"{COUNT} WHERE word > 'x'", "plain")[1]["pruned"]["files"]
+
+    for word in ["a", "z"]:
+        deltalake.write_deltalake("plain", pa.table({"word": [word]}), mode="append")
+    assert pruned() == 1
+    first = Path(f"plain/_delta_log/{0:020}.json")
+    created = deltalake.DeltaTable("plain").metadata().created_time
+    first.write_text(first.read_text().replace(f'"createdTime":{created}', f'"createdTime":{created - 2 * 86_400_000}'))
+    deltalake.DeltaTable("plain").create_checkpoint()
+    first.unlink()
+    assert pruned() == 1
+
+
+def long_strings_are_not_pruned_from_a_file_of_another_iceberg_table():
+    path = os.path.abspath(f"00000-1-{uuid.uuid4()}-0-00001.parquet")
+    pq.write_table(LONG_WORDS, path, row_group_size=2)
+    create("t", LONG_WORDS.schema).add_files([path])
+    check_long_words("db/t")
+
+
+def an_imported_iceberg_file_keeps_the_values_that_its_bounds_omit():
+    for name, values, rows_per_group in [("nan", [1.0, float("nan")], 2), ("word", ["a", "z" * 5000], 1), ("bytes", [b"a", b"z" * 5000], 1)]:
+        rows = pa.table({"p": values})
+        pq.write_table(rows, f"{name}.parquet", row_group_size=rows_per_group)
+        create(name, rows.schema, "p").add_files([os.path.abspath(f"{name}.parquet")])
+        check("SELECT count(*) FROM t GROUP BY p", f"db/{name}", [(1,), (1,)])
+    check(f"{COUNT} WHERE p > 'x'", "db/word", [(1,)])
+    rows = pa.table({"p": ["a", "a"]})
+    pq.write_table(rows, "plain.parquet", row_group_size=1)
+    create("plain", rows.schema, "p").add_files([os.path.abspath("plain.parquet")])
+    assert run(f"{COUNT} WHERE p > 'x'", "db/plain")[1]["pruned"]["files"] == 1

@@ -50,10 +50,12 @@ private object FileTypes {
         val fields = footer.getSchema.getFields.asScala.filter(_.getName.equalsIgnoreCase(column.name))
         fields.size > 1 || !fields.forall(isReadAlike(_, column.dataType, footer))
       }
-      conflict.map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
+      conflict
+        .map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
+        .orElse(Checksums.findConflict(new Path(file), hadoop, columns.map(_.name)))
     } catch {
       // Spark's own scan decides whether to skip such a file or to fail.
-      case NonFatal(error) => Some(s"the footer of $file could not be read: $error")
+      case NonFatal(error) => Some(s"the metadata of $file could not be read: $error")
     }
 
   private def isReadAlike(field: Type, wanted: DataType, footer: FileMetaData): Boolean = {
