@@ -1,15 +1,25 @@
-# Summer time ends for good with the year 2099
+# Summer time ended for good with the year 2099
 
-Bug 276, which is open. 0.2.0 has it too.
+Bug 276. 0.2.0 has it too.
 
-**How it shows.** In Oslo, `TIMESTAMP '2100-07-01 12:00:00'` is 11:00 UTC, where Java and Python have 10:00. A value that is read and printed in
-one zone keeps its text, but it is another instant to the reader of an export or of a result in Arrow. The Spark plug-in is not affected,
+**How it showed.** In Oslo, `TIMESTAMP '2100-07-01 12:00:00'` was 11:00 UTC, where Java and Python have 10:00. A value that was read and printed in
+one zone kept its text, but it was another instant to the reader of an export or of a result in Arrow. The Spark plug-in was not affected,
 because it leaves every zone but UTC to Spark.
 
-**Cause.** The tables of `chrono-tz` list each change of the clocks up to 2099, and keep the last offset from then on.
+The zones' rules were also those of early 2025. So Vancouver, which has kept its summer time since 2026, was an hour off in winter.
 
-**Why it is open.** No fix has been tried. Arrow's and DataFusion's kernels, such as `date_part` and `to_char`, use those tables directly. A
-correction in Tidewater's own casts alone would make `hour(TIMESTAMP '2100-07-01 12:00:00')` 11, which today is right. Refusing such times would
-refuse `9999-12-31`, a common mark for "no end". A fix needs a `chrono-tz` that applies a zone's last rule to later years.
+**Cause.** Arrow took its zones from `chrono-tz`, whose tables list each change of the clocks up to 2099, from release 2025b of the zone database.
 
-**Test.** `summer_time_goes_on_after_2099` in `tools/reproductions/sql.py` is expected to fail.
+**Fix.** Arrow's feature `jiff` gives all of its kernels, and so DataFusion's, a zone's last rule up to the year 9999, from release 2026f. Two gaps remain in the libraries:
+
+- DataFusion's `date_trunc` of an array has a table of its own, which ends with 2199. Its code for one value is right.
+- After 9999 Arrow keeps the last offset. Casts, intervals, printing and exports look up the same day of an earlier cycle of 400 years.
+  A kernel is given the offset that is found in that way, in place of the zone's name.
+
+`zones.rs` computes a batch row by row if it has a time in one of these gaps. `9999-12-31` is in neither.
+
+**Test.** The cases about summer time in `dates.slt`, whose values are those of Python's `zoneinfo`, and `summer_time_goes_on_after_2099` in `tools/reproductions/sql.py`.
+
+**Cost.** The binary has a second copy of the zones, because DataFusion and Delta's kernel still link `chrono-tz`. Arrow calls the feature experimental.
+Where the two releases of the database differ, a worker of 0.2.0 or a JVM with older rules gives other local times: from 2026 on
+in western Canada, Morocco and a few other places, and for some earlier dates.

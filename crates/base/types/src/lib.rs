@@ -27,6 +27,7 @@ mod run_set;
 mod table;
 mod task;
 mod units;
+pub mod zone_rules;
 
 pub use coverage::{Coverage, CoverageOverlap};
 pub use error::{Failure, FailureKind, TaskError, ensure_valid};

@@ -10,6 +10,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use tidewater_types::zone_rules::cycles_past_the_end;
 
 const SECONDS_PER_DAY: i64 = 86_400;
 /// The Gregorian calendar repeats exactly after this many years, which have this many days.
@@ -54,15 +55,22 @@ impl<'a> ValueFormatter<'a> {
         let written = match data_type {
             DataType::Time32(_) | DataType::Time64(_) if days != 0 => write_time(count, per_day, out),
             DataType::Duration(_) if is_far => write_duration(count, per_day, out),
-            _ if is_far => out.write_str(&self.far_date(count, per_day)?),
+            DataType::Timestamp(_, Some(_))
+                if let cycles @ 1.. = cycles_past_the_end(count / (per_day / SECONDS_PER_DAY)) =>
+            {
+                out.write_str(&self.far_date(count, per_day, cycles)?)
+            }
+            _ if is_far => {
+                let cycles = count / per_day / CYCLE_DAYS - count.signum() * (MAX_CYCLES - 1);
+                out.write_str(&self.far_date(count, per_day, cycles)?)
+            }
             _ => return self.arrow.value(row).write(out),
         };
         written.map_err(|_| ArrowError::CastError("the text of a value could not be written".into()))
     }
 
     /// Formats the same day of a nearer cycle of the calendar, and then corrects the year.
-    fn far_date(&self, count: i64, per_day: i64) -> Result<String, ArrowError> {
-        let cycles = count / per_day / CYCLE_DAYS - count.signum() * (MAX_CYCLES - 1);
+    fn far_date(&self, count: i64, per_day: i64, cycles: i64) -> Result<String, ArrowError> {
         let nearer = Int64Array::from(vec![count - cycles * CYCLE_DAYS * per_day]);
         let nearer = cast(&nearer, self.array.data_type())?;
         let text = ArrayFormatter::try_new(&nearer, self.options)?.value(0).try_to_string()?;
@@ -127,6 +135,11 @@ mod tests {
     fn the_ends_of_every_type_are_values() {
         assert_eq!(text(i64::MAX, "Timestamp(µs)"), "+294247-01-10T04:00:54.775807");
         assert_eq!(text(i64::MIN, "Timestamp(µs, \"+00:00\")"), "-290308-12-21T19:59:05.224192Z");
+        assert_eq!(
+            text(i64::MAX, "Timestamp(s, \"Australia/Sydney\")"),
+            "+292277026596-12-05T02:30:07+11:00"
+        );
+        assert_eq!(text(i64::MAX, "Timestamp(ms, \"Europe/Oslo\")"), "+292278994-08-17T09:12:55.807+02:00");
         assert_eq!(text(i64::MAX, "Timestamp(ms)"), "+292278994-08-17T07:12:55.807");
         assert_eq!(text(i64::MAX, "Timestamp(s)"), "+292277026596-12-04T15:30:07");
         assert_eq!(text(i64::MIN, "Timestamp(s)"), "-292277022657-01-27T08:29:52");

@@ -6,6 +6,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
 use chrono::{DateTime, Offset, TimeDelta, TimeZone};
+use tidewater_types::zone_rules::with_known_offset;
 
 /// A key in a column's metadata. Without it, local times are in UTC.
 const TIME_ZONE: &str = "tidewater.time_zone";
@@ -30,7 +31,7 @@ pub(crate) fn convert(times: &ArrayRef, field: &Field) -> Result<ArrayRef, Arrow
         TimeUnit::Nanosecond => 1_000_000_000,
     };
     let shift = |ticks: i64| {
-        let time = DateTime::from_timestamp(ticks.div_euclid(per_second), 0)?.naive_utc();
+        let time = DateTime::from_timestamp(with_known_offset(ticks.div_euclid(per_second)), 0)?.naive_utc();
         let seconds = if wanted_zone.is_some() {
             // As in Java, a time that the clocks repeat or skip has the offset from before they changed.
             let at = |local| zone.offset_from_local_datetime(&local).earliest();
@@ -46,4 +47,15 @@ pub(crate) fn convert(times: &ArrayRef, field: &Field) -> Result<ArrayRef, Arrow
         .as_primitive::<Int64Type>()
         .try_unary::<_, Int64Type, _>(|it| shift(it).ok_or_else(out_of_range))?;
     cast(&shifted, &DataType::Timestamp(*unit, wanted_zone.clone()))
+}
+
+#[test]
+fn summer_time_goes_on_for_ever() {
+    let field = Field::new("at", DataType::Timestamp(TimeUnit::Second, None), true);
+    // The first of July in the years 2100 and 12100.
+    let seconds = [4_118_119_200, 4_118_119_200 + 25 * 146_097 * 86_400];
+    let instants = arrow::array::TimestampSecondArray::from(seconds.to_vec()).with_timezone("UTC");
+    let local = convert(&(std::sync::Arc::new(instants) as ArrayRef), &with_time_zone(field, "Europe/Oslo"));
+    let local = cast(&local.unwrap(), &DataType::Int64).unwrap();
+    assert_eq!(local.as_primitive::<Int64Type>().values()[..], seconds.map(|it| it + 7200));
 }

@@ -163,34 +163,35 @@ impl BudgetedExpr {
             Some(regex)
                 if regex.pattern_and_flags(&children).any(|operand| as_literal(operand).is_none()) =>
             {
-                regex.evaluate_by_pattern(rows, operands, |rows, operands| self.apply(rows, operands))
+                regex.evaluate_by_pattern(rows, operands, |rows, operands| {
+                    apply_to_values(&self.operation, rows, operands)
+                })
             }
-            _ => self.apply(rows, operands),
+            _ => apply_to_values(&self.operation, rows, operands),
         }
     }
+}
 
-    /// Applies the operation to operands that have been evaluated.
-    fn apply(&self, rows: usize, operands: Vec<ColumnarValue>) -> Result<ColumnarValue> {
-        let (mut fields, mut columns) = (Vec::new(), Vec::new());
-        let placeholder = |operand: ColumnarValue| -> PhysicalExprRef {
-            match operand {
-                ColumnarValue::Scalar(constant) => Arc::new(Literal::new(constant)),
-                ColumnarValue::Array(array) => {
-                    fields.push(Field::new("", array.data_type().clone(), true));
-                    columns.push(array);
-                    Arc::new(Column::new("", columns.len() - 1))
-                }
+/// Applies an operation to operands that have been evaluated.
+pub(crate) fn apply_to_values(
+    operation: &PhysicalExprRef,
+    rows: usize,
+    operands: Vec<ColumnarValue>,
+) -> Result<ColumnarValue> {
+    let (mut fields, mut columns) = (Vec::new(), Vec::new());
+    let placeholder = |operand: ColumnarValue| -> PhysicalExprRef {
+        match operand {
+            ColumnarValue::Scalar(constant) => Arc::new(Literal::new(constant)),
+            ColumnarValue::Array(array) => {
+                fields.push(Field::new("", array.data_type().clone(), true));
+                columns.push(array);
+                Arc::new(Column::new("", columns.len() - 1))
             }
-        };
-        let operation =
-            self.operation.clone().with_new_children(operands.into_iter().map(placeholder).collect())?;
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        operation.evaluate(&RecordBatch::try_new_with_options(
-            Arc::new(Schema::new(fields)),
-            columns,
-            &options,
-        )?)
-    }
+        }
+    };
+    let operation = operation.clone().with_new_children(operands.into_iter().map(placeholder).collect())?;
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    operation.evaluate(&RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options)?)
 }
 
 fn max_result_bytes(name: &str, rows: usize, operands: &[ColumnarValue]) -> Result<usize> {

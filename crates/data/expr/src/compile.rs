@@ -20,7 +20,7 @@ use crate::like::Like;
 use crate::regex::RegexOperation;
 use crate::scalar::{Operation, ScalarExpr, as_literal};
 use crate::short_circuit::ShortCircuit;
-use crate::{branchless_case, casts, functions, guards, instants};
+use crate::{branchless_case, casts, functions, guards, instants, zones};
 
 /// Every function call holds the options, which take over a kilobyte, so all calls share one copy.
 static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
@@ -90,7 +90,10 @@ fn budgeted(
             *branch = BudgetedExpr::counted(branch.clone());
         }
     }
-    let applied = apply(operation, &operands, input)?;
+    let mut applied = apply(operation, &operands, input)?;
+    if let Some(function) = zones::corrected(operation, &applied, &operands, input)? {
+        applied = call(function, &operands, input)?;
+    }
     Ok(match operation {
         Operation::Call(name) if operands.iter().any(gives_strings) => BudgetedExpr::bounded(applied, name),
         Operation::Binary(symbol) if gives_strings(&applied) || RegexOperation::of(symbol).is_some() => {

@@ -11,9 +11,11 @@ use arrow::datatypes::{
     DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
 };
 use arrow::error::ArrowError;
-use chrono::{DateTime, MappedLocalTime, Months, Offset, TimeDelta, TimeZone};
+use chrono::{DateTime, MappedLocalTime, Months, TimeDelta};
 use datafusion_common::Result;
 use datafusion_expr::{ColumnarValue, Operator, ScalarUDF, Volatility, create_udf};
+
+use crate::zones;
 
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
@@ -53,23 +55,24 @@ pub fn function(left: &DataType, operator: Operator, right: &DataType) -> Option
 
 fn add(ticks: i64, ticks_per_second: i64, zone: Tz, interval: IntervalMonthDayNano) -> Option<i64> {
     let start = DateTime::from_timestamp(ticks.div_euclid(ticks_per_second), 0)?.naive_utc();
-    let start_offset = zone.offset_from_utc_datetime(&start).fix();
+    let start_offset = zones::offset_at_instant(zone, start.and_utc().timestamp())?;
     let local = start.checked_add_offset(start_offset)?;
     let months = Months::new(interval.months.unsigned_abs());
     let local =
         if interval.months < 0 { local.checked_sub_months(months) } else { local.checked_add_months(months) };
     let local = local?.checked_add_signed(TimeDelta::days(interval.days.into()))?;
-    let offset = match zone.offset_from_local_datetime(&local) {
+    let offset = match zones::offsets_at_local(zone, local.and_utc().timestamp())? {
         MappedLocalTime::Single(offset) => offset,
         // A time that is repeated keeps the offset of the start if it can.
-        MappedLocalTime::Ambiguous(_, later) if later.fix() == start_offset => later,
+        MappedLocalTime::Ambiguous(_, later) if later == start_offset => later,
         MappedLocalTime::Ambiguous(earlier, _) => earlier,
         // A time that is skipped is read by the clocks as they were before, and so moves forwards.
-        MappedLocalTime::None => {
-            zone.offset_from_utc_datetime(&local.checked_sub_signed(TimeDelta::days(1))?)
-        }
+        MappedLocalTime::None => zones::offset_at_instant(
+            zone,
+            local.checked_sub_signed(TimeDelta::days(1))?.and_utc().timestamp(),
+        )?,
     };
-    let seconds = (local.checked_sub_offset(offset.fix())? - start).num_seconds();
+    let seconds = (local.checked_sub_offset(offset)? - start).num_seconds();
     let rest = interval.nanoseconds / (NANOSECONDS_PER_SECOND / ticks_per_second);
     ticks.checked_add(seconds.checked_mul(ticks_per_second)?)?.checked_add(rest)
 }

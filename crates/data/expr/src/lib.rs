@@ -38,6 +38,7 @@ mod string_conditions;
 mod top_k;
 pub mod types;
 mod validate;
+mod zones;
 
 pub use evaluate::{
     EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator, is_failure_to_compute,

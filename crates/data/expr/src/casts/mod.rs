@@ -6,6 +6,8 @@
 mod numbers;
 mod times;
 
+pub(crate) use times::ticks_per_second;
+
 use std::fmt::Write;
 use std::sync::Arc;
 

@@ -8,10 +8,11 @@ use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit};
-use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono::{DateTime, Datelike, NaiveDate};
 use datafusion_common::Result;
 
 use super::{format, numbers, parse, reinterpret};
+use crate::zones;
 
 const SECONDS_PER_DAY: i64 = 86_400;
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
@@ -32,7 +33,7 @@ fn scale_of(time: &DataType) -> u32 {
     }
 }
 
-fn ticks_per_second(time: &DataType) -> i64 {
+pub fn ticks_per_second(time: &DataType) -> i64 {
     10i64.pow(scale_of(time))
 }
 
@@ -56,19 +57,14 @@ fn local_ticks(times: &ArrayRef) -> Result<Int64Array> {
     let Some(zone) = zone_of(times.data_type())? else { return ticks(times) };
     let per_second = ticks_per_second(times.data_type());
     Ok(ticks(times)?.unary_opt(|instant| {
-        let utc = DateTime::from_timestamp(instant.div_euclid(per_second), 0)?.naive_utc();
-        instant
-            .checked_add(i64::from(zone.offset_from_utc_datetime(&utc).fix().local_minus_utc()) * per_second)
+        let offset = zones::offset_at_instant(zone, instant.div_euclid(per_second))?;
+        instant.checked_add(i64::from(offset.local_minus_utc()) * per_second)
     }))
 }
 
-/// Returns a zone's offset from UTC at a local time. As in Java, a time that the clocks repeat or skip has the
-/// offset from before they changed.
+/// Returns a zone's offset from UTC at a local time, in seconds.
 fn offset_at_local(zone: Tz, local_seconds: i64) -> Option<i64> {
-    let at = |local: NaiveDateTime| zone.offset_from_local_datetime(&local).earliest();
-    let local = DateTime::from_timestamp(local_seconds, 0)?.naive_utc();
-    let offset = at(local).or_else(|| at(local.checked_sub_signed(TimeDelta::days(1))?))?;
-    Some(offset.fix().local_minus_utc().into())
+    Some(zones::offset_at_local(zone, local_seconds)?.local_minus_utc().into())
 }
 
 /// Converts between dates and timestamps of any unit. It rounds toward the past.
