@@ -26,7 +26,7 @@ pub(crate) fn guard(operation: &Operation, position: usize, operand: &DataType) 
     match operation {
         Operation::Call(name) => match (name.as_str(), position, operand) {
             ("lpad" | "rpad", 1, DataType::Int64) | ("substr", 2, DataType::Int64) => Some(at_least_zero),
-            ("to_date", 0, _) if has_zone(operand) => Some(check_zoned_range),
+            ("to_char" | "to_date", 0, _) if has_zone(operand) => Some(check_zoned_range),
             ("timezone", _, DataType::Timestamp(..)) => Some(check_zoned_range),
             _ => None,
         },

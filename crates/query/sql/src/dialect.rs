@@ -366,6 +366,11 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
                 .binary(Operator::IsNotDistinctFrom, TypedExpr::constant(true)?);
         }
         ("to_hex", _) => return TypedExpr::call("upper", vec![with_datafusion_coercion(function, args)?]),
+        // DataFusion would convert an instant to nanoseconds, which end in 2262.
+        ("to_char", [DataType::Timestamp(_, Some(_)), DataType::Utf8]) => {
+            args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
+            return TypedExpr::call(name, args);
+        }
         ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
         ("to_date", [_, _, ..]) => translate_patterns(kernels::PARSE_DATE_PATTERN, &mut args)?,
         (_, [_, _, ..]) if name.starts_with("to_time") || name == "to_unixtime" => {
