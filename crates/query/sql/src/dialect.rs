@@ -201,12 +201,62 @@ fn with_datafusion_coercion(function: &ScalarUDF, args: Vec<TypedExpr>) -> Resul
 
 /// Whether the timestamp without a zone that DataFusion's function returns is in UTC, rather than in local time.
 fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
-    let reads_offset =
-        |pattern: String| ["%z", "%:z", "%#z", "%+", "%s"].iter().any(|field| pattern.contains(field));
     (name == "from_unixtime" || name.starts_with("to_timestamp"))
         && (args[0].storage.is_numeric()
             || matches!(args[0].storage, DataType::Timestamp(_, Some(_)))
-            || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
+            || args[1..].iter().any(reads_offset))
+}
+
+/// Whether a pattern, which has been translated to strftime's, has a field with one of these letters.
+fn has_field(pattern: &TypedExpr, letters: &str) -> bool {
+    let pattern = pattern.text().unwrap_or_default().replace("%%", "");
+    let mut fields =
+        pattern.split('%').skip(1).map(|field| field.trim_start_matches([':', '#', '-', '_', '0']));
+    fields.any(|field| field.starts_with(|letter| letters.contains(letter)))
+}
+
+fn reads_offset(pattern: &TypedExpr) -> bool {
+    has_field(pattern, "zZ+s")
+}
+
+fn reads_time_of_day(pattern: &TypedExpr) -> bool {
+    has_field(pattern, "HkIlRTXrc+s")
+}
+
+/// Leaves patterns that either all read an offset or all read a local time, where the session's zone makes that matter.
+///
+/// DataFusion looks a zone's name up in outdated tables, and ignores it if the clocks skip or repeat the time. So the
+/// name is replaced by its offset first.
+fn settle_offsets(args: &mut [TypedExpr]) -> Result<()> {
+    if args[1..].iter().any(|pattern| reads_offset(pattern) && !reads_time_of_day(pattern)) {
+        return plan_err!(
+            "a pattern with a zone or an offset needs a time of day: parse '00:00 ' || s with 'HH:mm' in front"
+        );
+    }
+    let before_name = |pattern: &TypedExpr| Some(pattern.text()?.trim_end().strip_suffix(" %Z")?.to_owned());
+    match args {
+        [text, pattern]
+            if text.storage.is_string()
+                && let Some(start) = before_name(pattern) =>
+        {
+            *pattern = TypedExpr::constant(format!("{start} %:z"))?;
+            *text = TypedExpr::call(
+                kernels::OFFSET_FOR_NAME.name(),
+                vec![text.clone(), TypedExpr::constant(start)?],
+            )?;
+        }
+        [_, _, _, ..] if args[1..].iter().any(|pattern| before_name(pattern).is_some()) => {
+            return plan_err!("a pattern with %Z must be the only one: choose between patterns with CASE");
+        }
+        _ => {}
+    }
+    if !time_zone::is_utc() && args[1..].iter().any(|pattern| reads_offset(pattern) != reads_offset(&args[1]))
+    {
+        return plan_err!(
+            "outside UTC, all patterns or none must have an offset: choose between them with CASE"
+        );
+    }
+    Ok(())
 }
 
 /// Local times are out of order around a change of the clocks. So this takes the bins of the day after and of the day
@@ -357,9 +407,7 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
             args.push(count.cast(&DataType::Int32)?);
         }
         ("to_unixtime", [_, ..]) if !time_zone::is_utc() => {
-            let parse =
-                tidewater_expr::functions::named("to_timestamp", &Default::default()).expect("it is listed");
-            return call(&parse, args)?.cast(&DataType::Int64);
+            return call(&to_timestamp(), args)?.cast(&DataType::Int64);
         }
         ("isnan", _) => {
             return with_datafusion_coercion(function, args)?
@@ -372,9 +420,21 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
             return TypedExpr::call(name, args);
         }
         ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
-        ("to_date", [_, _, ..]) => translate_patterns(kernels::PARSE_DATE_PATTERN, &mut args)?,
-        (_, [_, _, ..]) if name.starts_with("to_time") || name == "to_unixtime" => {
-            translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?
+        ("to_date", [_, _, ..]) => {
+            translate_patterns(kernels::PARSE_DATE_PATTERN, &mut args)?;
+            let reads_instant = |pattern| reads_offset(pattern) && reads_time_of_day(pattern);
+            if args[0].storage.is_string() && args[1..].iter().any(reads_instant) {
+                settle_offsets(&mut args)?;
+                // DataFusion would give the date in UTC.
+                if !time_zone::is_utc() {
+                    return with_datafusion_coercion(&to_timestamp(), args)?.cast(&DataType::Date32);
+                }
+            }
+        }
+        ("to_time", [_, _, ..]) => translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?,
+        (_, [_, _, ..]) if name.starts_with("to_timestamp") || name == "to_unixtime" => {
+            translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?;
+            settle_offsets(&mut args)?;
         }
         (_, [_, _, ..]) if name.starts_with("regexp_") => {
             args[1] = rewrite_text(kernels::REGEX_PATTERN, args[1].clone())?;
@@ -389,6 +449,10 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
         _ => {}
     }
     with_datafusion_coercion(function, args)
+}
+
+fn to_timestamp() -> Arc<ScalarUDF> {
+    tidewater_expr::functions::named("to_timestamp", &Default::default()).expect("it is listed")
 }
 
 /// Refuses the calls that mean different things in Spark and in DuckDB, since either answer would silently be

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::try_binary;
 use arrow::datatypes::{
@@ -10,10 +10,12 @@ use arrow::datatypes::{
     TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
+use chrono::format::{Parsed, StrftimeItems, parse};
 use chrono::{DateTime, Datelike, NaiveDateTime};
-use datafusion_common::{Result, exec_err};
+use datafusion_common::{Result, exec_datafusion_err, exec_err};
 
 use super::convert;
+use crate::zones;
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 /// 1970 began on a Thursday, and weeks begin on Mondays.
@@ -29,6 +31,32 @@ pub fn same_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
         );
     }
     Ok(operands[0].clone())
+}
+
+/// Takes a text that ends in the name of a zone, and the pattern of what is before it. Replaces the name by its offset.
+pub fn offset_for_name(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let texts = convert(&operands[0], &DataType::Utf8)?;
+    let patterns = convert(&operands[1], &DataType::Utf8)?;
+    let replace = |text: &str, pattern: &str| {
+        let (time, name) = text.trim_end().rsplit_once(' ')?;
+        let zone = name.parse().ok()?;
+        let mut parsed = Parsed::new();
+        parse(&mut parsed, time, StrftimeItems::new(pattern)).ok()?;
+        if let Ok(offset) = parsed.to_fixed_offset() {
+            return Some(format!("{time} {offset}"));
+        }
+        let local = parsed.to_naive_datetime_with_offset(0).ok()?;
+        Some(format!("{time} {}", zones::offset_at_local(zone, local.and_utc().timestamp())?))
+    };
+    let rows = texts.as_string::<i32>().iter().zip(patterns.as_string::<i32>()).map(|(text, pattern)| {
+        let Some((text, pattern)) = text.zip(pattern) else { return Ok(None) };
+        replace(text, pattern).map(Some).ok_or_else(|| {
+            exec_datafusion_err!(
+                "'{text:.100}' is not a time like '{pattern:.100}' and the name of a time zone"
+            )
+        })
+    });
+    Ok(Arc::new(rows.collect::<Result<StringArray>>()?))
 }
 
 #[derive(Clone, Copy)]

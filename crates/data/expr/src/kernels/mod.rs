@@ -48,6 +48,8 @@ pub const IN_CALENDAR: Kernel =
     Kernel::of_arrays("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
 pub const SAME_INSTANT: Kernel =
     Kernel::of_arrays("same_instant", 2, |operands| operands[0].clone(), dates::same_instant);
+pub const OFFSET_FOR_NAME: Kernel =
+    Kernel::of_arrays("offset_for_name", 2, |_| DataType::Utf8, dates::offset_for_name);
 pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
@@ -70,7 +72,7 @@ const WHOLE_UNITS_BETWEEN: Kernel =
 const BOUNDARIES_BETWEEN: Kernel =
     Kernel::of_arrays("boundaries_between", 3, |_| DataType::Int64, dates::boundaries_between);
 
-const PRIVATE: [Kernel; 23] = [
+const PRIVATE: [Kernel; 24] = [
     PAIR,
     REJECT_UUID,
     DECIMAL_ADD,
@@ -89,6 +91,7 @@ const PRIVATE: [Kernel; 23] = [
     INTERVAL_LENGTH,
     IN_CALENDAR,
     SAME_INSTANT,
+    OFFSET_FOR_NAME,
     FORMAT_PATTERN,
     PARSE_DATE_PATTERN,
     PARSE_TIME_PATTERN,
