@@ -16,4 +16,4 @@ Where DataFusion cannot apply a zone, it drops it. For `%Z` it also uses the tab
 **Test.** The cases about zones in patterns in `dates.slt`.
 
 **Cost.** These are refused: a timestamp's pattern with a zone or an offset but no time of day, `%Z` among several patterns, and outside UTC, patterns of which only some have
-an offset. `%Z` fails for a time before the zone had an offset of whole minutes. Outside UTC, `to_date` of a time with an offset ends in 2262, as `to_timestamp` does.
+an offset. `%Z` fails on a worker of 0.2.0, which lacks the kernel, and for a time before the zone had an offset of whole minutes. Outside UTC, `to_date` of a time with an offset ends in 2262, as `to_timestamp` does.
