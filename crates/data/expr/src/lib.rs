@@ -40,6 +40,7 @@ pub mod types;
 mod validate;
 mod zones;
 
+pub use casts::numbers::{decimal_to_float, float_to_decimal};
 pub use evaluate::{
     EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator, is_failure_to_compute,
 };

@@ -28,8 +28,12 @@ pub struct ParsedStatement {
 pub fn parse(sql: &str) -> Result<ParsedStatement> {
     let (explain, statement) = match parse_one(sql)? {
         ast::Statement::Explain {
-            describe_alias: ast::DescribeAlias::Explain, analyze, statement, ..
-        } => (if analyze { ExplainMode::Analyze } else { ExplainMode::Plan }, *statement),
+            describe_alias: ast::DescribeAlias::Explain,
+            analyze,
+            options,
+            statement,
+            ..
+        } => (explain_mode(analyze, options.as_deref())?, *statement),
         statement => (ExplainMode::No, statement),
     };
     let declared_timestamps = match &statement {
@@ -51,6 +55,17 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         summary: StatementSummary { explain, kind, tables: finder.tables, declared_timestamps },
         query,
     })
+}
+
+fn explain_mode(analyze: bool, options: Option<&[ast::UtilityOption]>) -> Result<ExplainMode> {
+    match options {
+        None if analyze => Ok(ExplainMode::Analyze),
+        None => Ok(ExplainMode::Plan),
+        Some([ast::UtilityOption { name, arg: None }]) if name.value.eq_ignore_ascii_case("analyze") => {
+            Ok(ExplainMode::Analyze)
+        }
+        Some(_) => not_impl_err!("these options of EXPLAIN; write EXPLAIN or EXPLAIN ANALYZE"),
+    }
 }
 
 fn declared_timestamp(column: &ast::ColumnDef) -> Option<DeclaredTimestamp> {
@@ -80,6 +95,7 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
         ParserError::RecursionLimitExceeded => plan_datafusion_err!("the query is nested too deeply"),
     })?;
     let _ = ast::visit_expressions_mut(&mut statements, |expr| {
+        restore_name(expr);
         precedence::regroup(expr);
         precedence::lift_not(expr);
         ControlFlow::<()>::Continue(())
@@ -93,6 +109,26 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
     match statements.len() {
         1 => Ok(statements.remove(0)),
         count => plan_err!("expected one statement, but found {count}"),
+    }
+}
+
+/// Returns the word that the parser has taken for a call without parentheses, such as `current_date`.
+pub fn bare_call(expr: &ast::Expr) -> Option<&ast::Ident> {
+    match expr {
+        ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::None, .. }) => {
+            name.0.first()?.as_ident()
+        }
+        _ => None,
+    }
+}
+
+/// Only the clock's functions exist. Other such words, like `user`, can only be names.
+fn restore_name(expr: &mut ast::Expr) {
+    let clock = ["current_date", "current_time", "current_timestamp"];
+    if let Some(word) = bare_call(expr)
+        && !clock.iter().any(|name| word.value.eq_ignore_ascii_case(name))
+    {
+        *expr = ast::Expr::Identifier(word.clone());
     }
 }
 

@@ -10,8 +10,8 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_client::{
-    CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputRequest, PendingPublication,
-    PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
+    CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputOptions, OutputRequest,
+    PendingPublication, PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, TableManifest};
 use tokio::time::timeout;
@@ -33,6 +33,8 @@ pub struct JobMonitor {
     id: JobId,
     delivery: DeliveryArgs,
     output: Option<OutputLocation>,
+    /// The request, once the output has been found to hold no other under its id.
+    request: Option<OutputRequest>,
     /// The latest report.
     report: JobReport,
     /// Whether the job saves a table that is not yet confirmed to survive the loss of a machine.
@@ -48,11 +50,19 @@ pub struct JobMonitor {
 impl JobMonitor {
     /// Checks, before anything runs, that the result and the report can be written.
     pub async fn new(id: JobId, delivery: DeliveryArgs) -> Result<Self> {
+        let mut monitor = Self::without_output(id, delivery)?;
+        monitor.check_output().await.map_err(|error| monitor.record_failure(error))?;
+        Ok(monitor)
+    }
+
+    /// Like [`Self::new`], but the caller must call [`Self::check_output`].
+    pub fn without_output(id: JobId, delivery: DeliveryArgs) -> Result<Self> {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
-        let mut monitor = Self {
+        let monitor = Self {
             id,
             delivery,
             output: None,
+            request: None,
             report,
             has_unconfirmed_save: false,
             pending_save: None,
@@ -61,13 +71,19 @@ impl JobMonitor {
         };
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
-        if let Some(options) = monitor.delivery.output_options() {
-            match OutputLocation::check(options, format!("job {id}"), PUBLICATION.clone()).await {
-                Ok(output) => monitor.output = Some(output),
-                Err(error) => return Err(monitor.record_failure(error.into())),
-            }
-        }
         Ok(monitor)
+    }
+
+    pub async fn check_output(&mut self) -> Result<()> {
+        if let Some((options, owner)) = self.output_with_owner() {
+            self.output = Some(OutputLocation::check(options, owner, PUBLICATION.clone()).await?);
+        }
+        Ok(())
+    }
+
+    /// The output, if there is one, and the name under which the job writes there.
+    pub fn output_with_owner(&self) -> Option<(OutputOptions, String)> {
+        Some((self.delivery.output_options()?, format!("job {}", self.id)))
     }
 
     /// Follows another job in the place of one that has failed.
@@ -102,7 +118,19 @@ impl JobMonitor {
 
     /// See [`OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
-        Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?)
+        self.request = None;
+        self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(request))?;
+        self.request = Some(request);
+        Ok(())
+    }
+
+    pub fn request(&self) -> Option<OutputRequest> {
+        self.request
+    }
+
+    /// Whether the output was complete under the job's id when it was checked.
+    pub fn was_written_before(&self) -> bool {
+        self.output.as_ref().is_some_and(OutputLocation::is_complete)
     }
 
     /// Returns whether the query reads the output, and an earlier attempt at its request has written there. The cluster
@@ -119,6 +147,17 @@ impl JobMonitor {
             .fingerprint_without(&given.path, options)
             .await?
             .is_some_and(|it| output.bind_to_own_reader(it)))
+    }
+
+    /// If the query replaces partitions of an output that it reads, keeps it from erasing what others write meanwhile.
+    pub async fn protect_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> Result<()> {
+        if let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options())
+            && given.replace_partitions
+            && query.fingerprint_without(&given.path, options).await?.is_some()
+        {
+            output.expect_unchanged_partitions();
+        }
+        Ok(())
     }
 
     /// Binds the output to a job that the cluster has accepted before. `retry` is the request that it has just recognized.
@@ -309,7 +348,7 @@ impl JobMonitor {
 
     /// Tells the user if the export will be skipped, since they may have deleted some of it and want it back.
     fn note_earlier_write(&self) {
-        if self.output.as_ref().is_some_and(OutputLocation::is_complete) {
+        if self.was_written_before() {
             PUBLICATION.record_published();
             note("The output records that this job has written it before, so nothing is written again.");
         }

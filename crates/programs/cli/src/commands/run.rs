@@ -5,13 +5,14 @@ use std::time::Instant;
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
     OutputRequest, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState, QueryEnvironment,
-    QueryStep, StatementKind, UTC, check_table_names, split_script,
+    QueryStep, RequestFingerprint, StatementKind, UTC, check_table_names, split_script,
 };
 use tidewater_types::{
     ByteCount, Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest,
 };
 
 use super::monitor::JobMonitor;
+use super::other_attempts::OtherAttempts;
 use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{DeliveryArgs, PlanOverrideArgs, RunArgs};
 use crate::error::{Error, PUBLICATION, Result, invalid_path};
@@ -36,8 +37,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         interrupts.raise_at_end_of_input();
     }
     let name = JobIdentity::new(args.request_id.as_deref());
-    // The options for the result apply to the last statement, but are checked before the first one runs.
-    let monitor = interrupts.guard(JobMonitor::new(name.id, std::mem::take(&mut args.delivery))).await?;
+    let monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery))?;
     let save = args.save.take();
     let time_zone = args.planning.time_zone.take();
     let mut last = QueryRun {
@@ -48,9 +48,17 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         time_zone,
         temporary: None,
         is_retry: false,
+        new_request: None,
         has_begun_rows: false,
     };
-    let outcome = last.run_script(&interrupts).await;
+    let outcome = match (last.run_script(&interrupts).await, &args.request_id) {
+        (Err(Error::Failed(failure)), _) if last.has_nothing_left_to_do() => {
+            note(format!("warning: {failure}"));
+            last.skip_published_request()
+        }
+        (Err(error), Some(id)) => Err(last.other_attempts(id).consider(error, &interrupts).await),
+        (outcome, _) => outcome,
+    };
     last.monitor.finish(outcome)?;
     if args.events {
         events::Event::Succeeded.emit();
@@ -69,12 +77,16 @@ struct QueryRun<'a> {
     temporary: Option<TemporaryCluster>,
     /// Whether the cluster had accepted this request before.
     is_retry: bool,
+    /// The request, if it has an id and the cluster had not accepted it.
+    new_request: Option<RequestFingerprint>,
     /// Whether rows that are computed in the client may have been delivered.
     has_begun_rows: bool,
 }
 
 impl QueryRun<'_> {
     async fn run_script(&mut self, interrupts: &Interrupts) -> Result<()> {
+        // The options for the result apply to the last statement, but are checked before the first one runs.
+        interrupts.guard(self.monitor.check_output()).await?;
         check_table_names(&self.args.tables)?;
         let sql = match &self.args.file {
             Some(path) => std::fs::read_to_string(path).map_err(invalid_path(path))?,
@@ -105,6 +117,7 @@ impl QueryRun<'_> {
                 time_zone: self.time_zone.take(),
                 temporary: None,
                 is_retry: false,
+                new_request: None,
                 has_begun_rows: false,
             };
             let outcome = run.run(statement.to_string(), interrupts).await;
@@ -126,6 +139,7 @@ impl QueryRun<'_> {
         // Invalid SQL is refused without a cluster, but a retry may come when its input has gone.
         let query = if self.name.repeatable && self.args.cluster.is_some() { query } else { Ok(query?) };
         if let Ok(StatementKind::SetTimeZone(zone)) = query.as_ref().map(CheckedQuery::kind) {
+            self.refuse_destination()?;
             self.time_zone = Some(zone.clone());
             self.monitor.succeed_locally(None);
             return Ok(());
@@ -134,11 +148,7 @@ impl QueryRun<'_> {
         let Some(cluster) = &self.args.cluster else {
             return self.run_without_cluster(query?, interrupts).await;
         };
-        let client = ClusterLocation::of(cluster)?.connect(
-            self.args.pin,
-            &self.args.keys,
-            self.args.leader_timeout,
-        )?;
+        let client = self.connect(cluster)?;
         let target = query.as_ref().ok().and_then(|query| query.kind().target()).map(String::from);
         let binding = async {
             let mut query = query?;
@@ -153,6 +163,15 @@ impl QueryRun<'_> {
             }
             Err(error) => Err(error),
         }
+    }
+
+    fn connect(&self, cluster: &str) -> Result<Client> {
+        ClusterLocation::of(cluster)?.connect(self.args.pin, &self.args.keys, self.args.leader_timeout)
+    }
+
+    fn other_attempts<'a>(&'a self, request_id: &'a str) -> OtherAttempts<'a> {
+        let cluster = self.args.cluster.as_ref().map(|cluster| (self.connect(cluster), request_id));
+        OtherAttempts { monitor: &self.monitor, cluster, new_request: self.new_request }
     }
 
     /// Starts a temporary cluster, unless the statement runs no job.
@@ -175,6 +194,7 @@ impl QueryRun<'_> {
         }
         if !query.has_jobs() && query.explain_mode() == ExplainMode::No {
             self.check_delivery(&query)?;
+            interrupts.guard(self.monitor.protect_own_input(&query, &options)).await?;
             if self.name.repeatable {
                 if interrupts.guard(self.monitor.has_written_own_input(&query, &options)).await? {
                     return self.skip_published_request();
@@ -261,6 +281,7 @@ impl QueryRun<'_> {
         }
         let is_analyzing = explain == ExplainMode::Analyze;
         self.check_delivery(query)?;
+        interrupts.guard(self.monitor.protect_own_input(query, &options)).await?;
         self.save = query.destination(&options).table;
         if self.name.repeatable {
             if interrupts.guard(self.monitor.has_written_own_input(query, &options)).await? {
@@ -272,7 +293,10 @@ impl QueryRun<'_> {
                 true => {
                     interrupts.guard(self.monitor.bind_to_accepted_job(client, Some(fingerprint))).await?
                 }
-                false => self.monitor.bind_to_request(OutputRequest::New(fingerprint))?,
+                false => {
+                    self.monitor.bind_to_request(OutputRequest::New(fingerprint))?;
+                    self.new_request = Some(fingerprint);
+                }
             }
         }
         while !self.is_retry {
@@ -313,6 +337,12 @@ impl QueryRun<'_> {
         self.monitor.set_time_zone(Some(self.time_zone.as_deref().unwrap_or(UTC)));
     }
 
+    /// Whether the command asks only for an output, and this very request had written that before it began.
+    fn has_nothing_left_to_do(&self) -> bool {
+        let asks_for_more = self.save.is_some() || self.monitor.format().is_some() || self.args.detach;
+        self.monitor.was_written_before() && self.monitor.request().is_some() && !asks_for_more
+    }
+
     fn skip_published_request(&mut self) -> Result<()> {
         PUBLICATION.record_published();
         self.monitor.expect_no_final_job();
@@ -327,15 +357,19 @@ impl QueryRun<'_> {
         }
     }
 
+    /// Call this for a statement that has no result.
+    fn refuse_destination(&self) -> Result<()> {
+        if self.save.is_some() || self.monitor.has_output() {
+            let message = "--save and --output are for queries, and this statement has no result";
+            return Err(Failure::invalid(message).into());
+        }
+        Ok(())
+    }
+
     fn check_delivery(&mut self, query: &CheckedQuery) -> Result<()> {
         self.monitor.check_schema(&*query.result_schema()?)?;
         if query.kind().target().is_some() {
-            if self.save.is_some() || self.monitor.has_output() {
-                return Err(Failure::invalid(
-                    "--save and --output are for queries, and this statement has no result",
-                )
-                .into());
-            }
+            self.refuse_destination()?;
             self.monitor.print_nothing();
         }
         // The cluster remembers request ids only for jobs, so it cannot recognize a retry of the client's own commit.

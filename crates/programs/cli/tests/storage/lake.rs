@@ -15,6 +15,11 @@ fn iceberg_tables_from_spark_give_the_answers_of_spark() {
     check_with_spark("check_iceberg");
 }
 
+#[test]
+fn the_bounds_of_an_imported_iceberg_file_prune_no_rows() {
+    check_with_spark("check_imported_bounds");
+}
+
 fn check_with_spark(function: &str) {
     let jars = in_repository("target/tools/lake-jars");
     assert!(jars.exists(), "the tests need Delta's and Iceberg's jars: run `cargo xtask setup`");
@@ -157,4 +162,34 @@ fn a_rest_catalog_serves_tables_that_began_in_format_version_1() {
 #[test]
 fn a_delta_partition_of_escaped_bytes_is_refused() {
     check_case("a_delta_partition_of_escaped_bytes_is_refused");
+}
+
+#[test]
+fn long_strings_are_not_pruned_from_an_iceberg_table() {
+    check_case("long_strings_are_not_pruned_from_an_iceberg_table");
+}
+
+#[test]
+fn long_strings_are_not_pruned_from_a_delta_table() {
+    check_case("long_strings_are_not_pruned_from_a_delta_table");
+}
+
+#[test]
+fn the_inexact_bounds_of_older_delta_writers_prune_no_rows() {
+    check_case("the_inexact_bounds_of_older_delta_writers_prune_no_rows");
+}
+
+#[test]
+fn a_delta_log_with_an_empty_commit_is_refused() {
+    check_case("a_delta_log_with_an_empty_commit_is_refused");
+}
+
+#[test]
+fn an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it() {
+    check_case("an_ambiguous_name_in_a_delta_table_fails_only_the_queries_that_use_it");
+}
+
+#[test]
+fn an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column() {
+    check_case("an_imported_iceberg_file_keeps_the_nulls_of_its_partition_column");
 }

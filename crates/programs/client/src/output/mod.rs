@@ -5,6 +5,7 @@
 //! For a Delta table, a commit follows (`delta`).
 
 mod access;
+mod change_time;
 mod checksums;
 mod delta;
 mod dispatch;
@@ -18,14 +19,14 @@ mod receipts;
 mod s3;
 mod tasks;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{PathOpener, is_utc};
-use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
+use tidewater_export::{check_partition_columns, is_float_to_decimal, with_offset_in_names, with_time_zone};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use self::delta::DeltaTable;
@@ -74,7 +75,8 @@ impl OutputLocation {
         let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
         let owner = Owner::new(owner);
         run_blocking(move || {
-            let files = FileOutput::check(&path, owner.clone(), replace_partitions);
+            let files =
+                FileOutput::check(&path, owner.clone(), replace_partitions.then_some(partition_by.len()));
             // A place that is free for a new folder is empty, so it cannot be a table.
             let may_be_table = replace_partitions
                 || files
@@ -97,7 +99,7 @@ impl OutputLocation {
 
     /// Like [`Self::check`], for a new folder. It refuses a Delta table, as it does any folder that is not empty.
     pub async fn check_new_folder(path: PathBuf, owner: String, record: PublicationRecord) -> Result<Self> {
-        let files = run_blocking(move || FileOutput::check(&path, Owner::new(owner), false)).await?;
+        let files = run_blocking(move || FileOutput::check(&path, Owner::new(owner), None)).await?;
         Ok(Self { storage: Storage::Files(files), partition_by: Vec::new(), time_zone: None, record })
     }
 
@@ -128,6 +130,16 @@ impl OutputLocation {
             Storage::Files(FileOutput::Folder(folder)) => folder.bind_to_own_reader(without_output),
             Storage::Files(FileOutput::S3(folder)) => folder.bind_to_own_reader(without_output),
             Storage::Delta(table) => table.bind_to_own_reader(without_output),
+        }
+    }
+
+    /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. The
+    /// write then fails if one of those partitions has changed, because the result may lack that change.
+    pub fn expect_unchanged_partitions(&mut self) {
+        match &mut self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => folder.replaces_own_input = true,
+            Storage::Files(FileOutput::S3(_)) => {}
+            Storage::Delta(table) => table.replaces_own_input = true,
         }
     }
 
@@ -163,7 +175,10 @@ impl OutputLocation {
         }
         let layout = self.layout(&result.schema)?;
         let task_layout = self.with_time_zones(&layout, &result.schema)?;
-        if task_layout.has_column_options() {
+        let mut columns = result.schema.fields().iter().zip(layout.schema.fields());
+        if task_layout.has_column_options()
+            || columns.any(|(from, to)| is_float_to_decimal(from.data_type(), to.data_type()))
+        {
             dispatcher.exclude_old_workers();
         }
         let record = self.record.clone();
@@ -174,10 +189,9 @@ impl OutputLocation {
             Storage::Delta(table) => {
                 let folder = table.new_data_folder();
                 let path = folder.clone();
-                let output = run_blocking(move || {
-                    FileOutput::check(&path, Owner::new("a Delta commit".into()), false)
-                })
-                .await?;
+                let output =
+                    run_blocking(move || FileOutput::check(&path, Owner::new("a Delta commit".into()), None))
+                        .await?;
                 // No reader sees the data folder before the commit, so writing it publishes nothing.
                 let written =
                     output.write(result, &task_layout, dispatcher, progress, PublicationRecord::default());
@@ -240,6 +254,14 @@ impl OutputLocation {
         }
         Ok(OutputLayout { schema: Schema::new_with_metadata(fields, schema.metadata().clone()), ..layout })
     }
+}
+
+fn changed_meanwhile(place: &Path) -> Failure {
+    Failure::invalid(format!(
+        "the query reads {}, and another writer has changed a partition that it would replace, so nothing was \
+         written. Run the statement again, with a new request id if it has one. Do not export this job with `job wait`",
+        place.display()
+    ))
 }
 
 impl TableSnapshot {

@@ -10,7 +10,8 @@ use datafusion_sql::sqlparser::ast::{self, Ident, Visit, VisitMut, Visitor, Visi
 use super::rewrite::{self, call_of};
 use super::scope::{Scope, is_same_name, quoted};
 use crate::context::{Context, is_aggregate_name};
-use crate::parse::{control_flow, count_nodes};
+use crate::deferred::Role;
+use crate::parse::{bare_call, control_flow, count_nodes};
 use crate::typed::MAX_NODES;
 
 pub trait BindSubquery {
@@ -20,7 +21,7 @@ pub trait BindSubquery {
 /// An entry of a select list.
 pub struct Item {
     pub name: String,
-    /// The bound expression. A constant has not been deferred yet.
+    /// The bound expression. A constant has not been deferred yet, unless its SELECT has grouping sets.
     pub expr: ast::Expr,
 }
 
@@ -36,6 +37,7 @@ pub struct ExprBinder<'a> {
     pub keys: Option<&'a [ast::Expr]>,
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
+    pub has_grouping_sets: bool,
 }
 
 impl<'a> ExprBinder<'a> {
@@ -45,7 +47,16 @@ impl<'a> ExprBinder<'a> {
         outer: &'a [&'a Scope],
         subqueries: &'a dyn BindSubquery,
     ) -> Self {
-        Self { context, scope, outer, subqueries, aliases: &[], keys: None, prefers_outer: false }
+        Self {
+            context,
+            scope,
+            outer,
+            subqueries,
+            aliases: &[],
+            keys: None,
+            prefers_outer: false,
+            has_grouping_sets: false,
+        }
     }
 
     /// Binds an expression, but leaves a constant as it is, so that it can still become part of a template.
@@ -63,6 +74,15 @@ impl<'a> ExprBinder<'a> {
     /// Makes a bound expression ready for DataFusion, which would take a bare number for a position.
     pub fn finish(&self, bound: ast::Expr) -> Result<ast::Expr> {
         if self.is_operand(&bound) { Ok(bound) } else { self.defer(bound) }
+    }
+
+    /// Like [`Self::finish`], but a constant is never taken for a key of GROUP BY.
+    pub fn finish_operand(&self, mut bound: ast::Expr) -> Result<ast::Expr> {
+        if self.is_operand(&bound) {
+            return Ok(bound);
+        }
+        let operands = self.take_operands(&mut bound);
+        Ok(call_of(&self.context.defer(bound, operands.len(), Role::Operand)?, operands))
     }
 
     pub fn value(&self, expr: &ast::Expr) -> Result<ast::Expr> {
@@ -102,13 +122,28 @@ impl<'a> ExprBinder<'a> {
         self.aliases.iter().enumerate().find(|(_, item)| is_same_name(&item.name, name))
     }
 
+    /// Keeps an operation that the user did not write from matching a key, which is NULL in some grouping sets.
+    fn enclose(&self, operand: ast::Expr) -> Result<ast::Expr> {
+        if !self.has_grouping_sets {
+            return Ok(operand);
+        }
+        let identity = self.context.defer(ast::Expr::Identifier(quoted("0")), 1, Role::Operand)?;
+        Ok(call_of(&identity, [operand]))
+    }
+
+    /// An ambiguous name counts too.
+    fn has_column(&self, name: &Ident) -> bool {
+        let parts = std::slice::from_ref(name);
+        !matches!(self.scope.find(parts), Ok(None)) || !matches!(self.outer_column(parts), Ok(None))
+    }
+
     fn outer_column(&self, parts: &[Ident]) -> Result<Option<&'a ast::Expr>> {
         let innermost = self.outer.iter().rev().find_map(|scope| scope.find(parts).transpose());
         Ok(innermost.transpose()?.map(|column| &column.expr))
     }
 
     fn deferred_call(&self, template: ast::Expr, operands: Vec<ast::Expr>) -> Result<ast::Expr> {
-        Ok(call_of(&self.context.defer(template, operands.len())?, operands))
+        Ok(call_of(&self.context.defer(template, operands.len(), Role::Plain)?, operands))
     }
 
     /// Replaces the outermost operands within an operation by placeholders, and returns them.
@@ -225,11 +260,19 @@ impl VisitorMut for BindingVisitor<'_> {
         if self.subquery_depth > 0 {
             return ControlFlow::Continue(());
         }
+        if let Some(name) = bare_call(expr)
+            && self.binder.has_column(name)
+        {
+            *expr = ast::Expr::Identifier(name.clone());
+        }
         if let ast::Expr::Function(call) = expr {
             control_flow(super::calls::check(call))?;
         }
         self.aggregate_depth += usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
-        control_flow(super::macros::expand(expr).and_then(|()| rewrite::before_binding(expr)))
+        let enclose = |operand| self.binder.enclose(operand);
+        control_flow(
+            super::macros::expand(expr, &enclose).and_then(|()| rewrite::before_binding(expr, &enclose)),
+        )
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
@@ -265,7 +308,7 @@ impl BindingVisitor<'_> {
             ast::Expr::Function(call) => self.finish_call(call)?,
             ast::Expr::InSubquery { expr: left, .. }
             | ast::Expr::AnyOp { left, .. }
-            | ast::Expr::AllOp { left, .. } => update(left, |left| binder.finish(left))?,
+            | ast::Expr::AllOp { left, .. } => update(left, |left| binder.finish_operand(left))?,
             _ => {}
         }
         Ok(node)
@@ -277,6 +320,8 @@ impl BindingVisitor<'_> {
             refuse_aggregates((call.args).clone(), "another aggregate")?;
             refuse_aggregates(call.filter.clone(), "FILTER")?;
         }
+        // The argument of GROUPING must be identified with its key.
+        let finish = if is_aggregate(call) { ExprBinder::finish } else { ExprBinder::finish_operand };
         let mut exprs = Vec::from_iter(call.filter.as_deref_mut());
         exprs.extend(call.within_group.iter_mut().map(|key| &mut key.expr));
         if let Some(ast::WindowType::WindowSpec(window)) = &mut call.over {
@@ -292,7 +337,7 @@ impl BindingVisitor<'_> {
                 _ => None,
             }));
         }
-        exprs.into_iter().try_for_each(|expr| update(expr, |expr| self.binder.finish(expr)))
+        exprs.into_iter().try_for_each(|expr| update(expr, |expr| finish(self.binder, expr)))
     }
 
     fn resolve(&mut self, parts: &[Ident]) -> Result<ast::Expr> {
