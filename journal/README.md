@@ -503,3 +503,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 276 | [Summer time ended for good with the year 2099](bug-summer-time-after-2099.md) |
 | 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |
+| 281 | [An offset was still misread if the pattern was not a constant](bug-zones-in-computed-patterns.md) |

@@ -21,5 +21,6 @@ The zones' rules were also those of early 2025. So Vancouver, which has kept its
 **Test.** The cases about summer time in `dates.slt`, whose values are those of Python's `zoneinfo`, and `summer_time_goes_on_after_2099` in `tools/reproductions/sql.py`.
 
 **Cost.** The binary has a second copy of the zones, of about 200 kB, because DataFusion and Delta's kernel still link `chrono-tz`. Arrow calls the feature experimental.
+A zone stays on the heap once it is used, outside every budget. A worker that has used all 597 takes about 1.5 MiB more. No zone is read from the machine's files.
 Where the two releases of the database differ, a worker of 0.2.0 or a JVM with older rules gives other local times: from 2026 on
-in western Canada, Morocco and Cuba, and before 1976 in Tijuana, Ireland and zones such as `EST5EDT`.
+in western and central Canada, Morocco and Cuba, and before 1976 in Tijuana, Ireland and zones such as `EST5EDT`.

@@ -11,9 +11,8 @@ Bug 280. 0.2.0 has it too.
 **Cause.** DataFusion returns a time without a zone, and the planner decides from the patterns whether that is UTC or local. It overlooked `%Z` and `%::z`.
 Where DataFusion cannot apply a zone, it drops it. For `%Z` it also uses the tables of [bug 276](bug-summer-time-after-2099.md).
 
-**Fix.** A kernel replaces a zone's name by its offset, as a cast finds it. `to_date` goes through the instant. The cases that have no one rule are refused.
+**Fix.** These calls go to a kernel of Tidewater's own, which finds a zone's offset as a cast does. The first fix refused some of them, and missed others: see [bug 281](bug-zones-in-computed-patterns.md).
 
 **Test.** The cases about zones in patterns in `dates.slt`.
 
-**Cost.** These are refused: a timestamp's pattern with a zone or an offset but no time of day, `%Z` among several patterns, and outside UTC, patterns of which only some have
-an offset. `%Z` fails on a worker of 0.2.0, which lacks the kernel, and for a time before the zone had an offset of whole minutes. Outside UTC, `to_date` of a time with an offset ends in 2262, as `to_timestamp` does.
+**Cost.** These calls fail on a worker of 0.2.0, which lacks the kernel.

@@ -220,43 +220,46 @@ fn reads_offset(pattern: &TypedExpr) -> bool {
 }
 
 fn reads_time_of_day(pattern: &TypedExpr) -> bool {
-    has_field(pattern, "HkIlRTXrc+s")
+    let has = |letters| has_field(pattern, letters);
+    has("RTXrc+s") || has("M") && (has("Hk") || has("Il") && has("pP"))
 }
 
-/// Leaves patterns that either all read an offset or all read a local time, where the session's zone makes that matter.
+/// Whether DataFusion's function could misread a zone or an offset in the text.
 ///
-/// DataFusion looks a zone's name up in outdated tables, and ignores it if the clocks skip or repeat the time. So the
-/// name is replaced by its offset first.
-fn settle_offsets(args: &mut [TypedExpr]) -> Result<()> {
-    if args[1..].iter().any(|pattern| reads_offset(pattern) && !reads_time_of_day(pattern)) {
-        return plan_err!(
-            "a pattern with a zone or an offset needs a time of day: parse '00:00 ' || s with 'HH:mm' in front"
-        );
-    }
-    let before_name = |pattern: &TypedExpr| Some(pattern.text()?.trim_end().strip_suffix(" %Z")?.to_owned());
-    match args {
-        [text, pattern]
-            if text.storage.is_string()
-                && let Some(start) = before_name(pattern) =>
-        {
-            *pattern = TypedExpr::constant(format!("{start} %:z"))?;
-            *text = TypedExpr::call(
-                kernels::OFFSET_FOR_NAME.name(),
-                vec![text.clone(), TypedExpr::constant(start)?],
-            )?;
+/// It looks a zone's name up in outdated tables, and drops a zone or an offset that it cannot apply. It also gives an
+/// instant's time or date in UTC, which the result does not tell apart from a local one.
+fn may_misread_zone(name: &str, args: &[TypedExpr]) -> bool {
+    let patterns = &args[1..];
+    let may_be_dropped = |pattern: &TypedExpr| {
+        pattern.value().is_none()
+            || has_field(pattern, "Z")
+            || reads_offset(pattern) && !reads_time_of_day(pattern)
+    };
+    let needs_local_time = name == "to_date" || !patterns.iter().all(reads_offset);
+    args[0].storage.is_string()
+        && patterns.iter().all(|pattern| pattern.storage.is_string())
+        && (patterns.iter().any(may_be_dropped)
+            || !time_zone::is_utc() && needs_local_time && patterns.iter().any(reads_offset))
+}
+
+/// Computes `to_date`, `to_unixtime` or a `to_timestamp` of a text and translated patterns without DataFusion.
+fn parse_instant(name: &str, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
+    let unit = match name {
+        "to_timestamp_seconds" | "to_unixtime" => TimeUnit::Second,
+        "to_timestamp_millis" => TimeUnit::Millisecond,
+        "to_timestamp_nanos" => TimeUnit::Nanosecond,
+        _ => TimeUnit::Microsecond,
+    };
+    args.insert(0, TypedExpr::null(&instant(unit))?);
+    let parsed = TypedExpr::call(kernels::PARSE_INSTANT.name(), args)?;
+    match name {
+        "to_date" => parsed.cast(&DataType::Date32),
+        "to_unixtime" => parsed.cast(&DataType::Int64),
+        _ if time_zone::is_utc() => {
+            Ok(parsed.cast(&DataType::Timestamp(unit, None))?.with_nominal(instant(unit)))
         }
-        [_, _, _, ..] if args[1..].iter().any(|pattern| before_name(pattern).is_some()) => {
-            return plan_err!("a pattern with %Z must be the only one: choose between patterns with CASE");
-        }
-        _ => {}
+        _ => Ok(parsed),
     }
-    if !time_zone::is_utc() && args[1..].iter().any(|pattern| reads_offset(pattern) != reads_offset(&args[1]))
-    {
-        return plan_err!(
-            "outside UTC, all patterns or none must have an offset: choose between them with CASE"
-        );
-    }
-    Ok(())
 }
 
 /// Local times are out of order around a change of the clocks. So this takes the bins of the day after and of the day
@@ -407,7 +410,9 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
             args.push(count.cast(&DataType::Int32)?);
         }
         ("to_unixtime", [_, ..]) if !time_zone::is_utc() => {
-            return call(&to_timestamp(), args)?.cast(&DataType::Int64);
+            let parse =
+                tidewater_expr::functions::named("to_timestamp", &Default::default()).expect("it is listed");
+            return call(&parse, args)?.cast(&DataType::Int64);
         }
         ("isnan", _) => {
             return with_datafusion_coercion(function, args)?
@@ -420,21 +425,14 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
             return TypedExpr::call(name, args);
         }
         ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
-        ("to_date", [_, _, ..]) => {
-            translate_patterns(kernels::PARSE_DATE_PATTERN, &mut args)?;
-            let reads_instant = |pattern| reads_offset(pattern) && reads_time_of_day(pattern);
-            if args[0].storage.is_string() && args[1..].iter().any(reads_instant) {
-                settle_offsets(&mut args)?;
-                // DataFusion would give the date in UTC.
-                if !time_zone::is_utc() {
-                    return with_datafusion_coercion(&to_timestamp(), args)?.cast(&DataType::Date32);
-                }
-            }
-        }
         ("to_time", [_, _, ..]) => translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?,
-        (_, [_, _, ..]) if name.starts_with("to_timestamp") || name == "to_unixtime" => {
-            translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?;
-            settle_offsets(&mut args)?;
+        (_, [_, _, ..]) if name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_unixtime") => {
+            let kernel =
+                if name == "to_date" { kernels::PARSE_DATE_PATTERN } else { kernels::PARSE_TIME_PATTERN };
+            translate_patterns(kernel, &mut args)?;
+            if may_misread_zone(name, &args) {
+                return parse_instant(name, args);
+            }
         }
         (_, [_, _, ..]) if name.starts_with("regexp_") => {
             args[1] = rewrite_text(kernels::REGEX_PATTERN, args[1].clone())?;
@@ -449,10 +447,6 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
         _ => {}
     }
     with_datafusion_coercion(function, args)
-}
-
-fn to_timestamp() -> Arc<ScalarUDF> {
-    tidewater_expr::functions::named("to_timestamp", &Default::default()).expect("it is listed")
 }
 
 /// Refuses the calls that mean different things in Spark and in DuckDB, since either answer would silently be

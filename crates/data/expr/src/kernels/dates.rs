@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::try_binary;
 use arrow::datatypes::{
@@ -11,10 +12,11 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use chrono::format::{Parsed, StrftimeItems, parse};
-use chrono::{DateTime, Datelike, NaiveDateTime};
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDateTime, Utc};
 use datafusion_common::{Result, exec_datafusion_err, exec_err};
 
 use super::convert;
+use crate::casts::ticks_per_second;
 use crate::zones;
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
@@ -33,30 +35,59 @@ pub fn same_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(operands[0].clone())
 }
 
-/// Takes a text that ends in the name of a zone, and the pattern of what is before it. Replaces the name by its offset.
-pub fn offset_for_name(operands: &[ArrayRef]) -> Result<ArrayRef> {
-    let texts = convert(&operands[0], &DataType::Utf8)?;
-    let patterns = convert(&operands[1], &DataType::Utf8)?;
-    let replace = |text: &str, pattern: &str| {
-        let (time, name) = text.trim_end().rsplit_once(' ')?;
-        let zone = name.parse().ok()?;
-        let mut parsed = Parsed::new();
-        parse(&mut parsed, time, StrftimeItems::new(pattern)).ok()?;
-        if let Ok(offset) = parsed.to_fixed_offset() {
-            return Some(format!("{time} {offset}"));
-        }
-        let local = parsed.to_naive_datetime_with_offset(0).ok()?;
-        Some(format!("{time} {}", zones::offset_at_local(zone, local.and_utc().timestamp())?))
+/// Takes a NULL of the result's type, a text and patterns, of which the first that fits is used. A time without a zone
+/// or an offset is in the result's zone.
+pub fn parse_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let Some((result_type @ DataType::Timestamp(_, Some(zone)), [texts, patterns @ ..])) =
+        operands.split_first().map(|(result, rest)| (result.data_type(), rest))
+    else {
+        return exec_err!("parse_instant takes an instant, a text and patterns");
     };
-    let rows = texts.as_string::<i32>().iter().zip(patterns.as_string::<i32>()).map(|(text, pattern)| {
-        let Some((text, pattern)) = text.zip(pattern) else { return Ok(None) };
-        replace(text, pattern).map(Some).ok_or_else(|| {
-            exec_datafusion_err!(
-                "'{text:.100}' is not a time like '{pattern:.100}' and the name of a time zone"
-            )
-        })
+    let zone: Tz = zone.parse()?;
+    let per_second = ticks_per_second(result_type);
+    let texts = convert(texts, &DataType::Utf8)?;
+    let patterns = patterns.iter().map(|it| convert(it, &DataType::Utf8)).collect::<Result<Vec<_>>>()?;
+    let rows = texts.as_string::<i32>().iter().enumerate().map(|(row, text)| {
+        let mut patterns =
+            patterns.iter().filter(|it| it.is_valid(row)).map(|it| it.as_string::<i32>().value(row));
+        let Some((text, first)) = text.zip(patterns.clone().next()) else { return Ok(None) };
+        let Some(time) = patterns.find_map(|pattern| parse_in(zone, text, pattern)) else {
+            return exec_err!("'{text:.100}' is not a time like '{first:.100}'");
+        };
+        let fraction = i64::from(time.timestamp_subsec_nanos()) / (1_000_000_000 / per_second);
+        let ticks = i128::from(time.timestamp()) * i128::from(per_second) + i128::from(fraction);
+        let out_of_range = |_| exec_datafusion_err!("'{text:.100}' is out of range for {result_type}");
+        i64::try_from(ticks).map(Some).map_err(out_of_range)
     });
-    Ok(Arc::new(rows.collect::<Result<StringArray>>()?))
+    convert(&(Arc::new(rows.collect::<Result<Int64Array>>()?) as ArrayRef), result_type)
+}
+
+/// A zone's name is read only at the end, after a space. The fields of the time of day that are not read are 0.
+fn parse_in(zone: Tz, text: &str, pattern: &str) -> Option<DateTime<Utc>> {
+    let (zone, text, pattern) = match pattern.trim_end().strip_suffix(" %Z") {
+        Some(start) => {
+            let (time, name) = text.trim_end().rsplit_once(' ')?;
+            (name.parse().ok()?, time, start)
+        }
+        None => (zone, text, pattern),
+    };
+    // chrono would skip the name.
+    if pattern.split("%%").any(|part| part.contains("%Z")) {
+        return None;
+    }
+    let mut parsed = Parsed::new();
+    parse(&mut parsed, text, StrftimeItems::new(pattern)).ok()?;
+    if parsed.timestamp().is_some() {
+        return Some(parsed.to_datetime().ok()?.to_utc());
+    }
+    // Each of these fails, and changes nothing, if the field has another value.
+    let _ = (parsed.set_ampm(false), parsed.set_hour12(12), parsed.set_minute(0), parsed.set_second(0));
+    let local = parsed.to_naive_datetime_with_offset(0).ok()?;
+    let offset = match parsed.offset() {
+        Some(seconds) => FixedOffset::east_opt(seconds)?,
+        None => zones::offset_at_local(zone, local.and_utc().timestamp())?,
+    };
+    Some(local.checked_sub_offset(offset)?.and_utc())
 }
 
 #[derive(Clone, Copy)]

@@ -48,8 +48,8 @@ pub const IN_CALENDAR: Kernel =
     Kernel::of_arrays("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
 pub const SAME_INSTANT: Kernel =
     Kernel::of_arrays("same_instant", 2, |operands| operands[0].clone(), dates::same_instant);
-pub const OFFSET_FOR_NAME: Kernel =
-    Kernel::of_arrays("offset_for_name", 2, |_| DataType::Utf8, dates::offset_for_name);
+pub const PARSE_INSTANT: Kernel =
+    Kernel::of_arrays("parse_instant", ANY_NUMBER, |operands| operands[0].clone(), dates::parse_instant);
 pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
@@ -91,13 +91,16 @@ const PRIVATE: [Kernel; 24] = [
     INTERVAL_LENGTH,
     IN_CALENDAR,
     SAME_INSTANT,
-    OFFSET_FOR_NAME,
+    PARSE_INSTANT,
     FORMAT_PATTERN,
     PARSE_DATE_PATTERN,
     PARSE_TIME_PATTERN,
     REGEX_PATTERN,
     REPLACEMENT_PATTERN,
 ];
+
+/// In place of a number of operands: one or more.
+const ANY_NUMBER: usize = usize::MAX;
 
 /// Appends the result for one string to an empty buffer.
 type RewriteFn = fn(&str, &mut String) -> Result<()>;
@@ -147,6 +150,7 @@ impl Kernel {
 
     pub fn function(self) -> Arc<ScalarUDF> {
         let signature = match self.body {
+            Body::Arrays { operands: ANY_NUMBER, .. } => Signature::variadic_any(Volatility::Immutable),
             Body::Arrays { operands, .. } => Signature::any(operands, Volatility::Immutable),
             Body::Text(_) => Signature::string(1, Volatility::Immutable),
         };
