@@ -348,6 +348,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [The audit took its own memory for a worker's](bug-audit-measured-itself.md) |
 |  | [A test of the plug-in could take another thread for a worker that had ended](bug-reused-process-id-in-a-test.md) |
 | 111 | [The smallest worker had no margin for its code, and its test added up two moments](bug-no-margin-for-code.md) |
+| 221 | [A flood beside a wide query took a small worker over its cap](bug-flood-beside-a-wide-query.md) |
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |
@@ -433,6 +434,11 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 270 | [A folder `år=1` and a column `År` were two columns](bug-folder-and-column-in-another-case.md) |
 | 271 | [One ambiguous name made a Delta table unreadable](bug-ambiguous-name-in-a-delta-table.md) |
 | 272 | [NULLs in an imported Iceberg file were read as its partition's value](bug-nulls-in-an-imported-partition.md) |
+| 273 | [A filter on strings still missed rows of some converted Delta tables](bug-unrecognized-delta-conversions.md) |
+| 300 | [A filter on strings missed rows of an imported file that had an Iceberg name](bug-imported-file-with-an-iceberg-name.md) |
+| 301 | [NaN and long strings in an imported Iceberg file were read as its partition's value](bug-values-outside-an-imported-partition.md) |
+| 302 | [The folders `k=2027-01-1` and `k=2027-01-01` were one group](bug-folder-with-a-short-date.md) |
+| 303 | [The option `types` hid the conflicts of other columns](bug-stated-type-hid-other-conflicts.md) |
 | 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md) |
 | 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md) |
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |
@@ -470,9 +476,12 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 233 | [A drain trusted an old replica on the move's target](bug-move-trusted-an-old-replica.md) |
 | 239 | [A move was reported although its fetch had failed](bug-failed-fetch-was-reported.md) |
 | 248 | [Jobs could not read a file whose last replicas were unlisted and had different bad pages](bug-corrupt-unlisted-replicas.md) |
+| 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md), which is open |
 | 234 | [Wide queries after a burst of jobs take a small worker over its cap](bug-wide-queries-after-a-burst.md), which is open |
 | 235 | [A paused client exited with 1 although another had finished its request](bug-paused-client-of-a-finished-request.md) |
 | 237 | [Every retry exited with 4 if the output had been written before](bug-unknown-outcome-on-every-retry.md) |
+| 234 | [Wide queries after a burst of jobs took a small worker over its cap](bug-wide-queries-after-a-burst.md) |
+| 235 | [A paused client exits with 1 although another has finished its request](bug-paused-client-of-a-finished-request.md), which is open |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
 | 153 | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
@@ -495,6 +504,14 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 261 | [Two aggregates over IN or EXISTS were refused](bug-two-tests-of-subqueries.md) |
 | 262 | [Some sorts and windows over a union were refused](bug-sorted-union-of-repeated-keys.md) |
 | 263 | [A part of a function's definition was taken for a key](bug-definition-matched-a-key.md) |
+| 305 | [`nvl2` did not match a key of `IS NOT NULL`](bug-nvl2-and-its-key.md) |
+| 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](bug-argument-that-is-not-a-key.md) |
+| 307 | [A window did not partition by a constant key](bug-window-over-a-constant-key.md) |
+| 308 | [`GROUP BY ALL` left out a correlated subquery](bug-group-by-all-and-a-subquery.md) |
+| 309 | [A key with a subquery could not be written out again](bug-subquery-key-written-twice.md) |
+| 310 | [A column as the default of `lag` gave an obscure message](bug-default-of-lag.md) |
+| 311 | [A window over the ranks of one row was refused](bug-window-over-ranks-of-one-row.md) |
+| 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
 | 274 | [The plug-in read a column as NULL if the query spelled it in two ways](bug-spark-two-spellings.md) |
 | 275 | [The plug-in read the wrong field of an Iceberg file if the table had forgotten its history](bug-spark-forgotten-iceberg-schemas.md) |
@@ -504,3 +521,9 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |
 | 281 | [An offset was still misread if the pattern was not a constant](bug-zones-in-computed-patterns.md) |
+| 276 | [Summer time ends for good with the year 2099](bug-summer-time-after-2099.md) |
+| 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
+| 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
+| 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |
+| 333 | [The plug-in kept -0 in a constant key that was an array](bug-spark-nested-constant-keys.md) |
+| 334 | [The plug-in aggregated a page whose header was damaged](bug-spark-page-headers.md) |

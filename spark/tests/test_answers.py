@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from pyspark.sql import functions
 
-from harness import check, configured, plan_of, rows_of, without_plugin
+from harness import check, configured, damage_page_header, plan_of, rows_of, without_plugin
 from random_queries import TEMPLATES, Generator, write_table
 
 
@@ -198,3 +198,53 @@ def test_what_tidewater_cannot_read_falls_back(spark, tmp_path):
     table = spark.read.schema("s string").parquet(str(tmp_path))
     with configured(spark, {"spark.tidewater.fallback": "true"}):
         check(spark, lambda: table.groupBy("s").count().select(functions.hex("s"), "count"))
+
+
+@pytest.mark.parametrize("page_checksums", ["true", "false"])
+def test_damage_that_spark_detects_is_not_aggregated(spark, tmp_path, page_checksums):
+    options = {"compression": "none", "parquet.page.write-checksum.enabled": page_checksums}
+    spark.range(0, 100_000, 1, 1).write.options(**options).parquet(str(tmp_path), "overwrite")
+    [file] = tmp_path.glob("*.parquet")
+    content = bytearray(file.read_bytes())
+    content[5000] ^= 1
+    file.write_bytes(content)
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        with pytest.raises(Exception, match="FAILED_READ_FILE"):
+            spark.read.parquet(str(tmp_path)).groupBy().sum("id").collect()
+        check(spark, lambda: spark.read.option("ignoreCorruptFiles", "true").parquet(str(tmp_path)).groupBy().sum("id"))
+
+
+def test_a_damaged_page_header_that_spark_detects_is_not_aggregated(spark, tmp_path):
+    spark.range(0, 50_000, 1, 1).selectExpr("nullif(id, 0) AS id").write.parquet(str(tmp_path), "overwrite")
+    [file] = tmp_path.glob("*.parquet")
+    damage_page_header(file)
+    with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="FAILED_READ_FILE"):
+        print(spark.read.parquet(str(tmp_path)).groupBy().max("id").collect())
+
+
+def test_sparks_own_files_need_no_fallback_even_if_one_is_empty(spark, tmp_path):
+    spark.range(0, 10, 1, 2).where("id >= 5").write.parquet(str(tmp_path), "overwrite")
+    assert sorted(pq.read_metadata(file).num_rows for file in tmp_path.glob("*.parquet")) == [0, 5]
+    check(spark, lambda: spark.read.parquet(str(tmp_path)).groupBy().sum("id"))
+
+
+def test_the_fallback_does_not_pad_a_comparison_that_was_a_like(spark):
+    spark.sql("CREATE TABLE padded (c CHAR(4)) USING parquet")
+    spark.sql("INSERT INTO padded VALUES ('a')")
+    unreachable = {"spark.tidewater.cluster": "127.0.0.1:1", "spark.tidewater.timeout": "1s"}
+    with configured(spark, unreachable | {"spark.tidewater.fallback": "true", "spark.sql.readSideCharPadding": "false"}):
+        check(spark, "SELECT count(*) FROM padded WHERE c LIKE 'a'")
+
+
+def test_the_buckets_that_spark_skips_are_not_read(spark, tmp_path):
+    spark.range(0, 100, 1, 1).selectExpr("id", "id % 5 AS n").write.bucketBy(4, "id").saveAsTable("by_id", path=str(tmp_path))
+    spark.sql(f"CREATE TABLE by_n (id BIGINT, n BIGINT) USING parquet CLUSTERED BY (n) INTO 4 BUCKETS LOCATION '{tmp_path}'")
+    for enabled in ["true", "false"]:
+        with configured(spark, {"spark.sql.sources.bucketing.enabled": enabled}):
+            check(spark, "SELECT sum(n) FROM by_id WHERE id IN (1, 2)")
+            check(spark, "SELECT sum(id) FROM by_n WHERE n = 1")
+
+
+@pytest.mark.parametrize("key", ["array(-0.0D)", "named_struct('x', array(-0.0F))"])
+def test_a_constant_key_with_a_nested_float_stays_in_spark(spark, key):
+    check(spark, f"SELECT k, count(*) FROM (SELECT {key} AS k, n FROM t) GROUP BY ROLLUP(k, n)", declined="is not supported")

@@ -90,7 +90,8 @@ struct HeldReplica {
     is_under_replicated: bool,
     /// Whether a table has this file. Each sweep recomputes it for the replicas that are not listed.
     is_in_table: bool,
-    /// Whether this worker was draining when the catalog last listed the replica.
+    /// Whether this worker was a draining holder when the catalog last listed the replica. A move's target does not count,
+    /// because a move can be given up although no other worker has read the file.
     is_drained: bool,
 }
 
@@ -282,7 +283,7 @@ impl ReplicaReconciler {
             let retry_at = earlier_missing.get(&file.id).copied();
             let is_due = retry_at.is_none_or(|at| at <= cx.now);
             if let Some(local) = self.files.get_mut(&file.id) {
-                (local.is_listed, local.is_drained) = (true, is_draining);
+                (local.is_listed, local.is_drained) = (true, is_draining && file.is_held_by(cx.me));
                 if !local.needs_fetch() {
                     if self.is_unverified(cx, file.id) {
                         self.missing.extend(retry_at.map(|at| (file.id, at)));
@@ -371,10 +372,10 @@ impl ReplicaReconciler {
         self.verifier.sweep(cx.now, surplus)
     }
 
-    /// Queues the unlisted replicas that would be reported if they were not corrupt.
+    /// Queues the unlisted replicas that would be reported if they were not damaged. A bad sector counts too.
     fn queue_rebuilds(&mut self, cx: &ControlContext) {
         let needs_rebuild = |file: FileId, local: &HeldReplica| {
-            local.is_corrupt
+            !local.is_intact
                 && !local.is_listed
                 && local.state != FileState::Deleting
                 && (local.is_under_replicated || self.verifier.has_failed(file))
@@ -388,6 +389,8 @@ impl ReplicaReconciler {
     }
 
     fn report_changes(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
+        // This comes first, because the leader discards the report of a move whose file it still takes to be missing.
+        self.report_missing(events);
         let moves =
             cx.catalog.tables.moves().filter(|&(file, planned)| {
                 planned.to == cx.me && self.has(file) && self.fetched.contains(&file)
@@ -397,7 +400,6 @@ impl ReplicaReconciler {
             events.push(WorkerEvent::Received { file, planned });
         }
         self.reported_received = received;
-        self.report_missing(events);
         self.report_lost(cx, events);
         let kept = self.files.iter().filter(|&(&file, local)| {
             !local.is_listed && (local.is_under_replicated || self.verifier.has_failed(file))
