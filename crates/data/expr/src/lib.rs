@@ -38,6 +38,7 @@ mod string_conditions;
 mod top_k;
 pub mod types;
 mod validate;
+mod zones;
 
 pub use casts::numbers::{decimal_to_float, float_to_decimal};
 pub use evaluate::{
