@@ -38,7 +38,7 @@ pub struct ExprBinder<'a> {
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
     pub has_grouping_sets: bool,
-    /// The keys of grouping sets as they are written, apart from positions.
+    /// The constants that GROUP BY spells out as keys of grouping sets.
     pub written_keys: &'a [ast::Expr],
 }
 
@@ -144,7 +144,7 @@ impl<'a> ExprBinder<'a> {
     }
 
     /// An ambiguous name counts too.
-    fn has_column(&self, name: &Ident) -> bool {
+    pub fn has_column(&self, name: &Ident) -> bool {
         let parts = std::slice::from_ref(name);
         !matches!(self.scope.find(parts), Ok(None)) || !matches!(self.outer_column(parts), Ok(None))
     }
@@ -166,7 +166,7 @@ impl<'a> ExprBinder<'a> {
     }
 
     /// Whether DataFusion's planner must see this bound expression, or already sees a deferred call.
-    fn is_operand(&self, expr: &ast::Expr) -> bool {
+    pub fn is_operand(&self, expr: &ast::Expr) -> bool {
         use ast::Expr::*;
         match expr {
             Identifier(_) | CompoundIdentifier(_) | Subquery(_) | InSubquery { .. } | Exists { .. } => true,

@@ -8,6 +8,7 @@
 //! This module binds queries and FROM clauses, `select` binds the other clauses, and `expr` binds expressions.
 
 mod calls;
+mod constant_keys;
 mod enclosed;
 mod expr;
 mod grouping_sets;

@@ -9,6 +9,7 @@ use datafusion_sql::sqlparser::ast::{
     WildcardAdditionalOptions,
 };
 
+use super::constant_keys::WrittenKeys;
 use super::enclosed::open_ungrouped;
 use super::expr::{ExprBinder, Item, find_aggregate, find_node, refuse_aggregates};
 use super::grouping_sets;
@@ -37,9 +38,10 @@ impl<'a> SelectBinder<'a> {
         mut order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         refuse_extensions(select)?;
-        let written_keys = written_keys(&select.group_by);
+        let written_keys = WrittenKeys::of(expressions, &select.group_by);
+        written_keys.refuse_as_parts(select, order_by.as_deref())?;
         let mut expressions: ExprBinder = expressions;
-        expressions.written_keys = &written_keys;
+        expressions.written_keys = &written_keys.constants;
         expressions.has_grouping_sets = grouping_sets::are_used(&select.group_by);
         let mut binder = SelectBinder { expressions, items: Vec::new(), keys: None };
         select.projection.iter().try_for_each(|item| binder.add_item(item))?;
@@ -282,19 +284,7 @@ impl<'a> SelectBinder<'a> {
     }
 }
 
-/// A mistake in the clause is reported when it is bound.
-fn written_keys(group_by: &GroupByExpr) -> Vec<ast::Expr> {
-    let GroupByExpr::Expressions(entries, modifiers) = group_by else { return Vec::new() };
-    if !grouping_sets::are_used(group_by) {
-        return Vec::new();
-    }
-    let sets = grouping_sets::expand(entries, modifiers, &|key| Ok(without_parentheses(key).clone()));
-    let mut keys = distinct(sets.unwrap_or_default().concat());
-    keys.retain(|key| !matches!(key, ast::Expr::Value(it) if matches!(it.value, ast::Value::Number(..))));
-    keys
-}
-
-fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
+pub fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
     while let ast::Expr::Nested(inner) = expr {
         expr = inner;
     }
@@ -315,7 +305,7 @@ fn is_implicit_key(item: &ast::Expr, unlisted: &[&ast::Expr]) -> bool {
         && find_aggregate(item).is_none()
 }
 
-fn distinct(mut exprs: Vec<ast::Expr>) -> Vec<ast::Expr> {
+pub fn distinct(mut exprs: Vec<ast::Expr>) -> Vec<ast::Expr> {
     let mut seen = std::collections::HashSet::new();
     exprs.retain(|expr| seen.insert(expr.clone()));
     exprs

@@ -1,0 +1,127 @@
+//! Refuses an expression that has a constant key of grouping sets inside it.
+//!
+//! Under `ROLLUP ('x')`, Spark and DuckDB take the `'x'` of `s = 'x'` for the key, which is NULL in the total. Here a
+//! constant is a part of its operation's template, so it would keep its value.
+
+use std::ops::ControlFlow;
+
+use datafusion_common::{Result, plan_err};
+use datafusion_sql::sqlparser::ast::{self, VisitMut, VisitorMut};
+
+use super::expr::{ExprBinder, find_node, is_aggregate};
+use super::grouping_sets;
+use super::select::{distinct, without_parentheses};
+use crate::parse::bare_call;
+
+/// The keys that GROUP BY spells out, apart from positions.
+pub struct WrittenKeys<'a> {
+    binder: ExprBinder<'a>,
+    all: Vec<ast::Expr>,
+    /// The constants that some grouping set lacks.
+    pub constants: Vec<ast::Expr>,
+}
+
+impl<'a> WrittenKeys<'a> {
+    /// A mistake in the clause is reported when it is bound.
+    pub fn of(binder: ExprBinder<'a>, group_by: &ast::GroupByExpr) -> Self {
+        let sets = match group_by {
+            ast::GroupByExpr::Expressions(entries, modifiers) if grouping_sets::are_used(group_by) => {
+                grouping_sets::expand(entries, modifiers, &|key| Ok(without_parentheses(key).clone()))
+                    .unwrap_or_default()
+            }
+            _ => Vec::new(),
+        };
+        let mut all = distinct(sets.concat());
+        all.retain(|key| !matches!(key, ast::Expr::Value(it) if matches!(it.value, ast::Value::Number(..) | ast::Value::Null)));
+        let mut constants = all.clone();
+        constants.retain(|key| is_constant(&binder, key) && !sets.iter().all(|set| set.contains(key)));
+        Self { binder, all, constants }
+    }
+
+    /// Checks the clauses that are evaluated after grouping, as they are written.
+    pub fn refuse_as_parts(&self, select: &ast::Select, order_by: Option<&ast::OrderBy>) -> Result<()> {
+        if self.constants.is_empty() {
+            return Ok(());
+        }
+        let clauses = (select.projection.clone(), select.having.clone(), select.qualify.clone());
+        let (mut items, mut having, mut qualify) = clauses;
+        let (mut windows, mut distinct_on) = (select.named_window.clone(), select.distinct.clone());
+        let mut order_by = order_by.cloned();
+        let finder = &mut PartFinder { keys: self, depth: 0 };
+        let mut search = || {
+            items.visit(finder)?;
+            having.visit(finder)?;
+            qualify.visit(finder)?;
+            windows.visit(finder)?;
+            distinct_on.visit(finder)?;
+            order_by.visit(finder)
+        };
+        search().break_value().map_or(Ok(()), |key| {
+            plan_err!(
+                "the constant {key} is a key of the grouping sets, and also a part of an expression, where it could mean \
+                 either: select the key with an alias, and use that in GROUP BY and wherever the key is meant"
+            )
+        })
+    }
+}
+
+fn is_constant(binder: &ExprBinder, expr: &ast::Expr) -> bool {
+    let varies = |node: &ast::Expr| {
+        binder.is_operand(node) || bare_call(node).is_some_and(|name| binder.has_column(name))
+    };
+    find_node(expr, |node| varies(node).then_some(())).is_none()
+}
+
+/// Stops at a constant key below the top of an expression. It erases the nodes in which a constant has only one meaning.
+struct PartFinder<'a> {
+    keys: &'a WrittenKeys<'a>,
+    depth: usize,
+}
+
+fn erase(node: &mut ast::Expr) {
+    *node = ast::Expr::value(ast::Value::Null);
+}
+
+impl VisitorMut for PartFinder<'_> {
+    type Break = String;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<String> {
+        ast::visit_expressions_mut(query, |node| {
+            erase(node);
+            ControlFlow::Continue(())
+        })
+    }
+
+    fn pre_visit_expr(&mut self, node: &mut ast::Expr) -> ControlFlow<String> {
+        let WrittenKeys { binder, all, constants } = self.keys;
+        let is_key = |expr: &ast::Expr| all.contains(without_parentheses(expr));
+        if self.depth > 0 && constants.contains(without_parentheses(node)) {
+            return ControlFlow::Break(node.to_string());
+        }
+        self.depth += 1;
+        if is_key(node) || matches!(node, ast::Expr::Function(call) if is_aggregate(call)) {
+            erase(node);
+        } else if let ast::Expr::Function(ast::Function { over: Some(window), args, .. }) = node {
+            if let ast::WindowType::WindowSpec(window) = window {
+                let order = window.order_by.iter_mut().map(|key| &mut key.expr);
+                window.partition_by.iter_mut().chain(order).filter(|key| is_key(key)).for_each(erase);
+            }
+            // As in Spark, a constant argument of a window function is never a key.
+            if let ast::FunctionArguments::List(list) = args {
+                for argument in &mut list.args {
+                    if let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) = argument
+                        && is_constant(binder, expr)
+                    {
+                        erase(expr);
+                    }
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<String> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
