@@ -8,7 +8,7 @@ use datafusion_common::{DataFusionError, Result, not_impl_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Ident, Visit, VisitMut, Visitor, VisitorMut};
 
 use super::rewrite::{self, call_of};
-use super::scope::{Scope, is_same_name, quoted};
+use super::scope::{Scope, ScopeColumn, is_same_name, quoted};
 use crate::context::{Context, is_aggregate_name};
 use crate::deferred::Role;
 use crate::parse::{bare_call, control_flow, count_nodes};
@@ -23,6 +23,18 @@ pub struct Item {
     pub name: String,
     /// The bound expression. A constant has not been deferred yet, unless its SELECT has grouping sets.
     pub expr: ast::Expr,
+    /// As in [`OutputColumn`](super::scope::OutputColumn).
+    pub is_named_by_call: bool,
+}
+
+impl Item {
+    pub fn of_column(column: &ScopeColumn) -> Self {
+        Self {
+            name: column.name.clone(),
+            expr: column.expr.clone(),
+            is_named_by_call: column.is_named_by_call,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -143,10 +155,10 @@ impl<'a> ExprBinder<'a> {
         self.context.defer(ast::Expr::Identifier(quoted("0")), 1, Role::Operand)
     }
 
-    /// An ambiguous name counts too.
+    /// Whether a column hides the function of this name. An ambiguous name counts too.
     pub fn has_column(&self, name: &Ident) -> bool {
-        let parts = std::slice::from_ref(name);
-        !matches!(self.scope.find(parts), Ok(None)) || !matches!(self.outer_column(parts), Ok(None))
+        let mut columns = self.outer.iter().chain([&self.scope]).flat_map(|scope| scope.visible(None));
+        columns.any(|(_, it)| !it.is_named_by_call && is_same_name(&it.name, &name.value))
     }
 
     fn outer_column(&self, parts: &[Ident]) -> Result<Option<&'a ast::Expr>> {

@@ -179,8 +179,11 @@ impl Binder<'_> {
                     *value = self.expressions(&no_columns).row_value(value, "VALUES")?;
                 }
                 let width = values.rows.first().map_or(0, |row| row.len());
-                let column =
-                    |number| OutputColumn { name: format!("col{number}"), id: format!("column{number}") };
+                let column = |number| OutputColumn {
+                    name: format!("col{number}"),
+                    id: format!("column{number}"),
+                    is_named_by_call: false,
+                };
                 Ok((1..=width).map(column).collect())
             }
             other => not_impl_err!("{other} as a query"),
@@ -251,7 +254,11 @@ impl Binder<'_> {
         // A table lists each field of a struct as a column of its own, and only those can be read.
         let fields = schema.fields().iter().filter(|field| !matches!(field.data_type(), DataType::Struct(_)));
         Ok(fields
-            .map(|field| OutputColumn { name: field.name().clone(), id: field.name().clone() })
+            .map(|field| OutputColumn {
+                name: field.name().clone(),
+                id: field.name().clone(),
+                is_named_by_call: false,
+            })
             .collect())
     }
 
@@ -389,6 +396,7 @@ fn rename_columns(
     }
     for (column, new) in columns.iter_mut().zip(std::mem::take(&mut alias.columns)) {
         column.name = new.name.value;
+        column.is_named_by_call = false;
     }
     Ok(columns)
 }

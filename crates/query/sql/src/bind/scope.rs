@@ -10,6 +10,8 @@ pub struct OutputColumn {
     pub name: String,
     /// The name by which DataFusion's plan refers to it.
     pub id: String,
+    /// Whether it has its name only from a call without parentheses, such as `current_date`. It does not hide that function.
+    pub is_named_by_call: bool,
 }
 
 #[derive(Clone)]
@@ -21,6 +23,8 @@ pub struct ScopeColumn {
     pub expr: ast::Expr,
     /// Whether USING has merged it with another, so that it must now be qualified.
     pub is_merged: bool,
+    /// As in [`OutputColumn`].
+    pub is_named_by_call: bool,
 }
 
 #[derive(Clone, Default)]
@@ -55,6 +59,7 @@ impl Scope {
                 None => ast::Expr::Identifier(quoted(&column.id)),
             },
             is_merged: false,
+            is_named_by_call: column.is_named_by_call,
         };
         Self { columns: columns.iter().map(scope_column).collect() }
     }

@@ -15,7 +15,7 @@ use super::expr::{ExprBinder, Item, find_aggregate, find_node, refuse_aggregates
 use super::grouping_sets;
 use super::rewrite::number;
 use super::scope::{OutputColumn, quoted};
-use crate::parse::{refuse, unqualified_name};
+use crate::parse::{bare_call, refuse, unqualified_name};
 
 pub struct SelectBinder<'a> {
     expressions: ExprBinder<'a>,
@@ -27,8 +27,7 @@ pub struct SelectBinder<'a> {
 impl<'a> SelectBinder<'a> {
     /// For the ORDER BY of a set operation, which sees only that operation's columns.
     pub fn of_columns(expressions: ExprBinder<'a>) -> Self {
-        let items =
-            expressions.scope.columns.iter().map(|it| Item { name: it.name.clone(), expr: it.expr.clone() });
+        let items = expressions.scope.columns.iter().map(Item::of_column);
         Self { expressions, items: items.collect(), keys: None }
     }
 
@@ -66,12 +65,12 @@ impl<'a> SelectBinder<'a> {
         binder.order_by(order_by.as_deref_mut())?;
         select.projection.clear();
         let mut columns = Vec::new();
-        for Item { name, expr } in binder.items {
+        for Item { name, expr, is_named_by_call } in binder.items {
             let id = expressions.context.new_id(&name);
             select
                 .projection
                 .push(SelectItem::ExprWithAlias { expr: expressions.finish(expr)?, alias: quoted(&id) });
-            columns.push(OutputColumn { name, id });
+            columns.push(OutputColumn { name, id, is_named_by_call });
         }
         if let Some(keys) = binder.keys.filter(|_| expressions.has_grouping_sets) {
             open_ungrouped(&expressions, &keys, select)?;
@@ -102,7 +101,9 @@ impl<'a> SelectBinder<'a> {
         if self.expressions.has_grouping_sets {
             expr = self.expressions.finish(expr)?;
         }
-        self.items.push(Item { name, expr });
+        let is_named_by_call = matches!(item, SelectItem::UnnamedExpr(written)
+            if bare_call(written).is_some_and(|word| !self.expressions.has_column(word)));
+        self.items.push(Item { name, expr, is_named_by_call });
         Ok(())
     }
 
@@ -147,7 +148,7 @@ impl<'a> SelectBinder<'a> {
             );
         }
         let included = scope.visible(relation).filter(|(position, _)| !excluded.contains(position));
-        self.items.extend(included.map(|(_, it)| Item { name: it.name.clone(), expr: it.expr.clone() }));
+        self.items.extend(included.map(|(_, it)| Item::of_column(it)));
         Ok(())
     }
 
