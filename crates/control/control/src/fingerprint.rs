@@ -131,7 +131,9 @@ impl InputFingerprint {
         match (self, now) {
             // A script may delete its input before it is retried, and then no newer answer exists.
             (_, Self::Absent) => None,
-            (_, Self::Unreadable) => Some("read an input that can no longer be read"),
+            (_, Self::Unreadable) => Some(
+                "cannot be compared with this request, since the statement is now refused or its input can no longer be read",
+            ),
             // A filter on `now()` changes which files are read, and new partitions that the filter rules
             // out change which are listed. Neither alone makes this another request.
             (Self::Files { listed, read }, Self::Files { listed: listed_now, read: read_now }) => {

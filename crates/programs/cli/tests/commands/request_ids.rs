@@ -64,6 +64,16 @@ fn late_files_are_refused_even_if_they_cannot_be_read() {
 }
 
 #[test]
+fn a_retry_that_is_refused_does_not_blame_a_readable_input() {
+    let cluster = Cluster::start(1);
+    let table = folder_of_trips(&cluster, "day");
+    let run = || cluster.run(&["run", TOTALS, "--table", &table, "--request-id", "night"]);
+    run().succeeded();
+    fs::write(cluster.path("day/trips.csv"), "other,columns\n1,2\n").unwrap();
+    run().ended_with(2, "the statement is now refused");
+}
+
+#[test]
 fn neither_the_clock_nor_a_partition_that_is_pruned_makes_a_retry_another_request() {
     let cluster = Cluster::start(1);
     folder_of_trips(&cluster, "all/day=1");
