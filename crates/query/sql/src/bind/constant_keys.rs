@@ -18,7 +18,7 @@ pub struct WrittenKeys<'a> {
     binder: ExprBinder<'a>,
     all: Vec<ast::Expr>,
     /// The constants that some grouping set lacks.
-    pub constants: Vec<ast::Expr>,
+    constants: Vec<ast::Expr>,
 }
 
 impl<'a> WrittenKeys<'a> {
@@ -36,6 +36,11 @@ impl<'a> WrittenKeys<'a> {
         let mut constants = all.clone();
         constants.retain(|key| is_constant(&binder, key) && !sets.iter().all(|set| set.contains(key)));
         Self { binder, all, constants }
+    }
+
+    /// Binding rewrites some constants, such as `1e0`.
+    pub fn bound_constants(&self) -> Result<Vec<ast::Expr>> {
+        self.constants.iter().map(|key| self.binder.bind(key)).collect()
     }
 
     /// Checks the clauses that are evaluated after grouping, as they are written.
@@ -63,6 +68,11 @@ impl<'a> WrittenKeys<'a> {
             )
         })
     }
+}
+
+/// Whether the first argument of this window function is matched with a constant key, as in Spark and DuckDB.
+pub fn reads_another_row(function: &ast::ObjectName) -> bool {
+    matches!(function.to_string().to_lowercase().as_str(), "lag" | "lead" | "nth_value")
 }
 
 fn is_constant(binder: &ExprBinder, expr: &ast::Expr) -> bool {
@@ -101,16 +111,20 @@ impl VisitorMut for PartFinder<'_> {
         self.depth += 1;
         if is_key(node) || matches!(node, ast::Expr::Function(call) if is_aggregate(call)) {
             erase(node);
-        } else if let ast::Expr::Function(ast::Function { over: Some(window), args, .. }) = node {
+        } else if let ast::Expr::Function(ast::Function { name, over: Some(window), args, .. }) = node {
             if let ast::WindowType::WindowSpec(window) = window {
                 let order = window.order_by.iter_mut().map(|key| &mut key.expr);
                 window.partition_by.iter_mut().chain(order).filter(|key| is_key(key)).for_each(erase);
             }
-            // As in Spark, a constant argument of a window function is never a key.
+            // As in Spark, a constant argument of an aggregate over a window is never a key.
             if let ast::FunctionArguments::List(list) = args {
-                for argument in &mut list.args {
+                for (position, argument) in list.args.iter_mut().enumerate() {
                     if let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) = argument
-                        && is_constant(binder, expr)
+                        && if reads_another_row(name) {
+                            position == 0 && is_key(expr)
+                        } else {
+                            is_constant(binder, expr)
+                        }
                     {
                         erase(expr);
                     }

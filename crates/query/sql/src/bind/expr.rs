@@ -50,7 +50,7 @@ pub struct ExprBinder<'a> {
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
     pub has_grouping_sets: bool,
-    /// The constants that GROUP BY spells out as keys of grouping sets.
+    /// The bound constants that GROUP BY spells out as keys of grouping sets.
     pub written_keys: &'a [ast::Expr],
 }
 
@@ -102,7 +102,10 @@ impl<'a> ExprBinder<'a> {
 
     /// A constant in PARTITION BY or ORDER BY is taken for a key of grouping sets that is spelled like it.
     pub fn finish_window_key(&self, bound: ast::Expr) -> Result<ast::Expr> {
-        if self.written_keys.contains(&bound) { self.finish(bound) } else { self.finish_operand(bound) }
+        match self.written_keys.iter().find(|key| *key == super::select::without_parentheses(&bound)) {
+            Some(key) => self.finish(key.clone()),
+            None => self.finish_operand(bound),
+        }
     }
 
     pub fn value(&self, expr: &ast::Expr) -> Result<ast::Expr> {
@@ -358,6 +361,12 @@ impl BindingVisitor<'_> {
         if let ast::FunctionArguments::List(list) = &mut call.args {
             // An order has passed the check of the call only if it has no effect.
             list.clauses.retain(|clause| !matches!(clause, ast::FunctionArgumentClause::OrderBy(_)));
+            if super::constant_keys::reads_another_row(&call.name)
+                && let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value))) =
+                    list.args.first_mut()
+            {
+                update(value, |value| self.binder.finish_window_key(value))?;
+            }
             exprs.extend(list.args.iter_mut().filter_map(|argument| match argument {
                 ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => Some(expr),
                 _ => None,

@@ -39,8 +39,9 @@ impl<'a> SelectBinder<'a> {
         refuse_extensions(select)?;
         let written_keys = WrittenKeys::of(expressions, &select.group_by);
         written_keys.refuse_as_parts(select, order_by.as_deref())?;
+        let constant_keys = written_keys.bound_constants()?;
         let mut expressions: ExprBinder = expressions;
-        expressions.written_keys = &written_keys.constants;
+        expressions.written_keys = &constant_keys;
         expressions.has_grouping_sets = grouping_sets::are_used(&select.group_by);
         let mut binder = SelectBinder { expressions, items: Vec::new(), keys: None };
         select.projection.iter().try_for_each(|item| binder.add_item(item))?;
