@@ -158,10 +158,9 @@ impl<'a> ExprBinder<'a> {
         self.context.defer(ast::Expr::Identifier(quoted("0")), 1, Role::Operand)
     }
 
-    /// Whether a column hides the function of this name. An ambiguous name counts too.
+    /// Whether a column hides the function of this name. An ambiguous name counts too, but no column of an enclosing query does.
     pub fn has_column(&self, name: &Ident) -> bool {
-        let mut columns = self.outer.iter().chain([&self.scope]).flat_map(|scope| scope.visible(None));
-        columns.any(|(_, it)| !it.is_named_by_call && is_same_name(&it.name, &name.value))
+        self.scope.hiding(name).is_some()
     }
 
     fn outer_column(&self, parts: &[Ident]) -> Result<Option<&'a ast::Expr>> {

@@ -111,6 +111,13 @@ impl Scope {
         Ok(self.position(None, &path(parts))?.map(|position| &self.columns[position]))
     }
 
+    /// A column that wins over this function without parentheses.
+    pub fn hiding(&self, function: &Ident) -> Option<&ScopeColumn> {
+        self.visible(None)
+            .map(|(_, it)| it)
+            .find(|it| !it.is_named_by_call && is_same_name(&it.name, &function.value))
+    }
+
     pub fn unknown_column(&self, name: &str) -> datafusion_common::DataFusionError {
         let names = Vec::from_iter(self.visible(None).map(|(_, column)| column.name.as_str()));
         match names.is_empty() {
