@@ -479,7 +479,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md) |
 | 313 | [A constant key kept its value inside an expression](bug-constant-key-inside-an-expression.md) |
 | 314 | [A subquery that selected `current_date` hid the function](bug-column-named-by-the-clock.md) |
-| 349 | [A retry that was refused blamed its input](bug-refused-retry-blamed-its-input.md) |
 | 348 | [`lag` did not read a constant key](bug-lag-of-a-constant-key.md) |
+| 349 | [A retry that was refused blamed its input](bug-refused-retry-blamed-its-input.md) |
 | 350 | [A column of an enclosing query hid `current_date`](bug-outer-column-hid-the-clock.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
