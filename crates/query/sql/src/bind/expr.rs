@@ -8,7 +8,7 @@ use datafusion_common::{DataFusionError, Result, not_impl_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Ident, Visit, VisitMut, Visitor, VisitorMut};
 
 use super::rewrite::{self, call_of};
-use super::scope::{Scope, is_same_name, quoted};
+use super::scope::{Scope, ScopeColumn, is_same_name, quoted};
 use crate::context::{Context, is_aggregate_name};
 use crate::deferred::Role;
 use crate::parse::{bare_call, control_flow, count_nodes};
@@ -23,6 +23,18 @@ pub struct Item {
     pub name: String,
     /// The bound expression. A constant has not been deferred yet, unless its SELECT has grouping sets.
     pub expr: ast::Expr,
+    /// As in [`OutputColumn`](super::scope::OutputColumn).
+    pub is_named_by_call: bool,
+}
+
+impl Item {
+    pub fn of_column(column: &ScopeColumn) -> Self {
+        Self {
+            name: column.name.clone(),
+            expr: column.expr.clone(),
+            is_named_by_call: column.is_named_by_call,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -38,7 +50,7 @@ pub struct ExprBinder<'a> {
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
     pub has_grouping_sets: bool,
-    /// The keys of grouping sets as they are written, apart from positions.
+    /// The bound constants that GROUP BY spells out as keys of grouping sets.
     pub written_keys: &'a [ast::Expr],
 }
 
@@ -90,7 +102,10 @@ impl<'a> ExprBinder<'a> {
 
     /// A constant in PARTITION BY or ORDER BY is taken for a key of grouping sets that is spelled like it.
     pub fn finish_window_key(&self, bound: ast::Expr) -> Result<ast::Expr> {
-        if self.written_keys.contains(&bound) { self.finish(bound) } else { self.finish_operand(bound) }
+        match self.written_keys.iter().find(|key| *key == super::select::without_parentheses(&bound)) {
+            Some(key) => self.finish(key.clone()),
+            None => self.finish_operand(bound),
+        }
     }
 
     pub fn value(&self, expr: &ast::Expr) -> Result<ast::Expr> {
@@ -143,10 +158,9 @@ impl<'a> ExprBinder<'a> {
         self.context.defer(ast::Expr::Identifier(quoted("0")), 1, Role::Operand)
     }
 
-    /// An ambiguous name counts too.
-    fn has_column(&self, name: &Ident) -> bool {
-        let parts = std::slice::from_ref(name);
-        !matches!(self.scope.find(parts), Ok(None)) || !matches!(self.outer_column(parts), Ok(None))
+    /// Whether a column hides the function of this name. An ambiguous name counts too, but no column of an enclosing query does.
+    pub fn has_column(&self, name: &Ident) -> bool {
+        self.scope.hiding(name).is_some()
     }
 
     fn outer_column(&self, parts: &[Ident]) -> Result<Option<&'a ast::Expr>> {
@@ -166,7 +180,7 @@ impl<'a> ExprBinder<'a> {
     }
 
     /// Whether DataFusion's planner must see this bound expression, or already sees a deferred call.
-    fn is_operand(&self, expr: &ast::Expr) -> bool {
+    pub fn is_operand(&self, expr: &ast::Expr) -> bool {
         use ast::Expr::*;
         match expr {
             Identifier(_) | CompoundIdentifier(_) | Subquery(_) | InSubquery { .. } | Exists { .. } => true,
@@ -346,6 +360,12 @@ impl BindingVisitor<'_> {
         if let ast::FunctionArguments::List(list) = &mut call.args {
             // An order has passed the check of the call only if it has no effect.
             list.clauses.retain(|clause| !matches!(clause, ast::FunctionArgumentClause::OrderBy(_)));
+            if super::constant_keys::reads_another_row(&call.name)
+                && let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value))) =
+                    list.args.first_mut()
+            {
+                update(value, |value| self.binder.finish_window_key(value))?;
+            }
             exprs.extend(list.args.iter_mut().filter_map(|argument| match argument {
                 ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => Some(expr),
                 _ => None,

@@ -8,6 +8,7 @@
 //! This module binds queries and FROM clauses, `select` binds the other clauses, and `expr` binds expressions.
 
 mod calls;
+mod constant_keys;
 mod enclosed;
 mod expr;
 mod grouping_sets;
@@ -178,8 +179,11 @@ impl Binder<'_> {
                     *value = self.expressions(&no_columns).row_value(value, "VALUES")?;
                 }
                 let width = values.rows.first().map_or(0, |row| row.len());
-                let column =
-                    |number| OutputColumn { name: format!("col{number}"), id: format!("column{number}") };
+                let column = |number| OutputColumn {
+                    name: format!("col{number}"),
+                    id: format!("column{number}"),
+                    is_named_by_call: false,
+                };
                 Ok((1..=width).map(column).collect())
             }
             other => not_impl_err!("{other} as a query"),
@@ -250,7 +254,11 @@ impl Binder<'_> {
         // A table lists each field of a struct as a column of its own, and only those can be read.
         let fields = schema.fields().iter().filter(|field| !matches!(field.data_type(), DataType::Struct(_)));
         Ok(fields
-            .map(|field| OutputColumn { name: field.name().clone(), id: field.name().clone() })
+            .map(|field| OutputColumn {
+                name: field.name().clone(),
+                id: field.name().clone(),
+                is_named_by_call: false,
+            })
             .collect())
     }
 
@@ -282,6 +290,8 @@ impl Binder<'_> {
             merged.push(ScopeColumn { relation: None, expr, ..left.columns[left_position].clone() });
         }
         if let JoinConstraint::On(condition) = constraint {
+            expr::find_node(&*condition, |node| earlier.hiding(crate::parse::bare_call(node)?))
+                .map_or(Ok(()), across_comma)?;
             // The tables before a comma hide those of an enclosing query, although the join cannot read them.
             let mut binder: Binder = self.clone();
             binder.outer.push(earlier);
@@ -388,6 +398,7 @@ fn rename_columns(
     }
     for (column, new) in columns.iter_mut().zip(std::mem::take(&mut alias.columns)) {
         column.name = new.name.value;
+        column.is_named_by_call = false;
     }
     Ok(columns)
 }
