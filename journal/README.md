@@ -408,12 +408,19 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 288 | [A partition in the year 10000 made a Delta table unreadable](bug-delta-partition-of-a-remote-year.md) |
 | 289 | [The files of a table that came from structs disagreed after an insert](bug-exported-table-of-structs.md) |
 | 290 | [The refusal to change an external table showed its catalog's password](bug-password-in-a-refused-change.md) |
+| 243 | [Rewriting a partition from itself deleted a file that was added during the swaps](bug-file-added-during-the-swaps.md) |
+| 291 | [`job wait` erased commits to a table that its job had read](bug-job-wait-erased-commits.md) |
 | 294 | [A reused request id missed a change of the types in a list of files](bug-reused-id-with-other-declared-types.md) |
+| 238 | [A reused request id missed a change of a lake table's columns](bug-reused-id-after-a-schema-change.md) |
 | 295 | [A script that ended in `SET TIME ZONE` ignored `--output` and `--save`](bug-script-that-ends-in-set.md) |
 | 296 | [`EXPLAIN (ANALYZE)` ran nothing](bug-explain-options-in-parentheses.md) |
 | 292 | [Rewriting a Delta table from itself erased a new table in its place](bug-delta-rewrite-of-a-replaced-table.md) |
 | 293 | [Rewriting a folder from itself erased another that had been moved to its place](bug-folder-rewrite-after-a-move.md) |
 | 298 | [A rewrite that lost a race for its version was reported as in doubt](bug-refused-rewrite-was-in-doubt.md) |
+| 299 | [`job wait` made the export that had been refused as outdated](bug-job-wait-after-a-refused-rewrite.md) |
+| 244 | [A script erased commits to an output that an earlier statement had read](bug-script-erased-commits.md) |
+| 245 | [A rewrite of a plain folder can undo what another program does just before the swap](bug-late-writer-of-a-plain-folder.md) |
+| 340 | [`job wait` did not recognize its input behind a link](bug-job-wait-behind-a-link.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |
@@ -537,9 +544,23 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 310 | [A column as the default of `lag` gave an obscure message](bug-default-of-lag.md) |
 | 311 | [A window over the ranks of one row was refused](bug-window-over-ranks-of-one-row.md) |
 | 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md) |
+| 313 | [A constant key kept its value inside an expression](bug-constant-key-inside-an-expression.md) |
+| 314 | [A subquery that selected `current_date` hid the function](bug-column-named-by-the-clock.md) |
+| 348 | [`lag` did not read a constant key](bug-lag-of-a-constant-key.md) |
+| 349 | [A retry that was refused blamed its input](bug-refused-retry-blamed-its-input.md) |
+| 350 | [A column of an enclosing query hid `current_date`](bug-outer-column-hid-the-clock.md) |
 |  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](bug-spark-endpoint-variable.md) |
 | 274 | [The plug-in read a column as NULL if the query spelled it in two ways](bug-spark-two-spellings.md) |
 | 275 | [The plug-in read the wrong field of an Iceberg file if the table had forgotten its history](bug-spark-forgotten-iceberg-schemas.md) |
 | 277 | [Python returned a drawn table as the result of a script whose rows were written](bug-python-script-with-an-output.md) |
 | 278 | [Python raised other exceptions than its own if the command could not be started](bug-python-errors-before-the-start.md) |
+| 276 | [Summer time ended for good with the year 2099](bug-summer-time-after-2099.md) |
+| 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
+| 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |
+| 281 | [An offset was still misread if the pattern was not a constant](bug-zones-in-computed-patterns.md) |
 | 276 | [Summer time ends for good with the year 2099](bug-summer-time-after-2099.md) |
+| 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
+| 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
+| 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |
+| 333 | [The plug-in kept -0 in a constant key that was an array](bug-spark-nested-constant-keys.md) |
+| 334 | [The plug-in aggregated a page whose header was damaged](bug-spark-page-headers.md) |

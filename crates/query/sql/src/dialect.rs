@@ -201,12 +201,65 @@ fn with_datafusion_coercion(function: &ScalarUDF, args: Vec<TypedExpr>) -> Resul
 
 /// Whether the timestamp without a zone that DataFusion's function returns is in UTC, rather than in local time.
 fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
-    let reads_offset =
-        |pattern: String| ["%z", "%:z", "%#z", "%+", "%s"].iter().any(|field| pattern.contains(field));
     (name == "from_unixtime" || name.starts_with("to_timestamp"))
         && (args[0].storage.is_numeric()
             || matches!(args[0].storage, DataType::Timestamp(_, Some(_)))
-            || args[1..].iter().filter_map(TypedExpr::text).any(reads_offset))
+            || args[1..].iter().any(reads_offset))
+}
+
+/// Whether a pattern, which has been translated to strftime's, has a field with one of these letters.
+fn has_field(pattern: &TypedExpr, letters: &str) -> bool {
+    let pattern = pattern.text().unwrap_or_default().replace("%%", "");
+    let mut fields =
+        pattern.split('%').skip(1).map(|field| field.trim_start_matches([':', '#', '-', '_', '0']));
+    fields.any(|field| field.starts_with(|letter| letters.contains(letter)))
+}
+
+fn reads_offset(pattern: &TypedExpr) -> bool {
+    has_field(pattern, "zZ+s")
+}
+
+fn reads_time_of_day(pattern: &TypedExpr) -> bool {
+    let has = |letters| has_field(pattern, letters);
+    has("RTXrc+s") || has("M") && (has("Hk") || has("Il") && has("pP"))
+}
+
+/// Whether DataFusion's function could misread a zone or an offset in the text.
+///
+/// It looks a zone's name up in outdated tables, and drops a zone or an offset that it cannot apply. It also gives an
+/// instant's time or date in UTC, which the result does not tell apart from a local one.
+fn may_misread_zone(name: &str, args: &[TypedExpr]) -> bool {
+    let patterns = &args[1..];
+    let may_be_dropped = |pattern: &TypedExpr| {
+        pattern.value().is_none()
+            || has_field(pattern, "Z")
+            || reads_offset(pattern) && !reads_time_of_day(pattern)
+    };
+    let needs_local_time = name == "to_date" || !patterns.iter().all(reads_offset);
+    args[0].storage.is_string()
+        && patterns.iter().all(|pattern| pattern.storage.is_string())
+        && (patterns.iter().any(may_be_dropped)
+            || !time_zone::is_utc() && needs_local_time && patterns.iter().any(reads_offset))
+}
+
+/// Computes `to_date`, `to_unixtime` or a `to_timestamp` of a text and translated patterns without DataFusion.
+fn parse_instant(name: &str, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
+    let unit = match name {
+        "to_timestamp_seconds" | "to_unixtime" => TimeUnit::Second,
+        "to_timestamp_millis" => TimeUnit::Millisecond,
+        "to_timestamp_nanos" => TimeUnit::Nanosecond,
+        _ => TimeUnit::Microsecond,
+    };
+    args.insert(0, TypedExpr::null(&instant(unit))?);
+    let parsed = TypedExpr::call(kernels::PARSE_INSTANT.name(), args)?;
+    match name {
+        "to_date" => parsed.cast(&DataType::Date32),
+        "to_unixtime" => parsed.cast(&DataType::Int64),
+        _ if time_zone::is_utc() => {
+            Ok(parsed.cast(&DataType::Timestamp(unit, None))?.with_nominal(instant(unit)))
+        }
+        _ => Ok(parsed),
+    }
 }
 
 /// Local times are out of order around a change of the clocks. So this takes the bins of the day after and of the day
@@ -422,10 +475,20 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
                 .binary(Operator::IsNotDistinctFrom, TypedExpr::constant(true)?);
         }
         ("to_hex", _) => return TypedExpr::call("upper", vec![with_datafusion_coercion(function, args)?]),
+        // DataFusion would convert an instant to nanoseconds, which end in 2262.
+        ("to_char", [DataType::Timestamp(_, Some(_)), DataType::Utf8]) => {
+            args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
+            return TypedExpr::call(name, args);
+        }
         ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
-        ("to_date", [_, _, ..]) => translate_patterns(kernels::PARSE_DATE_PATTERN, &mut args)?,
-        (_, [_, _, ..]) if name.starts_with("to_time") || name == "to_unixtime" => {
-            translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?
+        ("to_time", [_, _, ..]) => translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?,
+        (_, [_, _, ..]) if name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_unixtime") => {
+            let kernel =
+                if name == "to_date" { kernels::PARSE_DATE_PATTERN } else { kernels::PARSE_TIME_PATTERN };
+            translate_patterns(kernel, &mut args)?;
+            if may_misread_zone(name, &args) {
+                return parse_instant(name, args);
+            }
         }
         (_, [_, _, ..]) if name.starts_with("regexp_") => {
             args[1] = rewrite_text(kernels::REGEX_PATTERN, args[1].clone())?;

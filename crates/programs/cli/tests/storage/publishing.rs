@@ -5,10 +5,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::common::{
-    Cluster, Outcome, Running, Signal, command, duckdb, eventually, names_in, python, scratch, signal,
+    Cluster, HANG_TIMEOUT, Outcome, Running, Signal, command, duckdb, eventually, names_in, python, scratch,
+    signal,
 };
 use crate::proxy::Fault;
 use crate::server::Server;
@@ -94,6 +95,119 @@ fn a_delta_commit_that_was_stored_keeps_its_files_whatever_the_answer() {
     });
     writer.write(&one_row("1", 7), "s3://lake/t", "--replace-partitions").succeeded();
     assert_eq!(writer.totals("s3://lake/t"), ["1,7"]);
+}
+
+/// Adds the rows of `u` to the totals that `t` has.
+const MERGE: &str =
+    "SELECT day, sum(n) AS n FROM (SELECT day, n FROM t UNION ALL SELECT day, n FROM u) GROUP BY day";
+
+/// Merges a new file of these rows into an output, under a request id.
+fn merge_detached(cluster: &Cluster, table: &str, id: &str, rows: &str) {
+    let added = cluster.path(&format!("{id}.csv"));
+    fs::write(&added, format!("day,n\n{rows}\n")).unwrap();
+    let [t, u] = [format!("t={table}"), format!("u={added}")];
+    cluster.run(&["run", MERGE, "--table", &t, "--table", &u, "--request-id", id, "--detach"]).succeeded();
+    cluster.run(&["job", "wait", "--request-id", id]).succeeded();
+}
+
+fn replace_days_later(cluster: &Cluster, output: &str, id: &str) -> Outcome {
+    let wait = ["job", "wait", "--request-id", id, "--output", output];
+    cluster.run(&[&wait[..], &Vec::from_iter(REPLACE_DAYS.split(' '))].concat())
+}
+
+#[test]
+fn job_wait_replaces_its_own_input_only_if_that_is_unchanged() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    for (format, glob) in [("delta", ""), ("parquet", ""), ("parquet", "/*/*.parquet")] {
+        let name = |what: &str| format!("{what}-{format}-{}", glob.len());
+        let [output, other] = ["out", "other"].map(|it| cluster.path(&name(it)));
+        for path in [&output, &other] {
+            writer.write(TOTALS, path, &format!("--partition-by day --output-format {format}")).succeeded();
+        }
+        merge_detached(&cluster, &format!("{output}{glob}"), &name("first"), "1,100");
+        merge_detached(&cluster, &format!("{output}{glob}"), &name("second"), "1,1");
+        for _ in 0..2 {
+            replace_days_later(&cluster, &output, &name("first")).succeeded();
+            let outdated = replace_days_later(&cluster, &output, &name("second"));
+            assert_eq!(writer.totals(&output), ["1,110"]);
+            outdated.ended_with(1, "could erase");
+        }
+        replace_days_later(&cluster, &other, &name("second")).succeeded();
+        assert_eq!(writer.totals(&other), ["1,11"]);
+    }
+}
+
+#[test]
+fn job_wait_recognizes_its_input_behind_a_link() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let [output, link] = ["out", "link"].map(|name| cluster.path(name));
+    writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+    std::os::unix::fs::symlink(&output, &link).unwrap();
+    for (id, read, written) in [("read", &link, &output), ("written", &output, &link)] {
+        let outdated = format!("{id}-outdated");
+        merge_detached(&cluster, read, id, "1,100");
+        merge_detached(&cluster, read, &outdated, "1,1");
+        replace_days_later(&cluster, written, id).succeeded();
+        replace_days_later(&cluster, written, &outdated).ended_with(1, "could erase");
+    }
+    assert_eq!(writer.totals(&output), ["1,210"]);
+}
+
+#[test]
+fn job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    for (id, day, totals) in [("swapped", 1, ["1,16", "2,22"]), ("unswapped", 2, ["1,11", "2,25"])] {
+        let [output, whole, late] = ["out", "whole", "late"].map(|it| cluster.path(&format!("{it}-{id}")));
+        writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+        writer.write(&one_row("2", 20), &output, REPLACE_DAYS).succeeded();
+        writer.write(&one_row("1", 5), &late, REPLACE_DAYS).succeeded();
+        merge_detached(&cluster, &output, id, "1,1\n2,2");
+        replace_days_later(&cluster, &whole, id).succeeded();
+
+        // This is what a client leaves that is killed after its first swap.
+        let [root, whole, late] = [&output, &whole, &late].map(Path::new);
+        let receipt = names_in(whole).into_iter().find(|name| name.starts_with(".tidewater")).unwrap();
+        let intended = root.join(format!("{}.3.pending/intended", receipt.strip_suffix(".1").unwrap()));
+        for day in ["day=1", "day=2"] {
+            fs::create_dir_all(intended.join(day).join(&names_in(whole.join(day))[0])).unwrap();
+        }
+        fs::remove_dir_all(root.join("day=1")).unwrap();
+        fs::rename(whole.join("day=1"), root.join("day=1")).unwrap();
+
+        let file = late.join("day=1").join(&names_in(late.join("day=1"))[0]);
+        fs::rename(file, root.join(format!("day={day}/late.parquet"))).unwrap();
+        let outcome = replace_days_later(&cluster, &output, id);
+        assert_eq!(writer.totals(&output), totals);
+        _ = if day == 1 { outcome.succeeded() } else { outcome.ended_with(1, "another writer has changed") };
+    }
+}
+
+#[test]
+fn a_file_that_is_added_during_the_swaps_of_a_rewrite_is_kept() {
+    let writer = Writer::new();
+    let [output, late, days] = ["out", "late", "days.csv"].map(|name| writer.server.path(name));
+    fs::write(
+        &days,
+        String::from_iter(["day,n\n".into()].into_iter().chain((100..300).map(|day| format!("{day},1\n")))),
+    )
+    .unwrap();
+    let flags = ["--output", &output, "--partition-by=day", "--replace-partitions"];
+    writer.start_over(&format!("t={days}"), TOTALS, &flags).wait().succeeded();
+    writer.write(&one_row("299", 5), &late, "--partition-by day").succeeded();
+    let [root, late] = [Path::new(&output).into(), Path::new(&late).join("day=299")];
+
+    let client = writer.start_over(&format!("t={output}"), TOTALS, &flags);
+    // The job's receipt appears after the partitions have been checked, and before the first is swapped.
+    let deadline = Instant::now() + HANG_TIMEOUT;
+    while !names_in(&root).iter().any(|name| name.ends_with(".2.pending") || name.ends_with(".2")) {
+        assert!(Instant::now() < deadline);
+    }
+    fs::rename(late.join(&names_in(&late)[0]), root.join("day=299/late.parquet")).unwrap();
+    client.wait().succeeded();
+    assert_eq!(writer.totals(&output).last().unwrap(), "299,6");
 }
 
 #[test]
@@ -488,6 +602,106 @@ fn a_rewrite_that_loses_its_version_to_an_append_fails_for_certain() {
     });
     assert_eq!(writer.totals("s3://lake/t"), ["1,110"]);
     outcome.ended_with(1, "another writer has changed");
+}
+
+#[test]
+fn job_wait_cannot_export_a_rewrite_that_has_been_refused() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let output = cluster.path("delta");
+    writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
+    let export = ["--request-id", "night", "--output", &output, "--replace-partitions"];
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    // Only the client reads `u`, so the workers need no credentials.
+    let sql = "SELECT day, sum(n) AS n FROM t WHERE n >= (SELECT n FROM u LIMIT 1) GROUP BY day";
+    let run = ["run", sql, "--table", &format!("t={output}"), "--table", "u=s3://lake/one"];
+    let start =
+        || Running::start(cluster.command(&[&run[..], &export].concat()).envs(writer.server.environment()));
+    let (client, release) = writer.hold(|head| head.contains("/lake/one/part-"), start);
+    signal(client.pid(), Signal::STOP);
+    writer.write(&one_row("1", 100), &output, "").succeeded();
+    signal(client.pid(), Signal::CONT);
+    release.wait();
+    client.wait().ended_with(1, "another writer has changed");
+
+    let retry = cluster.run(&[&["job", "wait"], &export[..]].concat());
+    assert_eq!(writer.totals(&output), ["1,110"]);
+    retry.ended_with(1, "could erase");
+    let elsewhere = cluster.path("elsewhere");
+    cluster.run(&["job", "wait", "--request-id", "night", "--output", &elsewhere]).succeeded();
+    assert_eq!(writer.totals(&elsewhere), ["1,10"]);
+}
+
+#[test]
+fn a_script_erases_no_commit_to_an_output_that_an_earlier_statement_has_read() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    for format in ["delta", "parquet"] {
+        let [output, report] = [format, "report.json"].map(|name| cluster.path(name));
+        writer.write(TOTALS, &output, &format!("--partition-by day --output-format {format}")).succeeded();
+        let script = "CREATE OR REPLACE TABLE copy AS SELECT day, n FROM t; SELECT n FROM u LIMIT 1; \
+                      SELECT day, sum(n) + 1 AS n FROM copy GROUP BY day";
+        let export = ["--output", &output, "--partition-by=day", "--replace-partitions"];
+        let table = format!("t={output}");
+        let run = ["run", script, "--table", &table, "--table", "u=s3://lake/one", "--report", &report];
+        let start = || {
+            Running::start(cluster.command(&[&run[..], &export].concat()).envs(writer.server.environment()))
+        };
+        let (client, release) = writer.hold(|head| head.contains("/lake/one/part-"), start);
+        signal(client.pid(), Signal::STOP);
+        writer.write(&one_row("1", 100), &output, REPLACE_DAYS).succeeded();
+        signal(client.pid(), Signal::CONT);
+        release.wait();
+        let outcome = client.wait();
+        assert_eq!(writer.totals(&output), ["1,100"]);
+        outcome.ended_with(1, "another writer has changed");
+
+        let report: serde_json::Value = serde_json::from_slice(&fs::read(&report).unwrap()).unwrap();
+        let wait = ["job", "wait", report["id"].as_str().unwrap()];
+        cluster.run(&[&wait[..], &export].concat()).ended_with(1, "could erase");
+        start().wait().succeeded();
+        assert_eq!(writer.totals(&output), ["1,101"]);
+    }
+}
+
+#[test]
+fn a_retry_that_is_planned_only_at_its_second_attempt_erases_no_commit() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let output = cluster.path("delta");
+    writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
+    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
+    let sql = "SELECT day, sum(n) AS n FROM t WHERE n >= (SELECT n FROM u LIMIT 1) GROUP BY day";
+    let table = format!("t={output}");
+    let run = ["run", sql, "--table", &table, "--table", "u=s3://lake/one", "--request-id", "night"];
+    let start = |flags: &[&str]| {
+        Running::start(cluster.command(&[&run[..], flags].concat()).envs(writer.server.environment()))
+    };
+    start(&[]).wait().succeeded();
+
+    // The first planning is denied `u`. The second has listed `t` when it is held.
+    let (has_arrived, release) = (Arc::new(AtomicBool::new(false)), Arc::new(Barrier::new(2)));
+    let (has_denied, shared) = (AtomicBool::new(false), (has_arrived.clone(), release.clone()));
+    writer.server.proxy.set(move |head| {
+        if head.contains("/lake/one/part-") {
+            if !has_denied.swap(true, SeqCst) {
+                return Fault::error("403 Forbidden", "AccessDenied");
+            } else if !shared.0.swap(true, SeqCst) {
+                shared.1.wait();
+            }
+        }
+        Fault::None
+    });
+    let retry = start(&["--output", &output, "--replace-partitions"]);
+    eventually("the second planning", || has_arrived.load(SeqCst).then_some(()));
+    signal(retry.pid(), Signal::STOP);
+    writer.write(&one_row("1", 100), &output, "").succeeded();
+    signal(retry.pid(), Signal::CONT);
+    release.wait();
+    let outcome = retry.wait();
+    assert_eq!(writer.totals(&output), ["1,110"]);
+    outcome.ended_with(1, "could erase");
 }
 
 #[test]

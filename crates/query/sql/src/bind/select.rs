@@ -9,12 +9,13 @@ use datafusion_sql::sqlparser::ast::{
     WildcardAdditionalOptions,
 };
 
+use super::constant_keys::WrittenKeys;
 use super::enclosed::open_ungrouped;
 use super::expr::{ExprBinder, Item, find_aggregate, find_node, refuse_aggregates};
 use super::grouping_sets;
 use super::rewrite::number;
 use super::scope::{OutputColumn, quoted};
-use crate::parse::{refuse, unqualified_name};
+use crate::parse::{bare_call, refuse, unqualified_name};
 
 pub struct SelectBinder<'a> {
     expressions: ExprBinder<'a>,
@@ -26,8 +27,7 @@ pub struct SelectBinder<'a> {
 impl<'a> SelectBinder<'a> {
     /// For the ORDER BY of a set operation, which sees only that operation's columns.
     pub fn of_columns(expressions: ExprBinder<'a>) -> Self {
-        let items =
-            expressions.scope.columns.iter().map(|it| Item { name: it.name.clone(), expr: it.expr.clone() });
+        let items = expressions.scope.columns.iter().map(Item::of_column);
         Self { expressions, items: items.collect(), keys: None }
     }
 
@@ -37,9 +37,11 @@ impl<'a> SelectBinder<'a> {
         mut order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         refuse_extensions(select)?;
-        let written_keys = written_keys(&select.group_by);
+        let written_keys = WrittenKeys::of(expressions, &select.group_by);
+        written_keys.refuse_as_parts(select, order_by.as_deref())?;
+        let constant_keys = written_keys.bound_constants()?;
         let mut expressions: ExprBinder = expressions;
-        expressions.written_keys = &written_keys;
+        expressions.written_keys = &constant_keys;
         expressions.has_grouping_sets = grouping_sets::are_used(&select.group_by);
         let mut binder = SelectBinder { expressions, items: Vec::new(), keys: None };
         select.projection.iter().try_for_each(|item| binder.add_item(item))?;
@@ -64,12 +66,12 @@ impl<'a> SelectBinder<'a> {
         binder.order_by(order_by.as_deref_mut())?;
         select.projection.clear();
         let mut columns = Vec::new();
-        for Item { name, expr } in binder.items {
+        for Item { name, expr, is_named_by_call } in binder.items {
             let id = expressions.context.new_id(&name);
             select
                 .projection
                 .push(SelectItem::ExprWithAlias { expr: expressions.finish(expr)?, alias: quoted(&id) });
-            columns.push(OutputColumn { name, id });
+            columns.push(OutputColumn { name, id, is_named_by_call });
         }
         if let Some(keys) = binder.keys.filter(|_| expressions.has_grouping_sets) {
             open_ungrouped(&expressions, &keys, select)?;
@@ -100,7 +102,9 @@ impl<'a> SelectBinder<'a> {
         if self.expressions.has_grouping_sets {
             expr = self.expressions.finish(expr)?;
         }
-        self.items.push(Item { name, expr });
+        let is_named_by_call = matches!(item, SelectItem::UnnamedExpr(written)
+            if bare_call(written).is_some_and(|word| !self.expressions.has_column(word)));
+        self.items.push(Item { name, expr, is_named_by_call });
         Ok(())
     }
 
@@ -145,7 +149,7 @@ impl<'a> SelectBinder<'a> {
             );
         }
         let included = scope.visible(relation).filter(|(position, _)| !excluded.contains(position));
-        self.items.extend(included.map(|(_, it)| Item { name: it.name.clone(), expr: it.expr.clone() }));
+        self.items.extend(included.map(|(_, it)| Item::of_column(it)));
         Ok(())
     }
 
@@ -302,19 +306,7 @@ impl<'a> SelectBinder<'a> {
     }
 }
 
-/// A mistake in the clause is reported when it is bound.
-fn written_keys(group_by: &GroupByExpr) -> Vec<ast::Expr> {
-    let GroupByExpr::Expressions(entries, modifiers) = group_by else { return Vec::new() };
-    if !grouping_sets::are_used(group_by) {
-        return Vec::new();
-    }
-    let sets = grouping_sets::expand(entries, modifiers, &|key| Ok(without_parentheses(key).clone()));
-    let mut keys = distinct(sets.unwrap_or_default().concat());
-    keys.retain(|key| !matches!(key, ast::Expr::Value(it) if matches!(it.value, ast::Value::Number(..))));
-    keys
-}
-
-fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
+pub fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
     while let ast::Expr::Nested(inner) = expr {
         expr = inner;
     }
@@ -335,7 +327,7 @@ fn is_implicit_key(item: &ast::Expr, unlisted: &[&ast::Expr]) -> bool {
         && find_aggregate(item).is_none()
 }
 
-fn distinct(mut exprs: Vec<ast::Expr>) -> Vec<ast::Expr> {
+pub fn distinct(mut exprs: Vec<ast::Expr>) -> Vec<ast::Expr> {
     let mut seen = std::collections::HashSet::new();
     exprs.retain(|expr| seen.insert(expr.clone()));
     exprs
