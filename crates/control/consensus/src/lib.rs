@@ -356,6 +356,12 @@ impl Consensus {
         self.node().is_some_and(|node| node.cx.has_outdated_resources())
     }
 
+    /// Whether an entry that this worker has not applied yet changes a member's memory or cores. Even a leader applies
+    /// an entry only once it is on its own disk, so its followers may do so first.
+    pub fn has_unapplied_resources(&self, id: WorkerId) -> bool {
+        self.node().is_some_and(|node| node.cx.has_unapplied_resources(id))
+    }
+
     /// Whether this worker, or a member that it has heard from, is at another address than the membership lists.
     pub fn knows_of_outdated_address(&self) -> bool {
         self.node().is_some_and(|node| node.cx.knows_of_outdated_address())

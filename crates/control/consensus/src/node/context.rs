@@ -13,7 +13,7 @@ use tidewater_types::{Member, WorkerId};
 
 use super::write_queue::WriteQueue;
 use crate::log::Log;
-use crate::membership::{IncarnationId, Membership};
+use crate::membership::{IncarnationId, Membership, MembershipChange};
 use crate::message::{ConsensusMessage, MessageBody, PeerMessage, Transmit};
 use crate::state::{HardState, LogPosition, NodeIdentity, PersistentState};
 use crate::{ConsensusConfig, ConsensusEvent, MAX_COMMAND_BYTES};
@@ -184,6 +184,16 @@ impl RaftContext {
             .member(me.id)
             .is_some_and(|listed| (listed.memory, listed.cores) != (me.memory, me.cores))
             || self.membership.build(me.id).is_some_and(|listed| listed != self.config.build)
+    }
+
+    pub fn has_unapplied_resources(&self, id: WorkerId) -> bool {
+        let Some(listed) = self.membership.member(id) else { return false };
+        let differs = |new: &Member| new.id == id && (new.memory, new.cores) != (listed.memory, listed.cores);
+        let unapplied = self.raw_node.store().entries_from(self.applied.index + 1);
+        unapplied.filter(|entry| entry.is_membership_change).any(|entry| {
+            matches!(MembershipChange::decode(&entry.data), MembershipChange::EnterJoint { records, .. }
+                if records.iter().any(|record| differs(&record.member)))
+        })
     }
 
     /// A worker that has not received a membership yet assumes the oldest version that it supports.

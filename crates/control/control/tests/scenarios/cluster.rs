@@ -21,6 +21,8 @@ pub struct Disk {
     pub log: Option<PersistentState>,
     /// The size of the latest snapshot and of the writes since, which the worker also holds in memory.
     pub log_bytes: usize,
+    /// Whether a restart finds the restart marker, as when only the process has died.
+    pub is_log_current: bool,
     /// The installed program, if it is not this one.
     pub build: Option<Build>,
     /// The failure domain that the worker is started with, if it is not the usual one.
@@ -85,6 +87,8 @@ pub struct TestCluster {
     pub reserved_for_plans: ByteCount,
     /// The attempts of these jobs run out of memory if they must leave room for more plans than this.
     pub tolerated_plans: BTreeMap<JobId, ByteCount>,
+    /// Every attempt fails on a worker whose memory cap has been set below this.
+    pub needed_memory: ByteCount,
     pub latest_physical_plan: Vec<u8>,
     pub bytes_sent: usize,
     /// How long each byte occupies its sender's link. The next field is the longest wait of any message for a
@@ -167,6 +171,7 @@ impl TestCluster {
         let mut config =
             ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
+        config.is_log_current = self.machines[index].disk.is_log_current;
         let Disk { log, build, source_hash, files, .. } = self.machines[index].disk.clone();
         config.build = build.or(self.default_build).unwrap_or(Build::CURRENT);
         let mut control = ControlPlane::new(config, log, self.now).with_source_hash(source_hash);
@@ -368,7 +373,9 @@ impl TestCluster {
                 self.started.push(task.clone());
                 self.reserved_for_plans = plans;
                 self.latest_physical_plan = plan.physical_plan.to_vec();
-                if self.tolerated_plans.get(&task.job).is_some_and(|&tolerated| plans > tolerated) {
+                if self.tolerated_plans.get(&task.job).is_some_and(|&tolerated| plans > tolerated)
+                    || machine.disk.memory.is_some_and(|cap| cap < self.needed_memory)
+                {
                     let result = Err(Failure::data("a row is too large for the memory cap").into());
                     let ended = ControlEvent::AttemptEnded { job: task.job, attempt: task.attempt, result };
                     return self.schedule(index, task_time(&plan), Pending::ControlEvent(ended.into()));

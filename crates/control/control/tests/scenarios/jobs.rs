@@ -573,3 +573,27 @@ fn a_job_ends_while_the_workers_restart_in_turn() {
     assert_ne!(state, JobState::Failed);
     assert_eq!(state, JobState::Succeeded, "the job has stalled");
 }
+
+/// The followers can commit the worker's new record, and the worker can apply it, before the leader has written it.
+#[test]
+fn a_worker_that_returns_with_less_memory_ends_no_job_while_the_leaders_disk_is_slow() {
+    for (write_ms, down_ms, task_ms) in
+        [(0, 5000, 50), (400, 5000, 50), (400, 5000, 1000), (400, 0, 50), (900, 5000, 50), (900, 0, 1000)]
+    {
+        let case = format!("writes of {write_ms} ms, down for {down_ms} ms, tasks of {task_ms} ms");
+        let mut cluster = TestCluster::new(5);
+        cluster.needed_memory = ByteCount::mib(64);
+        let job = cluster.submit(plan(60_000 / u64::from(task_ms), task_ms, None));
+        cluster.run_for(SECOND);
+        let (leader, small) = (cluster.leader().unwrap(), cluster.follower());
+        cluster.crash(small);
+        cluster.run_for(down_ms * MS);
+        cluster.machines[leader].write_delay = write_ms * MS;
+        cluster.machines[small].disk.memory = Some(ByteCount::mib(48));
+        cluster.machines[small].disk.is_log_current = true;
+        cluster.restart(small);
+        let report = cluster.finish(job);
+        assert!(report.excluded_workers.iter().any(|it| it.id == cluster.id(small).to_string()), "{case}");
+        assert_eq!(cluster.leader(), Some(leader), "{case}");
+    }
+}

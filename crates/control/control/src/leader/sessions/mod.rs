@@ -295,6 +295,13 @@ impl Sessions {
         worker: WorkerId,
         heartbeat: Heartbeat,
     ) -> HeartbeatOutcome {
+        // A worker that restarted with other resources is silent until it has applied its new record, which may be before
+        // this leader has. Jobs would then keep the old figures for it. It repeats its heartbeat at every tick.
+        let opens_session =
+            self.get(worker).is_none_or(|session| session.incarnation != heartbeat.incarnation);
+        if opens_session && cx.consensus.has_unapplied_resources(worker) {
+            return HeartbeatOutcome::Nothing;
+        }
         let Some(session) = self.sessions.get_mut(&worker) else {
             if self.liveness.stop_awaiting(worker) {
                 if self.liveness.is_reported_dead(worker) {
