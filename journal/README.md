@@ -447,7 +447,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 233 | [A drain trusted an old replica on the move's target](bug-move-trusted-an-old-replica.md) |
 | 239 | [A move was reported although its fetch had failed](bug-failed-fetch-was-reported.md) |
 | 248 | [Jobs could not read a file whose last replicas were unlisted and had different bad pages](bug-corrupt-unlisted-replicas.md) |
-| 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md), which is open |
+| 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md), which is partly open |
 | 234 | [Wide queries after a burst of jobs take a small worker over its cap](bug-wide-queries-after-a-burst.md), which is open |
 | 235 | [A paused client exits with 1 although another has finished its request](bug-paused-client-of-a-finished-request.md), which is open |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |

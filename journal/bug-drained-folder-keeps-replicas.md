@@ -1,18 +1,38 @@
 # A drained worker can leave with replicas
 
-Bug 249, which is open. The fix of [bug 232](bug-surplus-replica-was-the-last-intact.md) made it more likely.
+Bug 249, which is partly open. The fix of [bug 232](bug-surplus-replica-was-the-last-intact.md) made it more likely.
 
-**How it shows.** A worker returns after its replicas have been replaced, and is drained. It leaves with some of them. Each replica names its cluster, so the folder then joins no
-other, although [the guide](../docs/using.md) says that it can join a cluster again. A restart during the drain can do the same. Nothing is deleted.
-If the holders of such a file have all lost it, the table cannot be read until the folder joins its own cluster again.
+**How it showed.** A worker returned after its replicas had been replaced, and was drained. It left with some of them. Each replica names its cluster, so the folder then joined no
+other, although [the guide](../docs/using.md) says that it can join a cluster again. A restart during the drain could do the same. Nothing was deleted.
+If the holders of such a file had all lost it, the table could not be read until the folder joined its own cluster again.
 
-**Cause.** A drain waits only for the files that list the worker as a holder, or [as the target that may have the last replica](bug-failed-fetch-was-reported.md). A surplus replica is deleted only after it has been read from its holders, which can take longer than the drain.
+**Cause.** A drain waited only for the files that list the worker as a holder, or [as the target that may have the last replica](bug-failed-fetch-was-reported.md). A surplus replica is deleted only after it has been read from its holders, which can take longer than the drain.
 0.2.0 deleted it without that read, and so left it only if the drain ended within moments of the worker's return.
 
-**Why it is open.** Each small fix is worse than the bug.
+**Fix.** From cluster version 11, a drain waits until the worker has sent `SurplusSettled(true)` in its current session. So a restart or a new leader makes it wait again.
+The worker sends that once each of its replicas of a table's file is one of these:
 
-- Deleting what is left, during the drain or on leaving, brings back bug 232: it may be the last intact replica.
-- Moving it to the quarantine frees the folder, but the worker would no longer offer it to repair when it joins again.
-- The drain should wait until the worker has no surplus replica. The leader does not know of those that have yet to be read, so that needs a new message, and a rule for files that no holder will ever serve.
+- It is being deleted, or the worker is or was its holder during this drain. The leader waits for holders as before.
+- It has to be kept, as when only one holder is up, and the file has been read from its holders. That reason may last for ever, so the drain does not wait for a deletion.
+- It is corrupt, and a rebuild has failed or the worker is a move's target, which does not rebuild.
 
-**Test.** `a_drained_folder_that_had_a_surplus_replica_joins_another_cluster` in `tools/reproductions/saved.py` is expected to fail. It holds with 0.2.0.
+If the read fails, the worker offers an intact replica to repair, and becomes a holder. The leader stops waiting once the worker has been down for 10 s. At first it stopped at once,
+and a worker that was declared dead for a moment on a lossy network left with a last intact replica. The conditions for a deletion are unchanged.
+
+Deleting what is left would bring back bug 232. Moving it to the quarantine would free the folder, but the worker would no longer offer it to repair when it joins again.
+
+**Test.** `a_drain_waits_for_surplus_replicas_through_a_restart_and_a_change_of_leader` and the three tests after it in `crates/control/control/tests/scenarios/repair.rs`,
+and `a_drained_folder_that_had_a_surplus_replica_joins_another_cluster` in `tools/reproductions/saved.py`. The simulator's seeds 48,200,000 to 48,224,999 pass with the fix.
+
+**Cost.** One more event in format version 11. A drain lasts at least until the worker's next sweep, and as long as it takes to read its surplus files from their holders, one at a time and throttled while jobs run.
+It waits while that read fails and the worker's replica may be intact: until the error passes, the table is dropped, or the worker is stopped. The drain of a dead worker ends no sooner than 10 s after
+the current leader declared it dead.
+
+**What stays open.** A worker can still leave with replicas, which tie its folder to the cluster:
+
+- It has been down for 10 s, or the cluster is not finalized. Then one of them can be the last intact replica, as before. A drain that waited for a dead worker might never end.
+- Its replica had nowhere to go, because each other failure domain has one. It is then a holder to the end, as in 0.2.0.
+- It has to keep the replica, because fewer than two holders are up, or the replica is corrupt and no holder serves the file. Its intact pages then leave with it.
+- It leaves just before it would have deleted a replica that its drain has moved, or that no table has, as in 0.2.0.
+
+`a_drained_folder_whose_replicas_had_nowhere_to_go_joins_another_cluster` in `tools/reproductions/saved.py` shows the second, and is expected to fail.

@@ -21,7 +21,7 @@ came between the two, the leader discarded the move's report, which is sent only
 
 **At first such a target could also leave with that replica,** because a drain waited only for holders. From cluster version 11 it also waits for a target that is up, while no holder
 can read the file and the target has not reported its replica as corrupt or gone. The test is `a_drain_waits_until_the_last_replica_is_listed_again_or_proves_corrupt`.
-A worker that is not yet, or no longer, the target [can still leave with it](bug-drained-folder-keeps-replicas.md).
+A worker that is not yet, or no longer, the target could still leave with it, which is [bug 249](bug-drained-folder-keeps-replicas.md).
 
 **Test.** `a_drain_waits_until_its_target_has_read_an_old_replica` in `crates/control/control/tests/scenarios/members.rs`, and
 `a_drain_does_not_trust_an_old_replica_that_its_target_cannot_open` in `tools/reproductions/saved.py`. The simulator has no such error.

@@ -16,8 +16,8 @@ No format or message changed.
 
 **The fix at first left a drained worker's replicas on its disk.** A drain does not wait for these reads, so the worker left before it had deleted anything, in 8 of
 9 drains. Its folder could then not join another cluster. A replica for which the worker was still a holder during its own drain is now deleted without the read.
-A worker that restarts between a move and the deletion cannot tell that replica from one that was surplus before its drain, and may leave with either.
-That is [bug 249](bug-drained-folder-keeps-replicas.md), which is open.
+A worker that restarts between a move and the deletion cannot tell that replica from one that was surplus before its drain, and could leave with either.
+That is [bug 249](bug-drained-folder-keeps-replicas.md): from cluster version 11, a drain waits for those reads.
 
 **At first a replica that was known to be corrupt was deleted without the read.** That lost a table whose holders had all lost the file, although two surplus replicas had different
 bad pages. Such a replica is now kept too, and clients read its intact pages. It is listed again once it has been [rebuilt](bug-corrupt-unlisted-replicas.md).

@@ -22,6 +22,7 @@ has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021)
 | Commands to workers | `Silent` | After finalization | [Deaths](bug-silence-forgotten-with-the-leader.md) |
 | Commands to workers, and their events | `CheckLinks` and `SilentPeers` | After finalization | [Broken links](bug-many-broken-links.md) |
 | Events of workers | `LostReplicas` | After finalization | [Drains](bug-drain-during-a-read-error.md) |
+| Events of workers | `SurplusSettled` | After finalization | [Surplus replicas in a drain](bug-drained-folder-keeps-replicas.md) |
 
 Some existing entries have a new effect. All depend on the cluster version at the entry's position in the log, which is the same on every worker, and no
 build of version 10 applies an entry beyond the finalization.

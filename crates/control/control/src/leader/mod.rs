@@ -348,6 +348,7 @@ impl Leader {
             WorkerEvent::SilentPeers(peers) => self.jobs.link_check.record(worker, peers),
             WorkerEvent::Crashed(report) => self.jobs.crash_reports.add(cx, worker, report),
             WorkerEvent::LostReplicas(files) => self.sessions.set_lost(worker, files),
+            WorkerEvent::SurplusSettled(is_settled) => self.sessions.set_surplus_settled(worker, is_settled),
             WorkerEvent::MissingReplicas(files) => {
                 self.sessions.set_missing(worker, files);
                 self.repair.mark_dirty();

@@ -25,8 +25,9 @@ use crate::catalog::{CatalogCommand, FileRef, MAX_REPLICAS, ReplicaMove, TableFi
 use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
-/// While a file has two other replicas, repair waits this long for a dead holder to return.
-const DEAD_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(10);
+/// While a file has two other replicas, repair waits this long for a dead holder to return. So does the drain of a
+/// dead worker, which may have surplus replicas.
+pub(super) const DEAD_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(10);
 /// Repair waits longer for a worker that shut down gracefully, because it is being restarted, perhaps with
 /// its machine. The same applies to a worker that died during a job that is still running, because repair
 /// would compete with that job for the same disks.
@@ -368,6 +369,7 @@ pub(super) fn finish_drains(
         };
         cx.catalog.jobs.oldest_upload().is_none_or(|began| began > since)
             && !jobs.depends_on(worker)
+            && !sessions.awaits_surplus(cx, worker)
             && !tables.files().any(|file| is_missed(file) || may_have_last_replica(file))
     };
     let leaving: Vec<_> = members.draining().filter(may_leave).collect();

@@ -22,6 +22,9 @@
 //!
 //! A corrupt replica that is kept for condition 4 or 5 is rebuilt from the pages that are intact on any worker. Only then
 //! is it reported, so that it never takes a holder's place while it is corrupt.
+//!
+//! A drain waits until the worker has deleted its surplus replicas. One that must be kept for another condition than the
+//! fifth is only read from its holders, since that condition may hold for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -76,6 +79,7 @@ pub(crate) struct ReplicaReconciler {
     reported_lost: Vec<FileId>,
     reported_unlisted: Vec<FileId>,
     reported_received: BTreeSet<(FileId, CatalogVersion)>,
+    reported_settled: bool,
 }
 
 struct HeldReplica {
@@ -93,6 +97,8 @@ struct HeldReplica {
     /// Whether this worker was a draining holder when the catalog last listed the replica. A move's target does not count,
     /// because a move can be given up although no other worker has read the file.
     is_drained: bool,
+    /// Whether the file has been read from its holders during this worker's drain. It never permits a deletion.
+    is_served: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -140,6 +146,7 @@ impl ReplicaReconciler {
                 is_under_replicated: false,
                 is_in_table: false,
                 is_drained: false,
+                is_served: false,
             },
         );
         self.has_changed = true;
@@ -203,6 +210,7 @@ impl ReplicaReconciler {
         self.reported_lost.clear();
         self.reported_unlisted.clear();
         self.reported_received.clear();
+        self.reported_settled = false;
         self.compare(cx, down);
         self.report_missing(events);
     }
@@ -224,7 +232,8 @@ impl ReplicaReconciler {
     ) {
         let has_retries =
             !self.missing.is_empty() || self.verifier.has_retries() || self.rebuilder.has_retries();
-        if cx.now < self.next_sweep || (!mem::take(&mut self.has_changed) && !has_retries) {
+        let is_awaited = !self.reported_settled && reports_to_drain(cx);
+        if cx.now < self.next_sweep || (!mem::take(&mut self.has_changed) && !has_retries && !is_awaited) {
             return;
         }
         self.next_sweep = cx.now + SWEEP_INTERVAL;
@@ -232,6 +241,7 @@ impl ReplicaReconciler {
         self.mark_under_replicated(cx, down);
         let verified = self.verify_surplus(cx);
         self.report_changes(cx, events);
+        self.report_settled(cx, events);
         self.collect_garbage(cx, events, &verified);
         self.queue_rebuilds(cx);
     }
@@ -335,7 +345,7 @@ impl ReplicaReconciler {
 
     /// Tells the leader which missing replicas this worker's drain need not wait for.
     fn report_lost(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
-        if !cx.catalog.members.is_draining(cx.me) || cx.consensus.cluster_version() < FormatVersion::V11 {
+        if !reports_to_drain(cx) {
             return;
         }
         let is_lost = |file: &FileId| self.files.get(file).is_none_or(|local| local.is_corrupt);
@@ -343,6 +353,25 @@ impl ReplicaReconciler {
         if lost != self.reported_lost {
             self.reported_lost.clone_from(&lost);
             events.push(WorkerEvent::LostReplicas(lost));
+        }
+    }
+
+    /// Tells the leader whether this worker's drain must still wait for a surplus replica.
+    fn report_settled(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
+        if !reports_to_drain(cx) {
+            return;
+        }
+        let is_settled = |(&file, local): (&FileId, &HeldReplica)| {
+            // A move's target does not rebuild its replica.
+            let is_useless = local.is_corrupt && (local.is_listed || self.rebuilder.has_failed(file));
+            !local.needs_verification()
+                || local.state == FileState::Deleting
+                || (local.is_served && local.is_needed(&cx.catalog))
+                || is_useless
+        };
+        let are_settled = self.files.iter().all(is_settled);
+        if mem::replace(&mut self.reported_settled, are_settled) != are_settled {
+            events.push(WorkerEvent::SurplusSettled(are_settled));
         }
     }
 
@@ -359,7 +388,8 @@ impl ReplicaReconciler {
     /// Marks the unlisted replicas of tables' files, queues their verification, and returns those that have passed it.
     fn verify_surplus(&mut self, cx: &ControlContext) -> BTreeSet<FileId> {
         self.files.values_mut().for_each(|local| local.is_in_table = false);
-        if self.files.values().all(|local| local.is_listed) {
+        let is_leaving = reports_to_drain(cx);
+        if !is_leaving && self.files.values().all(|local| local.is_listed) {
             return self.verifier.sweep(cx.now, iter::empty());
         }
         let surplus = cx.catalog.tables.files().filter_map(|(at, _, file)| {
@@ -367,9 +397,14 @@ impl ReplicaReconciler {
             local.is_in_table = true;
             let is_known =
                 matches!(local.state, FileState::Confirmed(version) if version <= cx.catalog.version);
-            (is_known && local.needs_verification() && !local.is_needed(&cx.catalog)).then_some((file.id, at))
+            let is_due = if local.is_needed(&cx.catalog) { is_leaving && !local.is_served } else { is_known };
+            (is_due && local.needs_verification()).then_some((file.id, at))
         });
-        self.verifier.sweep(cx.now, surplus)
+        let verified = self.verifier.sweep(cx.now, surplus);
+        for &file in &verified {
+            self.files.entry(file).and_modify(|local| local.is_served = is_leaving);
+        }
+        verified
     }
 
     /// Queues the unlisted replicas that would be reported if they were not damaged. A bad sector counts too.
@@ -450,6 +485,11 @@ pub(super) fn throttle_delay(size: ByteCount, took: Duration) -> Duration {
     let longest =
         MAX_THROTTLE_DELAY.min(Duration::from_secs_f64(size.0 as f64 / MIN_THROTTLED_BYTES_PER_SECOND));
     (took * THROTTLE_FACTOR).min(longest)
+}
+
+/// Whether this worker is draining, and the cluster's version has the events that a drain waits for.
+fn reports_to_drain(cx: &ControlContext) -> bool {
+    cx.catalog.members.is_draining(cx.me) && cx.consensus.cluster_version() >= FormatVersion::V11
 }
 
 fn is_listed(cx: &ControlContext, file: &TableFile) -> bool {

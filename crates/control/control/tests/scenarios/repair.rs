@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_types::TableManifest;
+use tidewater_types::{JobId, TableManifest};
 
 use crate::cluster::{FREE_DISK, SECOND, TestCluster};
 
@@ -228,4 +228,92 @@ fn moves_that_succeed_after_failed_fetches_are_finished_although_messages_are_lo
         cluster
             .run_until(60 * SECOND, |cluster| cluster.files() == 900 && cluster.is_fully_replicated(&table));
     }
+}
+
+/// Returns a worker that is no holder of a table's only file, the holders, and the file's owner.
+fn a_worker_and_the_holders(cluster: &TestCluster, table: &TableManifest) -> (usize, Vec<usize>, JobId) {
+    let holders: Vec<_> = table.files[0].holders.iter().map(|&id| cluster.index_of(id)).collect();
+    let other = (0..).find(|index| !holders.contains(index)).unwrap();
+    let (owner, _) = cluster.machines[holders[0]].disk.files[&table.files[0].id];
+    (other, holders, owner)
+}
+
+#[test]
+fn a_drain_waits_for_surplus_replicas_through_a_restart_and_a_change_of_leader() {
+    let mut cluster = TestCluster::new(4);
+    let table = cluster.put("scans", 3000);
+    let drained = cluster.add();
+    cluster.wait_until_up(5);
+    let owner = cluster.machines[0].disk.files.values().next().unwrap().0;
+    table.files.iter().for_each(|file| cluster.store(drained, file.id, owner));
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    for index in [drained, cluster.leader().unwrap()] {
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.machines[drained].removed, None);
+        cluster.crash(index);
+        cluster.run_for(6 * SECOND);
+        cluster.restart(index);
+    }
+    cluster.run_until(120 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    assert!(cluster.machines[drained].disk.files.is_empty());
+}
+
+#[test]
+fn a_drain_waits_for_a_surplus_replica_that_is_the_last_intact_one() {
+    let mut cluster = TestCluster::new(5);
+    let table = cluster.put("scans", 1);
+    let file = table.files[0].id;
+    let (drained, holders, owner) = a_worker_and_the_holders(&cluster, &table);
+    for index in holders {
+        cluster.machines[index].disk.files.insert(file, (owner, false));
+    }
+    cluster.store(drained, file, owner);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    assert_eq!(cluster.replicas(file), 3);
+}
+
+#[test]
+fn a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use() {
+    for ending in ["corruption", "drop", "death"] {
+        let mut cluster = TestCluster::new(5);
+        let table = cluster.put("scans", 1);
+        let file = table.files[0].id;
+        let (drained, holders, owner) = a_worker_and_the_holders(&cluster, &table);
+        for index in holders {
+            cluster.machines[index].disk.files.clear();
+            cluster.inject(index, ControlEvent::FileDeleted(file));
+        }
+        cluster.store(drained, file, owner);
+        cluster.machines[drained].disk.files.insert(file, (owner, false));
+        cluster.inject(drained, ControlEvent::FileUnreadable(file));
+        assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.machines[drained].removed, None);
+
+        match ending {
+            "corruption" => cluster.inject(drained, ControlEvent::FileCorrupted(file)),
+            "death" => cluster.crash(drained),
+            _ => {
+                let request = cluster.drop_request("scans");
+                assert_eq!(cluster.request(request), ClientReply::Done);
+            }
+        }
+        cluster.run_until(60 * SECOND, |cluster| cluster.cluster_status().workers.len() == 4);
+    }
+}
+
+#[test]
+fn a_drain_ends_although_a_surplus_replica_is_kept_for_a_file_with_one_live_holder() {
+    let mut cluster = TestCluster::new(7);
+    let table = cluster.put("scans", 1);
+    let file = table.files[0].id;
+    let (drained, holders, owner) = a_worker_and_the_holders(&cluster, &table);
+    cluster.machines.iter_mut().for_each(|machine| machine.fails_fetches = true);
+    holders[..2].iter().for_each(|&index| cluster.crash(index));
+    cluster.run_for(10 * SECOND);
+    cluster.store(drained, file, owner);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    assert!(cluster.machines[drained].disk.files.contains_key(&file));
 }

@@ -21,7 +21,7 @@ use self::congestion::{Congestion, Lateness};
 use self::false_deaths::FalseDeaths;
 use self::liveness::Liveness;
 use self::suspicion::{SUSPICION_TIMEOUT, Suspects};
-use super::repair::DISK_RESERVE;
+use super::repair::{DEAD_WORKER_REPAIR_DELAY, DISK_RESERVE};
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -87,6 +87,8 @@ pub(super) struct Session {
     missing: Vec<FileId>,
     /// Those of them that a draining worker knows to be corrupt or gone, sorted by id.
     lost: Vec<FileId>,
+    /// The latest [`WorkerEvent::SurplusSettled`].
+    is_surplus_settled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -287,6 +289,19 @@ impl Sessions {
         if let Some(session) = self.sessions.get_mut(&worker) {
             session.lost = files;
         }
+    }
+
+    pub fn set_surplus_settled(&mut self, worker: WorkerId, is_settled: bool) {
+        if let Some(session) = self.sessions.get_mut(&worker) {
+            session.is_surplus_settled = is_settled;
+        }
+    }
+
+    /// Whether a draining worker has yet to say that it can leave its surplus replicas, and may still say so.
+    pub fn awaits_surplus(&self, cx: &ControlContext, worker: WorkerId) -> bool {
+        cx.consensus.cluster_version() >= FormatVersion::V11
+            && self.liveness.down_since(worker).is_none_or(|at| cx.uptime - at < DEAD_WORKER_REPAIR_DELAY)
+            && self.get(worker).is_none_or(|session| !session.is_surplus_settled)
     }
 
     pub fn handle_heartbeat(
@@ -513,6 +528,7 @@ impl Sessions {
             stopping: BTreeSet::new(),
             missing: Vec::new(),
             lost: Vec::new(),
+            is_surplus_settled: false,
         };
         self.sessions.insert(worker, session);
         self.send(worker, WorkerCommand::Open { down: self.liveness.reported_dead().collect() });
