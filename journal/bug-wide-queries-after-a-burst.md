@@ -24,3 +24,17 @@ A first version counted the smallest plans too. That moved the snapshots in the 
 where it takes 208 s. Of 400 seeds, two were slow with that version, and none is without it. Why those two were slow was not traced. The version that was kept leaves the messages of all 400 as they were.
 
 **Cost.** A few more snapshots while a long queue empties. Each frees at least as many bytes as remained of the last one. No format changes.
+With 160 rollups from 40 clients, each worker rewrote its log 8 times, and not 5, and wrote 8.4 MiB for that, and not 5.7.
+
+**Other bursts.** Someone other than the author ran each of these once on three workers, followed by two wide queries. Every call succeeded.
+
+| Burst | Cap, MiB | Peak, MiB |
+|---|---|---|
+| 52 rollups, with the leader paused for 8 s, or a follower for 10 s | 64 | 53.2, 53.4 |
+| 150 inserts | 64 | 50.0 |
+| 24 queries of 300 sums | 64 | 55.0 |
+| 52 rollups, without TLS and with it | 48 | 40.3, 41.0 |
+| 52 rollups with TLS | 64 | 50.1 |
+| 30 rollups beside a full catalog, which is [bug 246](bug-full-catalog-beside-a-wide-query.md) | 64 | **64.4** |
+
+The episode `full-queue` alone, with seed 271302 and five workers, took 52.9 MiB and broke no promise.

@@ -10,6 +10,7 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | Percentiles, in the audit | They are no longer excused when replicas are lost (bug 119) | Stricter |
 | A worker's memory, in the audits, the hostile queries and `tools/history` | It includes the code that a worker and its executor do not share (bug 111). `tools/history` compares each process with its own cap | Stricter |
 | What a task is allowed, in the hostile queries | If the executor's limit falls while the pages are counted, they are added to the new limit. The monitor used to add [one job's limit to the next job's code](bug-no-margin-for-code.md). Any other sample has the same value as before, and so has the memory that was really used | As strict while the limit stays the same. Of a sample in which it falls it asks for less, and the old one was wrong: the higher limit then counts only with the code of the process that has most |
+| `the_smallest_workers_executor_maps_its_code_in_pieces_of_32_kib` | It is now `a_small_worker_and_its_executor_map_their_code_in_pieces_of_32_kib` (bug 221). The executor at 48 MiB has the same query, the same percentile and the same expected size, and is still read again only if it is gone or shows no code. The test adds the worker itself, and both at 64 MiB | Stricter |
 | The simulator's `--peers` | They are no longer rewritten when founders retire (bug 35) | Stricter |
 | The simulator's refused uploads | Only the present leader's links excuse one. If an earlier leader gave it up, the client must start again, as the real one does. `79bc0654` widened the excuse for seed 501622, and only its seed was kept | Stricter |
 | The simulator's time limit | It scales with longer tasks and inputs, and is 120 min if faults never end. Older scenarios keep their 300 s | As strict |
