@@ -351,13 +351,13 @@ impl Consensus {
         self.node().map_or(FormatVersion::OLDEST, |node| node.cx.cluster_version())
     }
 
-    /// Whether this worker restarted with other memory, cores or build than the membership lists for it.
+    /// Whether this worker restarted with other memory, cores, failure domain or build than the membership lists for it.
     pub fn has_outdated_resources(&self) -> bool {
         self.node().is_some_and(|node| node.cx.has_outdated_resources())
     }
 
-    /// Whether an entry that this worker has not applied yet changes a member's memory or cores. Even a leader applies
-    /// an entry only once it is on its own disk, so its followers may do so first.
+    /// Whether an entry that this worker has not applied yet changes a member's memory, cores or failure domain. Even a
+    /// leader applies an entry only once it is on its own disk, so its followers may do so first.
     pub fn has_unapplied_resources(&self, id: WorkerId) -> bool {
         self.node().is_some_and(|node| node.cx.has_unapplied_resources(id))
     }

@@ -180,15 +180,13 @@ impl RaftContext {
 
     pub fn has_outdated_resources(&self) -> bool {
         let me = &self.config.me;
-        self.membership
-            .member(me.id)
-            .is_some_and(|listed| (listed.memory, listed.cores) != (me.memory, me.cores))
+        self.membership.member(me.id).is_some_and(|listed| have_other_resources(listed, me))
             || self.membership.build(me.id).is_some_and(|listed| listed != self.config.build)
     }
 
     pub fn has_unapplied_resources(&self, id: WorkerId) -> bool {
         let Some(listed) = self.membership.member(id) else { return false };
-        let differs = |new: &Member| new.id == id && (new.memory, new.cores) != (listed.memory, listed.cores);
+        let differs = |new: &Member| new.id == id && have_other_resources(new, listed);
         let unapplied = self.raw_node.store().entries_from(self.applied.index + 1);
         unapplied.filter(|entry| entry.is_membership_change).any(|entry| {
             matches!(MembershipChange::decode(&entry.data), MembershipChange::EnterJoint { records, .. }
@@ -286,4 +284,9 @@ impl RaftContext {
     fn transmit(&self, to: String, body: MessageBody) -> Transmit {
         Transmit { to, message: ConsensusMessage { reply_to: self.config.me.address.clone(), body } }
     }
+}
+
+/// Whether two records differ in what a running job copies from them when the worker comes up.
+fn have_other_resources(a: &Member, b: &Member) -> bool {
+    (a.memory, a.cores, &a.failure_domain) != (b.memory, b.cores, &b.failure_domain)
 }

@@ -226,8 +226,8 @@ impl Worker {
             (self.votes, self.next_heartbeat) = (true, Duration::ZERO);
         }
         // A worker with a stalled disk sends no heartbeats, so that its work is reassigned. Nor does one that
-        // restarted with other resources or another build, until its record is updated: its tasks would be sized by the old
-        // figures.
+        // restarted with other resources, failure domain or build, until its record is updated: its tasks would be sized,
+        // and its replicas placed, by the old one.
         let is_eligible = cx.consensus.is_caught_up()
             && !cx.consensus.has_outdated_resources()
             && !cx.consensus.is_disk_stalled(cx.now);

@@ -597,3 +597,64 @@ fn a_worker_that_returns_with_less_memory_ends_no_job_while_the_leaders_disk_is_
         assert_eq!(cluster.leader(), Some(leader), "{case}");
     }
 }
+
+#[test]
+fn a_running_job_saves_no_file_in_one_failure_domain_after_a_worker_has_moved() {
+    let mut cases_in_one_domain = Vec::new();
+    for (write_ms, down_ms) in [(0, 0), (0, 5000), (400, 0), (400, 5000), (900, 5000)] {
+        let mut cluster = TestCluster::new(3);
+        let mut saving = plan(60, 1000, Some("scans"));
+        (saving.destination.replicas, saving.exchanges[0].ranges) = (2, 24);
+        let job = cluster.submit(saving);
+        cluster.run_for(SECOND);
+        let (leader, moved) = (cluster.leader().unwrap(), cluster.follower());
+        cluster.crash(moved);
+        cluster.run_for(down_ms * MS);
+        cluster.machines[leader].write_delay = write_ms * MS;
+        cluster.machines[moved].disk.failure_domain = Some(format!("machine {leader}"));
+        cluster.machines[moved].disk.is_log_current = true;
+        cluster.restart(moved);
+        cluster.finish(job);
+        let (_, table) = cluster.open("scans").unwrap();
+        let together = [cluster.id(leader), cluster.id(moved)];
+        assert!(table.files.iter().any(|file| file.holders.contains(&together[1])));
+        if table.files.iter().any(|file| file.holders.iter().all(|id| together.contains(id))) {
+            cases_in_one_domain.push((write_ms, down_ms));
+        }
+    }
+    assert_eq!(cases_in_one_domain, []);
+}
+
+/// Workers are silent until their new records are applied, which must happen even if they are needed for a majority.
+#[test]
+fn workers_with_new_records_return_through_a_change_of_leader_and_with_a_bare_majority() {
+    for case in 0..96u32 {
+        let [moves, is_bare, loses_leader] = [0, 1, 2].map(|bit| case >> bit & 1 == 1);
+        let (write_delay, pause) = (case / 8 % 3 * 400 * MS, case / 24 * 150 * MS);
+        let mut cluster = TestCluster::new(5);
+        let job = cluster.submit(plan(60, 1000, None));
+        cluster.run_for(SECOND);
+        let leader = cluster.leader().unwrap();
+        let mut others = Vec::from_iter((0..5).filter(|&index| index != leader));
+        if is_bare {
+            others.split_off(2).into_iter().for_each(|index| cluster.crash(index));
+        }
+        let restart = |cluster: &mut TestCluster, index: usize| {
+            let disk = &mut cluster.machines[index].disk;
+            match moves {
+                true => disk.failure_domain = Some(format!("rack {index}")),
+                false => disk.memory = Some(ByteCount::mib(128)),
+            }
+            disk.is_log_current = true;
+            cluster.restart(index);
+        };
+        cluster.machines[leader].write_delay = write_delay;
+        others.iter().for_each(|&index| restart(&mut cluster, index));
+        cluster.run_for(pause);
+        if loses_leader {
+            restart(&mut cluster, leader);
+        }
+        cluster.wait_until_up(others.len() + 1);
+        cluster.finish(job);
+    }
+}
