@@ -399,6 +399,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |
 | 347 | [A worker that returned with less memory could fail a running job](bug-leader-applied-a-record-last.md) |
 | 363 | [A running job kept the old failure domain of a worker](bug-job-kept-a-failure-domain.md) |
+| 364 | [A test expected a short job to exclude workers that had not tried a task](bug-test-expected-an-exclusion-too-soon.md) |
 | 140 | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md) |
 |  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
 |  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |

@@ -11,6 +11,8 @@ use crate::endless;
 const FILES: usize = 40;
 const ROWS_PER_FILE: usize = 100;
 const COUNT: &str = "SELECT count(*) AS trips FROM t";
+/// On the endless table, each task of this is short, and the job takes minutes.
+const DIGITS: &str = "SELECT sum(length(CAST(n AS VARCHAR))) FROM t";
 
 /// Kills two workers of five, and starts them again with this prefix to the command and these options.
 fn restart_minority(cluster: &Cluster, prefix: &[&str], options: &[&str]) -> Vec<(Worker, Running)> {
@@ -50,59 +52,88 @@ fn status_of(cluster: &Cluster, worker: &Worker) -> Value {
 /// Writes a folder of small files, and returns its path.
 fn write_input(cluster: &Cluster, name: &str) -> String {
     let folder = cluster.path(name);
-    fs::create_dir(&folder).unwrap();
-    let text = format!("city,fare\n{}", format!("{name},1\n").repeat(ROWS_PER_FILE));
+    fs::create_dir_all(&folder).unwrap();
+    let city = name.split('/').next().unwrap();
+    let text = format!("city,fare\n{}", format!("{city},1\n").repeat(ROWS_PER_FILE));
     (0..FILES).for_each(|file| fs::write(format!("{folder}/{file}.csv"), &text).unwrap());
     folder
 }
 
-/// Checks that the job succeeds, and that its report and `cluster status` say why each of `unfit` was
-/// excluded.
+/// Writes a folder with the two inputs of [`check_done_without`], and returns its path.
+fn write_mount(cluster: &Cluster, name: &str) -> String {
+    write_input(cluster, &format!("{name}/small"));
+    endless(cluster.path(name));
+    cluster.path(name)
+}
+
+/// Checks that a job succeeds without `unfit`, and that reports and `cluster status` say why each was excluded.
+///
+/// Only a failed attempt shows that a worker is unfit, and a worker starts none until the job's log entry is on its disk.
+/// If that is slow, speculative attempts finish a short job first. So a second job runs until every worker has tried.
 #[track_caller]
-fn check_done_without(cluster: &Cluster, input: &str, unfit: &[(Worker, Running)], cause: &str) {
-    let (table, path) = (format!("t={input}"), cluster.path("report.json"));
+fn check_done_without(cluster: &Cluster, mount: &str, unfit: &[(Worker, Running)], cause: &str) {
+    // Returns whether the job has excluded all of them.
+    let check_exclusions = |report: &Value| {
+        assert!(report["redone"]["lost_workers"][0].is_null(), "{report}");
+        let excluded = report["excluded_workers"].as_array().unwrap();
+        for exclusion in excluded {
+            let found = unfit.iter().find(|(worker, _)| exclusion["id"] == worker.id);
+            let (worker, _) = found.unwrap_or_else(|| panic!("a fit worker was excluded: {report}"));
+            assert!(exclusion["reason"].as_str().unwrap().contains(cause), "{report}");
+            assert_eq!(excluded.iter().filter(|it| it["id"] == worker.id).count(), 1, "{report}");
+            let status = status_of(cluster, worker);
+            assert_eq!(status["state"], "up");
+            assert!(status["excluded"]["reason"].as_str().unwrap().contains(cause), "{status}");
+            cluster.run(&["cluster", "status"]).ended_with(0, &format!("{} is alive, but job", worker.id));
+        }
+        excluded.len() == unfit.len()
+    };
+
+    let (table, path) = (format!("t={mount}/small"), cluster.path("report.json"));
     let arguments =
         ["run", COUNT, "--table", &table, "--split-size", "1KiB", "--format", "csv", "--report", &path];
     assert_eq!(cluster.run(&arguments).succeeded().stdout, format!("trips\n{}\n", FILES * ROWS_PER_FILE));
     let report = read_json(&path);
-    let excluded = report["excluded_workers"].as_array().unwrap();
-    assert!(excluded.len() == unfit.len() && report["redone"]["lost_workers"][0].is_null(), "{report}");
-    for (worker, _) in unfit {
-        assert!(
-            excluded.iter().any(|it| it["id"] == worker.id && it["reason"].as_str().unwrap().contains(cause))
-        );
-        let status = status_of(cluster, worker);
-        assert_eq!(status["state"], "up");
-        assert!(status["excluded"]["reason"].as_str().unwrap().contains(cause), "{status}");
-        cluster.run(&["cluster", "status"]).ended_with(0, &format!("{} is alive, but job", worker.id));
-    }
+    let has_speculated = report["redone"]["speculative_attempts"].as_u64().unwrap() > 0;
+    assert!(check_exclusions(&report) || has_speculated, "{report}");
+
+    let table = format!("t={mount}/endless");
+    let running = cluster.run(&["run", DIGITS, "--table", &table, "--split-size", "1MiB", "--detach"]);
+    let job = running.succeeded().stdout;
+    let report = eventually("their exclusion", || {
+        let report = cluster.run_json(&["job", "show", job.trim()]);
+        assert!(report["state"] == "queued" || report["state"] == "running", "{report}");
+        (report["excluded_workers"].as_array().unwrap().len() >= unfit.len()).then_some(report)
+    });
+    cluster.run(&["job", "cancel", job.trim()]).succeeded();
+    assert!(check_exclusions(&report), "{report}");
 }
 
 #[test]
 fn workers_with_a_narrower_allow_path_are_done_without() {
     let cluster = Cluster::start(5);
-    let input = write_input(&cluster, "input");
+    let mount = write_mount(&cluster, "input");
     let unfit = restart_minority(&cluster, &[], &["--memory", "64MiB", "--allow-path", "/nowhere"]);
-    check_done_without(&cluster, &input, &unfit, "--allow-path");
+    check_done_without(&cluster, &mount, &unfit, "--allow-path");
 }
 
 #[test]
 fn workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without() {
     for (is_stale, cause) in [(false, "No such file"), (true, "changed while")] {
         let cluster = Cluster::start(5);
-        let input = write_input(&cluster, "input");
+        let mount = write_mount(&cluster, "input");
         let view = if is_stale {
-            format!("--bind {}", write_input(&cluster, "old"))
+            format!("--bind {}", write_mount(&cluster, "old"))
         } else {
             "-t tmpfs none".into()
         };
-        let script = format!("mount {view} {input} && exec \"$@\"");
+        let script = format!("mount {view} {mount} && exec \"$@\"");
         let unfit = restart_minority(
             &cluster,
             &["unshare", "-rm", "sh", "-c", &script, "sh"],
             &["--memory", "64MiB"],
         );
-        check_done_without(&cluster, &input, &unfit, cause);
+        check_done_without(&cluster, &mount, &unfit, cause);
     }
 }
 
