@@ -424,7 +424,19 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
             args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
             return TypedExpr::call(name, args);
         }
-        ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
+        ("to_char", [time, _]) => {
+            args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
+            // Only an instant has an offset to print. In UTC, a TIMESTAMP is stored without its zone.
+            let unit = match time {
+                DataType::Date32 => Some(TimeUnit::Microsecond),
+                DataType::Timestamp(unit, None) if time_zone::is_utc() => Some(*unit),
+                _ => None,
+            };
+            if let Some(unit) = unit.filter(|_| has_field(&args[1], "zZ+")) {
+                args[0] = args[0].clone().cast(&instant(unit))?;
+                return TypedExpr::call(name, args);
+            }
+        }
         ("to_time", [_, _, ..]) => translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?,
         (_, [_, _, ..]) if name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_unixtime") => {
             let kernel =
