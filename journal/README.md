@@ -349,6 +349,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [A test of the plug-in could take another thread for a worker that had ended](bug-reused-process-id-in-a-test.md) |
 | 111 | [The smallest worker had no margin for its code, and its test added up two moments](bug-no-margin-for-code.md) |
 | 221 | [A flood beside a wide query took a small worker over its cap](bug-flood-beside-a-wide-query.md) |
+| 246 | [A full catalog beside a wide query takes a small worker over its cap](bug-full-catalog-beside-a-wide-query.md), which is open |
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |
@@ -397,6 +398,9 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
 | 27, 45 | [A command exited with 1 or 2 after it had published](bug-exit-code-after-publishing.md) |
 |  | [A leader that had just been upgraded could declare itself dead](bug-upgraded-leader-declares-itself-dead.md) |
+| 347 | [A worker that returned with less memory could fail a running job](bug-leader-applied-a-record-last.md) |
+| 363 | [A running job kept the old failure domain of a worker](bug-job-kept-a-failure-domain.md) |
+| 364 | [A test expected a short job to exclude workers that had not tried a task](bug-test-expected-an-exclusion-too-soon.md) |
 | 140 | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md) |
 |  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
 |  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |
@@ -483,7 +487,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 233 | [A drain trusted an old replica on the move's target](bug-move-trusted-an-old-replica.md) |
 | 239 | [A move was reported although its fetch had failed](bug-failed-fetch-was-reported.md) |
 | 248 | [Jobs could not read a file whose last replicas were unlisted and had different bad pages](bug-corrupt-unlisted-replicas.md) |
-| 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md), which is open |
+| 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md), which is partly open |
 | 234 | [Wide queries after a burst of jobs take a small worker over its cap](bug-wide-queries-after-a-burst.md), which is open |
 | 235 | [A paused client exited with 1 although another had finished its request](bug-paused-client-of-a-finished-request.md) |
 | 237 | [Every retry exited with 4 if the output had been written before](bug-unknown-outcome-on-every-retry.md) |
@@ -558,6 +562,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |
 | 281 | [An offset was still misread if the pattern was not a constant](bug-zones-in-computed-patterns.md) |
+| 365 | [`date_format` could not print the offset of a TIMESTAMP in UTC](bug-formatting-an-offset.md) |
 | 276 | [Summer time ends for good with the year 2099](bug-summer-time-after-2099.md) |
 | 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
 | 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |

@@ -10,6 +10,7 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | Percentiles, in the audit | They are no longer excused when replicas are lost (bug 119) | Stricter |
 | A worker's memory, in the audits, the hostile queries and `tools/history` | It includes the code that a worker and its executor do not share (bug 111). `tools/history` compares each process with its own cap | Stricter |
 | What a task is allowed, in the hostile queries | If the executor's limit falls while the pages are counted, they are added to the new limit. The monitor used to add [one job's limit to the next job's code](bug-no-margin-for-code.md). Any other sample has the same value as before, and so has the memory that was really used | As strict while the limit stays the same. Of a sample in which it falls it asks for less, and the old one was wrong: the higher limit then counts only with the code of the process that has most |
+| `the_smallest_workers_executor_maps_its_code_in_pieces_of_32_kib` | It is now `a_small_worker_and_its_executor_map_their_code_in_pieces_of_32_kib` (bug 221). The executor at 48 MiB has the same query, the same percentile and the same expected size, and is still read again only if it is gone or shows no code. The test adds the worker itself, and both at 64 MiB | Stricter |
 | The simulator's `--peers` | They are no longer rewritten when founders retire (bug 35) | Stricter |
 | The simulator's refused uploads | Only the present leader's links excuse one. If an earlier leader gave it up, the client must start again, as the real one does. `79bc0654` widened the excuse for seed 501622, and only its seed was kept | Stricter |
 | The simulator's time limit | It scales with longer tasks and inputs, and is 120 min if faults never end. Older scenarios keep their 300 s | As strict |
@@ -36,3 +37,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | The S3 server of `tools/reproductions/output.py` | An object from a multipart upload has a suffix in its ETag, as in S3 (bug 140) | As strict |
 | The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bug-audit-measured-itself.md) | As strict |
 | `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bug-reused-process-id-in-a-test.md). A worker now counts as ended only once all its threads have | As strict |
+| `workers_with_a_narrower_allow_path_are_done_without` and `workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without` | Speculative attempts could [finish their short job before an unfit worker had started a task](bug-test-expected-an-exclusion-too-soon.md) (bug 364). That job is unchanged, but must exclude every unfit worker only if it has not speculated. A second job, which does not end, must always exclude exactly those workers, with the same checks | Stricter if the short job does not speculate. If it does, the exclusions are required of the second job instead, and the old one was wrong |

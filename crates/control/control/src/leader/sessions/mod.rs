@@ -21,7 +21,7 @@ use self::congestion::{Congestion, Lateness};
 use self::false_deaths::FalseDeaths;
 use self::liveness::Liveness;
 use self::suspicion::{SUSPICION_TIMEOUT, Suspects};
-use super::repair::DISK_RESERVE;
+use super::repair::{DEAD_WORKER_REPAIR_DELAY, DISK_RESERVE};
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -87,6 +87,8 @@ pub(super) struct Session {
     missing: Vec<FileId>,
     /// Those of them that a draining worker knows to be corrupt or gone, sorted by id.
     lost: Vec<FileId>,
+    /// The latest [`WorkerEvent::SurplusSettled`].
+    is_surplus_settled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -289,12 +291,32 @@ impl Sessions {
         }
     }
 
+    pub fn set_surplus_settled(&mut self, worker: WorkerId, is_settled: bool) {
+        if let Some(session) = self.sessions.get_mut(&worker) {
+            session.is_surplus_settled = is_settled;
+        }
+    }
+
+    /// Whether a draining worker has yet to say that it can leave its surplus replicas, and may still say so.
+    pub fn awaits_surplus(&self, cx: &ControlContext, worker: WorkerId) -> bool {
+        cx.consensus.cluster_version() >= FormatVersion::V11
+            && self.liveness.down_since(worker).is_none_or(|at| cx.uptime - at < DEAD_WORKER_REPAIR_DELAY)
+            && self.get(worker).is_none_or(|session| !session.is_surplus_settled)
+    }
+
     pub fn handle_heartbeat(
         &mut self,
         cx: &mut ControlContext,
         worker: WorkerId,
         heartbeat: Heartbeat,
     ) -> HeartbeatOutcome {
+        // A worker that restarted with other resources is silent until it has applied its new record, which may be before
+        // this leader has. Jobs would then keep the old figures for it. It repeats its heartbeat at every tick.
+        let opens_session =
+            self.get(worker).is_none_or(|session| session.incarnation != heartbeat.incarnation);
+        if opens_session && cx.consensus.has_unapplied_resources(worker) {
+            return HeartbeatOutcome::Nothing;
+        }
         let Some(session) = self.sessions.get_mut(&worker) else {
             if self.liveness.stop_awaiting(worker) {
                 if self.liveness.is_reported_dead(worker) {
@@ -513,6 +535,7 @@ impl Sessions {
             stopping: BTreeSet::new(),
             missing: Vec::new(),
             lost: Vec::new(),
+            is_surplus_settled: false,
         };
         self.sessions.insert(worker, session);
         self.send(worker, WorkerCommand::Open { down: self.liveness.reported_dead().collect() });
