@@ -423,7 +423,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 298 | [A rewrite that lost a race for its version was reported as in doubt](bug-refused-rewrite-was-in-doubt.md) |
 | 299 | [`job wait` made the export that had been refused as outdated](bug-job-wait-after-a-refused-rewrite.md) |
 | 244 | [A script erased commits to an output that an earlier statement had read](bug-script-erased-commits.md) |
-| 245 | [A rewrite of a plain folder can undo what another program does just before the swap](bug-late-writer-of-a-plain-folder.md) |
+| 245 | [A rewrite of a plain folder can undo what another program does just before the swap](bug-late-writer-of-a-plain-folder.md), which is open |
 | 340 | [`job wait` did not recognize its input behind a link](bug-job-wait-behind-a-link.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
@@ -488,11 +488,9 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 239 | [A move was reported although its fetch had failed](bug-failed-fetch-was-reported.md) |
 | 248 | [Jobs could not read a file whose last replicas were unlisted and had different bad pages](bug-corrupt-unlisted-replicas.md) |
 | 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md), which is partly open |
-| 234 | [Wide queries after a burst of jobs take a small worker over its cap](bug-wide-queries-after-a-burst.md), which is open |
 | 235 | [A paused client exited with 1 although another had finished its request](bug-paused-client-of-a-finished-request.md) |
 | 237 | [Every retry exited with 4 if the output had been written before](bug-unknown-outcome-on-every-retry.md) |
 | 234 | [Wide queries after a burst of jobs took a small worker over its cap](bug-wide-queries-after-a-burst.md) |
-| 235 | [A paused client exits with 1 although another has finished its request](bug-paused-client-of-a-finished-request.md), which is open |
 |  | [A job that ran out of time did not say why](bug-causes-at-the-time-bound.md) |
 |  | [A small job waited for a whole task when long jobs had every slot](bug-small-job-behind-long-tasks.md) |
 | 153 | [Requests without a token took the gateway to 380 MiB](bug-requests-without-a-token.md) |
@@ -547,7 +545,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 309 | [A key with a subquery could not be written out again](bug-subquery-key-written-twice.md) |
 | 310 | [A column as the default of `lag` gave an obscure message](bug-default-of-lag.md) |
 | 311 | [A window over the ranks of one row was refused](bug-window-over-ranks-of-one-row.md) |
-| 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md) |
+| 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md), which is open |
 | 313 | [A constant key kept its value inside an expression](bug-constant-key-inside-an-expression.md) |
 | 314 | [A subquery that selected `current_date` hid the function](bug-column-named-by-the-clock.md) |
 | 348 | [`lag` did not read a constant key](bug-lag-of-a-constant-key.md) |
@@ -563,7 +561,6 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |
 | 281 | [An offset was still misread if the pattern was not a constant](bug-zones-in-computed-patterns.md) |
 | 365 | [`date_format` could not print the offset of a TIMESTAMP in UTC](bug-formatting-an-offset.md) |
-| 276 | [Summer time ends for good with the year 2099](bug-summer-time-after-2099.md) |
 | 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
 | 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
 | 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |

@@ -1,6 +1,6 @@
 # `job wait` made the export that had been refused as outdated
 
-Bug 299, found while checking the fixes for 0.2.1.
+Bug 299, found while checking the fixes for 0.2.1. No release refuses a rewrite, so in 0.2.0 this is only bug 291.
 
 **How it showed.** A rewrite of a table from itself was [refused](bug-delta-rewrite-erased-appends.md), with exit code 1. A script then repeated the export with
 `job wait --output`, as after any failed export. That erased the other writer's rows, with exit code 0.

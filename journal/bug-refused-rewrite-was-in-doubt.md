@@ -1,6 +1,6 @@
 # A rewrite that lost a race for its version was reported as in doubt
 
-Bug 298, found while checking the fixes for 0.2.1.
+Bug 298, which came from the fix of [bug 284](bug-delta-rewrite-erased-appends.md). No release has it.
 
 **How it showed.** An append took the version for which a rewrite of the same Delta table had just sent its commit. The rewrite was rightly
 [refused](bug-delta-rewrite-erased-appends.md), but with exit code 4, and with advice to use `job wait --output`, which would have erased the append.

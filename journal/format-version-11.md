@@ -14,7 +14,7 @@ has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021)
 | The effect of `Publish` | An unnamed upload may use the room that results have beyond the budget | After finalization | [A full catalog](bug-full-catalog.md) |
 | The log and snapshots | `RecordStarts`, and `OpenJob::max_age` | After finalization | [Old jobs](bug-old-job-failed-at-a-new-leader.md) |
 | Requests and replies | `Fingerprint` | With a leader of this release | `job wait --output` |
-| Requests, the log and snapshots | `RequestFingerprint::details` | After finalization. The log of version 10 drops it | [Rollups](bug-retry-of-an-incremental-rollup-refused.md) and [inserts](bug-request-id-ignored-inserts.md) |
+| Requests, the log and snapshots | `RequestFingerprint::details` | After finalization. The log of version 10 drops it | [Rollups](bug-retry-of-an-incremental-rollup-refused.md), [inserts](bug-request-id-ignored-inserts.md), and the columns of [lists](bug-reused-id-with-other-declared-types.md) and [lake tables](bug-reused-id-after-a-schema-change.md) |
 | Frames without TLS | A CRC-32 after the length | Between programs of this release | [Corrupted messages](bug-messages-without-checksums.md) |
 | Heartbeats | `source_hash` | Between workers of this release | [Builds](bug-builds-of-one-release-mixed.md) |
 | The effect of a membership change | One that only updates details keeps the membership's version | After finalization | [Restart markers](bug-new-details-voided-restart-markers.md) |
