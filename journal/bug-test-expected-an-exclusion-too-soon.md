@@ -8,7 +8,7 @@ Bug 364, a fault of the tests in `unfit.rs`. `workers_without_the_input_mount_or
 finish a short job, and the unfit worker's attempts are cancelled before they fail. The job then knows nothing against it, and a long wait alone is rightly no reason to exclude a worker.
 Delaying each fsync of the two unfit workers by 2.5 s makes the old test fail in the same way.
 
-**Fix.** The system is unchanged. The short job keeps its input and its checks, but may leave an unfit worker unnoticed if it has speculated. A second job, which runs until it
+**Fix.** The system is unchanged. The short job keeps its input and its checks, but may leave one unfit worker unnoticed for each speculative attempt. A second job, which runs until it
 is cancelled, must always exclude exactly the unfit workers, with the reason in its report and in `cluster status`. The test passes with the same delay.
 
 **Cost.** Each case takes a few seconds longer.

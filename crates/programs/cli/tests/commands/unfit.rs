@@ -72,7 +72,7 @@ fn write_mount(cluster: &Cluster, name: &str) -> String {
 /// If that is slow, speculative attempts finish a short job first. So a second job runs until every worker has tried.
 #[track_caller]
 fn check_done_without(cluster: &Cluster, mount: &str, unfit: &[(Worker, Running)], cause: &str) {
-    // Returns whether the job has excluded all of them.
+    // Returns how many of them the job has excluded.
     let check_exclusions = |report: &Value| {
         assert!(report["redone"]["lost_workers"][0].is_null(), "{report}");
         let excluded = report["excluded_workers"].as_array().unwrap();
@@ -83,10 +83,11 @@ fn check_done_without(cluster: &Cluster, mount: &str, unfit: &[(Worker, Running)
             assert_eq!(excluded.iter().filter(|it| it["id"] == worker.id).count(), 1, "{report}");
             let status = status_of(cluster, worker);
             assert_eq!(status["state"], "up");
+            assert_eq!(status["excluded"]["job"], report["id"], "{status}");
             assert!(status["excluded"]["reason"].as_str().unwrap().contains(cause), "{status}");
             cluster.run(&["cluster", "status"]).ended_with(0, &format!("{} is alive, but job", worker.id));
         }
-        excluded.len() == unfit.len()
+        excluded.len()
     };
 
     let (table, path) = (format!("t={mount}/small"), cluster.path("report.json"));
@@ -94,8 +95,9 @@ fn check_done_without(cluster: &Cluster, mount: &str, unfit: &[(Worker, Running)
         ["run", COUNT, "--table", &table, "--split-size", "1KiB", "--format", "csv", "--report", &path];
     assert_eq!(cluster.run(&arguments).succeeded().stdout, format!("trips\n{}\n", FILES * ROWS_PER_FILE));
     let report = read_json(&path);
-    let has_speculated = report["redone"]["speculative_attempts"].as_u64().unwrap() > 0;
-    assert!(check_exclusions(&report) || has_speculated, "{report}");
+    // A worker goes unnoticed only if a speculative attempt has done its task.
+    let speculative = report["redone"]["speculative_attempts"].as_u64().unwrap() as usize;
+    assert!(check_exclusions(&report) + speculative >= unfit.len(), "{report}");
 
     let table = format!("t={mount}/endless");
     let running = cluster.run(&["run", DIGITS, "--table", &table, "--split-size", "1MiB", "--detach"]);
@@ -106,7 +108,7 @@ fn check_done_without(cluster: &Cluster, mount: &str, unfit: &[(Worker, Running)
         (report["excluded_workers"].as_array().unwrap().len() >= unfit.len()).then_some(report)
     });
     cluster.run(&["job", "cancel", job.trim()]).succeeded();
-    assert!(check_exclusions(&report), "{report}");
+    assert_eq!(check_exclusions(&report), unfit.len(), "{report}");
 }
 
 #[test]
