@@ -348,7 +348,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [A test of the plug-in could take another thread for a worker that had ended](bug-reused-process-id-in-a-test.md) |
 | 111 | [The smallest worker had no margin for its code, and its test added up two moments](bug-no-margin-for-code.md) |
 | 221 | [A flood beside a wide query took a small worker over its cap](bug-flood-beside-a-wide-query.md) |
-| 246 | [A full catalog beside a wide query takes a small worker over its cap](bug-full-catalog-beside-a-wide-query.md), which is open |
+| 246 | [A full catalog beside a wide query took a small worker over its cap](bug-full-catalog-beside-a-wide-query.md) |
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |

@@ -17,7 +17,7 @@ took at most 52.4, and 3,000 computed columns 57.8.
 The kernel's limit alone still does not prove the cap. Added to the code and to the worker's heap, it comes to between 65 and 67 MiB during the sort. That sum counts the result's buffer twice,
 and pages that are never touched. Encrypted workers are unchanged: a flood from a holder of `client.pem` brought their widest queries to 59.5 MiB of 64, and to 48.0 of 48, where that sum was 4 to 5 MiB above the cap.
 
-With a full catalog the same case still exceeds the cap. That is [bug 246](bug-full-catalog-beside-a-wide-query.md).
+With a full catalog the same case still exceeded the cap. That was [bug 246](bug-full-catalog-beside-a-wide-query.md).
 
 Two other fixes were considered and not built. A lower limit for tasks fails queries that are accepted. Reading a large request only once it has a slot's memory lets one slow client hold up the leader's tasks.
 

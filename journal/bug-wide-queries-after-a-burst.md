@@ -35,6 +35,6 @@ With 160 rollups from 40 clients, each worker rewrote its log 8 times, and not 5
 | 24 queries of 300 sums | 64 | 55.0 |
 | 52 rollups, without TLS and with it | 48 | 40.3, 41.0 |
 | 52 rollups with TLS | 64 | 50.1 |
-| 30 rollups beside a full catalog, which is [bug 246](bug-full-catalog-beside-a-wide-query.md) | 64 | **64.4** |
+| 30 rollups beside a full catalog, before the fix of [bug 246](bug-full-catalog-beside-a-wide-query.md) | 64 | **64.4** |
 
 The episode `full-queue` alone, with seed 271302 and five workers, took 52.9 MiB and broke no promise.

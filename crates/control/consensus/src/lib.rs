@@ -280,14 +280,23 @@ impl Consensus {
 
     /// Takes a snapshot if one is needed. `encode` must return the state with every event so far applied.
     /// `obsolete` is how much of the latest snapshot holds data that the state has dropped since.
-    pub fn compact_if_due(&mut self, now: Duration, obsolete: ByteCount, encode: impl FnOnce() -> Bytes) {
+    ///
+    /// Returns the new snapshot, which contains the encoded state. The log keeps that buffer until the next one.
+    pub fn compact_if_due(
+        &mut self,
+        now: Duration,
+        obsolete: ByteCount,
+        encode: impl FnOnce() -> Bytes,
+    ) -> Option<Bytes> {
         if let Lifecycle::Joined(node) = &mut self.phase
             && self.output.events.is_empty()
             && node.wants_snapshot(obsolete)
         {
-            node.compact(&encode());
+            let snapshot = node.compact(&encode());
             self.process_ready(now);
+            return Some(snapshot);
         }
+        None
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {

@@ -119,6 +119,8 @@ pub enum ControlAction {
         /// The total size of the plans that this worker holds, and of those that would take as much memory as its
         /// replicas and its finished tasks do. The attempt must leave that much memory free.
         plans: ByteCount,
+        /// The size of the catalog's tables. The attempt should leave room for them if it can.
+        tables: ByteCount,
         task: TaskDescription,
     },
     /// Replace the crash note, without fsync. This precedes the [`ControlAction::StartAttempt`] of the tasks

@@ -225,10 +225,13 @@ impl ControlPlane {
             true => ByteCount(self.plans_in_snapshot.0.saturating_sub(plans.0)),
             false => ByteCount(0),
         };
-        cx.consensus.compact_if_due(cx.now, obsolete, || {
+        let snapshot = cx.consensus.compact_if_due(cx.now, obsolete, || {
             self.plans_in_snapshot = plans;
             encode_for_log(version, &cx.catalog)
         });
+        if let Some(snapshot) = snapshot {
+            cx.catalog.tables.share_schemas(CatalogVersion(0), &snapshot);
+        }
         while let Some(transmit) = cx.consensus.poll_transmit() {
             cx.act(ControlAction::Send {
                 to: transmit.to,
@@ -257,6 +260,7 @@ impl ControlPlane {
             }
             ConsensusEvent::Restore(snapshot) => {
                 cx.catalog = decode_from_log(&snapshot);
+                cx.catalog.tables.share_schemas(CatalogVersion(0), &snapshot);
                 self.plans_in_snapshot = cx.catalog.jobs.plan_bytes();
                 cx.update_job_clocks();
                 self.draining |= cx.catalog.members.is_draining(cx.me);
@@ -289,10 +293,11 @@ impl ControlPlane {
         }
     }
 
-    fn apply(&mut self, at: CatalogVersion, command: &[u8]) {
+    fn apply(&mut self, at: CatalogVersion, command: &Bytes) {
         let cx = &mut self.cx;
         let mut changes = Vec::new();
         let reply = cx.catalog.apply(at, decode_from_log(command), &mut changes);
+        cx.catalog.tables.share_schemas(at, command);
         for change in &changes {
             match *change {
                 CatalogChange::JobAccepted(_) | CatalogChange::JobEnded(_) | CatalogChange::JobsAged => {

@@ -157,7 +157,9 @@ impl Driver {
             ControlAction::Send { to, message } => self.outbox.send(&to, message),
             ControlAction::Reply { call_id, reply } => drop(self.replies.remove(&call_id)?.send(reply)),
             ControlAction::WriteLog(write) => self.blocking.write(write),
-            ControlAction::StartAttempt { plan, plans, task } => self.blocking.run(plan, plans, task),
+            ControlAction::StartAttempt { plan, plans, tables, task } => {
+                self.blocking.run(plan, plans, tables, task)
+            }
             ControlAction::CancelAttempt { job, attempt } => self.blocking.cancel(job, attempt),
             ControlAction::Redirect { job, attempt, moves } => self.blocking.redirect(job, attempt, moves),
             ControlAction::DropRun { job, attempt } => {

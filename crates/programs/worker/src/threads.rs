@@ -51,6 +51,7 @@ enum SlotWork {
 struct QueuedAttempt {
     plan: Arc<JobPlan>,
     plans: ByteCount,
+    tables: ByteCount,
     task: TaskDescription,
     handle: AttemptHandle,
 }
@@ -105,11 +106,11 @@ impl WorkerThreads {
         Ok(Self { shared, attempts, cleanups, writes, data_runtime })
     }
 
-    pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, task: TaskDescription) {
+    pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, tables: ByteCount, task: TaskDescription) {
         let handle = AttemptHandle::default();
         self.shared.running.lock().insert((task.job, task.attempt), handle.clone());
         self.attempts
-            .send(SlotWork::Attempt(QueuedAttempt { plan, plans, task, handle }))
+            .send(SlotWork::Attempt(QueuedAttempt { plan, plans, tables, task, handle }))
             .expect("task threads outlive their queue");
     }
 
@@ -173,7 +174,7 @@ impl ThreadContext {
                 Some(interval) => waiting.recv_timeout(interval),
                 None => waiting.recv().map_err(Into::into),
             };
-            let QueuedAttempt { plan, plans, task, handle } = match next {
+            let QueuedAttempt { plan, plans, tables, task, handle } = match next {
                 Ok(SlotWork::Attempt(attempt)) => attempt,
                 Ok(SlotWork::Export(export)) => {
                     export.run(&mut slot);
@@ -185,7 +186,7 @@ impl ThreadContext {
             let job = task.job;
             let attempt = task.attempt;
             let started = Instant::now();
-            let result = slot.run(&plan, plans, &task, &handle);
+            let result = slot.run(&plan, plans, tables, &task, &handle);
             match &result {
                 Ok(_) => {
                     tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "an attempt succeeded")

@@ -560,8 +560,9 @@ impl RaftNode {
             && (reclaimable > threshold || log.snapshot_lacks_learner())
     }
 
-    pub fn compact(&mut self, state_bytes: &[u8]) {
+    pub fn compact(&mut self, state_bytes: &[u8]) -> Bytes {
         let snapshot = Snapshot::pack(self.cx.applied, &self.cx.membership, state_bytes);
+        let data = snapshot.data.clone();
         let for_learner = self.cx.raw_node.store().snapshot_lacks_learner();
         self.cx.raw_node.mut_store().compact(
             snapshot,
@@ -573,6 +574,7 @@ impl RaftNode {
         if for_learner {
             self.cx.raw_node.ping();
         }
+        data
     }
 
     fn send_raft(&mut self, mut message: eraftpb::Message) {

@@ -151,7 +151,8 @@ impl TableVersion {
 
     pub fn manifest(&self) -> TableManifest {
         TableManifest {
-            schema: self.schema.clone(),
+            // A clone could keep a whole snapshot in memory after the log has replaced it.
+            schema: Bytes::copy_from_slice(&self.schema),
             files: self.files.iter().map(TableFile::stored).collect(),
         }
     }
@@ -203,6 +204,20 @@ impl Tables {
 
     pub fn moves(&self) -> impl Iterator<Item = (FileId, &ReplicaMove)> {
         self.moves.iter().map(|(&file, planned)| (file, planned))
+    }
+
+    /// Frees the schemas of the versions from `first` on, and points them at equal bytes in `held`. That is a snapshot or
+    /// an entry, which the log keeps in memory anyway. This changes no value.
+    ///
+    /// A snapshot has all schemas in this order, so afterwards none of them keeps an older buffer alive.
+    pub fn share_schemas(&mut self, first: CatalogVersion, held: &Bytes) {
+        let mut rest = &held[..];
+        for (_, table) in self.versions.range_mut(first..) {
+            let Some(start) = memchr::memmem::find(rest, &table.schema) else { return };
+            let (schema, after) = rest[start..].split_at(table.schema.len());
+            table.schema = held.slice_ref(schema);
+            rest = after;
+        }
     }
 
     /// Estimates the memory that the tables would take with `more_files` more files.
@@ -357,6 +372,24 @@ fn listed_bytes(size: ByteCount, rows: u64) -> usize {
     const HOLDERS_BYTES: usize = 1 + 3 * MAX_REPLICAS;
     let varint_bytes = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
     ID_BYTES + varint_bytes(size.0) + varint_bytes(rows) + HOLDERS_BYTES
+}
+
+#[test]
+fn schemas_move_to_each_new_snapshot_and_keep_their_values() {
+    let schemas = ["ab", "", "b", "ab", "\0\0", "another"];
+    let mut tables = Tables::default();
+    for (number, schema) in (1..).zip(schemas) {
+        let (status, files) = (TableStatus::Named, Box::default());
+        let table = TableVersion { made_by: JobId(7), status, replicas: 1, schema: schema.into(), files };
+        tables.versions.insert(CatalogVersion(number), table);
+    }
+    let snapshots = [(); 2].map(|()| Bytes::from(tidewater_types::format::encode_oldest(&tables)));
+    snapshots.iter().for_each(|snapshot| tables.share_schemas(CatalogVersion(0), snapshot));
+    let manifests = Vec::from_iter(tables.versions.values().map(TableVersion::manifest));
+    assert!(snapshots[0].is_unique() && !snapshots[1].is_unique());
+    assert_eq!(Vec::from_iter(manifests.iter().map(|manifest| &manifest.schema)), schemas);
+    drop(tables);
+    assert!(snapshots[1].is_unique());
 }
 
 #[test]

@@ -135,6 +135,7 @@ impl LocalAttempts {
                     starting.push(ControlAction::StartAttempt {
                         plan,
                         plans,
+                        tables: cx.catalog.tables.footprint(0),
                         task: Arc::unwrap_or_clone(task),
                     });
                 }

@@ -359,7 +359,7 @@ impl TestCluster {
                 self.schedule(index, time, Pending::LogWrite(write))
             }
             ControlAction::Reply { call_id, reply } => assert!(self.replies.insert(call_id, reply).is_none()),
-            ControlAction::StartAttempt { plan, plans, task } => {
+            ControlAction::StartAttempt { plan, plans, task, .. } => {
                 assert!(!machine.due.values().any(|due| matches!(due, Pending::Attempt(..))), "one slot");
                 self.started.push(task.clone());
                 self.reserved_for_plans = plans;

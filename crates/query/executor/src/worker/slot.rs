@@ -54,16 +54,17 @@ impl TaskSlot {
     }
 
     /// Runs one attempt. Its run is served from then on, until it is dropped. `plans` is the size of all
-    /// the plans that this worker holds.
+    /// the plans that this worker holds, and `tables` that of the tables in its catalog.
     pub fn run(
         &mut self,
         plan: &Arc<JobPlan>,
         plans: ByteCount,
+        tables: ByteCount,
         task: &TaskDescription,
         handle: &AttemptHandle,
     ) -> Result<TaskOutput, TaskError> {
         *self.worker.plans.lock() = plans;
-        let output = self.compute(plan, self.budget_beside(plans), task, handle);
+        let output = self.compute(plan, self.budget_beside(plans), tables, task, handle);
         self.idle_since = Instant::now();
         self.task_output(plan, task, output?, &handle.cancel)
     }
@@ -77,13 +78,19 @@ impl TaskSlot {
         &mut self,
         plan: &Arc<JobPlan>,
         memory: WorkerBudget,
+        tables: ByteCount,
         task: &TaskDescription,
         handle: &AttemptHandle,
     ) -> Result<AttemptOutput, TaskError> {
         let TaskDescription { job, attempt, .. } = task;
         self.acquire_own_share(&handle.cancel)?;
         let mut limit = memory.task;
-        let mut outcome = self.launch(plan, task, memory.usual_task(), limit, handle);
+        let budget = first_budget(&memory, tables);
+        let mut outcome = self.launch(plan, task, budget, limit, handle);
+        if budget < memory.usual_task() && matches!(outcome, Ok(Err(TaskError::Fatal(_)))) {
+            // Smaller buffers may not hold a very long record, and the catalog's size must not fail a job.
+            outcome = self.launch(plan, task, memory.usual_task(), limit, handle);
+        }
         if let Err(ExecutorLoss::OutOfMemory) = outcome {
             // The planner's estimates were too low, or an earlier task left something in the executor.
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
@@ -239,4 +246,15 @@ fn to_task_error(loss: ExecutorLoss, limit: ByteCount) -> TaskError {
             cpu_time.as_secs()
         ))),
     }
+}
+
+/// Returns the budget for the first try of a task. On a small worker, the program's code has taken the memory that is
+/// budgeted for the catalog, so a large catalog makes the buffers smaller. The task's limit stays the same.
+fn first_budget(memory: &WorkerBudget, tables: ByteCount) -> ByteCount {
+    /// The tables are in the catalog and in the snapshot, and the entries since that may take as much again.
+    const COPIES: u64 = 3;
+    /// The catalog is charged in whole steps, so a small one changes nothing, and the budget rarely changes.
+    const STEP: u64 = 1 << 20;
+    let held = if memory.must_unmap_code { COPIES * tables.0 / STEP * STEP } else { 0 };
+    ByteCount(memory.usual_task().0.saturating_sub(held / u64::from(memory.slots))).max(memory.reduced_task())
 }
