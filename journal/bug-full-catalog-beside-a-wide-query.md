@@ -30,7 +30,8 @@ The second row was measured before the second try with the usual buffers was add
 This lowers what a task uses, and not what the kernel allows it. A task that needs all of its limit, or that second try, beside a full catalog and a flood has only the first part's saving, of at most 2.7 MiB.
 
 **Test.** `a_full_catalog_leaves_a_flooded_worker_within_its_cap` in `tools/reproductions/engine.py`, and `schemas_move_to_each_new_snapshot_and_keep_their_values` in
-`crates/control/control/src/catalog/tables.rs`. No test forces the second try.
+`crates/control/control/src/catalog/tables.rs`. `a_full_catalog_does_not_fail_a_job_with_long_values` forces the second try, and its job fails without it.
 
 **Cost.** With a full catalog, a task on a worker of 64 MiB has up to 8 MiB less for its buffers, so it spills sooner. A catalog of under 341 KiB changes no budget. With a larger one, a task that fails its job,
-as by a division by zero, runs twice. Each snapshot is searched once for the schemas. No format, message or timer changes.
+as by a division by zero, runs twice. Each snapshot is searched once for the schemas, which took up to 0.2 s for a catalog of 47 MiB on a busy machine. The start of a task adds up the tables'
+sizes, which took 0.6 ms for 70,000 tables. Both were timed apart from the worker. No format, message or timer changes.

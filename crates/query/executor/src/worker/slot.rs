@@ -89,6 +89,7 @@ impl TaskSlot {
         let mut outcome = self.launch(plan, task, budget, limit, handle);
         if budget < memory.usual_task() && matches!(outcome, Ok(Err(TaskError::Fatal(_)))) {
             // Smaller buffers may not hold a very long record, and the catalog's size must not fail a job.
+            tracing::info!(%job, %attempt, %budget, "a task failed beside a large catalog, and is retried with the usual buffers");
             outcome = self.launch(plan, task, memory.usual_task(), limit, handle);
         }
         if let Err(ExecutorLoss::OutOfMemory) = outcome {
