@@ -12,5 +12,5 @@ folder to the new one. The query has not read such a file, so the outcome is tha
 
 **Test.** `a_file_that_is_added_during_the_swaps_of_a_rewrite_is_kept` in `crates/programs/cli/tests/storage/publishing.rs`.
 
-**Cost.** Three more listings of each partition. Such a file is missing between the swap and its move, and is still lost if the client is killed in between.
-A file that is overwritten under its old name in that moment is not noticed. Those two are [bug 245](bug-late-writer-of-a-plain-folder.md).
+**Cost.** Three more listings of each partition. Such a file is missing between the swap and its move, and a kill in between was [bug 341](bug-late-file-of-a-killed-rewrite.md).
+A file that is overwritten under its old name in that moment is not noticed. That is [bug 245](bug-late-writer-of-a-plain-folder.md).

@@ -3,6 +3,7 @@
 //! ```text
 //! PARENT/.tidewater-staged-XXXXXX/attempt-…   the files of all attempts, and their checksums
 //! PARENT/.tidewater-staged-XXXXXX/output/     those of the accepted attempts, moved here just before the rename
+//! PARENT/.tidewater-staged-XXXXXX/swaps-1     see [`late_files`]
 //! ```
 
 use std::collections::BTreeSet;
@@ -25,7 +26,7 @@ use tidewater_types::Failure;
 use super::change_time::FolderState;
 use super::owner::{OutputRequest, Owner};
 use super::receipts::{self, Receipts, SwapProgress};
-use super::{access, partitions};
+use super::{access, late_files, partitions};
 use crate::{Error, Result};
 
 const OUTPUT: &str = "output";
@@ -84,6 +85,7 @@ impl LocalFolder {
         }
         if replaces_partitions {
             partitions::check_not_table_format([path.as_path()])?;
+            late_files::recover_if_idle(&path).map_err(unusable)?;
         }
         let checked = replaced_levels.map(|levels| FolderState::now(&path, levels, &scratch).map(Box::new));
         let checked = checked.transpose().map_err(unusable)?;
@@ -152,7 +154,7 @@ impl StagingFolder {
 
     /// Publishes the files. If the output has filled in the meantime and is not to be replaced, this fails and changes
     /// nothing.
-    pub fn commit(self, files: &[StagedFile], columns: &[Field]) -> Result<()> {
+    pub fn commit(mut self, files: &[StagedFile], columns: &[Field]) -> Result<()> {
         let LocalFolder { path: target, owner, replaces_partitions, .. } = &self.target;
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
@@ -169,7 +171,12 @@ impl StagingFolder {
             Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
                 let unchanged_since =
                     self.target.checked.as_deref().filter(|_| self.target.replaces_own_input);
-                partitions::replace(target, &output, files, columns, owner, unchanged_since)
+                let outcome = partitions::replace(target, &output, files, columns, owner, unchanged_since);
+                // The old partitions may still hold files of other programs.
+                if outcome.as_ref().is_err_and(|error| !matches!(error, Error::Failed(_))) {
+                    self.folder.disable_cleanup(self.folder.path().join(late_files::RECORD).exists());
+                }
+                outcome
             }
             // A network file system can report an error for a rename that its server has made.
             Err(error) if !output.exists() => Err(Error::unknown(target, error)),

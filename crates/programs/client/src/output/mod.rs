@@ -12,6 +12,7 @@ mod dispatch;
 mod fence;
 mod files;
 mod folder;
+mod late_files;
 mod owner;
 mod partition_key;
 mod partitions;

@@ -5,7 +5,6 @@
 //! the swap fails to open them instead of reading a mixture. Different partitions are swapped one after another.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
 use std::fmt::Display;
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -20,6 +19,7 @@ use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
 use super::change_time::FolderState;
+use super::late_files::{self, CheckedSwap};
 use super::owner::Owner;
 use super::partition_key::PartitionKey;
 use super::receipts::{self, PartitionAge, Receipts, SwapProgress};
@@ -174,6 +174,7 @@ pub(super) fn replace(
 
     // Two clients must not interleave their swaps.
     let lock = receipts::lock(table).map_err(failed)?;
+    late_files::recover(table).map_err(failed)?;
     let mut receipts = Receipts::list(table).map_err(failed)?;
     receipts.record_if_emptied(staged).map_err(failed)?;
     receipts.check_request(owner)?;
@@ -216,17 +217,15 @@ pub(super) fn replace(
     let mut checked = Vec::new();
     for swap in swaps.iter().filter(|swap| swap.flags == RenameFlags::EXCHANGE) {
         let Some(state) = unchanged_since else { break };
-        checked.push((swap, names_in(&swap.to).map_err(failed)?));
+        checked.push(CheckedSwap::list(table, &swap.from, &swap.to).map_err(failed)?);
         if state.precedes_change_of(&swap.to).map_err(failed)? {
             return Err(super::changed_meanwhile(table).into());
         }
     }
+    late_files::record(table, staged.parent().unwrap_or(staged), &checked).map_err(failed)?;
     progress.write(&pending, staged).map_err(failed)?;
     swap_all(table, &swaps)?;
-    let keep_late_files = || {
-        let outcome = checked.iter().try_for_each(|(swap, names)| swap.keep_all_but(names));
-        outcome.map_err(|error| Error::unknown(table, error))
-    };
+    let keep_late_files = || late_files::keep(table, &checked).map_err(|error| Error::unknown(table, error));
     keep_late_files()?;
     receipts.finish(owner, staged).map_err(|error| Error::unknown(table, error))?;
     drop(lock);
@@ -237,10 +236,6 @@ pub(super) fn replace(
     keep_late_files()
 }
 
-fn names_in(folder: &Path) -> io::Result<BTreeSet<OsString>> {
-    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
-}
-
 struct Swap {
     from: PathBuf,
     to: PathBuf,
@@ -248,16 +243,6 @@ struct Swap {
 }
 
 impl Swap {
-    /// After the swap, moves any other file than these from the old partition to the new. Other programs take no lock,
-    /// so they can add one after the partition has been checked.
-    fn keep_all_but(&self, replaced: &BTreeSet<OsString>) -> io::Result<()> {
-        for name in names_in(&self.from)?.difference(replaced) {
-            rename(&self.from.join(name), &self.to.join(name), RenameFlags::NOREPLACE)?;
-            sync_folder(&self.to)?;
-        }
-        Ok(())
-    }
-
     /// Finds the place for the staged partition that has this file. It reuses the table's folders at every level.
     fn plan(
         table: &Path,

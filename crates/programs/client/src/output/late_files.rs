@@ -1,0 +1,219 @@
+//! Keeps the files that other programs add to a partition between its last check and its swap. They take no lock.
+//!
+//! Such a file ends up in the old partition, in the staging folder, and is moved back. In case the client is killed
+//! first, it writes a record into the staging folder before its swaps. No export removes a staging folder that has one.
+//! The next client to replace partitions of that table moves the files, and then removes the record.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::RenameFlags;
+use serde::{Deserialize, Serialize};
+use tidewater_export::STAGING_PREFIX;
+use tidewater_sys::sync_folder;
+
+use super::partitions::rename;
+
+/// It holds the table's name and a list of [`CheckedSwap`], in postcard. Another layout needs another name.
+pub(super) const RECORD: &str = "swaps-1";
+
+type Names = BTreeSet<OsString>;
+
+/// A partition and its replacement, before their swap. The paths are relative to the folder that holds the table.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CheckedSwap {
+    staged: OsString,
+    partition: OsString,
+    old: Listing,
+    new: Listing,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Listing {
+    inode: u64,
+    names: Names,
+}
+
+impl Listing {
+    fn of(folder: &Path) -> io::Result<Self> {
+        let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+        Ok(Self { inode: folder.metadata()?.ino(), names })
+    }
+
+    fn data(&self) -> impl Iterator<Item = &OsString> {
+        self.names.iter().filter(|name| is_data(name))
+    }
+}
+
+fn is_data(name: &OsString) -> bool {
+    !name.to_string_lossy().starts_with(['.', '_'])
+}
+
+fn parent_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+fn if_present(listing: io::Result<Listing>) -> io::Result<Option<Listing>> {
+    match listing {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        listing => listing.map(Some),
+    }
+}
+
+impl CheckedSwap {
+    pub fn list(table: &Path, staged: &Path, partition: &Path) -> io::Result<Self> {
+        let relative = |path: &Path| path.strip_prefix(parent_of(table)).unwrap_or(path).into();
+        let (old, new) = (Listing::of(partition)?, Listing::of(staged)?);
+        Ok(Self { staged: relative(staged), partition: relative(partition), old, new })
+    }
+
+    /// If the swap has happened, moves what was added to the old partition to the new one. It fails if the new one may
+    /// already have those rows. `is_delayed` says that others have had the time to miss them, and to write them again.
+    fn move_late_files(&self, table: &Path, is_delayed: bool) -> io::Result<()> {
+        let [from, to] = [&self.staged, &self.partition].map(|path| parent_of(table).join(path));
+        let Some(old) = if_present(Listing::of(&from))?.filter(|it| it.inode == self.old.inode) else {
+            return Ok(());
+        };
+        let late = Vec::from_iter(old.names.difference(&self.old.names));
+        if late.is_empty() {
+            return Ok(());
+        }
+        // A new name may be that of a file that was renamed or compacted, whose rows the query has read.
+        let mut is_safe = self.old.data().all(|name| old.names.contains(name));
+        if is_delayed {
+            let Some(new) = if_present(Listing::of(&to))? else { return Ok(()) };
+            is_safe &= new.inode == self.new.inode && new.data().eq(self.new.data());
+        }
+        if is_safe {
+            for name in late {
+                rename(&from.join(name), &to.join(name), RenameFlags::NOREPLACE)?;
+                sync_folder(&to)?;
+            }
+        } else if let Some(name) = late.into_iter().find(|name| is_data(name)) {
+            return Err(io::Error::other(format!(
+                "another program wrote {} while {} was being replaced, and that partition may or may not have its \
+                 rows. If it lacks them, move the file there. Otherwise delete the file",
+                from.join(name).display(),
+                to.display()
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Moves the late files of swaps that this client has just made.
+pub(super) fn keep(table: &Path, swaps: &[CheckedSwap]) -> io::Result<()> {
+    move_all(table, swaps, false)
+}
+
+/// A failure in one partition does not hold up the others.
+fn move_all(table: &Path, swaps: &[CheckedSwap], is_delayed: bool) -> io::Result<()> {
+    Vec::from_iter(swaps.iter().map(|swap| swap.move_late_files(table, is_delayed))).into_iter().collect()
+}
+
+/// Durably records the swaps in the staging folder.
+pub(super) fn record(table: &Path, staging: &Path, swaps: &[CheckedSwap]) -> io::Result<()> {
+    if swaps.is_empty() {
+        return Ok(());
+    }
+    let record = (table.file_name().unwrap_or_default(), swaps);
+    let mut file = File::create_new(staging.join(RECORD))?;
+    file.write_all(&postcard::to_allocvec(&record).map_err(io::Error::other)?)?;
+    file.sync_all()?;
+    sync_folder(staging)?;
+    sync_folder(parent_of(staging))
+}
+
+/// Like [`recover`], unless the table is missing, or another client has its lock.
+pub(super) fn recover_if_idle(table: &Path) -> io::Result<()> {
+    let Ok(lock) = File::open(table) else { return Ok(()) };
+    if abandoned(table).next().is_some()
+        && lock.try_lock().is_ok()
+        && lock.metadata()?.ino() == table.metadata()?.ino()
+    {
+        recover(table)?;
+    }
+    Ok(())
+}
+
+/// Moves the late files that killed clients have left. The caller holds the table's lock.
+pub(super) fn recover(table: &Path) -> io::Result<()> {
+    for (record, swaps) in abandoned(table) {
+        move_all(table, &swaps, true)?;
+        fs::remove_file(record)?;
+    }
+    Ok(())
+}
+
+/// The records for this table whose clients have ended. Those of other users do not count, since anyone who may write
+/// next to the table could forge one.
+fn abandoned(table: &Path) -> impl Iterator<Item = (PathBuf, Vec<CheckedSwap>)> {
+    let entries = fs::read_dir(parent_of(table)).into_iter().flatten().flatten();
+    let staging = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX));
+    staging.filter_map(move |entry| {
+        let path = entry.path().join(RECORD);
+        path.symlink_metadata().ok().filter(|it| it.uid() == rustix::process::geteuid().as_raw())?;
+        File::open(entry.path()).ok()?.try_lock_shared().ok()?;
+        // A client that did not finish its record has swapped nothing.
+        let Ok((name, swaps)) = postcard::from_bytes::<(OsString, _)>(&fs::read(&path).ok()?) else {
+            return Some((path, Vec::new()));
+        };
+        (table.file_name() == Some(&name)).then_some((path, swaps))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STAGED: &str = ".tidewater-staged-1/output/k=1";
+
+    /// Kills a rewrite between two steps of another program. Returns whether the next client goes on, and the files
+    /// that the partition then has.
+    fn recover_after(before: fn(&Path), is_swapped: bool, after: fn(&Path)) -> (bool, String) {
+        let root = tempfile::tempdir().unwrap();
+        let [table, partition, staged] = ["t", "t/k=1", STAGED].map(|it| root.path().join(it));
+        let staging = parent_of(parent_of(&staged));
+        for (folder, name) in [(&partition, "old"), (&staged, "new")] {
+            fs::create_dir_all(folder).unwrap();
+            fs::write(folder.join(name), "").unwrap();
+        }
+        record(&table, staging, &[CheckedSwap::list(&table, &staged, &partition).unwrap()]).unwrap();
+        before(&partition);
+        if is_swapped {
+            rename(&staged, &partition, RenameFlags::EXCHANGE).unwrap();
+        }
+        after(&partition);
+        recover(&root.path().join("other")).unwrap();
+        let goes_on = recover(&table).is_ok();
+        assert_eq!(staging.join(RECORD).exists(), !goes_on);
+        let names = Listing::of(&partition).unwrap().names;
+        (goes_on, Vec::from_iter(names.iter().map(|it| it.to_str().unwrap())).join(" "))
+    }
+
+    fn add(partition: &Path) {
+        fs::write(partition.join("late"), "").unwrap();
+    }
+
+    fn replace(partition: &Path) {
+        fs::remove_dir_all(partition).unwrap();
+        fs::create_dir(partition).unwrap();
+        fs::write(partition.join("newer"), "").unwrap();
+    }
+
+    #[test]
+    fn a_late_file_is_moved_back_only_if_its_rows_cannot_be_there() {
+        let add_again = |it: &Path| fs::write(it.join("again"), "").unwrap();
+        let rename_old = |it: &Path| fs::rename(it.join("old"), it.join("renamed")).unwrap();
+        assert_eq!(recover_after(add, true, |_| ()), (true, "late new".into()));
+        assert_eq!(recover_after(add, false, |_| ()), (true, "late old".into()));
+        assert_eq!(recover_after(|_| (), true, replace), (true, "newer".into()));
+        assert_eq!(recover_after(add, true, replace), (false, "newer".into()));
+        assert_eq!(recover_after(add, true, add_again), (false, "again new".into()));
+        assert_eq!(recover_after(rename_old, true, |_| ()), (false, "new".into()));
+    }
+}
