@@ -291,7 +291,10 @@ fn remove_abandoned(parent: &Path) {
         let folder = File::open(&path)?;
         let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
         // A user may have put other files there, or have given a folder of their own a similar name.
-        let is_ours = |name: &str| name == OUTPUT || name.starts_with(ATTEMPT_PREFIX);
+        let is_ours = |name: &str| match name {
+            late_files::RECORD => late_files::is_spent(&path),
+            _ => name == OUTPUT || name.starts_with(ATTEMPT_PREFIX),
+        };
         let holds_only_ours = fs::read_dir(&path)?
             .all(|entry| entry.is_ok_and(|entry| is_ours(&entry.file_name().to_string_lossy())));
         if age > MIN_ABANDONED_AGE && holds_only_ours && folder.try_lock().is_ok() {
@@ -380,6 +383,35 @@ mod tests {
         }
         stage(&root);
         assert!(slow.path().exists() && !abandoned.exists());
+    }
+
+    #[test]
+    fn what_a_killed_rewrite_staged_is_removed_unless_it_has_a_late_file() {
+        for (is_swapped, is_late, is_recovered) in
+            [(false, false, false), (true, false, false), (true, true, false), (true, true, true)]
+        {
+            let root = tempfile::tempdir().unwrap();
+            let staging = root.path().join(format!("{STAGING_PREFIX}killed"));
+            let table = root.path().join("table");
+            let (partition, staged) = (table.join("k=1"), staging.join("output/k=1"));
+            fs::create_dir_all(partition.join("old")).unwrap();
+            fs::create_dir_all(staged.join("new")).unwrap();
+            let swap = late_files::CheckedSwap::list(&table, &staged, &partition).unwrap();
+            late_files::record(&table, &staging, &[swap]).unwrap();
+            if is_late {
+                fs::write(partition.join("late"), "").unwrap();
+            }
+            if is_swapped {
+                partitions::rename(&staged, &partition, RenameFlags::EXCHANGE).unwrap();
+            }
+            File::open(&staging).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+            if is_recovered {
+                late_files::recover(&table).unwrap();
+            }
+            stage(&root);
+            assert_eq!(staging.exists(), is_late && !is_recovered);
+            assert_eq!(partition.join("late").exists(), is_recovered);
+        }
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! Keeps the files that other programs add to a partition between its last check and its swap. They take no lock.
 //!
 //! Such a file ends up in the old partition, in the staging folder, and is moved back. In case the client is killed
-//! first, it writes a record into the staging folder before its swaps. No export removes a staging folder that has one.
-//! The next client to replace partitions of that table moves the files, and then removes the record.
+//! first, it writes a record into the staging folder before its swaps. No export removes such a folder while it has a late
+//! file. The next client to replace partitions of that table moves the files, and then removes the record.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -57,10 +57,10 @@ fn parent_of(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }
 
-fn if_present(listing: io::Result<Listing>) -> io::Result<Option<Listing>> {
-    match listing {
+fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        listing => listing.map(Some),
+        outcome => outcome.map(Some),
     }
 }
 
@@ -144,26 +144,44 @@ pub(super) fn recover_if_idle(table: &Path) -> io::Result<()> {
 pub(super) fn recover(table: &Path) -> io::Result<()> {
     for (record, swaps) in abandoned(table) {
         move_all(table, &swaps, true)?;
-        fs::remove_file(record)?;
+        // The folder's age says when it may be removed, and another export may be removing it now.
+        let staging = parent_of(&record);
+        let time = staging.metadata().and_then(|it| it.modified());
+        if_present(fs::remove_file(&record))?;
+        let _ = time.and_then(|time| File::open(staging)?.set_modified(time));
     }
     Ok(())
 }
 
-/// The records for this table whose clients have ended. Those of other users do not count, since anyone who may write
-/// next to the table could forge one.
+/// Whether the staging folder has a record whose client has ended, and certainly no late file.
+pub(super) fn is_spent(staging: &Path) -> bool {
+    let has_no_late_file = |swap: &CheckedSwap| {
+        let old = if_present(Listing::of(&parent_of(staging).join(&swap.staged)));
+        old.is_ok_and(|old| {
+            old.is_none_or(|it| it.names.is_subset(&swap.old.names) || it.names == swap.new.names)
+        })
+    };
+    read_abandoned(staging).is_some_and(|(_, swaps)| swaps.iter().all(has_no_late_file))
+}
+
+/// The records for this table whose clients have ended.
 fn abandoned(table: &Path) -> impl Iterator<Item = (PathBuf, Vec<CheckedSwap>)> {
     let entries = fs::read_dir(parent_of(table)).into_iter().flatten().flatten();
     let staging = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX));
     staging.filter_map(move |entry| {
-        let path = entry.path().join(RECORD);
-        path.symlink_metadata().ok().filter(|it| it.uid() == rustix::process::geteuid().as_raw())?;
-        File::open(entry.path()).ok()?.try_lock_shared().ok()?;
-        // A client that did not finish its record has swapped nothing.
-        let Ok((name, swaps)) = postcard::from_bytes::<(OsString, _)>(&fs::read(&path).ok()?) else {
-            return Some((path, Vec::new()));
-        };
-        (table.file_name() == Some(&name)).then_some((path, swaps))
+        let (name, swaps) = read_abandoned(&entry.path())?;
+        (table.file_name() == Some(&name)).then(|| (entry.path().join(RECORD), swaps))
     })
+}
+
+/// Reads the record of a client that has ended. That of another user does not count, since anyone who may write next to
+/// the table could forge one.
+fn read_abandoned(staging: &Path) -> Option<(OsString, Vec<CheckedSwap>)> {
+    let path = staging.join(RECORD);
+    path.symlink_metadata().ok().filter(|it| it.uid() == rustix::process::geteuid().as_raw())?;
+    File::open(staging).ok()?.try_lock_shared().ok()?;
+    // A client that did not finish its record has swapped nothing.
+    Some(postcard::from_bytes(&fs::read(&path).ok()?).unwrap_or_default())
 }
 
 #[cfg(test)]
