@@ -349,7 +349,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [A test of the plug-in could take another thread for a worker that had ended](bug-reused-process-id-in-a-test.md) |
 | 111 | [The smallest worker had no margin for its code, and its test added up two moments](bug-no-margin-for-code.md) |
 | 221 | [A flood beside a wide query took a small worker over its cap](bug-flood-beside-a-wide-query.md) |
-| 246 | [A full catalog beside a wide query takes a small worker over its cap](bug-full-catalog-beside-a-wide-query.md), which is open |
+| 246 | [A full catalog beside a wide query took a small worker over its cap](bug-full-catalog-beside-a-wide-query.md) |
 | 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](bug-instants-of-a-dimension.md) |
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |
@@ -425,6 +425,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 244 | [A script erased commits to an output that an earlier statement had read](bug-script-erased-commits.md) |
 | 245 | [A rewrite of a plain folder can undo what another program does just before the swap](bug-late-writer-of-a-plain-folder.md), which is open |
 | 340 | [`job wait` did not recognize its input behind a link](bug-job-wait-behind-a-link.md) |
+| 341 | [A file that was written just before a swap was lost after a kill, or counted twice](bug-late-file-of-a-killed-rewrite.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |
