@@ -1,11 +1,13 @@
-# `strptime` reads 69 as 2069
+# `strptime` read 69 as 2069
 
 Bug 361, found by comparing statements with Spark and DuckDB.
 
-**How it showed.** `strptime('69-07-01', '%y-%m-%d')` gives 2069, where DuckDB gives 1969.
+**How it showed.** `strptime('69-07-01', '%y-%m-%d')` gave 2069, where DuckDB gives 1969.
 
 **Cause.** `chrono` reads two digits as a year from 1970 to 2069, and DuckDB as one from 1969 to 2068.
 
-**Fix.** None yet, and none was tried. No pattern of `chrono` moves that limit, and the result cannot simply be moved by a century, since an offset can carry it into another year and a zone's rules differ. The century must be set between parsing the fields and resolving them, which happens inside DataFusion.
+**Fix.** `strptime` marks its `%y`, and such a pattern goes to our own parser, which sets the century between parsing the fields and resolving them. In `to_date` and `to_timestamp`, `%y` is still `chrono`'s, as documented.
 
-**Test.** `strptime_reads_69_as_1969` in `tools/reproductions/sql.py` is expected to fail.
+**Test.** `dates` in `crates/programs/cli/tests/slt`, and `strptime_reads_69_as_1969` in `tools/reproductions/sql.py`.
+
+**Cost.** Such a pattern is copied for each row. The time that this takes was not measured.

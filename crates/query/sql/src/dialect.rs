@@ -227,12 +227,13 @@ fn reads_time_of_day(pattern: &TypedExpr) -> bool {
 /// Whether DataFusion's function could misread a zone or an offset in the text.
 ///
 /// It looks a zone's name up in outdated tables, and drops a zone or an offset that it cannot apply. It also gives an
-/// instant's time or date in UTC, which the result does not tell apart from a local one.
+/// instant's time or date in UTC, which the result does not tell apart from a local one. Nor does it know `%Ey`.
 fn may_misread_zone(name: &str, args: &[TypedExpr]) -> bool {
     let patterns = &args[1..];
     let may_be_dropped = |pattern: &TypedExpr| {
         pattern.value().is_none()
             || has_field(pattern, "Z")
+            || pattern.text().is_some_and(|it| it.contains("%Ey") || it.contains("%-Ey"))
             || reads_offset(pattern) && !reads_time_of_day(pattern)
     };
     let needs_local_time = name == "to_date" || !patterns.iter().all(reads_offset);

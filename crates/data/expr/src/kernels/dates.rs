@@ -73,7 +73,7 @@ pub fn parse_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
             patterns.iter().filter(|it| it.is_valid(row)).map(|it| it.as_string::<i32>().value(row));
         let Some((text, first)) = text.zip(patterns.clone().next()) else { return Ok(None) };
         let Some(time) = patterns.find_map(|pattern| parse_in(zone, text, pattern)) else {
-            return exec_err!("'{text:.100}' is not a time like '{first:.100}'");
+            return exec_err!("'{text:.100}' is not a time like '{:.100}'", unmarked(first));
         };
         let fraction = i64::from(time.timestamp_subsec_nanos()) / (1_000_000_000 / per_second);
         let ticks = i128::from(time.timestamp()) * i128::from(per_second) + i128::from(fraction);
@@ -83,7 +83,12 @@ pub fn parse_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
     convert(&(Arc::new(rows.collect::<Result<Int64Array>>()?) as ArrayRef), result_type)
 }
 
+fn unmarked(pattern: &str) -> String {
+    pattern.replace("%Ey", "%y").replace("%-Ey", "%-y")
+}
+
 /// A zone's name is read only at the end, after a space. The fields of the time of day that are not read are 0.
+/// `%Ey` is `%y`, except that 69 is 1969.
 fn parse_in(zone: Tz, text: &str, pattern: &str) -> Option<DateTime<Utc>> {
     let (zone, text, pattern) = match pattern.trim_end().strip_suffix(" %Z") {
         Some(start) => {
@@ -97,7 +102,12 @@ fn parse_in(zone: Tz, text: &str, pattern: &str) -> Option<DateTime<Utc>> {
         return None;
     }
     let mut parsed = Parsed::new();
-    parse(&mut parsed, text, StrftimeItems::new(pattern)).ok()?;
+    let plain = unmarked(pattern);
+    parse(&mut parsed, text, StrftimeItems::new(&plain)).ok()?;
+    if plain != pattern && parsed.year_mod_100() == Some(69) && parsed.year().is_none() {
+        // This changes nothing if the text has a century.
+        let _ = parsed.set_year_div_100(19);
+    }
     if parsed.timestamp().is_some() {
         return Some(parsed.to_datetime().ok()?.to_utc());
     }
