@@ -80,7 +80,11 @@ const MACROS: &[Macro] = &[
         "CAST(CAST(CAST(local_as_utc($1) AS TIMESTAMP) AS DECIMAL(19, 6)) AS BIGINT)",
     ),
     (&["unix_seconds"], 1, "CAST(CAST(local_as_utc($1) AS TIMESTAMP) AS BIGINT)"),
-    (&["unix_timestamp", "to_unix_timestamp"], 2, "CAST(to_timestamp(local_as_utc($1), $2) AS BIGINT)"),
+    (
+        &["unix_timestamp", "to_unix_timestamp"],
+        2,
+        "CAST(CAST(to_timestamp(local_as_utc($1), $2) AS DECIMAL(19, 6)) AS BIGINT)",
+    ),
     (
         &["unix_millis"],
         1,
