@@ -165,6 +165,14 @@ pub fn removes_duplicates(name: &str, arguments: &[Value]) -> Result<bool> {
 /// Types a call of a function that exists only over windows.
 pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCall> {
     if let ("lag" | "lead", [value, _, default]) = (function.name(), &mut arguments[..]) {
+        // As in Spark, the default takes the value's type. An integer keeps its own, which changes no number.
+        let (to, from) = (&value.nominal, &default.nominal);
+        if to.is_numeric() && (from.is_numeric() && !from.is_integer() || from.is_string())
+            || to.is_string() && from.is_numeric()
+            || *to == DataType::Date32 && matches!(from, DataType::Timestamp(..))
+        {
+            *default = default.map(|default| coerce::cast(default, to, coerce::OnFailure::Error))?;
+        }
         let unified = Value::map_all(&[value.clone(), default.clone()], coerce::unify)?;
         value.clone_from(&unified[0]);
         default.clone_from(&unified[1]);
