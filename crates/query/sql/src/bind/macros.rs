@@ -80,7 +80,11 @@ const MACROS: &[Macro] = &[
         "CAST(CAST(CAST(local_as_utc($1) AS TIMESTAMP) AS DECIMAL(19, 6)) AS BIGINT)",
     ),
     (&["unix_seconds"], 1, "CAST(CAST(local_as_utc($1) AS TIMESTAMP) AS BIGINT)"),
-    (&["unix_timestamp", "to_unix_timestamp"], 2, "CAST(to_timestamp(local_as_utc($1), $2) AS BIGINT)"),
+    (
+        &["unix_timestamp", "to_unix_timestamp"],
+        2,
+        "CAST(CAST(to_timestamp(local_as_utc($1), $2) AS DECIMAL(19, 6)) AS BIGINT)",
+    ),
     (
         &["unix_millis"],
         1,
@@ -97,7 +101,12 @@ const MACROS: &[Macro] = &[
     (&["from_utc_timestamp"], 2, "timezone('UTC', timezone($2, CAST($1 AS TIMESTAMPTZ)))"),
     (&["to_utc_timestamp"], 2, "timezone($2, timezone('UTC', CAST($1 AS TIMESTAMPTZ)))"),
     (&["strftime"], 2, "to_char($1, strftime_pattern($2))"),
-    (&["strptime"], 2, "to_timestamp($1, strftime_pattern($2))"),
+    // `%Ey`, which chrono lacks, is a year from 1969 to 2068, as DuckDB reads `%y`.
+    (
+        &["strptime"],
+        2,
+        "to_timestamp($1, replace(replace(strftime_pattern($2), '%y', '%Ey'), '%-y', '%-Ey'))",
+    ),
 ];
 
 /// When one of these functions has three arguments, the first is a unit such as DAY.
