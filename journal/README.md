@@ -538,7 +538,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 359 | [Binary was cut and padded as text](bug-binary-cut-as-text.md) |
 | 360 | [The pattern `y` padded the year](bug-padded-year.md) |
 | 361 | [`strptime` read 69 as 2069](bug-year-69.md) |
-| 362 | [The pattern `y` puts a plus before a year after 9999](bug-plus-before-a-year.md) |
+| 362 | [The pattern `y` puts a plus before a year after 9999](bug-plus-before-a-year.md), which is open |
 | 305 | [`nvl2` did not match a key of `IS NOT NULL`](bug-nvl2-and-its-key.md) |
 | 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](bug-argument-that-is-not-a-key.md) |
 | 307 | [A window did not partition by a constant key](bug-window-over-a-constant-key.md) |
@@ -564,7 +564,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 365 | [`date_format` could not print the offset of a TIMESTAMP in UTC](bug-formatting-an-offset.md) |
 | 366 | [`unix_timestamp` with a pattern rounded down before 1970](bug-fraction-before-1970.md) |
 | 367 | [The default of `lag` changed the type of its result](bug-type-of-a-default.md) |
-| 368 | [Some texts cannot be parsed by a pattern](bug-pattern-without-a-day.md) |
+| 368 | [Some texts cannot be parsed by a pattern](bug-pattern-without-a-day.md), which is open |
 | 276 | [Summer time ends for good with the year 2099](bug-summer-time-after-2099.md) |
 | 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
 | 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |

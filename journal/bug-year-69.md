@@ -10,4 +10,4 @@ Bug 361, found by comparing statements with Spark and DuckDB.
 
 **Test.** `dates` in `crates/programs/cli/tests/slt`, and `strptime_reads_69_as_1969` in `tools/reproductions/sql.py`.
 
-**Cost.** Such a pattern is copied for each row. The time that this takes was not measured.
+**Cost.** Such a pattern is copied for each row. The time that this takes was not measured. A worker of 0.2.0 lacks that parser, and fails such a job.
