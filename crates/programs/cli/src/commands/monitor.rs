@@ -162,6 +162,11 @@ impl JobMonitor {
             .is_some_and(|it| output.bind_to_own_reader(it)))
     }
 
+    /// See [`OutputLocation::is_half_rewritten`].
+    pub fn has_half_rewritten_output(&self) -> bool {
+        self.output.as_ref().is_some_and(OutputLocation::is_half_rewritten)
+    }
+
     /// If the query replaces partitions of an output that its script reads, keeps it from erasing what others write meanwhile.
     pub async fn protect_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> Result<()> {
         self.has_listed_input = true;

@@ -296,6 +296,18 @@ impl QueryRun<'_> {
             if interrupts.guard(self.monitor.has_written_own_input(query, &options)).await? {
                 return self.skip_published_request();
             }
+            // The swaps have changed the input, so only the accepted job has the rows for the other partitions.
+            if self.monitor.has_half_rewritten_output()
+                && interrupts.guard(client.job_fingerprint(self.name.id)).await?.is_some()
+            {
+                self.is_retry = true;
+                interrupts.guard(self.monitor.bind_to_accepted_job(client, None)).await?;
+                note(
+                    "An earlier attempt has left the output half rewritten, so its job's result replaces the rest. \
+                     If that fails, do not use a new request id, which would apply the query twice to some partitions.",
+                );
+                return self.run_final_job(client, None, is_analyzing, interrupts).await;
+            }
             let fingerprint = query.fingerprint(&options);
             self.is_retry = interrupts.guard(client.recognize(self.name.id, fingerprint)).await?;
             match self.is_retry {

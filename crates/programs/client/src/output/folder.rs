@@ -104,6 +104,10 @@ impl LocalFolder {
         self.receipts.is_complete(&self.owner)
     }
 
+    pub fn is_half_rewritten(&self) -> bool {
+        self.receipts.is_half_rewritten(&self.owner)
+    }
+
     /// See [`super::OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, request: OutputRequest) -> Result<()> {
         self.owner.bind(request);

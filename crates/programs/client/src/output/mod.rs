@@ -134,6 +134,11 @@ impl OutputLocation {
         }
     }
 
+    /// After [`Self::bind_to_own_reader`], returns whether an attempt at the request was interrupted during its swaps.
+    pub fn is_half_rewritten(&self) -> bool {
+        matches!(&self.storage, Storage::Files(FileOutput::Folder(folder)) if folder.is_half_rewritten())
+    }
+
     /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. The
     /// write then fails if one of those partitions has changed, because the result may lack that change.
     pub fn expect_unchanged_partitions(&mut self) {

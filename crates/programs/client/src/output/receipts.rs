@@ -31,6 +31,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::RenameFlags;
 use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_sys::sync_folder;
+use tidewater_types::Failure;
 
 use super::owner::{Digests, Owner, format_digests, parse_digests};
 use super::partitions::rename;
@@ -274,7 +275,29 @@ impl Receipts {
             return Ok(());
         }
         let mut current = self.of(owner).filter(|receipt| receipt.state.is_current());
-        current.try_for_each(|receipt| owner.check(&place, receipt.digests))
+        let outcome = current.try_for_each(|receipt| owner.check(&place, receipt.digests));
+        if outcome.is_err() && self.is_half_rewritten(owner) {
+            return Err(Failure::invalid(format!(
+                "{place} may be half rewritten: an earlier attempt at this request was interrupted after it had \
+                 replaced some or all of its partitions, and the query reads them. Do not repeat it with a new request \
+                 id, which would apply it twice there. If a cluster still has the job's result, `job wait --request-id` \
+                 with the same output options replaces the rest. Otherwise restore the folder, or rewrite only the \
+                 rest: {} names a file for each partition, and those that have their file were replaced",
+                self.pending_path(owner).display()
+            ))
+            .into());
+        }
+        outcome
+    }
+
+    /// Whether the owner's request reads this folder, and an attempt at it has made a swap without finishing.
+    pub fn is_half_rewritten(&self, owner: &Owner) -> bool {
+        self.of(owner).any(|receipt| {
+            receipt.state == State::Pending
+                && owner.has_lasting_digest(receipt.digests, u64::MAX)
+                && SwapProgress::read(&self.path(receipt))
+                    .is_ok_and(|it| it.swapped_file(&self.folder).is_some())
+        })
     }
 
     /// See [`Owner::has_lasting_digest`].
