@@ -36,8 +36,16 @@ impl FolderState {
         Ok(Self { time, parents: parents.collect() })
     }
 
-    /// Counts every change since that of this file too.
+    /// Counts every change since this file was written too. Its change time alone does not tell when that was, since a
+    /// new link or other rights advance it, and `touch` also advances its modification time.
     pub fn backdate_to(&mut self, file: Metadata) {
+        let times = [file.created(), file.modified()].into_iter().flatten();
+        let times = times.filter_map(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        // Some file systems give 0 for a time that they do not keep.
+        for time in times.filter(|time| !time.is_zero()) {
+            let time = ChangeTime { seconds: time.as_secs() as i64, nanoseconds: time.subsec_nanos().into() };
+            self.time = self.time.min(time);
+        }
         self.time = self.time.min(ChangeTime::of(file));
     }
 

@@ -1,0 +1,14 @@
+# The rest of a half-done rewrite could erase a newer file
+
+Bug 369, in the fixes of [bug 291](bug-job-wait-erased-commits.md) and [bug 342](bug-retry-of-a-half-done-rewrite.md).
+
+**How it showed.** A query that replaced partitions of its own folder was killed between its swaps. Another program added a file to a partition that was left,
+and then a backup made a hard link to a file that had been swapped in. The retry replaced that partition, so the added file was lost, and exited with 0.
+
+**Cause.** The partitions that are left must be unchanged since a swapped file was written. That moment was taken from the file's change time, which a link, `chmod` or `touch` advances.
+
+**Fix.** It is the earliest of the file's times of creation, modification and change. On a file system that keeps no time of creation, `touch` of that file can still hide a change.
+
+**Test.** `the_retry_of_a_half_done_rewrite_keeps_what_was_added_before_a_backup` in `tools/reproductions/output.py`.
+
+**Cost.** If that file's modification time has been set back, the retry may fail although nothing else has changed.
