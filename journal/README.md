@@ -426,7 +426,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 245 | [A rewrite of a plain folder can undo what another program does just before the swap](bug-late-writer-of-a-plain-folder.md), which is open |
 | 340 | [`job wait` did not recognize its input behind a link](bug-job-wait-behind-a-link.md) |
 | 341 | [A file that was written just before a swap was lost after a kill, or counted twice](bug-late-file-of-a-killed-rewrite.md) |
-| 342 | [The retry of a half-done rewrite was refused](bug-retry-of-a-half-done-rewrite.md) |
+| 342 | [The retry of a half-done rewrite was refused](bug-retry-of-a-half-done-rewrite.md), which is partly open |
 | 369 | [The rest of a half-done rewrite could erase a newer file](bug-retry-after-a-link-to-a-swapped-file.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |

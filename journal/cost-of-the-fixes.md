@@ -20,6 +20,17 @@ The plug-in ran the same query on the same cores with `bench/spark_plugin.py`, S
 A clean run costs no more than the runs differ from each other. A run with a loss was slower each time, and which fix causes that was not traced. The peaks are by the measure of 0.2.0,
 which [leaves out some code](bug-unshared-code-exceeded-the-cap.md). An earlier comparison, of `3826d5c9` on half as many rows in a warm cache, gave medians of 5.92 s against 5.71.
 
+`74682760`, which has about 100 more fixes, was compared in the same way, but with the project's benchmark at 8 workers, and with the leader as the worker that is lost. All twelve results were exact.
+These peaks count all the code. The plug-in was not timed again.
+
+| | `bdc434ae` | `74682760` | Ratio of the medians |
+|---|---|---|---|
+| Clean, seconds | 11.30, 11.47, 11.56 | 11.71, 11.93, 12.06 | 1.04 |
+| With the leader lost | 13.88, 14.00, 14.00 | 13.94, 14.17, 14.81 | 1.01 |
+| Peak memory of a worker, MiB | 56.8 to 58.0 | 50.3 to 52.1 | 0.89 |
+
+This time every clean run was slower than those of 0.2.0, by about 4%. Which fix causes that was not traced.
+
 Separate machines have not been timed again. These costs show only in part, or not at all:
 
 - [An export to a file system is read back](bug-exported-pages-without-checksums.md) by the client, which matters for a large result.
