@@ -15,6 +15,8 @@ If the cluster does not know the job, the refusal says that the folder may be ha
 - Running the query again for the other partitions is wrong if it moves rows between partitions or aggregates across them, since it would read its own output.
 - The killed client's staging folder has the missing partitions. But the receipt does not name it, its checksums were in the client's memory, and other exports remove it after a minute.
 
+If a partition that is left has changed since, the retry fails, and its last line gives the usual advice of a new request id. The warning above that line is the one to follow.
+
 A leader that cannot give the job's fingerprint, as during an upgrade, may still refuse the retry because its files differ. `job wait --request-id` is the way to finish it then.
 
 **Tests.** The four cases of bug 342 in `tools/reproductions/output.py`, of which one is expected to fail.
