@@ -95,9 +95,16 @@ impl LocalFolder {
     /// Returns whether a client that was killed has swapped some of the owner's partitions. It found none of them changed
     /// after it had written their files, so the rest must be unchanged since then.
     pub fn resume_swaps(&mut self) -> Result<bool> {
-        let progress = SwapProgress::read(&self.receipts.pending_path(&self.owner));
-        let swapped = progress.map_err(|error| Error::local(&self.path, error))?.swapped_file(&self.path);
-        Ok(self.checked.as_mut().zip(swapped).map(|(checked, file)| checked.backdate_to(file)).is_some())
+        let failed = |error| Error::local(&self.path, error);
+        let pending = self.receipts.pending_path(&self.owner);
+        let swapped = SwapProgress::read(&pending).map_err(failed)?.swapped_file(&self.path);
+        let Some((checked, file)) = self.checked.as_mut().zip(swapped) else { return Ok(false) };
+        checked.backdate_to(file);
+        // The file may be a later copy of itself. The receipt is gone only if another attempt has finished the swaps.
+        if let Ok(receipt) = pending.metadata() {
+            checked.backdate_to(receipt);
+        }
+        Ok(true)
     }
 
     pub fn is_complete(&self) -> bool {
