@@ -555,3 +555,35 @@ At the end every worker was killed and restarted, and the tables were read with 
 | 271709 | The Python package, with those faults of workers and with outages of the majority | 806 | 330 | 12 | The only errors were 25 of `OutcomeUnknownError`, all retryable. Ten were inserts, which took effect once when they were repeated |
 
 Not run: the audit's reproductions, the fuzzers, Spark, and slow disks.
+
+## 2027-01-02: `74682760`
+
+Every worker had 64 MiB and one core. Two runs at a time shared the machine with other work, so its load was as high as 126, and it never stalled. Each seed ran once.
+No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. **No bug of the engine is new.**
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Reported as broken |
+|---|---|---|---|---|---|---|---|---|---|
+| 271801 | 5 | No | A third of the episodes, once each | 4,813 | 1,488 | 1,689 | 44 | 52.2 | B4, 4.2 |
+| 271802 | 5 | No | The second third, with `full-queue` | 4,240 | 1,517 | 1,489 | 62 | 57.0 | None |
+| 271803 | 5 | No | The last third | 5,729 | 2,055 | 1,944 | 28 | 56.8 | None |
+| 271804 | 15 | Yes | `--seconds 180`: `storm` twice, `moving-replicas` three times | 2,415 | 933 | 793 | 75 | 46.9 | 11.6 |
+| 271805 | 5 | No | `--old` with `bdc434ae`, then `storm` | 3,943 | 1,413 | 1,459 | 54 | 57.2 | None |
+| 271806 | 3 | Yes | `--seconds 180`, which met no storm | 1,880 | 687 | 635 | 18 | 49.0 | None |
+| 271808 | 3 | Yes | `bare-resize` three times | 1,300 | 467 | 479 | 13 | 47.6 | None |
+| 271809 | 3 | Yes | The same | 1,003 | 333 | 391 | 13 | 46.5 | None |
+
+The first three seeds together met every episode but `upgrade`, whose stand-in release was not built. `--plant` found all 26 errors in the history of 271803.
+
+| What was reported | Seed | Cause |
+|---|---|---|
+| A bare majority stopped after a reboot | 271801 | Bug 137 |
+| A worker ended by itself, with 0 | 271804 | **A fault of the checker, which is not fixed.** The worker had been told to drain. The checker killed it 1 to 1.6 s after its removal, before it had acted on that, and restarted it on the same folder. It then finished its drain and left. Killing a draining worker and restarting it after its removal gives the same exit in 0.2.0. Why the news took so long was not found: in six idle drains it took at most 0.12 s |
+
+After `bare-resize` in 271806, jobs were slow for about 65 s, and the longest call took 74 s. All were within their bounds. Another cluster on the machine was about ten times slower than usual then, so load is the likely cause, but that is not proved.
+Seeds 271808 and 271809 were added for this, under a load of up to 29, and their longest call took 21 s.
+
+The checker never rewrites an output from itself, so a separate script did, with seed 271807, for 90 s on 5 workers. Clients added 1 to every row of a plain folder and of a Delta table, with `--replace-partitions` from `run`
+and from `job wait`, beside 71 appends and 13 kills or pauses of workers. 119 clients were killed, and their requests repeated. Of 296 rewrites, 203 succeeded and were applied once to every partition.
+The other 93 exited with 1 or 2 because their input had changed, and were applied to none. Every append was there once.
+
+Not run: the audit's reproductions, the fuzzers, S3, Python, Spark, and full or slow disks.
