@@ -10,3 +10,5 @@ Bug 312, found by comparing statements with Spark and DuckDB.
 The message now says what to write.
 
 **Test.** `a_constant_interval_of_days_can_be_returned_by_the_client` in `tools/reproductions/sql.py` is expected to fail.
+
+**Cost.** None, as nothing has changed.

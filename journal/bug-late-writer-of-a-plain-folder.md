@@ -13,3 +13,5 @@ would open the same gap for the new folder, and would still miss a write through
 A Delta table has no such gap.
 
 **Test.** `a_rewrite_keeps_a_file_that_is_overwritten_just_before_its_swap` in `tools/reproductions/output.py`, which is expected to fail.
+
+**Cost.** None, as nothing has changed.

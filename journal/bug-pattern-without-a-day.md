@@ -9,3 +9,5 @@ Bug 368, found by comparing statements with Spark and DuckDB.
 **Fix.** None yet, and none was tried. The statement fails, and gives no wrong answer. Our own parser could fill them in, but must not override a day of the year or a week, and the two engines assume different years.
 
 **Test.** `a_pattern_without_a_day_reads_the_first` in `tools/reproductions/sql.py` is expected to fail.
+
+**Cost.** None, as nothing has changed.
