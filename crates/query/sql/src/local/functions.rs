@@ -165,14 +165,7 @@ pub fn removes_duplicates(name: &str, arguments: &[Value]) -> Result<bool> {
 /// Types a call of a function that exists only over windows.
 pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCall> {
     if let ("lag" | "lead", [value, _, default]) = (function.name(), &mut arguments[..]) {
-        // As in Spark, the default takes the value's type. An integer keeps its own, which changes no number.
-        let (to, from) = (&value.nominal, &default.nominal);
-        if to.is_numeric() && (from.is_numeric() && !from.is_integer() || from.is_string())
-            || to.is_string() && from.is_numeric()
-            || *to == DataType::Date32 && matches!(from, DataType::Timestamp(..))
-        {
-            *default = default.map(|default| coerce::cast(default, to, coerce::OnFailure::Error))?;
-        }
+        *default = default_as(&value.nominal, default)?;
         let unified = Value::map_all(&[value.clone(), default.clone()], coerce::unify)?;
         value.clone_from(&unified[0]);
         default.clone_from(&unified[1]);
@@ -216,6 +209,22 @@ pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCa
             TypedCall { nominal: value.nominal.clone(), ..as_they_are(&arguments, value.storage.clone()) }
         }
     })
+}
+
+/// As in Spark, the default of `lag` or `lead` takes the type of the value, so that it never changes the other rows.
+fn default_as(value: &DataType, default: &Value) -> Result<Value> {
+    let to = match (value, &default.nominal) {
+        // A wider integer changes no number.
+        (to, from) if to.is_integer() && from.is_integer() => return Ok(default.clone()),
+        (to, from) if to.is_numeric() && (from.is_numeric() || from.is_string()) => to.clone(),
+        (to, _) if to.is_string() => to.clone(),
+        (DataType::Date32, DataType::Timestamp(..)) => DataType::Date32,
+        (DataType::Timestamp(_, None), DataType::Timestamp(unit, Some(_))) => {
+            DataType::Timestamp(*unit, None)
+        }
+        _ => return Ok(default.clone()),
+    };
+    default.map(|default| coerce::cast_exactly(default, &to, coerce::OnFailure::Error))
 }
 
 fn as_they_are(arguments: &[Value], result: DataType) -> TypedCall {
