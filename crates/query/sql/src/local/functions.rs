@@ -169,10 +169,13 @@ pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCa
         let unified = Value::map_all(&[value.clone(), default.clone()], coerce::unify)?;
         value.clone_from(&unified[0]);
         default.clone_from(&unified[1]);
+        // DataFusion takes only a literal here, and would not say why this is none.
+        default.check_constant()?;
     }
     if let Some(offset) = arguments.get_mut(usize::from(function.name() != "ntile")) {
         let is_null = offset.storage.is_null();
         *offset = offset.map(|offset: TypedExpr| offset.cast(&DataType::Int64))?;
+        offset.check_constant()?;
         // A typed NULL may stand for a subquery that has yet to be evaluated.
         let least = if matches!(function.name(), "lag" | "lead") { i64::MIN } else { 1 };
         if is_null

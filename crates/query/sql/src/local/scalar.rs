@@ -4,8 +4,9 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, Schema};
-use datafusion_common::{DataFusionError, Result};
+use datafusion_common::{DataFusionError, Result, ScalarValue, plan_datafusion_err};
 use datafusion_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
@@ -62,6 +63,21 @@ impl Value {
             call.func = Arc::new(function.into());
         }
         Ok(self.expr)
+    }
+
+    /// Reports the failure of a constant, which folding has left alone. Any other value passes.
+    pub fn check_constant(&self) -> Result<()> {
+        fn evaluate(expr: &Expr) -> Result<Option<ArrayRef>> {
+            let Expr::ScalarFunction(call) = expr else {
+                return expr.as_literal().map(ScalarValue::to_array).transpose();
+            };
+            let operands = call.args.iter().map(evaluate).collect::<Result<Option<Vec<_>>>>()?;
+            let function = call.func.inner().downcast_ref::<LoweredFunction>();
+            let values =
+                function.zip(operands).map(|(function, operands)| function.evaluator.evaluate(1, operands));
+            values.transpose().map_err(|failure| plan_datafusion_err!("{failure}"))
+        }
+        evaluate(&self.expr).map(drop)
     }
 
     /// Casts two values to the type in which they are compared.
