@@ -99,6 +99,8 @@ pub struct Context {
     planners: [Arc<dyn ExprPlanner>; 3],
     /// The one instant that `now()` gives throughout the statement.
     pub now: ScalarValue,
+    /// Whether the statement extracts the field SECOND, which is an integer here and a decimal in Spark.
+    pub extracts_seconds: Cell<bool>,
 }
 
 impl Context {
@@ -116,6 +118,7 @@ impl Context {
             result_tables: RefCell::default(),
             deferred: RefCell::default(),
             next_id: Cell::new(0),
+            extracts_seconds: Cell::new(false),
             functions: functions::all(&options).into_iter().chain(lowered).collect(),
             options,
             planners: [

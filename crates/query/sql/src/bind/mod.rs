@@ -39,6 +39,10 @@ use crate::parse::{control_flow, refers_to_cte, refuse, unqualified_name};
 
 /// Binds a query in place, and returns the names of its result's columns.
 pub fn bind(context: &Context, query: &mut ast::Query) -> Result<Vec<String>> {
+    let _ = ast::visit_expressions(query, |node| {
+        context.extracts_seconds.update(|found| found || rewrite::extracts_seconds(node));
+        ControlFlow::<()>::Continue(())
+    });
     let columns = Binder { context, ctes: Vec::new(), outer: Vec::new() }.query(query)?;
     name_tests(context, query)?;
     let mut names = UniqueNames::default();

@@ -47,6 +47,23 @@ pub fn before_binding(expr: &mut ast::Expr, enclose: Enclose) -> Result<()> {
     }
 }
 
+/// Whether this is `extract(second FROM t)` in any spelling, as the user wrote it.
+pub fn extracts_seconds(expr: &ast::Expr) -> bool {
+    let field = match expr {
+        ast::Expr::Extract { field, .. } => field.to_string(),
+        ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+            if matches!(
+                name.to_string().to_lowercase().trim_matches(['"', '`']),
+                "date_part" | "datepart"
+            ) =>
+        {
+            list.args.first().map(ToString::to_string).unwrap_or_default()
+        }
+        _ => return false,
+    };
+    matches!(field.to_lowercase().trim_matches('\''), "s" | "sec" | "secs" | "second" | "seconds")
+}
+
 /// In a frame, DataFusion reads `INTERVAL '7' DAY` but not `INTERVAL 7 DAY`.
 pub fn quote_offsets(window: &mut ast::WindowSpec) {
     use ast::WindowFrameBound::{Following, Preceding};

@@ -15,7 +15,7 @@ use super::decimals::{self, Function};
 use super::scalar::{Operands, Value};
 use super::{exact, percentile};
 use crate::coerce;
-use crate::context::{GROUPING, PERCENTILE_CONT};
+use crate::context::{Context, GROUPING, PERCENTILE_CONT};
 use crate::pushdown::{check_interpolated, fraction_of, returns_its_argument};
 use crate::typed::TypedExpr;
 
@@ -163,9 +163,19 @@ pub fn removes_duplicates(name: &str, arguments: &[Value]) -> Result<bool> {
 }
 
 /// Types a call of a function that exists only over windows.
-pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCall> {
+pub fn window(context: &Context, function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCall> {
     if let ("lag" | "lead", [value, _, default]) = (function.name(), &mut arguments[..]) {
-        *default = default_as(&value.nominal, default)?;
+        let written = std::mem::replace(default, default_as(&value.nominal, default)?);
+        // Spark's seconds have six places, so it would keep what this cast has dropped.
+        if context.extracts_seconds.get() && has_lost_places(&written, default)? {
+            return plan_err!(
+                "the default {} of {} has more decimal places than {}, and Spark would keep them if that comes from \
+                 extracted seconds: round the default, or cast the value to DOUBLE",
+                written.name,
+                function.name(),
+                value.name
+            );
+        }
         let unified = Value::map_all(&[value.clone(), default.clone()], coerce::unify)?;
         value.clone_from(&unified[0]);
         default.clone_from(&unified[1]);
@@ -228,6 +238,15 @@ fn default_as(value: &DataType, default: &Value) -> Result<Value> {
         _ => return Ok(default.clone()),
     };
     default.map(|default| coerce::cast_exactly(default, &to, coerce::OnFailure::Error))
+}
+
+/// Whether a cast to an integer or a decimal has changed a constant number.
+fn has_lost_places(before: &Value, after: &Value) -> Result<bool> {
+    if exact_scale(&after.storage).is_none() || after.expr.as_literal().is_none() {
+        return Ok(false);
+    }
+    let double = |number: &Value| number.map(|number| number.cast(&DataType::Float64)?.comparable());
+    Ok(double(before)?.expr != double(after)?.expr)
 }
 
 fn as_they_are(arguments: &[Value], result: DataType) -> TypedCall {

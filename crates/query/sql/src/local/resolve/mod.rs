@@ -515,7 +515,7 @@ impl<'a> Resolver<'a> {
             params.distinct = params.distinct && functions::removes_duplicates(fun.name(), &arguments)?;
             let (function, typed) = match &fun {
                 WindowFunctionDefinition::WindowUDF(function) => {
-                    (fun.clone(), functions::window(function, arguments.clone())?)
+                    (fun.clone(), functions::window(self.context, function, arguments.clone())?)
                 }
                 WindowFunctionDefinition::AggregateUDF(function) => {
                     let (function, typed) =
