@@ -44,7 +44,7 @@ pub struct ExprBinder<'a> {
     outer: &'a [&'a Scope],
     subqueries: &'a dyn BindSubquery,
     pub aliases: &'a [Item],
-    /// After grouping, these are the keys. An alias then wins over a column that no key reads, as in
+    /// After grouping, these are the keys. An alias then wins over a column that is not grouped by, as in
     /// `sum(charge) AS charge ... HAVING charge > 0`.
     pub keys: Option<&'a [ast::Expr]>,
     /// Whether a column of an enclosing query wins over an alias.
@@ -76,6 +76,44 @@ impl<'a> ExprBinder<'a> {
 
     /// Binds an expression, but leaves a constant as it is, so that it can still become part of a template.
     pub fn bind(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+        let bound = self.bind_once(expr)?;
+        let Some(keys) = self.keys else { return Ok(bound) };
+        // A key such as `upper(s)` groups by `s` only for an expression that has this key in it.
+        let mut opened = bound.clone();
+        if self.has_grouping_sets {
+            super::enclosed::open_ungrouped(self, keys, &mut opened)?;
+        }
+        let contains = |whole: &ast::Expr, part: &ast::Expr| {
+            find_node(whole, |node| (node == part).then_some(())).is_some()
+        };
+        let is_needed =
+            |key: &&ast::Expr| matches!(key, ast::Expr::CompoundIdentifier(_)) || contains(&opened, key);
+        let needed = Vec::from_iter(keys.iter().filter(is_needed).cloned());
+        // Spark finds a key whatever the order of its terms, and DuckDB reads the alias then. So that stays refused.
+        let may_be_reordered_key = |node: &ast::Expr| {
+            use ast::BinaryOperator::{Multiply, Plus};
+            let ast::Expr::BinaryOp { left, op: op @ (Plus | Multiply), right } = node else { return None };
+            let mirrored = ast::Expr::BinaryOp { left: right.clone(), op: op.clone(), right: left.clone() };
+            let is_in_key = |part: &ast::Expr| {
+                self.bind_once(part).is_ok_and(|part| keys.iter().any(|key| contains(key, &part)))
+            };
+            ((self.is_alias(left) || self.is_alias(right)) && (is_in_key(node) || is_in_key(&mirrored)))
+                .then_some(())
+        };
+        if needed.len() == keys.len()
+            || find_node(expr, |node| self.is_alias(node).then_some(())).is_none()
+            || find_node(expr, may_be_reordered_key).is_some()
+        {
+            return Ok(bound);
+        }
+        ExprBinder { keys: Some(&needed), ..*self }.bind_once(expr)
+    }
+
+    fn is_alias(&self, written: &ast::Expr) -> bool {
+        matches!(super::select::without_parentheses(written), ast::Expr::Identifier(name) if self.alias(&name.value).is_some())
+    }
+
+    fn bind_once(&self, expr: &ast::Expr) -> Result<ast::Expr> {
         let mut expr = expr.clone();
         let mut visitor =
             BindingVisitor { binder: self, subquery_depth: 0, aggregate_depth: 0, alias_nodes: 0 };
