@@ -10,10 +10,11 @@ use datafusion_sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 
 use super::expr::{ExprBinder, find_node, is_aggregate};
 use super::grouping_sets;
+use super::scope::is_same_name;
 use super::select::{distinct, without_parentheses};
 use crate::parse::bare_call;
 
-/// The keys that GROUP BY spells out, apart from positions.
+/// The keys of GROUP BY as they are written, there or in the select list.
 pub struct WrittenKeys<'a> {
     binder: ExprBinder<'a>,
     all: Vec<ast::Expr>,
@@ -23,16 +24,16 @@ pub struct WrittenKeys<'a> {
 
 impl<'a> WrittenKeys<'a> {
     /// A mistake in the clause is reported when it is bound.
-    pub fn of(binder: ExprBinder<'a>, group_by: &ast::GroupByExpr) -> Self {
+    pub fn of(binder: ExprBinder<'a>, group_by: &ast::GroupByExpr, items: &[WrittenItem]) -> Self {
         let sets = match group_by {
             ast::GroupByExpr::Expressions(entries, modifiers) if grouping_sets::are_used(group_by) => {
-                grouping_sets::expand(entries, modifiers, &|key| Ok(without_parentheses(key).clone()))
+                grouping_sets::expand(entries, modifiers, &|key| Ok(written_key(&binder, key, items)))
                     .unwrap_or_default()
             }
             _ => Vec::new(),
         };
         let mut all = distinct(sets.concat());
-        all.retain(|key| !matches!(key, ast::Expr::Value(it) if matches!(it.value, ast::Value::Number(..) | ast::Value::Null)));
+        all.retain(|key| !matches!(key, ast::Expr::Value(it) if it.value == ast::Value::Null));
         let mut constants = all.clone();
         constants.retain(|key| is_constant(&binder, key) && !sets.iter().all(|set| set.contains(key)));
         Self { binder, all, constants }
@@ -64,10 +65,41 @@ impl<'a> WrittenKeys<'a> {
         search().break_value().map_or(Ok(()), |key| {
             plan_err!(
                 "the constant {key} is a key of the grouping sets, and also a part of an expression, where it could mean \
-                 either: select the key with an alias, and use that in GROUP BY and wherever the key is meant"
+                 either: write an alias where the key is meant, or select the key in a subquery and group by that column"
             )
         })
     }
+}
+
+/// An entry of the select list and its alias, before it is bound. A wildcard has an empty one for each of its columns.
+pub type WrittenItem<'a> = Option<(&'a ast::Expr, Option<&'a ast::Ident>)>;
+
+/// Replaces a position or an alias by the expression that it stands for. That is NULL for a wildcard's column.
+fn written_key(binder: &ExprBinder, entry: &ast::Expr, items: &[WrittenItem]) -> ast::Expr {
+    let mut key = without_parentheses(entry);
+    let mut earlier = items;
+    if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = key {
+        let index = digits.parse::<usize>().ok().and_then(|position| position.checked_sub(1));
+        let Some((index, (expr, _))) = index.and_then(|index| Some((index, (*items.get(index)?)?))) else {
+            return ast::Expr::value(ast::Value::Null);
+        };
+        (key, earlier) = (without_parentheses(expr), &items[..index]);
+    }
+    while let ast::Expr::Identifier(name) = key
+        && matches!(binder.scope.position(None, &name.value), Ok(None))
+        && let Some(index) = position_of_alias(earlier, &name.value)
+        && let Some((expr, _)) = earlier[index]
+    {
+        (key, earlier) = (without_parentheses(expr), &earlier[..index]);
+    }
+    key.clone()
+}
+
+/// The exact spelling wins, as in [`ExprBinder::alias`].
+fn position_of_alias(items: &[WrittenItem], name: &str) -> Option<usize> {
+    let aliases = || items.iter().map(|item| item.and_then(|(_, alias)| alias));
+    let exact = aliases().position(|alias| alias.is_some_and(|it| it.value == name));
+    exact.or_else(|| aliases().position(|alias| alias.is_some_and(|it| is_same_name(&it.value, name))))
 }
 
 /// Whether the first argument of this window function is matched with a constant key, as in Spark and DuckDB.
@@ -92,6 +124,17 @@ fn erase(node: &mut ast::Expr) {
     *node = ast::Expr::value(ast::Value::Null);
 }
 
+/// Whether the number inside this node is no expression of its own to Spark, as in `-1` and `INTERVAL 1 DAY`.
+fn is_one_literal(node: &ast::Expr) -> bool {
+    match node {
+        ast::Expr::Interval(ast::Interval { value: number, .. })
+        | ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: number } => {
+            matches!(&**number, ast::Expr::Value(it) if matches!(it.value, ast::Value::Number(..)))
+        }
+        _ => false,
+    }
+}
+
 impl VisitorMut for PartFinder<'_> {
     type Break = String;
 
@@ -109,10 +152,14 @@ impl VisitorMut for PartFinder<'_> {
             return ControlFlow::Break(node.to_string());
         }
         self.depth += 1;
-        if is_key(node) || matches!(node, ast::Expr::Function(call) if is_aggregate(call)) {
+        if is_key(node)
+            || is_one_literal(node)
+            || matches!(node, ast::Expr::Function(call) if is_aggregate(call))
+        {
             erase(node);
         } else if let ast::Expr::Function(ast::Function { name, over: Some(window), args, .. }) = node {
             if let ast::WindowType::WindowSpec(window) = window {
+                window.window_frame = None;
                 let order = window.order_by.iter_mut().map(|key| &mut key.expr);
                 window.partition_by.iter_mut().chain(order).filter(|key| is_key(key)).for_each(erase);
             }
@@ -121,7 +168,7 @@ impl VisitorMut for PartFinder<'_> {
                 for (position, argument) in list.args.iter_mut().enumerate() {
                     if let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) = argument
                         && if reads_another_row(name) {
-                            position == 0 && is_key(expr)
+                            position == 0 && is_key(expr) || position == 1 && is_constant(binder, expr)
                         } else {
                             is_constant(binder, expr)
                         }

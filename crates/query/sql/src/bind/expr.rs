@@ -50,7 +50,7 @@ pub struct ExprBinder<'a> {
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
     pub has_grouping_sets: bool,
-    /// The bound constants that GROUP BY spells out as keys of grouping sets.
+    /// The bound constants that only some grouping sets have as keys.
     pub written_keys: &'a [ast::Expr],
 }
 

@@ -9,7 +9,7 @@ use datafusion_sql::sqlparser::ast::{
     WildcardAdditionalOptions,
 };
 
-use super::constant_keys::WrittenKeys;
+use super::constant_keys::{WrittenItem, WrittenKeys};
 use super::enclosed::open_ungrouped;
 use super::expr::{ExprBinder, Item, find_aggregate, find_node, refuse_aggregates};
 use super::grouping_sets;
@@ -37,7 +37,8 @@ impl<'a> SelectBinder<'a> {
         mut order_by: Option<&mut ast::OrderBy>,
     ) -> Result<Vec<OutputColumn>> {
         refuse_extensions(select)?;
-        let written_keys = WrittenKeys::of(expressions, &select.group_by);
+        let written_keys =
+            WrittenKeys::of(expressions, &select.group_by, &written_items(expressions, select));
         written_keys.refuse_as_parts(select, order_by.as_deref())?;
         let constant_keys = written_keys.bound_constants()?;
         let mut expressions: ExprBinder = expressions;
@@ -304,6 +305,20 @@ impl<'a> SelectBinder<'a> {
         });
         Ok(())
     }
+}
+
+/// Lists the select list by position. A mistake in a wildcard is reported when that is bound.
+fn written_items<'a>(expressions: ExprBinder, select: &'a ast::Select) -> Vec<WrittenItem<'a>> {
+    let of_item = |item: &'a SelectItem| match item {
+        SelectItem::UnnamedExpr(expr) => vec![Some((expr, None))],
+        SelectItem::ExprWithAlias { expr, alias } => vec![Some((expr, Some(alias)))],
+        wildcard => {
+            let mut binder = SelectBinder { expressions, items: Vec::new(), keys: None };
+            let _ = binder.add_item(wildcard);
+            vec![None; binder.items.len()]
+        }
+    };
+    select.projection.iter().flat_map(of_item).collect()
 }
 
 pub fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
