@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use datafusion_common::{Result, plan_err};
 use datafusion_sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 
-use super::expr::{ExprBinder, find_node, is_aggregate};
+use super::expr::{ExprBinder, find_node, is_aggregate, negation_of};
 use super::grouping_sets;
 use super::scope::is_same_name;
 use super::select::{distinct, without_parentheses};
@@ -26,11 +26,14 @@ impl<'a> WrittenKeys<'a> {
     /// A mistake in the clause is reported when it is bound.
     pub fn of(binder: ExprBinder<'a>, group_by: &ast::GroupByExpr, items: &[WrittenItem]) -> Self {
         let sets = match group_by {
-            ast::GroupByExpr::Expressions(entries, modifiers) if grouping_sets::are_used(group_by) => {
+            ast::GroupByExpr::Expressions(entries, modifiers) => {
                 grouping_sets::expand(entries, modifiers, &|key| Ok(written_key(&binder, key, items)))
                     .unwrap_or_default()
             }
-            _ => Vec::new(),
+            // An item that turns out to be no key does no harm here.
+            ast::GroupByExpr::All(_) => {
+                vec![items.iter().flatten().map(|(expr, _)| without_parentheses(expr).clone()).collect()]
+            }
         };
         let mut all = distinct(sets.concat());
         all.retain(|key| !matches!(key, ast::Expr::Value(it) if it.value == ast::Value::Null));
@@ -42,6 +45,25 @@ impl<'a> WrittenKeys<'a> {
     /// Binding rewrites some constants, such as `1e0`.
     pub fn bound_constants(&self) -> Result<Vec<ast::Expr>> {
         self.constants.iter().map(|key| self.binder.bind(key)).collect()
+    }
+
+    /// The keys that are tests with IN or EXISTS. One that reads an alias cannot be bound yet, and is left out.
+    pub fn bound_tests(&self) -> Vec<ast::Expr> {
+        let is_test = |key: &&ast::Expr| match key {
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => {
+                negation_of(&mut without_parentheses(expr).clone()).is_some()
+            }
+            _ => negation_of(&mut (*key).clone()).is_some(),
+        };
+        self.all.iter().filter(is_test).filter_map(|key| self.binder.bind(key).ok()).collect()
+    }
+
+    pub fn have_subquery(&self) -> bool {
+        use ast::Expr::{Exists, InSubquery, Subquery};
+        find_node(&self.all, |node| {
+            matches!(node, Subquery(_) | InSubquery { .. } | Exists { .. }).then_some(())
+        })
+        .is_some()
     }
 
     /// Checks the clauses that are evaluated after grouping, as they are written.

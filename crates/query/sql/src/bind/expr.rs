@@ -52,6 +52,8 @@ pub struct ExprBinder<'a> {
     pub has_grouping_sets: bool,
     /// The bound constants that only some grouping sets have as keys.
     pub written_keys: &'a [ast::Expr],
+    /// The bound keys that are tests with IN or EXISTS. A NOT must stay outside them, or they would not be found.
+    pub test_keys: &'a [ast::Expr],
 }
 
 impl<'a> ExprBinder<'a> {
@@ -71,6 +73,7 @@ impl<'a> ExprBinder<'a> {
             prefers_outer: false,
             has_grouping_sets: false,
             written_keys: &[],
+            test_keys: &[],
         }
     }
 
@@ -262,6 +265,15 @@ pub fn is_aggregate(call: &ast::Function) -> bool {
     call.over.is_none() && is_aggregate_name(&name_of(call))
 }
 
+/// Whether a test with IN or EXISTS has a NOT of its own, if this is such a test.
+pub fn negation_of(expr: &mut ast::Expr) -> Option<&mut bool> {
+    use ast::Expr::{Exists, InList, InSubquery};
+    match expr {
+        InList { negated, .. } | InSubquery { negated, .. } | Exists { negated, .. } => Some(negated),
+        _ => None,
+    }
+}
+
 /// Finds the first node outside any subquery for which `pick` returns something.
 pub fn find_node<T>(syntax: &impl Visit, pick: impl Fn(&ast::Expr) -> Option<T>) -> Option<T> {
     struct Finder<F>(F, usize);
@@ -384,6 +396,9 @@ impl BindingVisitor<'_> {
     /// Binds a node whose children are bound.
     fn bind_node(&mut self, mut node: ast::Expr) -> Result<ast::Expr> {
         let binder = self.binder;
+        if let Some(key) = self.negated_key(&node)? {
+            return binder.defer(call_of("not", [key]));
+        }
         match node {
             ast::Expr::Identifier(name) => return self.resolve(&[name]),
             ast::Expr::CompoundIdentifier(parts) => return self.resolve(&parts),
@@ -403,6 +418,22 @@ impl BindingVisitor<'_> {
             _ => {}
         }
         Ok(node)
+    }
+
+    /// Returns the key that this node negates, if that key is a test.
+    fn negated_key(&mut self, node: &ast::Expr) -> Result<Option<ast::Expr>> {
+        if self.binder.test_keys.is_empty() {
+            return Ok(None);
+        }
+        let mut test = node.clone();
+        let test = if let ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } = test {
+            *expr
+        } else if negation_of(&mut test).is_some_and(std::mem::take) {
+            self.bind_node(test)?
+        } else {
+            return Ok(None);
+        };
+        Ok(self.binder.test_keys.contains(&test).then_some(test))
     }
 
     /// Defers the constants among the arguments of an aggregate or a window function.

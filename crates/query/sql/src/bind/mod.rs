@@ -28,6 +28,7 @@ use datafusion_sql::sqlparser::ast::{
     TableFactor,
 };
 
+use self::constant_keys::WrittenKeys;
 use self::expr::{BindSubquery, ExprBinder};
 use self::rewrite::{call_of, number};
 use self::scope::{OutputColumn, Scope, ScopeColumn, is_same_name, quoted};
@@ -214,12 +215,10 @@ impl Binder<'_> {
             let joined = self.joined_tables(from, &scope)?;
             scope.columns.extend(joined.columns);
         }
-        let subquery_in_keys = expr::find_node(&select.group_by, |node| {
-            matches!(node, ast::Expr::Subquery(_) | ast::Expr::InSubquery { .. } | ast::Expr::Exists { .. })
-                .then_some(())
-        });
+        let unshared = self.expressions(&scope);
+        let keys = WrittenKeys::of(unshared, &select.group_by, &select::written_items(unshared, select));
         let shared = SharedSubqueries { binder: self, bound: RefCell::default() };
-        let subqueries: &dyn BindSubquery = if subquery_in_keys.is_some() { &shared } else { self };
+        let subqueries: &dyn BindSubquery = if keys.have_subquery() { &shared } else { self };
         SelectBinder::bind(ExprBinder::new(self.context, &scope, &self.outer, subqueries), select, order_by)
     }
 

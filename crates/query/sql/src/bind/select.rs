@@ -41,8 +41,10 @@ impl<'a> SelectBinder<'a> {
             WrittenKeys::of(expressions, &select.group_by, &written_items(expressions, select));
         written_keys.refuse_as_parts(select, order_by.as_deref())?;
         let constant_keys = written_keys.bound_constants()?;
+        let test_keys = written_keys.bound_tests();
         let mut expressions: ExprBinder = expressions;
         expressions.written_keys = &constant_keys;
+        expressions.test_keys = &test_keys;
         expressions.has_grouping_sets = grouping_sets::are_used(&select.group_by);
         let mut binder = SelectBinder { expressions, items: Vec::new(), keys: None };
         select.projection.iter().try_for_each(|item| binder.add_item(item))?;
@@ -52,6 +54,7 @@ impl<'a> SelectBinder<'a> {
         if let Some(condition) = &mut select.selection {
             let mut expressions = binder.with_aliases();
             expressions.prefers_outer = true;
+            expressions.test_keys = &[];
             *condition = expressions.row_condition(condition, "WHERE")?;
         }
         binder.group_by(select)?;
@@ -308,7 +311,7 @@ impl<'a> SelectBinder<'a> {
 }
 
 /// Lists the select list by position. A mistake in a wildcard is reported when that is bound.
-fn written_items<'a>(expressions: ExprBinder, select: &'a ast::Select) -> Vec<WrittenItem<'a>> {
+pub fn written_items<'a>(expressions: ExprBinder, select: &'a ast::Select) -> Vec<WrittenItem<'a>> {
     let of_item = |item: &'a SelectItem| match item {
         SelectItem::UnnamedExpr(expr) => vec![Some((expr, None))],
         SelectItem::ExprWithAlias { expr, alias } => vec![Some((expr, Some(alias)))],
