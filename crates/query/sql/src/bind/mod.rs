@@ -12,6 +12,7 @@ mod constant_keys;
 mod enclosed;
 mod expr;
 mod grouping_sets;
+mod hidden_aliases;
 mod macros;
 mod rewrite;
 mod scope;

@@ -58,6 +58,9 @@ impl<'a> SelectBinder<'a> {
             *condition = expressions.row_condition(condition, "WHERE")?;
         }
         binder.group_by(select)?;
+        if let Some(condition) = &select.having {
+            super::hidden_aliases::refuse_in(binder.with_aliases(), condition)?;
+        }
         for condition in select.having.iter_mut().chain(&mut select.qualify) {
             *condition = binder.with_aliases().condition(condition)?;
         }

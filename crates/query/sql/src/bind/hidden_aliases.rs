@@ -1,0 +1,67 @@
+//! Refuses a HAVING that repeats a computed key of grouping sets, if an alias has the name of a column in that key.
+//!
+//! DuckDB reads the alias there. Spark reads the alias or the column, depending on the rest of the condition.
+
+use std::ops::ControlFlow;
+
+use datafusion_common::{Result, plan_err};
+use datafusion_sql::sqlparser::ast;
+
+use super::expr::{ExprBinder, find_node, is_aggregate};
+use super::rewrite::plain_arguments;
+
+/// Checks a condition as it is written.
+pub fn refuse_in(binder: ExprBinder, having: &ast::Expr) -> Result<()> {
+    let Some(keys) = binder.keys.filter(|_| binder.has_grouping_sets) else { return Ok(()) };
+    let mut condition = having.clone();
+    // What has only one meaning is left out. So are subqueries, which would get new ids each time they are bound.
+    let _ = ast::visit_expressions_mut(&mut condition, |node| {
+        let null = ast::Expr::value(ast::Value::Null);
+        match node {
+            ast::Expr::InSubquery { expr: left, .. }
+            | ast::Expr::AnyOp { left, .. }
+            | ast::Expr::AllOp { left, .. } => *node = std::mem::replace(left, null),
+            ast::Expr::Subquery(_) | ast::Expr::Exists { .. } => *node = null,
+            ast::Expr::Function(call) if is_aggregate(call) => *node = null,
+            _ if leaves_its_alias_unchanged(binder, node) => *node = null,
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    let is_column = |key: &&ast::Expr| binder.scope.columns.iter().any(|column| column.expr == **key);
+    let columns = Vec::from_iter(keys.iter().filter(is_column).cloned());
+    let mut by_aliases: ExprBinder = binder;
+    by_aliases.keys = Some(&columns);
+    let hidden = |node: &ast::Expr| match node {
+        ast::Expr::Identifier(name) => {
+            let column = binder.scope.find(std::slice::from_ref(name)).ok()??;
+            (binder.alias(&name.value)?.1.expr != column.expr && !keys.contains(&column.expr))
+                .then(|| name.value.clone())
+        }
+        _ => None,
+    };
+    match find_node(&condition, hidden) {
+        Some(name) if binder.bind(&condition)? != by_aliases.bind(&condition)? => plan_err!(
+            "\"{name}\" in HAVING could mean the alias, or the column in a key of the grouping sets: rename the alias, \
+             or qualify the column"
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Whether this is `upper(s)` or the like, and `s` is its own alias. A second call then changes nothing.
+fn leaves_its_alias_unchanged(binder: ExprBinder, node: &ast::Expr) -> bool {
+    let operand = match node {
+        ast::Expr::Cast { expr, .. } | ast::Expr::Trim { expr, trim_what: None, .. } => {
+            Some((**expr).clone())
+        }
+        ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+            if matches!(name.to_string().to_lowercase().as_str(), "upper" | "lower" | "date_trunc") =>
+        {
+            plain_arguments(list).and_then(|mut arguments| arguments.pop())
+        }
+        _ => None,
+    };
+    let Some(ast::Expr::Identifier(name)) = operand else { return false };
+    binder.alias(&name.value).is_some_and(|(_, item)| binder.bind(node).is_ok_and(|bound| bound == item.expr))
+}
