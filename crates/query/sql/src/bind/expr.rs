@@ -49,6 +49,8 @@ pub struct ExprBinder<'a> {
     pub keys: Option<&'a [ast::Expr]>,
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
+    /// Whether an alias wins over a function without parentheses, as it does in ORDER BY.
+    pub aliases_hide_calls: bool,
     pub has_grouping_sets: bool,
     /// The bound constants that only some grouping sets have as keys.
     pub written_keys: &'a [ast::Expr],
@@ -71,6 +73,7 @@ impl<'a> ExprBinder<'a> {
             aliases: &[],
             keys: None,
             prefers_outer: false,
+            aliases_hide_calls: false,
             has_grouping_sets: false,
             written_keys: &[],
             test_keys: &[],
@@ -359,8 +362,13 @@ impl VisitorMut for BindingVisitor<'_> {
         if self.subquery_depth > 0 {
             return ControlFlow::Continue(());
         }
+        let is_alias = |name: &Ident| {
+            self.binder.aliases_hide_calls
+                && self.aggregate_depth == 0
+                && self.binder.alias(&name.value).is_some_and(|(_, item)| !item.is_named_by_call)
+        };
         if let Some(name) = bare_call(expr)
-            && self.binder.has_column(name)
+            && (self.binder.has_column(name) || is_alias(name))
         {
             *expr = ast::Expr::Identifier(name.clone());
         }

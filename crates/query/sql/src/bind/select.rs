@@ -277,10 +277,15 @@ impl<'a> SelectBinder<'a> {
 
     /// As a whole entry of ORDER BY or DISTINCT ON, the name of a result wins over that of a column.
     fn sort_key(&self, expr: &ast::Expr) -> Result<ast::Expr> {
-        match without_parentheses(expr) {
-            ast::Expr::Identifier(name) if let Some((_, item)) = self.with_aliases().alias(&name.value) => {
-                self.with_aliases().only_meaning(&name.value, item)
-            }
+        let mut expressions = self.with_aliases();
+        expressions.aliases_hide_calls = true;
+        let name = match without_parentheses(expr) {
+            ast::Expr::Identifier(name) => Some(name),
+            other => bare_call(other).filter(|name| expressions.has_column(name)),
+        };
+        match name.and_then(|name| Some((name, expressions.alias(&name.value)?.1))) {
+            Some((name, item)) => expressions.only_meaning(&name.value, item),
+            _ if find_node(expr, |node| bare_call(node).map(drop)).is_some() => expressions.bind(expr),
             _ => self.entry(expr),
         }
     }
