@@ -47,15 +47,22 @@ impl<'a> WrittenKeys<'a> {
         self.constants.iter().map(|key| self.binder.bind(key)).collect()
     }
 
-    /// The keys that are tests with IN or EXISTS. One that reads an alias cannot be bound yet, and is left out.
-    pub fn bound_tests(&self) -> Vec<ast::Expr> {
-        let is_test = |key: &&ast::Expr| match key {
-            ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => {
-                negation_of(&mut without_parentheses(expr).clone()).is_some()
-            }
-            _ => negation_of(&mut (*key).clone()).is_some(),
+    /// The keys that are tests. One that reads an alias cannot be bound yet, and is left out.
+    ///
+    /// `x NOT IN (1, 2)` and `NOT x IN (1, 2)` are listed without their NOT, so that both are bound alike.
+    pub fn bound_tests(&self, has_grouping_sets: bool) -> Vec<ast::Expr> {
+        let as_test = |key: &ast::Expr| {
+            let mut test = match key {
+                ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => without_parentheses(expr).clone(),
+                _ => key.clone(),
+            };
+            *negation_of(&mut test)? = false;
+            let has_subquery = matches!(test, ast::Expr::InSubquery { .. } | ast::Expr::Exists { .. });
+            Some(if has_subquery || is_constant(&self.binder, key) { key.clone() } else { test })
         };
-        self.all.iter().filter(is_test).filter_map(|key| self.binder.bind(key).ok()).collect()
+        let mut binder = self.binder;
+        binder.has_grouping_sets = has_grouping_sets;
+        self.all.iter().filter_map(as_test).filter_map(|test| binder.bind(&test).ok()).collect()
     }
 
     pub fn have_subquery(&self) -> bool {

@@ -54,7 +54,7 @@ pub struct ExprBinder<'a> {
     pub has_grouping_sets: bool,
     /// The bound constants that only some grouping sets have as keys.
     pub written_keys: &'a [ast::Expr],
-    /// The bound keys that are tests with IN or EXISTS. A NOT must stay outside them, or they would not be found.
+    /// The bound keys that are tests. A NOT must stay outside them, or they would not be found.
     pub test_keys: &'a [ast::Expr],
 }
 
@@ -268,11 +268,14 @@ pub fn is_aggregate(call: &ast::Function) -> bool {
     call.over.is_none() && is_aggregate_name(&name_of(call))
 }
 
-/// Whether a test with IN or EXISTS has a NOT of its own, if this is such a test.
+/// Whether a test with IN, BETWEEN or EXISTS has a NOT of its own, if this is such a test.
 pub fn negation_of(expr: &mut ast::Expr) -> Option<&mut bool> {
-    use ast::Expr::{Exists, InList, InSubquery};
+    use ast::Expr::{Between, Exists, InList, InSubquery};
     match expr {
-        InList { negated, .. } | InSubquery { negated, .. } | Exists { negated, .. } => Some(negated),
+        Between { negated, .. }
+        | InList { negated, .. }
+        | InSubquery { negated, .. }
+        | Exists { negated, .. } => Some(negated),
         _ => None,
     }
 }

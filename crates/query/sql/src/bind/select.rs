@@ -41,7 +41,7 @@ impl<'a> SelectBinder<'a> {
             WrittenKeys::of(expressions, &select.group_by, &written_items(expressions, select));
         written_keys.refuse_as_parts(select, order_by.as_deref())?;
         let constant_keys = written_keys.bound_constants()?;
-        let test_keys = written_keys.bound_tests();
+        let test_keys = written_keys.bound_tests(grouping_sets::are_used(&select.group_by));
         let mut expressions: ExprBinder = expressions;
         expressions.written_keys = &constant_keys;
         expressions.test_keys = &test_keys;
