@@ -49,10 +49,14 @@ impl<'a> WrittenKeys<'a> {
 
     /// The keys that are tests. One that reads an alias cannot be bound yet, and is left out.
     ///
-    /// `x NOT IN (1, 2)` and `NOT x IN (1, 2)` are listed without their NOT, so that both are bound alike.
+    /// `x NOT IN (1, 2)` and `NOT x IN (1, 2)` are listed without their NOT, so that both are bound alike. Under grouping
+    /// sets, an equality is listed so that both kinds of CASE are.
     pub fn bound_tests(&self, has_grouping_sets: bool) -> Vec<ast::Expr> {
         let as_test = |key: &ast::Expr| {
             let mut test = match key {
+                _ if let Some(test) = first_equality(key) => {
+                    return (has_grouping_sets && !is_constant(&self.binder, &test)).then_some(test);
+                }
                 ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => without_parentheses(expr).clone(),
                 _ => key.clone(),
             };
@@ -134,6 +138,21 @@ fn position_of_alias(items: &[WrittenItem], name: &str) -> Option<usize> {
 /// Whether the first argument of this window function is matched with a constant key, as in Spark and DuckDB.
 pub fn reads_another_row(function: &ast::ObjectName) -> bool {
     matches!(function.to_string().to_lowercase().as_str(), "lag" | "lead" | "nth_value")
+}
+
+/// This key if it is an equality, or the one that it tests first if it is a CASE.
+fn first_equality(key: &ast::Expr) -> Option<ast::Expr> {
+    let op = ast::BinaryOperator::Eq;
+    match without_parentheses(key) {
+        test @ ast::Expr::BinaryOp { op: ast::BinaryOperator::Eq, .. } => Some(test.clone()),
+        ast::Expr::Case { operand: None, conditions, .. } => first_equality(&conditions.first()?.condition),
+        ast::Expr::Case { operand: Some(left), conditions, .. } => Some(ast::Expr::BinaryOp {
+            left: left.clone(),
+            op,
+            right: conditions.first()?.condition.clone().into(),
+        }),
+        _ => None,
+    }
 }
 
 fn is_constant(binder: &ExprBinder, expr: &ast::Expr) -> bool {

@@ -381,6 +381,13 @@ impl VisitorMut for BindingVisitor<'_> {
                 name.quote_style = None;
             }
             control_flow(super::calls::check(call))?;
+            // In both Spark and DuckDB, the one name matches a key that has the other.
+            if self.binder.has_grouping_sets
+                && matches!(name_of(call).as_str(), "ifnull" | "nvl")
+                && matches!(&call.args, ast::FunctionArguments::List(list) if list.args.len() == 2)
+            {
+                call.name = vec![Ident::new("coalesce")].into();
+            }
         }
         self.aggregate_depth += usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
         let enclose = |operand| self.binder.enclose(operand);
@@ -410,6 +417,7 @@ impl BindingVisitor<'_> {
         if let Some(key) = self.negated_key(&node)? {
             return binder.defer(call_of("not", [key]));
         }
+        self.spell_out_compared_keys(&mut node)?;
         match node {
             ast::Expr::Identifier(name) => return self.resolve(&[name]),
             ast::Expr::CompoundIdentifier(parts) => return self.resolve(&parts),
@@ -429,6 +437,23 @@ impl BindingVisitor<'_> {
             _ => {}
         }
         Ok(node)
+    }
+
+    /// Turns `CASE x WHEN 1` into `CASE WHEN x = 1` if one of its comparisons is among the keys' tests.
+    fn spell_out_compared_keys(&self, node: &mut ast::Expr) -> Result<()> {
+        let binder = self.binder;
+        if let ast::Expr::Case { operand, conditions, .. } = node
+            && let Some(value) = operand.as_deref().filter(|_| !binder.test_keys.is_empty())
+        {
+            let compare =
+                |when: &ast::CaseWhen| binder.defer_operator(value, ast::BinaryOperator::Eq, &when.condition);
+            let tests = conditions.iter().map(compare).collect::<Result<Vec<_>>>()?;
+            if tests.iter().any(|test| binder.test_keys.contains(test)) {
+                conditions.iter_mut().zip(tests).for_each(|(when, test)| when.condition = test);
+                *operand = None;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the key that this node negates, if that key is a test.
