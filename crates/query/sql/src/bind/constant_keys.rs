@@ -93,6 +93,15 @@ impl<'a> WrittenKeys<'a> {
             qualify.visit(finder)?;
             windows.visit(finder)?;
             distinct_on.visit(finder)?;
+            // DuckDB refuses to sort by a string, and Spark does not take it for the key.
+            if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(entries), .. }) = &order_by
+                && let Some(key) = entries.iter().map(|entry| without_parentheses(&entry.expr)).find(|key| {
+                    matches!(key, ast::Expr::Value(it) if !matches!(it.value, ast::Value::Number(..)))
+                        && self.constants.contains(key)
+                })
+            {
+                return ControlFlow::Break(key.to_string());
+            }
             order_by.visit(finder)
         };
         search().break_value().map_or(Ok(()), |key| {
@@ -183,6 +192,20 @@ fn is_one_literal(node: &ast::Expr) -> bool {
     }
 }
 
+/// The expression that Spark and DuckDB see inside this node: `true` in `x IS TRUE`, or the test that a NOT IN negates.
+fn unwritten_part(node: &ast::Expr) -> Option<ast::Expr> {
+    match node {
+        ast::Expr::IsTrue(_) | ast::Expr::IsNotTrue(_) => Some(ast::Expr::value(ast::Value::Boolean(true))),
+        ast::Expr::IsFalse(_) | ast::Expr::IsNotFalse(_) => {
+            Some(ast::Expr::value(ast::Value::Boolean(false)))
+        }
+        _ => {
+            let mut test = node.clone();
+            negation_of(&mut test).is_some_and(std::mem::take).then_some(test)
+        }
+    }
+}
+
 impl VisitorMut for PartFinder<'_> {
     type Break = String;
 
@@ -198,6 +221,9 @@ impl VisitorMut for PartFinder<'_> {
         let is_key = |expr: &ast::Expr| all.contains(without_parentheses(expr));
         if self.depth > 0 && constants.contains(without_parentheses(node)) {
             return ControlFlow::Break(node.to_string());
+        }
+        if let Some(part) = unwritten_part(node).filter(|part| constants.contains(part) && !is_key(node)) {
+            return ControlFlow::Break(part.to_string());
         }
         self.depth += 1;
         if is_key(node)
