@@ -20,6 +20,8 @@ pub struct WrittenKeys<'a> {
     all: Vec<ast::Expr>,
     /// The constants that some grouping set lacks.
     constants: Vec<ast::Expr>,
+    /// The aliases of those constants that no column and no other alias competes with.
+    aliases: Vec<(String, ast::Expr)>,
 }
 
 impl<'a> WrittenKeys<'a> {
@@ -39,7 +41,14 @@ impl<'a> WrittenKeys<'a> {
         all.retain(|key| !matches!(key, ast::Expr::Value(it) if it.value == ast::Value::Null));
         let mut constants = all.clone();
         constants.retain(|key| is_constant(&binder, key) && !sets.iter().all(|set| set.contains(key)));
-        Self { binder, all, constants }
+        let named = || items.iter().flatten().filter_map(|(expr, alias)| Some((&(*alias)?.value, *expr)));
+        let is_unique = |name: &str| {
+            matches!(binder.scope.position(None, name), Ok(None))
+                && named().filter(|(other, _)| is_same_name(other, name)).count() == 1
+        };
+        let aliases = named().filter(|(name, expr)| constants.contains(expr) && is_unique(name));
+        let aliases = aliases.map(|(name, expr)| (name.clone(), expr.clone())).collect();
+        Self { binder, all, constants, aliases }
     }
 
     /// Binding rewrites some constants, such as `1e0`.
@@ -67,6 +76,24 @@ impl<'a> WrittenKeys<'a> {
         let mut binder = self.binder;
         binder.has_grouping_sets = has_grouping_sets;
         self.all.iter().filter_map(as_test).filter_map(|test| binder.bind(&test).ok()).collect()
+    }
+
+    /// Whether this is like `l = 'x'` for `'x' AS l`, which is NULL with the key whichever the constant means.
+    fn is_beside_its_alias(&self, node: &ast::Expr) -> bool {
+        use ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
+        let ast::Expr::BinaryOp {
+            left,
+            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Plus | Minus | Multiply,
+            right,
+        } = node
+        else {
+            return false;
+        };
+        let is_alias_of = |name: &ast::Expr, constant: &ast::Expr| {
+            matches!(name, ast::Expr::Identifier(name)
+                if self.aliases.iter().any(|(alias, key)| is_same_name(alias, &name.value) && key == constant))
+        };
+        is_alias_of(left, right) || is_alias_of(right, left)
     }
 
     pub fn have_subquery(&self) -> bool {
@@ -217,7 +244,7 @@ impl VisitorMut for PartFinder<'_> {
     }
 
     fn pre_visit_expr(&mut self, node: &mut ast::Expr) -> ControlFlow<String> {
-        let WrittenKeys { binder, all, constants } = self.keys;
+        let WrittenKeys { binder, all, constants, .. } = self.keys;
         let is_key = |expr: &ast::Expr| all.contains(without_parentheses(expr));
         if self.depth > 0 && constants.contains(without_parentheses(node)) {
             return ControlFlow::Break(node.to_string());
@@ -228,6 +255,7 @@ impl VisitorMut for PartFinder<'_> {
         self.depth += 1;
         if is_key(node)
             || is_one_literal(node)
+            || self.keys.is_beside_its_alias(node)
             || matches!(node, ast::Expr::Function(call) if is_aggregate(call))
         {
             erase(node);
