@@ -47,7 +47,7 @@ pub fn before_binding(expr: &mut ast::Expr, enclose: Enclose) -> Result<()> {
     }
 }
 
-/// Whether this is `extract(second FROM t)` in any spelling, as the user wrote it.
+/// Whether this may be `extract(second FROM t)` in any spelling, as the user wrote it.
 pub fn extracts_seconds(expr: &ast::Expr) -> bool {
     let field = match expr {
         ast::Expr::Extract { field, .. } => field.to_string(),
@@ -57,7 +57,13 @@ pub fn extracts_seconds(expr: &ast::Expr) -> bool {
                 "date_part" | "datepart"
             ) =>
         {
-            list.args.first().map(ToString::to_string).unwrap_or_default()
+            match list.args.first() {
+                Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Value(field)))) => {
+                    field.value.clone().into_string().unwrap_or_default()
+                }
+                // A computed field is not known yet.
+                _ => return true,
+            }
         }
         _ => return false,
     };
