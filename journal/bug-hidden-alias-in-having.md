@@ -10,6 +10,7 @@ if the condition has an aggregate or needs a cast, and otherwise reads the colum
 **Fix.** The condition is refused if the two readings differ. They do not inside an aggregate, or for `upper(s) AS s`, `lower`, `trim`, `date_trunc` or a cast.
 Without grouping sets, Spark reads the column, as we do. In an expression of ORDER BY, DuckDB does.
 
-**Test.** `grouping_sets` in `crates/programs/cli/tests/slt`.
+**Test.** `grouping_sets` and `clauses` in `crates/programs/cli/tests/slt`. A test of bug 403 had expected a row for `HAVING dayname(seen) = 'Fri'`,
+which neither Spark nor DuckDB gives. It now expects the refusal, and has its old condition in ORDER BY, where Spark agrees.
 
 **Cost.** Some conditions that agreed with Spark alone are refused too.

@@ -12,4 +12,4 @@ by its alias, its position or ALL. Other statements are planned as before.
 
 **Test.** `grouping_sets` in `crates/programs/cli/tests/slt`.
 
-**Cost.** None.
+**Cost.** Under grouping sets, a scalar subquery that HAVING compares with an aggregate now reads a key that is the same subquery, as in DuckDB. Spark does not read the key there.
