@@ -564,7 +564,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 410 | [A constant key that was not spelled out in an expression kept its value](bug-unwritten-constant-key.md) |
 | 411 | [A constant key could not be compared with its alias](bug-constant-key-beside-its-alias.md) |
 | 412 | [The default of `lag` was still rounded if the field of `date_part` was computed](bug-computed-field-of-seconds.md) |
-| 413 | [The default of `lag` is refused beside unrelated seconds](bug-default-beside-seconds.md), which is open |
+| 413 | [The default of `lag` was refused beside unrelated seconds](bug-default-beside-seconds.md) |
 | 414 | [Two kinds of name are not found across parentheses](bug-names-across-parentheses.md), which is open |
 | 348 | [`lag` did not read a constant key](bug-lag-of-a-constant-key.md) |
 | 349 | [A retry that was refused blamed its input](bug-refused-retry-blamed-its-input.md) |

@@ -11,4 +11,4 @@ and making the seconds a decimal would change every result that has them.
 
 **Test.** `windows` in `crates/programs/cli/tests/slt`.
 
-**Cost.** The default is refused even if its value has nothing to do with those seconds.
+**Cost.** The default was refused even if its value had nothing to do with those seconds, until [bug 413](bug-default-beside-seconds.md) was fixed.

@@ -25,6 +25,7 @@ use tidewater_aggregate::AggregateFunctionRef;
 
 use tidewater_expr::{JobQuery, functions};
 
+use crate::bind::Seconds;
 use crate::deferred::{DeferredFunctions, Role};
 use crate::names::with_id;
 use crate::statement::TableInfo;
@@ -99,8 +100,7 @@ pub struct Context {
     planners: [Arc<dyn ExprPlanner>; 3],
     /// The one instant that `now()` gives throughout the statement.
     pub now: ScalarValue,
-    /// Whether the statement extracts the field SECOND, which is an integer here and a decimal in Spark.
-    pub extracts_seconds: Cell<bool>,
+    pub seconds: Seconds,
 }
 
 impl Context {
@@ -118,7 +118,7 @@ impl Context {
             result_tables: RefCell::default(),
             deferred: RefCell::default(),
             next_id: Cell::new(0),
-            extracts_seconds: Cell::new(false),
+            seconds: Seconds::default(),
             functions: functions::all(&options).into_iter().chain(lowered).collect(),
             options,
             planners: [

@@ -381,6 +381,7 @@ impl VisitorMut for BindingVisitor<'_> {
                 name.quote_style = None;
             }
             control_flow(super::calls::check(call))?;
+            self.binder.context.seconds.note_call(call);
             // In both Spark and DuckDB, the one name matches a key that has the other.
             if self.binder.has_grouping_sets
                 && matches!(name_of(call).as_str(), "ifnull" | "nvl")

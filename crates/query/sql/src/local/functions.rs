@@ -167,7 +167,7 @@ pub fn window(context: &Context, function: &WindowUDF, mut arguments: Vec<Value>
     if let ("lag" | "lead", [value, _, default]) = (function.name(), &mut arguments[..]) {
         let written = std::mem::replace(default, default_as(&value.nominal, default)?);
         // Spark's seconds have six places, so it would keep what this cast has dropped.
-        if context.extracts_seconds.get() && has_lost_places(&written, default)? {
+        if context.seconds.have_default() && has_lost_places(&written, default)? {
             return plan_err!(
                 "the default {} of {} has more decimal places than {}, and Spark would keep them if that comes from \
                  extracted seconds: round the default, or cast the value to DOUBLE",
