@@ -81,19 +81,28 @@ impl<'a> WrittenKeys<'a> {
     /// Whether this is like `l = 'x'` for `'x' AS l`, which is NULL with the key whichever the constant means.
     fn is_beside_its_alias(&self, node: &ast::Expr) -> bool {
         use ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
-        let ast::Expr::BinaryOp {
-            left,
-            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Plus | Minus | Multiply,
-            right,
-        } = node
-        else {
-            return false;
-        };
         let is_alias_of = |name: &ast::Expr, constant: &ast::Expr| {
             matches!(name, ast::Expr::Identifier(name)
                 if self.aliases.iter().any(|(alias, key)| is_same_name(alias, &name.value) && key == constant))
         };
-        is_alias_of(left, right) || is_alias_of(right, left)
+        let is_tested = |name: &ast::Expr, others: &[&ast::Expr]| {
+            let is_plain = |it: &ast::Expr| matches!(it, ast::Expr::Value(_)) && !self.constants.contains(it);
+            others.iter().any(|it| is_alias_of(name, it))
+                && others.iter().all(|it| is_alias_of(name, it) || is_plain(it))
+        };
+        match node {
+            ast::Expr::BinaryOp {
+                left,
+                op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Plus | Minus | Multiply,
+                right,
+            } => is_alias_of(left, right) || is_alias_of(right, left),
+            ast::Expr::InList { expr, list, .. } => is_tested(expr, &Vec::from_iter(list)),
+            ast::Expr::Between { expr, low, high, .. } => is_tested(expr, &[low, high]),
+            ast::Expr::Like { expr, pattern, .. } | ast::Expr::ILike { expr, pattern, .. } => {
+                is_alias_of(expr, pattern)
+            }
+            _ => false,
+        }
     }
 
     pub fn have_subquery(&self) -> bool {
