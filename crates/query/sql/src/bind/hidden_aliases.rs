@@ -51,17 +51,32 @@ pub fn refuse_in(binder: ExprBinder, having: &ast::Expr) -> Result<()> {
 
 /// Whether this is `upper(s)` or the like, and `s` is its own alias. A second call then changes nothing.
 fn leaves_its_alias_unchanged(binder: ExprBinder, node: &ast::Expr) -> bool {
-    let operand = match node {
-        ast::Expr::Cast { expr, .. } | ast::Expr::Trim { expr, trim_what: None, .. } => {
-            Some((**expr).clone())
-        }
-        ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
-            if matches!(name.to_string().to_lowercase().as_str(), "upper" | "lower" | "date_trunc") =>
-        {
-            plain_arguments(list).and_then(|mut arguments| arguments.pop())
-        }
-        _ => None,
-    };
+    let is_literal = |expr: &ast::Expr| matches!(expr, ast::Expr::Value(_));
+    let operand =
+        match node {
+            ast::Expr::Cast { expr, .. }
+            | ast::Expr::Trim { expr, trim_what: None, .. }
+            | ast::Expr::Floor { expr, .. }
+            | ast::Expr::Ceil { expr, .. } => Some((**expr).clone()),
+            ast::Expr::BinaryOp { left, op: ast::BinaryOperator::Modulo, right } if is_literal(right) => {
+                Some((**left).clone())
+            }
+            ast::Expr::Substring {
+                expr, substring_from: Some(from), substring_for: Some(length), ..
+            } if from.to_string() == "1" && is_literal(length) => Some((**expr).clone()),
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+                if matches!(name.to_string().to_lowercase().as_str(), "abs" | "round" | "left") =>
+            {
+                let arguments = plain_arguments(list).unwrap_or_default();
+                arguments.first().filter(|_| arguments[1..].iter().all(is_literal)).cloned()
+            }
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+                if matches!(name.to_string().to_lowercase().as_str(), "upper" | "lower" | "date_trunc") =>
+            {
+                plain_arguments(list).and_then(|mut arguments| arguments.pop())
+            }
+            _ => None,
+        };
     let Some(ast::Expr::Identifier(name)) = operand else { return false };
     binder.alias(&name.value).is_some_and(|(_, item)| binder.bind(node).is_ok_and(|bound| bound == item.expr))
 }
