@@ -25,8 +25,16 @@ pub const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// Returns the partition names and values in a file's path, starting with the outermost folder.
 fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
-    let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
-    folders.filter_map(parse_partition_folder).filter(|(name, _)| !name.is_empty())
+    let mut folders = Vec::new();
+    for name in path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/') {
+        match name {
+            "" | "." => {}
+            // A relative path is joined to the working folder, which it may then leave.
+            ".." => _ = folders.pop(),
+            _ => folders.push(name),
+        }
+    }
+    folders.into_iter().filter_map(parse_partition_folder).filter(|(name, _)| !name.is_empty())
 }
 
 /// Returns the column and the value in a folder's name. Writers differ in what they escape, so folders must be

@@ -7,6 +7,7 @@ use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 
+use crate::csv::check_table;
 use crate::tables::{numbers, write};
 use crate::{check_invalid, read};
 
@@ -153,4 +154,18 @@ fn a_glob_never_skips_what_it_cannot_read() {
     for glob in globs {
         check_invalid(&at(glob), &["city=Troms", "is not UTF-8"]);
     }
+}
+
+#[test]
+fn a_folder_that_the_path_leaves_again_is_no_partition() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    fs::create_dir_all(at("m=9/below")).unwrap();
+    write_text(&at("plain/a.csv"), "n\n1\n");
+    write_text(&at("mixed/a.csv"), "n,m\n1,1\n");
+    write_text(&at("mixed/b.csv"), "n\n2\n");
+    write_text(&at("m=9/k=1/a.csv"), "n\n1\n");
+    check_table(&at("m=9/../plain"), &["n Int64: 1"]);
+    check_table(&at("m=9/./below//../../mixed"), &["n Int64: 1|2", "m Int64: 1|NULL"]);
+    check_table(&at("m=9/below/../k=1"), &["n Int64: 1", "m Int64: 9", "k Int64: 1"]);
 }
