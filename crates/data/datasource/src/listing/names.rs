@@ -48,6 +48,15 @@ pub(super) fn is_hidden(name: &str) -> bool {
     name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
 }
 
+/// Parses the part of a glob between two slashes.
+pub(super) fn parse_glob_part(part: &str) -> Result<Pattern, String> {
+    // A shell and Spark take `[^a]` for any character but `a`, and the library for `^` or `a`.
+    if part.contains("[^") {
+        return Err("[^ is ambiguous in a glob: write [!a] for any character but a".into());
+    }
+    Pattern::new(part).map_err(|error| error.to_string())
+}
+
 /// Whether one part of a glob matches a name. It must spell out what makes a name hidden, such as the `_temporary` in
 /// which Spark keeps the files of attempts that may never count.
 pub(super) fn matches_name(part: &Pattern, name: &str) -> bool {

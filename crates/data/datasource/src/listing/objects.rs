@@ -10,6 +10,7 @@ use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 use super::exports::ExportRoots;
 use super::names::{
     ListedFile, WILDCARDS, check_skippable, format_by_suffix, format_of, is_hidden, matches_name,
+    parse_glob_part,
 };
 use super::table_format::{self, MARKERS, SNAPSHOT_PREFIX, TableMarker};
 use crate::parallel::{THREADS, parallel_map, parallel_map_with};
@@ -75,7 +76,7 @@ fn matching(
     only_folders: bool,
     mut listed: Vec<ListedObject>,
 ) -> Result<Vec<ListedObject>, Failure> {
-    let parts: Result<Vec<_>, _> = glob.split_terminator('/').map(Pattern::new).collect();
+    let parts: Result<Vec<_>, _> = glob.split_terminator('/').map(parse_glob_part).collect();
     let mut parts = parts.map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
     parts.dedup_by(|one, other| one.as_str() == "**" && one == other);
     let parents: HashSet<&str> = listed.iter().flat_map(|listed| folders_of(listed.url.key())).collect();

@@ -7,18 +7,18 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use glob::Pattern;
 use tidewater_types::Failure;
 
 use super::folder::{check_depth, unreadable};
-use super::names::{WILDCARDS, is_hidden, matches_name};
+use super::names::{WILDCARDS, is_hidden, matches_name, parse_glob_part};
 use crate::AllowedPaths;
 
 /// The paths that match, except hidden ones that the pattern does not spell out. A path may repeat.
 pub(super) fn expand(pattern: &str, allowed: &AllowedPaths) -> Result<Vec<PathBuf>, Failure> {
     let mut paths = vec![PathBuf::from(if pattern.starts_with('/') { "/" } else { "" })];
     for part in pattern.split('/').filter(|part| !part.is_empty()) {
-        let matcher = Pattern::new(part).map_err(|error| Failure::invalid(format!("{pattern}: {error}")))?;
+        let matcher =
+            parse_glob_part(part).map_err(|error| Failure::invalid(format!("{pattern}: {error}")))?;
         let mut matches = Vec::new();
         for folder in paths {
             if !is_folder(&folder)? {

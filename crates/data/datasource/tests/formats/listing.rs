@@ -169,3 +169,18 @@ fn a_folder_that_the_path_leaves_again_is_no_partition() {
     check_table(&at("m=9/./below//../../mixed"), &["n Int64: 1|2", "m Int64: 1|NULL"]);
     check_table(&at("m=9/below/../k=1"), &["n Int64: 1", "m Int64: 9", "k Int64: 1"]);
 }
+
+#[test]
+fn a_class_that_starts_with_a_caret_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    write_text(&at("a.csv"), "n\n1\n");
+    write_text(&at("b.csv"), "n\n2\n");
+    check_invalid(&at("[^a].csv"), &["write [!"]);
+    check_table(&at("[!a].csv"), &["n Int64: 2"]);
+    check_table(&at("[a^].csv"), &["n Int64: 1"]);
+    write_text(&at("[^a]/c.csv"), "n\n3\n");
+    for path in ["[^a]", "[[]^a]/*.csv"] {
+        check_table(&at(path), &["n Int64: 3"]);
+    }
+}
