@@ -49,7 +49,8 @@ impl TextInference {
             inference.csv.column_names = fields.iter().map(|field| field.name().clone()).collect();
         }
         for file in files.iter().filter(|file| file.size.0 > 0) {
-            let is_tsv = file.name().to_lowercase().rsplit('.').take(2).any(|suffix| suffix == "tsv");
+            let name = file.name().to_lowercase();
+            let is_tsv = !name.ends_with(".csv") && name.rsplit('.').take(2).any(|suffix| suffix == "tsv");
             let detect = |file: OpenFile, budget: &ScanMemory| {
                 csv::detect_options(&file, inference.csv.clone(), inference.stated, is_tsv, budget)
             };

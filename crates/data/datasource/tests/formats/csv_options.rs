@@ -122,3 +122,14 @@ proptest! {
         prop_assert_eq!(column(0).zip(column(1)).map(Into::into).collect::<Vec<[String; 2]>>(), fields);
     }
 }
+
+#[test]
+fn only_the_last_format_in_a_name_makes_a_file_tab_separated() {
+    check_table(
+        &table(&[("a.tsv.csv", b"x,1\n")], "#header=false").1,
+        &["column0 Utf8: x", "column1 Int64: 1"],
+    );
+    for name in ["a.tsv", "a.csv.tsv", "a.tsv.gz"] {
+        check_table(&table(&[(name, b"x,1\n")], "#header=false").1, &["column0 Utf8: x,1"]);
+    }
+}
