@@ -11,6 +11,7 @@ use iceberg::io::MemoryStorageFactory;
 use iceberg::spec::{FormatVersion, TableMetadataRef};
 use iceberg::{Catalog, CatalogBuilder, ErrorKind, TableIdent};
 use iceberg_catalog_rest::RestCatalogBuilder;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use rusqlite::{Connection, OpenFlags};
 use serde_json::Value;
 use tidewater_datasource::AllowedPaths;
@@ -22,6 +23,8 @@ use super::metadata_file;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const TOKEN_VARIABLE: &str = "TIDEWATER_ICEBERG_TOKEN";
 const CREDENTIAL_VARIABLE: &str = "TIDEWATER_ICEBERG_CREDENTIAL";
+/// What is escaped in a segment of a URL's path: all but the unreserved characters of RFC 3986.
+const ESCAPED_IN_URL: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 /// The REST client's properties, and the variables that they come from.
 const ENVIRONMENT: [(&str, &str); 4] = [
     ("token", TOKEN_VARIABLE),
@@ -103,12 +106,14 @@ fn load_from_rest(
     let client =
         reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build().map_err(|error| unavailable(&error))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    // The library puts the names into its URL as they are, where `t?old` or `%74` would name the table `t`.
+    let escaped = name.split('.').map(|part| utf8_percent_encode(part, ESCAPED_IN_URL));
     let loaded = runtime.map_err(|error| unavailable(&error))?.block_on(async {
         // The library wants a storage for the table's files, which are read without it.
         let builder = RestCatalogBuilder::default()
             .with_client(client)
             .with_storage_factory(Arc::new(MemoryStorageFactory));
-        builder.load("rest", properties).await?.load_table(&TableIdent::from_strs(name.split('.'))?).await
+        builder.load("rest", properties).await?.load_table(&TableIdent::from_strs(escaped)?).await
     });
     if let Some(json) = loaded.as_ref().err().and_then(unparsed_metadata) {
         let origin = format!("the catalog's description of {name}");

@@ -160,6 +160,11 @@ fn a_rest_catalog_serves_tables_that_began_in_format_version_1() {
 }
 
 #[test]
+fn a_rest_catalog_is_asked_for_the_exact_name() {
+    check_case("a_rest_catalog_is_asked_for_the_exact_name");
+}
+
+#[test]
 fn a_delta_partition_of_escaped_bytes_is_refused() {
     check_case("a_delta_partition_of_escaped_bytes_is_refused");
 }

@@ -6,6 +6,7 @@ import http.server
 import json
 import os
 import threading
+import urllib.parse
 import uuid
 from pathlib import Path
 
@@ -487,6 +488,31 @@ def a_rest_catalog_serves_tables_that_began_in_format_version_1():
         schema["fields"].pop()
     check("SELECT sum(n) FROM t", path, [(6,)])
     check("SELECT sum(n) FROM t", f"{path}&snapshot=audit", [(3,)])
+
+
+def a_rest_catalog_is_asked_for_the_exact_name():
+    names = ["db.t", "db.t?old", "db.t#2", "db.%74", "db.a b", "db.a+b", "db.a/b", "db.a\\b", "d b.år", "db.a?.t"]
+    tables = {}
+
+    class Catalog(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            reply = {"defaults": {}, "overrides": {}}
+            if "/config" not in self.path:
+                # Iceberg's own server takes a plus for a space.
+                namespace, _, name = map(urllib.parse.unquote_plus, urllib.parse.urlsplit(self.path).path.split("/")[3:])
+                location = tables[".".join([*namespace.split("\x1f"), name])].metadata_location
+                reply = {"metadata-location": location, "metadata": json.loads(Path(location.removeprefix("file://")).read_text())}
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(reply).encode())
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Catalog)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    for number, name in enumerate(names):
+        rows = pa.table({"n": [number]})
+        tables[name] = create(f"t{number}", rows.schema)
+        tables[name].append(rows)
+        check("SELECT max(n) FROM t", f"{name}#catalog=http://127.0.0.1:{server.server_port}", [(number,)])
 
 
 def a_delta_partition_of_escaped_bytes_is_refused():
