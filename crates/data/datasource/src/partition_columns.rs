@@ -94,7 +94,7 @@ pub(crate) fn check_names(columns: &[Field]) -> Result<(), Failure> {
 fn may_be_typed(value: &str) -> bool {
     let starts_with_a_date = matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', ..]);
     let is_integer = value.parse::<i64>().is_ok_and(|number| number.to_string() == value);
-    starts_with_a_date || is_integer || matches!(value, "true" | "false")
+    (starts_with_a_date && value == value.trim_ascii_end()) || is_integer || matches!(value, "true" | "false")
 }
 
 /// A partition column's value as text, or `None` for NULL.
@@ -212,6 +212,7 @@ mod tests {
             check([&format!("k={}", values[0]), &format!("k={}", values[1])], "Utf8", values);
         }
         check(["k=2027-01-1", "k=2027-01-01"], "Utf8", ["2027-01-1", "2027-01-01"]);
+        check(["k=2027-01-01%20", "k=2027-01-01"], "Utf8", ["2027-01-01 ", "2027-01-01"]);
         check(["k=a%2Fb=c", "k=Troms%C3%B8+"], "Utf8", ["a/b=c", "Tromsø+"]);
     }
 }
