@@ -203,7 +203,11 @@ pub(crate) fn parse_stated(fields: BinaryArray, data_type: &DataType) -> Result<
     let is_rounded = |field: &str| match *data_type {
         DataType::Decimal128(_, scale) => {
             let digits = field.trim_start_matches(['+', '-']).trim_start_matches('0');
-            Numeral::parse(digits).is_some_and(|numeral| numeral.significant_scale() > scale as usize)
+            match Numeral::parse(digits) {
+                Some(numeral) => numeral.significant_scale() > scale as usize,
+                // What remains is zero, or has an exponent of over 32 bits.
+                None => digits.trim_start_matches(['0', '.']).starts_with(|it: char| it.is_ascii_digit()),
+            }
         }
         _ => false,
     };

@@ -133,3 +133,13 @@ fn only_the_last_format_in_a_name_makes_a_file_tab_separated() {
         check_table(&table(&[(name, b"x,1\n")], "#header=false").1, &["column0 Utf8: x,1"]);
     }
 }
+
+#[test]
+fn a_stated_decimal_with_a_huge_exponent_is_not_rounded() {
+    let options = "#columns=n:DECIMAL(10,2)";
+    check_refused(
+        &table(&[("a.csv", b"1e-99999999999\n")], options).1,
+        &["is not a value of the stated type"],
+    );
+    check("0e-99999999999\n0E-15\n", options, &["n Decimal128(10, 2): 0.00|0.00"]);
+}
