@@ -45,6 +45,7 @@ pub use open::{PathOpener, modified_ns};
 pub use parallel::parallel_map_with;
 pub use partition_columns::{HIVE_NULL, encode_partition_values, parse_partition_folder};
 pub use prefetch::prefetch_files;
+pub use read_files::have_same_written_types;
 pub use resolve::{open_files, resolve_table};
 pub use sample::{InputSample, columns_fit_in_memory, sample};
 pub use scan::{SplitScan, scan, scan_file};

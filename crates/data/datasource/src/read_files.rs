@@ -1,6 +1,7 @@
 //! Reads a little of each of many files, in the client.
 
 use tidewater_fileio::{FileOpener, OpenFile, ReadPool, Result, ScanMemory};
+use tidewater_parquet::Footer;
 use tidewater_types::{Failure, InputFile, TaskError};
 
 use crate::parallel::parallel_map_with;
@@ -27,6 +28,20 @@ pub(crate) fn read_all<T: Send>(
     read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
 ) -> Result<Vec<T>, Failure> {
     read_each(files, open, read, |outcome| outcome)
+}
+
+/// Whether other Arrow readers give the columns of all these Parquet files the same types.
+pub fn have_same_written_types(files: &[InputFile], open: &dyn FileOpener) -> Result<bool, TaskError> {
+    let [first, others @ ..] = files else { return Ok(true) };
+    let state = || (ReadPool::default(), ScanMemory::for_sampling());
+    let types = |file: &InputFile, (pool, budget): &mut (ReadPool, ScanMemory)| {
+        let footer = Footer::read(&mut OpenFile::new(file, open, pool)?, budget);
+        let footer = footer.map_err(|error| error.in_file(&file.name()))?;
+        Ok::<_, TaskError>(Vec::from_iter(footer.columns.iter().map(|column| column.written.clone())))
+    };
+    let expected = types(first, &mut state())?;
+    let agree = parallel_map_with(others, state, |file, state| types(file, state).map(|it| it == expected))?;
+    Ok(!agree.contains(&false))
 }
 
 /// Retries once after a failure of the client's own disk.

@@ -34,6 +34,8 @@ pub struct TableSnapshot {
     pub(crate) version: CatalogVersion,
     /// The name under which the catalog had the table. A result has none.
     pub(crate) name: Option<String>,
+    /// Whether all files are known to have been written for one query.
+    pub(crate) is_from_a_query: bool,
     manifest: TableManifest,
     schema: SchemaRef,
     pub(crate) lease: Lease,
@@ -60,6 +62,7 @@ impl TableSnapshot {
             snapshot.close().await;
             return Err(Failure::data(format!("the table \"{table}\" has been replaced since")).into());
         }
+        snapshot.is_from_a_query = true;
         Ok(snapshot)
     }
 
@@ -80,7 +83,8 @@ impl TableSnapshot {
         client.cluster().await?;
         // Release 0.2.0 stored the null type, and then inserted files that have an INT in its place.
         let schema = without_null_types(&*decode_schema(&manifest.schema)?);
-        Ok(Some(Self { client: client.clone(), version, name, manifest, schema, lease }))
+        let is_from_a_query = name.is_none();
+        Ok(Some(Self { client: client.clone(), version, name, is_from_a_query, manifest, schema, lease }))
     }
 
     /// Opens the cluster table with this exact name, or else the only one that has it in another case.

@@ -37,6 +37,8 @@ pub struct FileColumn {
     /// A top-level column whose name has a dot may have the same name as a field.
     pub is_field: bool,
     pub logical: DataType,
+    /// The type that other Arrow readers give the column, such as Float16 where `logical` is Float32.
+    pub written: DataType,
     /// The id by which table formats identify the column. Only leaves have one here.
     pub(super) field_id: Option<i32>,
     /// `None` for lists, maps and structs.
@@ -122,6 +124,7 @@ impl Flattener<'_> {
                 is_field: path.len() > 1,
                 field_id: info.filter(|info| info.has_id()).map(|info| info.id()),
                 logical: leaf.map_or(data_type.clone(), |(_, leaf)| logical_type(data_type, leaf, self.root)),
+                written: data_type.clone(),
                 leaf: leaf.map(|&(index, leaf)| LeafColumn::new(index, leaf, data_type)),
             });
             if let DataType::Struct(children) = data_type {

@@ -114,6 +114,41 @@ fn a_column_of_the_null_type_takes_inserts() {
 }
 
 #[test]
+fn the_files_of_a_table_have_the_same_types_after_an_insert() {
+    let cluster = Cluster::start(1);
+    let python = |code: &str| {
+        let code = format!("import datetime, glob, pyarrow as pa, pyarrow.parquet as pq\n{code}");
+        Running::start(&mut cluster.python("commands", &code)).wait().succeeded();
+    };
+    for (name, uploaded, inserted, expected) in [
+        ("nulls", "pa.nulls(1)", "7", "[None, 7]"),
+        ("halves", "pa.array([1.5], pa.float16())", "2049", "[1.5, 2049]"),
+        ("pairs", "pa.array([b'ab'], pa.binary(2))", "X'616263'", "[b'ab', b'abc']"),
+        (
+            "int96",
+            "[datetime.datetime(2027, 1, 1)]",
+            "TIMESTAMP '2999-01-01 00:00:00'",
+            "[datetime.datetime(year, 1, 1) for year in [2027, 2999]]",
+        ),
+    ] {
+        python(&format!(
+            "pq.write_table(pa.table({{'v': {uploaded}}}), 'in.parquet', use_deprecated_int96_timestamps=True)"
+        ));
+        cluster.run(&["table", "put", name, &cluster.path("in.parquet")]).succeeded();
+        cluster.run(&["run", &format!("INSERT INTO {name} VALUES ({inserted})")]).succeeded();
+        cluster.run(&["table", "get", name, &cluster.path(name)]).succeeded();
+        python(&format!("assert (found := pq.read_table('{name}')['v'].to_pylist()) == {expected}, found"));
+    }
+
+    // Files that agree are still copied.
+    python("pq.write_table(pa.table({'v': [1]}), 'in.parquet')");
+    cluster.run(&["table", "put", "plain", &cluster.path("in.parquet")]).succeeded();
+    cluster.run(&["run", "INSERT INTO plain VALUES (2)"]).succeeded();
+    cluster.run(&["table", "get", "plain", &cluster.path("plain")]).succeeded();
+    python("assert open(min(glob.glob('plain/*.parquet')), 'rb').read() == open('in.parquet', 'rb').read()");
+}
+
+#[test]
 fn the_name_of_the_temporary_folder_adds_no_column_to_a_table() {
     let cluster = Cluster::start(1);
     let temporary = cluster.path("job=7");

@@ -41,7 +41,7 @@ const STRAGGLER_FACTOR: u32 = 4;
 /// Storage that is slow for everyone makes all tasks look like stragglers, and must not get twice the load.
 const MAX_SPECULATIVE_TASKS: usize = 8;
 /// How often the client tries a task whose file no holder returns. The holders may only be restarting.
-const MAX_LOCAL_ATTEMPTS: usize = 3;
+pub(super) const MAX_LOCAL_ATTEMPTS: usize = 3;
 /// This keeps the client's connections well within the usual limit on open files.
 const MAX_CONCURRENT_TASKS: usize = 256;
 /// The memory for all the tasks that the client runs at once, in MiB.

@@ -313,7 +313,7 @@ impl TableSnapshot {
         progress: impl Fn(ByteCount),
     ) -> Result<ExportSummary> {
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
-        output.write(ExportSources::of_snapshot(self), &dispatcher, &progress).await?;
+        output.write(ExportSources::of_snapshot(self).await?, &dispatcher, &progress).await?;
         Ok(dispatcher.into_summary())
     }
 }

@@ -7,12 +7,13 @@ use std::env::temp_dir;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use tempfile::NamedTempFile;
-use tidewater_datasource::{ResultWriter, encode_schema};
+use tidewater_datasource::{ResultWriter, encode_schema, have_same_written_types};
 use tidewater_export::{ExportTask, Rewrite, StagingArea};
 use tidewater_sys::HashingWriter;
-use tidewater_types::{ByteCount, FileId, FileLocation, InputFile};
+use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError};
 
-use crate::{Error, Result, TableSnapshot};
+use super::dispatch::MAX_LOCAL_ATTEMPTS;
+use crate::{Error, Result, TableSnapshot, run_blocking};
 
 /// A task that rewrites takes files up to this size in all. Larger tasks make fewer files, and use fewer workers.
 const TASK_SIZE: ByteCount = ByteCount::mib(64);
@@ -48,6 +49,8 @@ impl OutputLayout {
 pub(super) struct ExportSources {
     pub schema: SchemaRef,
     files: Vec<ExportSource>,
+    /// Whether other readers would see different types in the files, which must then be rewritten.
+    has_mixed_types: bool,
 }
 
 struct ExportSource {
@@ -57,10 +60,11 @@ struct ExportSource {
 }
 
 impl ExportSources {
-    pub fn of_snapshot(snapshot: &TableSnapshot) -> Self {
+    pub async fn of_snapshot(snapshot: &TableSnapshot) -> Result<Self> {
+        let has_mixed_types = snapshot.lease.guard(has_mixed_types(snapshot)).await?;
         let files = snapshot.manifest().files.iter().zip(snapshot.source().files);
         let files = files.map(|(stored, file)| ExportSource { id: stored.id, file, rows: stored.rows });
-        Self { schema: snapshot.schema(), files: files.collect() }
+        Ok(Self { schema: snapshot.schema(), files: files.collect(), has_mixed_types })
     }
 
     /// Writes rows to a temporary file, which must be kept until the export has ended.
@@ -83,7 +87,7 @@ impl ExportSources {
         let location = FileLocation::Path { path: spooled.path().to_string_lossy().into(), modified_ns };
         let file = InputFile::new(location, ByteCount(metadata.len()));
         let files = vec![ExportSource { id: FileId(hash), file, rows }];
-        Ok((spooled, Self { schema, files }))
+        Ok((spooled, Self { schema, files, has_mixed_types: false }))
     }
 
     pub fn into_tasks(self, layout: &OutputLayout, staging: &StagingArea) -> Vec<ExportTask> {
@@ -95,6 +99,7 @@ impl ExportSources {
         // Only a rewrite can make the one empty file of a result that has none.
         let is_copy = layout.partition_columns.is_empty()
             && has_same_columns
+            && !self.has_mixed_types
             && !layout.has_column_options()
             && !self.files.is_empty();
         let rewrite = (!is_copy).then(|| Rewrite {
@@ -112,6 +117,24 @@ impl ExportSources {
             staging: staging.clone(),
         };
         groups.into_iter().zip(0..).map(task).collect()
+    }
+}
+
+/// An upload stores a file as it is, with types such as INT96 or the null type, which Tidewater never writes.
+async fn has_mixed_types(snapshot: &TableSnapshot) -> Result<bool> {
+    if snapshot.is_from_a_query || snapshot.manifest().files.len() < 2 {
+        return Ok(false);
+    }
+    let mut attempts = 1;
+    loop {
+        let (files, open) = (snapshot.source().files, snapshot.client.file_opener());
+        match run_blocking(move || Ok(have_same_written_types(&files, &*open))).await? {
+            Err(TaskError::FileUnreadable { .. }) if attempts < MAX_LOCAL_ATTEMPTS => {
+                snapshot.lease.next_renewal().await?
+            }
+            outcome => return Ok(!outcome?),
+        }
+        attempts += 1;
     }
 }
 
