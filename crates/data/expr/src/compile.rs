@@ -16,6 +16,7 @@ use datafusion_physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 
 use crate::budget::{BudgetedExpr, is_string};
 use crate::fails::{FAILS, Fails};
+use crate::kernels::parsing;
 use crate::like::Like;
 use crate::regex::RegexOperation;
 use crate::scalar::{Operation, ScalarExpr, as_literal};
@@ -158,7 +159,8 @@ fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) ->
         (Operation::TryCast(to), [value]) => try_cast(value.clone(), input, to.0.clone())?,
         (Operation::Call(name), [condition]) if name == FAILS => Arc::new(Fails(condition.clone())),
         (Operation::Call(name), _) => {
-            let function = functions::named(name, &OPTIONS);
+            let types = operands.iter().map(|operand| operand.data_type(input)).collect::<Result<_>>()?;
+            let function = parsing::function(name, types).or_else(|| functions::named(name, &OPTIONS));
             call(function.ok_or_else(|| internal_datafusion_err!("no function {name}"))?, operands, input)?
         }
         (Operation::Canonical, [value])

@@ -224,6 +224,13 @@ fn reads_time_of_day(pattern: &TypedExpr) -> bool {
     has("RTXrc+s") || has("M") && (has("Hk") || has("Il") && has("pP"))
 }
 
+/// Whether a constant pattern lacks the year, the month or the day, and does not give the date in another way.
+fn lacks_part_of_date(pattern: &TypedExpr) -> bool {
+    let has = |letters| has_field(pattern, letters);
+    let is_whole = has("FDxvc+sUWV") || has("Yy") && (has("j") || has("mbBh") && has("de"));
+    pattern.text().is_some() && !is_whole
+}
+
 /// Whether DataFusion's function could misread a zone or an offset in the text.
 ///
 /// It looks a zone's name up in outdated tables, and drops a zone or an offset that it cannot apply. It also gives an
@@ -244,15 +251,19 @@ fn may_misread_zone(name: &str, args: &[TypedExpr]) -> bool {
 }
 
 /// Computes `to_date`, `to_unixtime` or a `to_timestamp` of a text and translated patterns without DataFusion.
-fn parse_instant(name: &str, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
+/// `written` has the patterns before their translation.
+fn parse_instant(name: &str, args: Vec<TypedExpr>, written: Vec<TypedExpr>) -> Result<TypedExpr> {
     let unit = match name {
         "to_timestamp_seconds" | "to_unixtime" => TimeUnit::Second,
         "to_timestamp_millis" => TimeUnit::Millisecond,
         "to_timestamp_nanos" => TimeUnit::Nanosecond,
         _ => TimeUnit::Microsecond,
     };
-    args.insert(0, TypedExpr::null(&instant(unit))?);
-    let parsed = TypedExpr::call(kernels::PARSE_INSTANT.name(), args)?;
+    let mut operands = vec![TypedExpr::null(&instant(unit))?, args[0].clone()];
+    for (translated, written) in args.into_iter().skip(1).zip(written) {
+        operands.extend([translated, is_strftime(written)?]);
+    }
+    let parsed = TypedExpr::call(kernels::PARSE_INSTANT.name(), operands)?;
     match name {
         "to_date" => parsed.cast(&DataType::Date32),
         "to_unixtime" => parsed.cast(&DataType::Int64),
@@ -261,6 +272,11 @@ fn parse_instant(name: &str, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
         }
         _ => Ok(parsed),
     }
+}
+
+/// Whether a pattern, as it was written, is strftime's and not Spark's.
+fn is_strftime(pattern: TypedExpr) -> Result<TypedExpr> {
+    TypedExpr::call("contains", vec![pattern.cast(&DataType::Utf8)?, TypedExpr::constant("%")?])
 }
 
 /// Local times are out of order around a change of the clocks. So this takes the bins of the day after and of the day
@@ -498,9 +514,25 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
         (_, [_, _, ..]) if name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_unixtime") => {
             let kernel =
                 if name == "to_date" { kernels::PARSE_DATE_PATTERN } else { kernels::PARSE_TIME_PATTERN };
+            let written = args[1..].to_vec();
             translate_patterns(kernel, &mut args)?;
-            if may_misread_zone(name, &args) {
-                return parse_instant(name, args);
+            let is_text = args.iter().all(|it| it.storage.is_string());
+            if may_misread_zone(name, &args) || is_text && args[1..].iter().any(lacks_part_of_date) {
+                return parse_instant(name, args, written);
+            }
+            // The nanoseconds of `to_timestamp` end in 2262.
+            match (name, &args[0].storage) {
+                ("to_timestamp", _) if is_text => {
+                    let parse = tidewater_expr::functions::named("to_timestamp_micros", &Default::default());
+                    return with_datafusion_coercion(&parse.expect("it is listed"), args);
+                }
+                // As in Spark, a time needs no pattern.
+                ("to_timestamp", DataType::Date32 | DataType::Timestamp(..))
+                    if written.iter().all(|it| it.storage.is_string()) =>
+                {
+                    return call(function, vec![args.swap_remove(0)]);
+                }
+                _ => {}
             }
         }
         (_, [_, _, ..]) if name.starts_with("regexp_") => {

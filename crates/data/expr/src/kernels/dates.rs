@@ -3,8 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
-use arrow::array::{Array, ArrayRef, AsArray, Date32Array, Int64Array};
+use arrow::array::{Array, ArrayRef, AsArray, Date32Array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::try_binary;
 use arrow::datatypes::{
@@ -12,13 +11,10 @@ use arrow::datatypes::{
     TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
-use chrono::format::{Parsed, StrftimeItems, parse};
-use chrono::{DateTime, Datelike, Days, FixedOffset, NaiveDateTime, Utc};
-use datafusion_common::{Result, exec_datafusion_err, exec_err};
+use chrono::{DateTime, Datelike, Days, NaiveDateTime};
+use datafusion_common::{Result, exec_err};
 
 use super::convert;
-use crate::casts::ticks_per_second;
-use crate::zones;
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
@@ -54,71 +50,6 @@ pub fn same_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
         );
     }
     Ok(operands[0].clone())
-}
-
-/// Takes a NULL of the result's type, a text and patterns, of which the first that fits is used. A time without a zone
-/// or an offset is in the result's zone.
-pub fn parse_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
-    let Some((result_type @ DataType::Timestamp(_, Some(zone)), [texts, patterns @ ..])) =
-        operands.split_first().map(|(result, rest)| (result.data_type(), rest))
-    else {
-        return exec_err!("parse_instant takes an instant, a text and patterns");
-    };
-    let zone: Tz = zone.parse()?;
-    let per_second = ticks_per_second(result_type);
-    let texts = convert(texts, &DataType::Utf8)?;
-    let patterns = patterns.iter().map(|it| convert(it, &DataType::Utf8)).collect::<Result<Vec<_>>>()?;
-    let rows = texts.as_string::<i32>().iter().enumerate().map(|(row, text)| {
-        let mut patterns =
-            patterns.iter().filter(|it| it.is_valid(row)).map(|it| it.as_string::<i32>().value(row));
-        let Some((text, first)) = text.zip(patterns.clone().next()) else { return Ok(None) };
-        let Some(time) = patterns.find_map(|pattern| parse_in(zone, text, pattern)) else {
-            return exec_err!("'{text:.100}' is not a time like '{:.100}'", unmarked(first));
-        };
-        let fraction = i64::from(time.timestamp_subsec_nanos()) / (1_000_000_000 / per_second);
-        let ticks = i128::from(time.timestamp()) * i128::from(per_second) + i128::from(fraction);
-        let out_of_range = |_| exec_datafusion_err!("'{text:.100}' is out of range for {result_type}");
-        i64::try_from(ticks).map(Some).map_err(out_of_range)
-    });
-    convert(&(Arc::new(rows.collect::<Result<Int64Array>>()?) as ArrayRef), result_type)
-}
-
-fn unmarked(pattern: &str) -> String {
-    pattern.replace("%Ey", "%y").replace("%-Ey", "%-y")
-}
-
-/// A zone's name is read only at the end, after a space. The fields of the time of day that are not read are 0.
-/// `%Ey` is `%y`, except that 69 is 1969.
-fn parse_in(zone: Tz, text: &str, pattern: &str) -> Option<DateTime<Utc>> {
-    let (zone, text, pattern) = match pattern.trim_end().strip_suffix(" %Z") {
-        Some(start) => {
-            let (time, name) = text.trim_end().rsplit_once(' ')?;
-            (name.parse().ok()?, time, start)
-        }
-        None => (zone, text, pattern),
-    };
-    // chrono would skip the name.
-    if pattern.split("%%").any(|part| part.contains("%Z")) {
-        return None;
-    }
-    let mut parsed = Parsed::new();
-    let plain = unmarked(pattern);
-    parse(&mut parsed, text, StrftimeItems::new(&plain)).ok()?;
-    if plain != pattern && parsed.year_mod_100() == Some(69) && parsed.year().is_none() {
-        // This changes nothing if the text has a century.
-        let _ = parsed.set_year_div_100(19);
-    }
-    if parsed.timestamp().is_some() {
-        return Some(parsed.to_datetime().ok()?.to_utc());
-    }
-    // Each of these fails, and changes nothing, if the field has another value.
-    let _ = (parsed.set_ampm(false), parsed.set_hour12(12), parsed.set_minute(0), parsed.set_second(0));
-    let local = parsed.to_naive_datetime_with_offset(0).ok()?;
-    let offset = match parsed.offset() {
-        Some(seconds) => FixedOffset::east_opt(seconds)?,
-        None => zones::offset_at_local(zone, local.and_utc().timestamp())?,
-    };
-    Some(local.checked_sub_offset(offset)?.and_utc())
 }
 
 #[derive(Clone, Copy)]

@@ -6,6 +6,7 @@
 mod dates;
 mod decimal;
 mod numbers;
+pub(crate) mod parsing;
 mod patterns;
 mod text;
 mod tuple;
@@ -61,7 +62,7 @@ pub const IN_CALENDAR: Kernel =
 pub const SAME_INSTANT: Kernel =
     Kernel::of_arrays("same_instant", 2, |operands| operands[0].clone(), dates::same_instant);
 pub const PARSE_INSTANT: Kernel =
-    Kernel::of_arrays("parse_instant", ANY_NUMBER, |operands| operands[0].clone(), dates::parse_instant);
+    Kernel::of_arrays("parse_instant", ANY_NUMBER, |operands| operands[0].clone(), parsing::parse_instant);
 pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);

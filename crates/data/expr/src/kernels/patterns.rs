@@ -113,8 +113,8 @@ fn copy_quoted<'a>(pattern: &'a str, out: &mut String) -> Option<&'a str> {
 
 fn specifier(field: &str, direction: Direction) -> Option<&'static str> {
     Some(match field {
-        "y" if direction == Direction::Format => "%-Y",
-        "y" | "yyyy" => "%Y",
+        "y" => "%-Y",
+        "yyyy" => "%Y",
         // Java reads 70 as 2070, and strftime as 1970.
         "yy" if direction == Direction::Format => "%y",
         "Q" | "q" if direction == Direction::Format => "%q",
