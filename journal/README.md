@@ -548,7 +548,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 309 | [A key with a subquery could not be written out again](bug-subquery-key-written-twice.md) |
 | 310 | [A column as the default of `lag` gave an obscure message](bug-default-of-lag.md) |
 | 311 | [A window over the ranks of one row was refused](bug-window-over-ranks-of-one-row.md) |
-| 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md), which is open |
+| 312 | [The client could not return a constant interval](bug-constant-interval-in-the-client.md) |
 | 313 | [A constant key kept its value inside an expression](bug-constant-key-inside-an-expression.md) |
 | 314 | [A subquery that selected `current_date` hid the function](bug-column-named-by-the-clock.md) |
 | 348 | [`lag` did not read a constant key](bug-lag-of-a-constant-key.md) |

@@ -1,14 +1,15 @@
-# The client cannot return a constant interval
+# The client could not return a constant interval
 
 Bug 312, found by comparing statements with Spark and DuckDB.
 
-**How it showed.** `SELECT INTERVAL 1 DAY`, and a union of such constants, is refused if the client returns or aggregates it.
+**How it showed.** `SELECT INTERVAL 1 DAY`, and a union of such constants, was refused if the client returned it. In UTC, it was also ordered and grouped wrongly:
+a day was more than 30 hours to `max`, and differed from 24 hours to DISTINCT.
 
-**Cause.** A constant becomes a column in the client, whose type does not show that it has no months.
+**Cause.** A constant becomes a column in the client, whose type does not show that it has no months. Arrow compares intervals field by field.
 
-**It is open.** No fix has been tried. Converting each constant to a duration, as a union on the workers does, would change the type of a date plus that column.
-The message now says what to write.
+**Fix.** Each value in the client's plan says whether it is an interval without months. Such a value becomes a duration where it is returned, aggregated, used as a key, or given to an
+operation that takes no interval. Elsewhere it stays an interval, which keeps days apart from elapsed time.
 
-**Test.** `a_constant_interval_of_days_can_be_returned_by_the_client` in `tools/reproductions/sql.py` is expected to fail.
+**Test.** `dates.slt`, and `a_constant_interval_of_days_can_be_returned_by_the_client` in `tools/reproductions/sql.py`.
 
-**Cost.** None, as nothing has changed.
+**Cost.** If a column of both days and elapsed time is grouped or aggregated in the client, and is then added to an instant, it now fails in the rows where [it does on the workers](bug-days-beside-elapsed-time.md).

@@ -71,6 +71,7 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
     let Some(function) = function else {
         return Ok((implementation, as_they_are(arguments, DataType::Int64)));
     };
+    let arguments = arguments.iter().map(Value::as_duration).collect::<Result<Vec<_>>>()?;
     let given = Vec::from_iter(arguments.iter().map(|argument| argument.storage.clone()));
     let coerced = types::arguments_of(function, name, &given)?;
     let storage = function.result_type(&coerced);

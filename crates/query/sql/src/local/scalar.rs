@@ -9,14 +9,15 @@ use datafusion_common::{DataFusionError, Result};
 use datafusion_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
-use tidewater_expr::{ColumnDef, NamedExpr, ScalarEvaluator, ScalarExpr, SerializedType};
+use tidewater_expr::{ColumnDef, NamedExpr, ScalarEvaluator, ScalarExpr, SerializedType, kernels};
 
 use crate::coerce;
 use crate::context::Context;
 use crate::lower::ExprLowerer;
 use crate::names::{UniqueNames, column};
 use crate::operators::with_balanced_days;
-use crate::typed::TypedExpr;
+use crate::time_zone;
+use crate::typed::{CALENDAR_DURATION, TypedExpr};
 
 /// An expression that DataFusion can evaluate, with its two types.
 #[derive(Clone, Debug, PartialEq)]
@@ -26,9 +27,32 @@ pub struct Value {
     pub name: String,
     pub storage: DataType,
     pub nominal: DataType,
+    /// Whether this is an interval that is known to have no months, so that a duration can stand for it.
+    pub has_no_months: bool,
 }
 
 impl Value {
+    pub fn new(expr: Expr, name: &str, storage: DataType, nominal: DataType) -> Self {
+        Self { expr, name: name.into(), storage, nominal, has_no_months: false }
+    }
+
+    /// Turns an interval without months into a duration, which can be returned, aggregated and ordered.
+    pub fn as_duration(&self) -> Result<Self> {
+        if !self.has_no_months {
+            return Ok(self.clone());
+        }
+        self.map(|interval| {
+            let has_days = interval.nominal == CALENDAR_DURATION;
+            let duration = interval.through(kernels::INTERVAL_LENGTH)?;
+            Ok(match has_days {
+                true => coerce::with_calendar_days(duration, !time_zone::is_utc()),
+                false if time_zone::is_fixed_offset() => duration,
+                // Only its field of days follows the calendar.
+                false => duration.mixed(None),
+            })
+        })
+    }
+
     /// Applies a step of lowering, such as a cast.
     pub fn map(&self, step: impl FnOnce(TypedExpr) -> Result<TypedExpr>) -> Result<Self> {
         let mut operands = Operands::default();
@@ -93,6 +117,20 @@ impl Operands {
             .with_nominal_types(nominal_types)
     }
 
+    /// Returns the same columns with durations in place of the intervals without months, if there are such intervals.
+    pub fn with_durations(&self) -> Result<Option<Self>> {
+        if !self.values.iter().any(|value| value.has_no_months) {
+            return Ok(None);
+        }
+        let values = self.values.iter().map(Value::as_duration).collect::<Result<Vec<_>>>()?;
+        let fields = self
+            .fields
+            .iter()
+            .zip(&values)
+            .map(|(field, it)| field.clone().with_data_type(it.storage.clone()));
+        Ok(Some(Self { fields: fields.collect(), values, names: UniqueNames::default() }))
+    }
+
     fn push(&mut self, value: Value) -> usize {
         self.fields.push(Field::new(self.names.claim(&value.name), value.storage.clone(), true));
         self.values.push(value);
@@ -114,7 +152,11 @@ impl Operands {
             ScalarExpr::Literal(literal) => lit(literal.value()?),
             ScalarExpr::Apply(..) => self.call(&typed, name)?,
         };
-        Ok(Value { expr, name: name.into(), storage: typed.storage, nominal: typed.nominal })
+        let has_no_months = match typed.scalar {
+            ScalarExpr::Column(position) => self.values[position].has_no_months,
+            _ => typed.storage == CALENDAR_DURATION && !coerce::may_have_months(&typed),
+        };
+        Ok(Value { has_no_months, ..Value::new(expr, name, typed.storage, typed.nominal) })
     }
 
     fn call(&self, typed: &TypedExpr, name: &str) -> Result<Expr> {

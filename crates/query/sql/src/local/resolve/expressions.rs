@@ -11,7 +11,7 @@ use crate::guards::{SubqueryGuards, guarded};
 use crate::local::scalar::{Operands, Value};
 use crate::names::{display_name, without_id};
 use crate::time_zone;
-use crate::typed::TypedExpr;
+use crate::typed::{CALENDAR_DURATION, DURATION, TypedExpr};
 
 impl Resolver<'_> {
     pub(super) fn call_filter(
@@ -90,7 +90,19 @@ impl Resolver<'_> {
             _ => {
                 let mut operands = Operands::default();
                 let expr = self.over_operands(expr, columns, &mut operands)?;
-                operands.wrap(operands.lowerer(self.context).typed(&expr)?, &display_name(&expr))
+                let lower = |operands: &Operands| {
+                    operands.wrap(operands.lowerer(self.context).typed(&expr)?, &display_name(&expr))
+                };
+                let Some(durations) = operands.with_durations()? else { return lower(&operands) };
+                // An interval stays one where it can, because it keeps days apart from elapsed time.
+                match lower(&operands) {
+                    Ok(value) if value.storage == CALENDAR_DURATION && !value.has_no_months => {
+                        let has_no_months = lower(&durations).is_ok_and(|it| it.storage == DURATION);
+                        Ok(Value { has_no_months, ..value })
+                    }
+                    Err(error) => lower(&durations).or(Err(error)),
+                    value => value,
+                }
             }
         }
     }
@@ -140,12 +152,7 @@ impl Resolver<'_> {
         if let Some(rewritten) = correlated::rewrite(self.context, node, columns)? {
             return self.value(&rewritten, columns).map(Some);
         }
-        let test = |expr, name: &str| Value {
-            expr,
-            name: name.into(),
-            storage: DataType::Boolean,
-            nominal: DataType::Boolean,
-        };
+        let test = |expr, name: &str| Value::new(expr, name, DataType::Boolean, DataType::Boolean);
         Ok(Some(match node {
             Expr::Column(column) => match columns.get(column) {
                 Some(value) => value.clone(),
@@ -212,7 +219,8 @@ pub(super) fn outer_reference(value: &Value) -> Value {
     Value { expr: Expr::OuterReferenceColumn(field.into(), column.clone()), ..value.clone() }
 }
 
-/// Normalizes floats. The value keeps its nominal type.
+/// Normalizes floats, which keep their nominal type, and intervals without months.
 pub(super) fn comparable(value: &Value) -> Result<Value> {
+    let value = value.as_duration()?;
     Ok(Value { nominal: value.nominal.clone(), ..value.map(TypedExpr::comparable)? })
 }

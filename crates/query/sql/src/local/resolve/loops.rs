@@ -104,12 +104,10 @@ impl Resolver<'_> {
         let expr = call(plan, outcome, guard, operand, columns);
         Ok(Some(match is_value {
             true => Value { expr, ..values.remove(0) },
-            false => Value {
-                expr: if is_negated { !expr } else { expr },
-                name: "(subquery)".into(),
-                storage: DataType::Boolean,
-                nominal: DataType::Boolean,
-            },
+            false => {
+                let expr = if is_negated { !expr } else { expr };
+                Value::new(expr, "(subquery)", DataType::Boolean, DataType::Boolean)
+            }
         }))
     }
 }

@@ -39,6 +39,7 @@ use crate::lower::{self, ExprLowerer};
 use crate::names::{UniqueNames, column};
 use crate::pushdown::{GroupingKeys, RowRange, WorkerQuery, as_aggregate, push_down, reads_other_plans};
 use crate::sorts::needs_input_order;
+use crate::typed::{CALENDAR_DURATION, DURATION};
 use crate::{coerce, rules};
 
 /// A query may run at most this many jobs. Each use of a CTE counts, unless it makes the same job.
@@ -173,7 +174,7 @@ impl<'a> Resolver<'a> {
         for (value, name) in values.iter_mut().zip(result_names.unwrap_or_default()) {
             *value = Value {
                 name: name.clone(),
-                ..value.map(|it| lower::to_supported_type(coerce::as_duration(it)?, name))?
+                ..value.as_duration()?.map(|it| lower::to_supported_type(coerce::as_duration(it)?, name))?
             };
         }
         let schema = schema_of(&values);
@@ -250,15 +251,15 @@ impl<'a> Resolver<'a> {
     /// Returns a value as it will be read from a new column.
     fn new_column(&mut self, name: &str, storage: DataType, nominal: DataType) -> (String, Value) {
         let unique = self.names.claim(name);
-        let value = Value { expr: column(&unique), name: name.into(), storage, nominal };
+        let value = Value::new(column(&unique), name, storage, nominal);
         (unique, value)
     }
 
     /// Gives each value a new column. Returns the aliased expressions, and the values that read them.
     fn new_columns(&mut self, values: Vec<Value>) -> (Vec<Expr>, Vec<Value>) {
-        let alias = |Value { expr, name, storage, nominal }| {
+        let alias = |Value { expr, name, storage, nominal, has_no_months }| {
             let (unique, value) = self.new_column(&name, storage, nominal);
-            (expr.alias(unique), value)
+            (expr.alias(unique), Value { has_no_months, ..value })
         };
         values.into_iter().map(alias).unzip()
     }
@@ -335,7 +336,7 @@ impl<'a> Resolver<'a> {
         for (first, field) in rows[0].iter().zip(untyped.schema.fields()) {
             let (unique, value) = self.new_column(field.name(), first.storage.clone(), first.nominal.clone());
             fields.push(Field::new(unique, first.storage.clone(), true));
-            values.push(value);
+            values.push(Value { has_no_months: first.has_no_months, ..value });
         }
         let rows = rows.into_iter().map(|row| row.into_iter().map(|value| value.expr).collect()).collect();
         let schema = DFSchema::try_from(Schema::new(fields))?.into();
@@ -548,17 +549,21 @@ impl<'a> Resolver<'a> {
 }
 
 fn null_value() -> Value {
-    Value {
-        expr: lit(ScalarValue::Null),
-        name: "NULL".into(),
-        storage: DataType::Null,
-        nominal: DataType::Null,
-    }
+    Value::new(lit(ScalarValue::Null), "NULL", DataType::Null, DataType::Null)
 }
 
 fn call_value(expr: Expr, function: &str, arguments: &[Value], typed: TypedCall) -> Value {
+    let has_no_months = typed.storage == CALENDAR_DURATION && arguments.iter().all(brings_no_months);
     let arguments = Vec::from_iter(arguments.iter().map(|argument| argument.name.as_str())).join(", ");
-    Value { expr, name: format!("{function}({arguments})"), storage: typed.storage, nominal: typed.nominal }
+    Value {
+        has_no_months,
+        ..Value::new(expr, &format!("{function}({arguments})"), typed.storage, typed.nominal)
+    }
+}
+
+/// Whether an interval that is chosen from this value and others gets no months from this one.
+fn brings_no_months(value: &Value) -> bool {
+    value.has_no_months || value.storage.is_null() || value.storage.is_numeric() || value.storage == DURATION
 }
 
 /// Casts the results of DataFusion's functions to the types that they have here.
@@ -574,11 +579,13 @@ fn cast_results(results: Vec<Value>, plan: &LogicalPlan) -> Result<Vec<Value>> {
 fn unify_columns(mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Value>>> {
     for position in 0..rows.first().map_or(0, Vec::len) {
         let column = Vec::from_iter(rows.iter().map(|row| row[position].clone()));
-        if column.iter().all(|it| it.storage == column[0].storage && it.nominal == column[0].nominal) {
-            continue;
-        }
-        for (row, value) in rows.iter_mut().zip(Value::map_all(&column, coerce::unify)?) {
-            row[position] = value;
+        let has_no_months = column.iter().all(brings_no_months);
+        let are_alike =
+            column.iter().all(|it| it.storage == column[0].storage && it.nominal == column[0].nominal);
+        let column = if are_alike { column } else { Value::map_all(&column, coerce::unify)? };
+        for (row, value) in rows.iter_mut().zip(column) {
+            row[position] =
+                Value { has_no_months: has_no_months && value.storage == CALENDAR_DURATION, ..value };
         }
     }
     Ok(rows)
