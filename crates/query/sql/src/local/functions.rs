@@ -71,7 +71,15 @@ pub fn aggregate(name: &str, arguments: &[Value]) -> Result<(Arc<AggregateUDF>, 
     let Some(function) = function else {
         return Ok((implementation, as_they_are(arguments, DataType::Int64)));
     };
-    let arguments = arguments.iter().map(Value::as_duration).collect::<Result<Vec<_>>>()?;
+    let arguments = arguments.iter().map(Value::normalized).collect::<Result<Vec<_>>>()?;
+    // DataFusion would take one month for more than any number of days. The workers refuse this too.
+    if let ("min" | "max", [Value { storage: DataType::Interval(_), name: argument, .. }]) =
+        (name, &arguments[..])
+    {
+        return not_impl_err!(
+            "{name} of {argument}, which may have months: add the interval to a date or a timestamp first"
+        );
+    }
     let given = Vec::from_iter(arguments.iter().map(|argument| argument.storage.clone()));
     let coerced = types::arguments_of(function, name, &given)?;
     let storage = function.result_type(&coerced);

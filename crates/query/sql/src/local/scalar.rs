@@ -15,7 +15,7 @@ use crate::coerce;
 use crate::context::Context;
 use crate::lower::ExprLowerer;
 use crate::names::{UniqueNames, column};
-use crate::operators::with_balanced_days;
+use crate::operators::{carry_days, with_balanced_days};
 use crate::time_zone;
 use crate::typed::{CALENDAR_DURATION, TypedExpr};
 
@@ -51,6 +51,15 @@ impl Value {
                 false => duration.mixed(None),
             })
         })
+    }
+
+    /// Gives equal lengths of time one form, because Arrow compares intervals field by field.
+    pub fn normalized(&self) -> Result<Self> {
+        let value = self.as_duration()?;
+        match value.storage == CALENDAR_DURATION && value.nominal == CALENDAR_DURATION {
+            true => value.map(carry_days),
+            false => Ok(value),
+        }
     }
 
     /// Applies a step of lowering, such as a cast.

@@ -5,6 +5,7 @@ use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, Tre
 use datafusion_common::{Result, internal_err, not_impl_err};
 use datafusion_expr::expr::{Exists, InSubquery, SetComparison, Sort};
 use datafusion_expr::{Expr, LogicalPlan, Subquery};
+use tidewater_expr::kernels;
 
 use super::{Columns, Resolved, Resolver, correlated};
 use crate::guards::{SubqueryGuards, guarded};
@@ -56,8 +57,17 @@ impl Resolver<'_> {
         self.values(exprs, columns)?.iter().map(comparable).collect()
     }
 
+    /// Like [`Self::keys`], but an interval becomes its length, as in any comparison.
+    pub(super) fn ordered_keys(&mut self, order: &[Sort], columns: &Columns) -> Result<Vec<Value>> {
+        let by_length = |key: Value| match key.storage {
+            DataType::Interval(_) => key.map(|interval| interval.through(kernels::INTERVAL_LENGTH)),
+            _ => Ok(key),
+        };
+        self.keys(order.iter().map(|key| &key.expr), columns)?.into_iter().map(by_length).collect()
+    }
+
     pub(super) fn sort_keys(&mut self, order: &[Sort], columns: &Columns) -> Result<Vec<Sort>> {
-        let keys = self.keys(order.iter().map(|key| &key.expr), columns)?;
+        let keys = self.ordered_keys(order, columns)?;
         Ok(order.iter().zip(keys).map(|(key, value)| key.with_expr(value.expr)).collect())
     }
 
@@ -219,8 +229,8 @@ pub(super) fn outer_reference(value: &Value) -> Value {
     Value { expr: Expr::OuterReferenceColumn(field.into(), column.clone()), ..value.clone() }
 }
 
-/// Normalizes floats, which keep their nominal type, and intervals without months.
+/// Normalizes floats, which keep their nominal type, and intervals.
 pub(super) fn comparable(value: &Value) -> Result<Value> {
-    let value = value.as_duration()?;
+    let value = value.normalized()?;
     Ok(Value { nominal: value.nominal.clone(), ..value.map(TypedExpr::comparable)? })
 }

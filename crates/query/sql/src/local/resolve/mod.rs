@@ -527,7 +527,7 @@ impl<'a> Resolver<'a> {
             params.args = typed.arguments.clone();
             params.partition_by =
                 self.keys(&params.partition_by, &columns)?.into_iter().map(|key| key.expr).collect();
-            let mut order = self.keys(params.order_by.iter().map(|key| &key.expr), &columns)?;
+            let mut order = self.ordered_keys(&params.order_by, &columns)?;
             if let Some(key) = order.first_mut() {
                 *key = frames::type_offsets(&mut params.window_frame, key)?;
             }
