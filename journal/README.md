@@ -540,7 +540,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 359 | [Binary was cut and padded as text](bug-binary-cut-as-text.md) |
 | 360 | [The pattern `y` padded the year](bug-padded-year.md) |
 | 361 | [`strptime` read 69 as 2069](bug-year-69.md) |
-| 362 | [The pattern `y` puts a plus before a year after 9999](bug-plus-before-a-year.md), which is open |
+| 362 | [The pattern `y` put a plus before a year after 9999](bug-plus-before-a-year.md) |
 | 305 | [`nvl2` did not match a key of `IS NOT NULL`](bug-nvl2-and-its-key.md) |
 | 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](bug-argument-that-is-not-a-key.md) |
 | 307 | [A window did not partition by a constant key](bug-window-over-a-constant-key.md) |

@@ -15,6 +15,7 @@ use datafusion_expr::type_coercion::functions::fields_with_udf;
 use datafusion_expr::{Operator, ScalarUDF};
 
 use crate::coerce::{self, OnFailure, argument, rewrite_text};
+use crate::formatting;
 use crate::operators::{self, binary};
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::time_zone::{self, instant};
@@ -208,7 +209,7 @@ fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
 }
 
 /// Whether a pattern, which has been translated to strftime's, has a field with one of these letters.
-fn has_field(pattern: &TypedExpr, letters: &str) -> bool {
+pub fn has_field(pattern: &TypedExpr, letters: &str) -> bool {
     let pattern = pattern.text().unwrap_or_default().replace("%%", "");
     let mut fields =
         pattern.split('%').skip(1).map(|field| field.trim_start_matches([':', '#', '-', '_', '0']));
@@ -275,7 +276,7 @@ fn parse_instant(name: &str, args: Vec<TypedExpr>, written: Vec<TypedExpr>) -> R
 }
 
 /// Whether a pattern, as it was written, is strftime's and not Spark's.
-fn is_strftime(pattern: TypedExpr) -> Result<TypedExpr> {
+pub fn is_strftime(pattern: TypedExpr) -> Result<TypedExpr> {
     TypedExpr::call("contains", vec![pattern.cast(&DataType::Utf8)?, TypedExpr::constant("%")?])
 }
 
@@ -492,24 +493,10 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
                 .binary(Operator::IsNotDistinctFrom, TypedExpr::constant(true)?);
         }
         ("to_hex", _) => return TypedExpr::call("upper", vec![with_datafusion_coercion(function, args)?]),
-        // DataFusion would convert an instant to nanoseconds, which end in 2262.
-        ("to_char", [DataType::Timestamp(_, Some(_)), DataType::Utf8]) => {
-            args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
-            return TypedExpr::call(name, args);
+        ("to_char", [DataType::Date32 | DataType::Timestamp(..), pattern]) if pattern.is_string() => {
+            return formatting::to_char(args[0].clone(), args[1].clone());
         }
-        ("to_char", [time, _]) => {
-            args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
-            // Only an instant has an offset to print. In UTC, a TIMESTAMP is stored without its zone.
-            let unit = match time {
-                DataType::Date32 => Some(TimeUnit::Microsecond),
-                DataType::Timestamp(unit, None) if time_zone::is_utc() => Some(*unit),
-                _ => None,
-            };
-            if let Some(unit) = unit.filter(|_| has_field(&args[1], "zZ+")) {
-                args[0] = args[0].clone().cast(&instant(unit))?;
-                return TypedExpr::call(name, args);
-            }
-        }
+        ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
         ("to_time", [_, _, ..]) => translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?,
         (_, [_, _, ..]) if name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_unixtime") => {
             let kernel =

@@ -16,6 +16,7 @@ mod coerce;
 mod context;
 mod deferred;
 mod dialect;
+mod formatting;
 mod guards;
 mod insert;
 mod local;

@@ -1,0 +1,56 @@
+//! Formats a date or a timestamp by a pattern.
+//!
+//! DataFusion's `to_char` takes strftime's patterns, to which Spark's are translated. For rare values, chrono prints a field
+//! differently from Java. Each such row gets a pattern of its own, in which Java's text has replaced that field.
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion_common::Result;
+use datafusion_expr::Operator;
+use tidewater_expr::kernels;
+
+use crate::coerce::rewrite_text;
+use crate::dialect::{has_field, is_strftime};
+use crate::time_zone::{self, instant};
+use crate::typed::TypedExpr;
+
+/// Takes a date or a timestamp, and a pattern as it was written.
+pub fn to_char(time: TypedExpr, written: TypedExpr) -> Result<TypedExpr> {
+    let pattern = rewrite_text(kernels::FORMAT_PATTERN, written.clone())?.cast(&DataType::Utf8)?;
+    let is_java = is_strftime(written)?.negated_if(true)?;
+    // Only an instant has an offset to print. In UTC, a TIMESTAMP is stored without its zone.
+    let unit = match time.storage {
+        DataType::Date32 => TimeUnit::Microsecond,
+        DataType::Timestamp(unit, None) if time_zone::is_utc() => unit,
+        _ => return format(time, pattern, is_java),
+    };
+    let time = if has_field(&pattern, "zZ+") { time.cast(&instant(unit))? } else { time };
+    format(time, pattern, is_java)
+}
+
+fn format(time: TypedExpr, pattern: TypedExpr, is_java: TypedExpr) -> Result<TypedExpr> {
+    let by = |pattern: TypedExpr| TypedExpr::call("to_char", vec![time.clone(), pattern]);
+    let field = |specifier: &str| by(TypedExpr::constant(specifier)?);
+    let may_have = |specifier: &str| {
+        is_java.value().is_none_or(|it| it == true.into())
+            && pattern.text().is_none_or(|it| it.contains(specifier))
+    };
+    // Each has a specifier, a condition for the rows in which chrono differs, and Java's text.
+    let mut corrections = Vec::new();
+    if may_have("%-Y") {
+        let year = field("%-Y")?;
+        corrections.push(("%-Y", with_text("starts_with", &year, "+")?, with_text("ltrim", &year, "+")?));
+    }
+    let mut corrected = pattern.clone();
+    let mut conditions = Vec::new();
+    for (specifier, differs, text) in corrections {
+        corrected = TypedExpr::call("replace", vec![corrected, TypedExpr::constant(specifier)?, text])?;
+        conditions.push(differs);
+    }
+    let Some(last) = conditions.pop() else { return by(pattern) };
+    let differs = conditions.into_iter().try_fold(last, |any, it| any.binary(Operator::Or, it))?;
+    TypedExpr::case(vec![is_java.binary(Operator::And, differs)?, by(corrected)?, by(pattern)?])
+}
+
+fn with_text(function: &str, value: &TypedExpr, text: &str) -> Result<TypedExpr> {
+    TypedExpr::call(function, vec![value.clone(), TypedExpr::constant(text)?])
+}
