@@ -6,8 +6,8 @@ Bug 365, found by comparing statements with Spark.
 
 **Cause.** Those values are stored without a zone, so DataFusion has no offset to print.
 
-**Fix.** They are cast to instants if the pattern is a constant with an offset or a zone. Every such call used to fail. With a pattern from a column it still does: cast the value to TIMESTAMPTZ.
+**Fix.** They are cast to instants if the pattern has an offset or a zone. Every such call used to fail. For a pattern from a column, that is decided row by row.
 
 **Test.** The cases about the session's offset in `dates.slt`.
 
-**Cost.** In UTC, a TIMESTAMP_NTZ is printed with `+00:00` too, where Spark fails.
+**Cost.** In UTC, a TIMESTAMP_NTZ is printed with `+00:00` too, where Spark fails. A pattern from a column is searched for an offset in each row.

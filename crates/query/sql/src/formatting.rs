@@ -23,6 +23,12 @@ pub fn to_char(time: TypedExpr, written: TypedExpr) -> Result<TypedExpr> {
         DataType::Timestamp(unit, None) if time_zone::is_utc() => unit,
         _ => return format(time, pattern, is_java),
     };
+    if pattern.value().is_none() {
+        let fields = without(&pattern, "%%")?;
+        let has_offset = with_text("regexp_like", &fields, "%[-:#_0]*[zZ+]")?;
+        let of_instant = format(time.clone().cast(&instant(unit))?, pattern.clone(), is_java.clone())?;
+        return TypedExpr::case(vec![has_offset, of_instant, format(time, pattern, is_java)?]);
+    }
     let time = if has_field(&pattern, "zZ+") { time.cast(&instant(unit))? } else { time };
     format(time, pattern, is_java)
 }
@@ -53,4 +59,8 @@ fn format(time: TypedExpr, pattern: TypedExpr, is_java: TypedExpr) -> Result<Typ
 
 fn with_text(function: &str, value: &TypedExpr, text: &str) -> Result<TypedExpr> {
     TypedExpr::call(function, vec![value.clone(), TypedExpr::constant(text)?])
+}
+
+fn without(value: &TypedExpr, text: &str) -> Result<TypedExpr> {
+    TypedExpr::call("replace", vec![value.clone(), TypedExpr::constant(text)?, TypedExpr::constant("")?])
 }
