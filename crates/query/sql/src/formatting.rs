@@ -46,6 +46,24 @@ fn format(time: TypedExpr, pattern: TypedExpr, is_java: TypedExpr) -> Result<Typ
         let year = field("%-Y")?;
         corrections.push(("%-Y", with_text("starts_with", &year, "+")?, with_text("ltrim", &year, "+")?));
     }
+    // Of the year -24, chrono prints 76.
+    if may_have("%y") {
+        let year = field("%Y")?;
+        let last_digits = TypedExpr::call("right", vec![year.clone(), TypedExpr::constant(2i64)?])?;
+        corrections.push(("%y", with_text("starts_with", &year, "-")?, last_digits));
+    }
+    // chrono rounds an offset's seconds, and Java drops them.
+    let has_zone = matches!(time.storage, DataType::Timestamp(_, Some(_))) && !time_zone::is_fixed_offset();
+    for specifier in ["%z", "%:z"].into_iter().filter(|it| has_zone && may_have(it)) {
+        let offset = field("%::z")?;
+        let has_seconds = with_text("ends_with", &offset, ":00")?.negated_if(true)?;
+        let minutes = TypedExpr::call("left", vec![offset, TypedExpr::constant("+00:00".len() as i64)?])?;
+        corrections.push((
+            specifier,
+            has_seconds,
+            if specifier == "%z" { without(&minutes, ":")? } else { minutes },
+        ));
+    }
     let mut corrected = pattern.clone();
     let mut conditions = Vec::new();
     for (specifier, differs, text) in corrections {
