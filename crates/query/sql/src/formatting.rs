@@ -23,13 +23,22 @@ pub fn to_char(time: TypedExpr, written: TypedExpr) -> Result<TypedExpr> {
         DataType::Timestamp(unit, None) if time_zone::is_utc() => unit,
         _ => return format(time, pattern, is_java),
     };
+    // To Spark, a date is the start of its day, which is not midnight if the clocks skip that.
+    let may_skip_midnight = time.storage == DataType::Date32 && !time_zone::is_fixed_offset();
     if pattern.value().is_none() {
         let fields = without(&pattern, "%%")?;
-        let has_offset = with_text("regexp_like", &fields, "%[-:#_0]*[zZ+]")?;
+        let mut needs_instant = with_text("regexp_like", &fields, "%[-:#_0]*[zZ+]")?;
+        if may_skip_midnight {
+            let has_time =
+                is_java.clone().binary(Operator::And, with_text("regexp_like", &fields, "%-?[HIMS]")?)?;
+            needs_instant = needs_instant.binary(Operator::Or, has_time)?;
+        }
         let of_instant = format(time.clone().cast(&instant(unit))?, pattern.clone(), is_java.clone())?;
-        return TypedExpr::case(vec![has_offset, of_instant, format(time, pattern, is_java)?]);
+        return TypedExpr::case(vec![needs_instant, of_instant, format(time, pattern, is_java)?]);
     }
-    let time = if has_field(&pattern, "zZ+") { time.cast(&instant(unit))? } else { time };
+    let has_time = is_java.value() == Some(true.into()) && has_field(&pattern, "HIMS");
+    let needs_instant = has_field(&pattern, "zZ+") || may_skip_midnight && has_time;
+    let time = if needs_instant { time.cast(&instant(unit))? } else { time };
     format(time, pattern, is_java)
 }
 

@@ -1,0 +1,13 @@
+# A date was formatted as a midnight that the clocks skipped
+
+Bug 391, found by comparing random patterns with Spark.
+
+**How it showed.** In São Paulo, `date_format(DATE '2018-11-04', 'HH')` gave `00`, where Spark gives `01`.
+
+**Cause.** Spark casts the date to an instant first.
+
+**Fix.** So do we, if one of Spark's patterns has a time of day, and the zone has a name. Other patterns print the date as it is, as DuckDB does, even where the zone skipped that whole day.
+
+**Test.** `dates.slt`.
+
+**Cost.** Such a call looks up the zone's offset for each row.
