@@ -548,7 +548,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 359 | [Binary was cut and padded as text](bug-binary-cut-as-text.md) |
 | 360 | [The pattern `y` padded the year](bug-padded-year.md) |
 | 361 | [`strptime` read 69 as 2069](bug-year-69.md) |
-| 362 | [The pattern `y` puts a plus before a year after 9999](bug-plus-before-a-year.md), which is open |
+| 362 | [The pattern `y` put a plus before a year after 9999](bug-plus-before-a-year.md) |
 | 305 | [`nvl2` did not match a key of `IS NOT NULL`](bug-nvl2-and-its-key.md) |
 | 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](bug-argument-that-is-not-a-key.md) |
 | 307 | [A window did not partition by a constant key](bug-window-over-a-constant-key.md) |
@@ -556,7 +556,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 309 | [A key with a subquery could not be written out again](bug-subquery-key-written-twice.md) |
 | 310 | [A column as the default of `lag` gave an obscure message](bug-default-of-lag.md) |
 | 311 | [A window over the ranks of one row was refused](bug-window-over-ranks-of-one-row.md) |
-| 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md), which is open |
+| 312 | [The client could not return a constant interval](bug-constant-interval-in-the-client.md) |
 | 313 | [A constant key kept its value inside an expression](bug-constant-key-inside-an-expression.md) |
 | 314 | [A subquery that selected `current_date` hid the function](bug-column-named-by-the-clock.md) |
 | 348 | [`lag` did not read a constant key](bug-lag-of-a-constant-key.md) |
@@ -574,7 +574,11 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 365 | [`date_format` could not print the offset of a TIMESTAMP in UTC](bug-formatting-an-offset.md) |
 | 366 | [`unix_timestamp` with a pattern rounded down before 1970](bug-fraction-before-1970.md) |
 | 367 | [The default of `lag` changed the type of its result](bug-type-of-a-default.md) |
-| 368 | [Some texts cannot be parsed by a pattern](bug-pattern-without-a-day.md), which is open |
+| 368 | [Some texts could not be parsed by a pattern](bug-pattern-without-a-day.md) |
+| 393 | [A pattern of a whole date reads texts that Spark rejects](bug-lenient-patterns.md), which is open |
+| 391 | [A date was formatted as a midnight that the clocks skipped](bug-hour-of-a-date.md) |
+| 390 | [`yy` and offsets of early times were not Spark's](bug-formatting-early-times.md) |
+| 392 | [The client ordered intervals field by field](bug-intervals-ordered-by-fields.md) |
 | 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
 | 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
 | 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |

@@ -15,6 +15,7 @@ use datafusion_expr::type_coercion::functions::fields_with_udf;
 use datafusion_expr::{Operator, ScalarUDF};
 
 use crate::coerce::{self, OnFailure, argument, rewrite_text};
+use crate::formatting;
 use crate::operators::{self, binary};
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::time_zone::{self, instant};
@@ -208,7 +209,7 @@ fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
 }
 
 /// Whether a pattern, which has been translated to strftime's, has a field with one of these letters.
-fn has_field(pattern: &TypedExpr, letters: &str) -> bool {
+pub fn has_field(pattern: &TypedExpr, letters: &str) -> bool {
     let pattern = pattern.text().unwrap_or_default().replace("%%", "");
     let mut fields =
         pattern.split('%').skip(1).map(|field| field.trim_start_matches([':', '#', '-', '_', '0']));
@@ -222,6 +223,13 @@ fn reads_offset(pattern: &TypedExpr) -> bool {
 fn reads_time_of_day(pattern: &TypedExpr) -> bool {
     let has = |letters| has_field(pattern, letters);
     has("RTXrc+s") || has("M") && (has("Hk") || has("Il") && has("pP"))
+}
+
+/// Whether a constant pattern lacks the year, the month or the day, and does not give the date in another way.
+fn lacks_part_of_date(pattern: &TypedExpr) -> bool {
+    let has = |letters| has_field(pattern, letters);
+    let is_whole = has("FDxvc+sUWV") || has("Yy") && (has("j") || has("mbBh") && has("de"));
+    pattern.text().is_some() && !is_whole
 }
 
 /// Whether DataFusion's function could misread a zone or an offset in the text.
@@ -244,15 +252,19 @@ fn may_misread_zone(name: &str, args: &[TypedExpr]) -> bool {
 }
 
 /// Computes `to_date`, `to_unixtime` or a `to_timestamp` of a text and translated patterns without DataFusion.
-fn parse_instant(name: &str, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
+/// `written` has the patterns before their translation.
+fn parse_instant(name: &str, args: Vec<TypedExpr>, written: Vec<TypedExpr>) -> Result<TypedExpr> {
     let unit = match name {
         "to_timestamp_seconds" | "to_unixtime" => TimeUnit::Second,
         "to_timestamp_millis" => TimeUnit::Millisecond,
         "to_timestamp_nanos" => TimeUnit::Nanosecond,
         _ => TimeUnit::Microsecond,
     };
-    args.insert(0, TypedExpr::null(&instant(unit))?);
-    let parsed = TypedExpr::call(kernels::PARSE_INSTANT.name(), args)?;
+    let mut operands = vec![TypedExpr::null(&instant(unit))?, args[0].clone()];
+    for (translated, written) in args.into_iter().skip(1).zip(written) {
+        operands.extend([translated, is_strftime(written)?]);
+    }
+    let parsed = TypedExpr::call(kernels::PARSE_INSTANT.name(), operands)?;
     match name {
         "to_date" => parsed.cast(&DataType::Date32),
         "to_unixtime" => parsed.cast(&DataType::Int64),
@@ -261,6 +273,11 @@ fn parse_instant(name: &str, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
         }
         _ => Ok(parsed),
     }
+}
+
+/// Whether a pattern, as it was written, is strftime's and not Spark's.
+pub fn is_strftime(pattern: TypedExpr) -> Result<TypedExpr> {
+    TypedExpr::call("contains", vec![pattern.cast(&DataType::Utf8)?, TypedExpr::constant("%")?])
 }
 
 /// Local times are out of order around a change of the clocks. So this takes the bins of the day after and of the day
@@ -476,31 +493,33 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
                 .binary(Operator::IsNotDistinctFrom, TypedExpr::constant(true)?);
         }
         ("to_hex", _) => return TypedExpr::call("upper", vec![with_datafusion_coercion(function, args)?]),
-        // DataFusion would convert an instant to nanoseconds, which end in 2262.
-        ("to_char", [DataType::Timestamp(_, Some(_)), DataType::Utf8]) => {
-            args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
-            return TypedExpr::call(name, args);
+        ("to_char", [DataType::Date32 | DataType::Timestamp(..), pattern]) if pattern.is_string() => {
+            return formatting::to_char(args[0].clone(), args[1].clone());
         }
-        ("to_char", [time, _]) => {
-            args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
-            // Only an instant has an offset to print. In UTC, a TIMESTAMP is stored without its zone.
-            let unit = match time {
-                DataType::Date32 => Some(TimeUnit::Microsecond),
-                DataType::Timestamp(unit, None) if time_zone::is_utc() => Some(*unit),
-                _ => None,
-            };
-            if let Some(unit) = unit.filter(|_| has_field(&args[1], "zZ+")) {
-                args[0] = args[0].clone().cast(&instant(unit))?;
-                return TypedExpr::call(name, args);
-            }
-        }
+        ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
         ("to_time", [_, _, ..]) => translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?,
         (_, [_, _, ..]) if name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_unixtime") => {
             let kernel =
                 if name == "to_date" { kernels::PARSE_DATE_PATTERN } else { kernels::PARSE_TIME_PATTERN };
+            let written = args[1..].to_vec();
             translate_patterns(kernel, &mut args)?;
-            if may_misread_zone(name, &args) {
-                return parse_instant(name, args);
+            let is_text = args.iter().all(|it| it.storage.is_string());
+            if may_misread_zone(name, &args) || is_text && args[1..].iter().any(lacks_part_of_date) {
+                return parse_instant(name, args, written);
+            }
+            // The nanoseconds of `to_timestamp` end in 2262.
+            match (name, &args[0].storage) {
+                ("to_timestamp", _) if is_text => {
+                    let parse = tidewater_expr::functions::named("to_timestamp_micros", &Default::default());
+                    return with_datafusion_coercion(&parse.expect("it is listed"), args);
+                }
+                // As in Spark, a time needs no pattern.
+                ("to_timestamp", DataType::Date32 | DataType::Timestamp(..))
+                    if written.iter().all(|it| it.storage.is_string()) =>
+                {
+                    return call(function, vec![args.swap_remove(0)]);
+                }
+                _ => {}
             }
         }
         (_, [_, _, ..]) if name.starts_with("regexp_") => {
