@@ -70,6 +70,20 @@ def cancelling():
         os._exit(0)
 
 
+def writes():
+    """The gateway allows one query at a time, and keeps nothing for a write that has committed."""
+    with connect() as connection, connection.cursor() as cursor:
+        rows(connection, "CREATE TABLE t AS SELECT 1 AS n")
+        for sql in ["INSERT INTO t VALUES (2)", "INSERT INTO t SELECT count(*) FROM t"]:
+            (partition,), _ = cursor.adbc_execute_partitions(sql)
+            assert_equal(rows(connection, "SELECT 1"), [(1,)])
+            # The second fetch stands for one that comes late, or to a gateway that has restarted.
+            for _ in range(2):
+                cursor.adbc_read_partition(partition)
+                assert_equal(cursor.fetchall(), [])
+        assert_equal(rows(connection, "SELECT count(*) FROM t"), [(3,)])
+
+
 def digest(batches):
     """Returns the number of rows, a checksum that ignores their order, and their size."""
     count = checksum = size = 0

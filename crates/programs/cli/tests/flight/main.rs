@@ -50,6 +50,11 @@ fn a_job_ends_with_its_client_or_its_gateway() {
 }
 
 #[test]
+fn a_committed_write_holds_no_permit_and_its_ticket_does_not_expire() {
+    check(3, &["--max-queries", "1"], "lifetimes", "writes");
+}
+
+#[test]
 fn planning_holds_its_permit_and_stops_with_its_client() {
     check(1, &["--max-queries", "1", "--planning-timeout", "1h"], "planning", "cancelling");
 }

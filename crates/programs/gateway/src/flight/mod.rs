@@ -4,7 +4,8 @@
 //! fetch the rows.
 //!
 //! - For SQL, the first call lasts as long as the job. So that call reports any failure, and closing it
-//!   cancels the job. The ticket is a random number that can be used once (`queries`).
+//!   cancels the job. The ticket is a random number that can be used once (`queries`). A write has no
+//!   rows, so its ticket is a constant.
 //! - For a metadata request, the ticket is the request itself (`catalog`).
 //! - A prepared statement's handle contains its text, so only the client stores it (`prepared`).
 //!

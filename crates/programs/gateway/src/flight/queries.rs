@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
-use futures::{Stream, TryStreamExt, stream};
+use arrow::datatypes::{Schema, SchemaRef};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use prost::bytes::Bytes;
 use tidewater_client::{ParameterMessage, Planner, Result, run_blocking};
@@ -31,6 +32,8 @@ use crate::Gateway;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Drivers fetch immediately, so a ticket can expire soon.
 const TICKET_LIFETIME: Duration = Duration::from_secs(60);
+/// The ticket of a write that has committed. It never expires, since an error would make the client write again.
+const EMPTY_RESULT_TICKET: &[u8] = b"empty";
 /// How long a client may take no rows, as a cursor that was left open in a notebook does.
 const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a gateway that is stopping waits for its jobs to be cancelled.
@@ -135,10 +138,14 @@ impl QueryRegistry {
     pub fn fetch(
         &self,
         ticket: &[u8],
-    ) -> Result<(SchemaRef, impl Stream<Item = Result<RecordBatch, Status>> + use<>), Status> {
+    ) -> Result<(SchemaRef, BoxStream<'static, Result<RecordBatch, Status>>), Status> {
+        if ticket == EMPTY_RESULT_TICKET {
+            return Ok((Schema::empty().into(), stream::empty().boxed()));
+        }
         let ticket_not_found = || {
             Status::not_found(format!(
-                "a ticket is good once, for {TICKET_LIFETIME:?}, at one gateway: run the query again"
+                "a ticket is good once, for {TICKET_LIFETIME:?}, at one gateway: run the query again, unless it is \
+                 an EXPLAIN ANALYZE that changes a table, which it has done"
             ))
         };
         let (schema, task) = self.unfetched.lock().remove(ticket).ok_or_else(ticket_not_found)?;
@@ -151,7 +158,7 @@ impl QueryRegistry {
                 None => ending.await.map_err(internal)?.map(|()| None).map_err(status),
             }
         });
-        Ok((schema, batches))
+        Ok((schema, batches.boxed()))
     }
 
     /// Waits until every query has cleaned up. It must be called after the connections are closed.
@@ -186,6 +193,11 @@ impl QueryRegistry {
     }
 
     async fn offer(&self, answer: QueryResult, caller: oneshot::Sender<Result<ReadyResult>>) -> Result<()> {
+        if let QueryResult::Updated(rows) = answer {
+            let ticket = Bytes::from_static(EMPTY_RESULT_TICKET);
+            let _ = caller.send(Ok(ReadyResult { ticket, schema: answer.schema(), rows: Some(rows) }));
+            return Ok(());
+        }
         let ticket = Bytes::from_owner(rand::random::<[u8; 16]>());
         let schema = answer.schema();
         let (task, fetched) = oneshot::channel();
