@@ -163,3 +163,13 @@ def outage():
     eventually("the gateway to try in vain", lambda: "could not be cancelled" in Path("gateway.log").read_text())
     tidewater("cluster", "up")
     is_cancelled(job)
+
+
+def forgotten():
+    """`main.rs` pauses the gateway during this insert. It succeeds if the pause comes too late."""
+    write_outside("SELECT i AS n FROM range(3000000) AS t(i)")
+    with connect() as connection:
+        try:
+            rows(connection, f"INSERT INTO t {ENDLESS}")
+        except dbapi.OperationalError as error:
+            assert "Unavailable" in str(error), error

@@ -5,7 +5,9 @@
 #[path = "../common/mod.rs"]
 mod common;
 
-use common::{Cluster, Gateway, Running, TOKEN};
+use common::{Cluster, Gateway, HANG_TIMEOUT, Running, Signal, TOKEN, eventually, signal};
+use futures::StreamExt;
+use tidewater_client::Client;
 
 /// The gateway also offers the folder `outside`, as a table of that name.
 fn check(workers: usize, arguments: &[&str], module: &str, function: &str) -> Gateway {
@@ -87,4 +89,34 @@ fn the_answer_is_exact_when_workers_die_during_the_job_and_the_download() {
 #[test]
 fn a_job_that_is_abandoned_without_a_majority_is_cancelled_once_there_is_one() {
     check(3, &["--leader-timeout", "10s"], "lifetimes", "outage");
+}
+
+#[test]
+fn a_write_whose_job_is_forgotten_is_not_reported_as_failed() {
+    const REMEMBERED_OUTCOMES: usize = 4096;
+    let cluster = Cluster::start(1);
+    cluster.run(&["run", "CREATE TABLE t (n BIGINT)"]).succeeded();
+    let outside = format!("outside={}", cluster.path("outside"));
+    let gateway = Gateway::start(&cluster, &["--table", &outside, "--leader-timeout", "1h"]);
+    let insert =
+        Running::start(&mut gateway.python(&cluster, "flight", "import lifetimes; lifetimes.forgotten()"));
+    let job = eventually("a job", || cluster.run_json(&["job", "list"])[0]["id"].as_str().map(String::from));
+    signal(gateway.pid(), Signal::STOP);
+    cluster.run(&["job", "wait", &job]).succeeded();
+    // The cluster keeps the reports of the last 256 jobs, and the outcomes of the last changes of any kind.
+    let script = "SELECT max(n) FROM t;".repeat(64);
+    for jobs in [(); 4].map(|()| cluster.spawn(&["run", &script])) {
+        jobs.wait().succeeded();
+    }
+    let address = cluster.leader().address;
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(vec![address], HANG_TIMEOUT, None);
+        let fail = async |_| assert!(client.drop_table("absent").await.is_err());
+        futures::stream::iter(0..REMEMBERED_OUTCOMES).for_each_concurrent(8, fail).await;
+    });
+    cluster.run(&["job", "show", &job]).ended_with(2, "no job");
+    signal(gateway.pid(), Signal::CONT);
+    insert.wait().succeeded();
+    let count = cluster.run(&["run", "SELECT count(*) AS n FROM t", "--format", "csv"]).succeeded();
+    assert_eq!(count.stdout.trim(), "n\n1");
 }

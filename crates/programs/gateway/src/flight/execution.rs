@@ -109,7 +109,7 @@ pub async fn execute(
                 break 0;
             }
         };
-        let report = match job.run(client, prepared, &mut abandoned).await {
+        let report = match job.run(client, prepared, is_final && is_update, &mut abandoned).await {
             Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
             Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
                 *job = JobGuard::new();
@@ -173,6 +173,7 @@ impl JobGuard {
         &mut self,
         client: &Client,
         prepared: PreparedJob,
+        changes_table: bool,
         mut abandoned: impl Future<Output = ()> + Unpin,
     ) -> Result<JobReport> {
         cancellable(&mut abandoned, async { Ok(()) }).await?;
@@ -186,15 +187,20 @@ impl JobGuard {
         };
         prepared.submit(client, self.name, on_wait, &mut abandoned).await?;
         tracing::info!(job = %self.name.id, "job submitted for a Flight SQL client");
-        cancellable(abandoned, self.follow(client)).await
+        cancellable(abandoned, self.follow(client, changes_table)).await
     }
 
     /// The cluster bounds every job's time, and the client each wait for the leader.
-    async fn follow(&mut self, client: &Client) -> Result<JobReport> {
+    async fn follow(&mut self, client: &Client, changes_table: bool) -> Result<JobReport> {
         let id = self.name.id;
         loop {
-            let forgotten =
-                || Failure::new(FailureKind::Faults, format!("the cluster has forgotten job {id}"));
+            let forgotten = || {
+                let message = format!("the cluster has forgotten job {id}");
+                match changes_table {
+                    true => Error::CommitUnknown(message),
+                    false => Failure::new(FailureKind::Faults, message).into(),
+                }
+            };
             let report = client.watch(id).await?.ok_or_else(forgotten)?;
             self.state = Some(report.state);
             match (&report.error, report.state) {
