@@ -561,6 +561,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 278 | [Python raised other exceptions than its own if the command could not be started](bug-python-errors-before-the-start.md) |
 | 440 | [A committed write could be reported as failed, and held its permit for a minute](bug-write-ticket.md) |
 | 441 | [The gateway reported a write as aborted if the cluster had forgotten its job](bug-gateway-forgotten-write.md) |
+| 442 | [Python returned an earlier statement's plan, or only a part of a plan](bug-python-plan-of-a-script.md) |
 | 276 | [Summer time ended for good with the year 2099](bug-summer-time-after-2099.md) |
 | 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |

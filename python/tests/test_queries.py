@@ -91,6 +91,15 @@ def test_a_script_whose_result_is_written_has_no_rows(cluster, trips, tmp_path):
         assert (len(result), result.report["output"]["rows"]) == (0, 2)
 
 
+def test_a_plan_is_that_of_the_last_result_and_is_whole(cluster, trips, tmp_path):
+    connection = tw.connect(cluster.folder)
+    for options in [{"save": "after_a_plan"}, {"output": tmp_path / "out"}]:
+        assert str(connection.sql(f"EXPLAIN {FARES}; {FARES}", trips, **options)) == "Result(rows=0, columns=[])"
+    assert str(connection.sql(f"EXPLAIN {FARES}; EXPLAIN {FARES}", trips)).count("Input: ") == 1
+    analyzed = str(connection.sql(f"EXPLAIN ANALYZE {FARES}", trips))
+    assert analyzed.startswith("Input: ") and "succeeded in" in analyzed
+
+
 def test_a_cluster_saves_a_table_once_for_each_request(cluster, trips):
     connection = tw.connect(cluster.addresses())
     first, second = (connection.sql(FARES, trips, save="totals", request_id="totals-1") for _ in range(2))

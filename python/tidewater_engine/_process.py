@@ -54,7 +54,7 @@ def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], 
         if code != 0 or not events.has_succeeded:
             error = events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
             raise _errors.after_change(error) if events.has_changed_a_table else error
-        return read_result(stdout, json.load(report), wants_rows)
+        return read_result(stdout, json.load(report), events.plan, wants_rows)
 
 
 @contextmanager
@@ -109,6 +109,7 @@ class _Events:
     on_progress: Callable[[Progress], object]
     error: _errors.Error | None = None
     has_succeeded: bool = False
+    plan: str | None = None
     has_changed_a_table: bool = False
     other_lines: list[str] = dataclasses.field(default_factory=list)
 
@@ -126,6 +127,7 @@ class _Events:
                 self.error = _errors.from_event(event["kind"], event["message"])
             elif kind == "succeeded":
                 self.has_succeeded = True
+                self.plan = event.get("plan")
             elif kind == "changed":
                 self.has_changed_a_table = True
             elif kind == "message":

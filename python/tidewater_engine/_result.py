@@ -69,21 +69,19 @@ def _to_nullable_integers(column: pa.ChunkedArray) -> Any:
     return column.to_pandas(types_mapper=lambda _: nullable).array
 
 
-def read_result(stdout: IO[bytes], report: dict[str, Any], wants_rows: bool) -> Result:
-    """Returns the last of a script's results. Each is an Arrow stream, or the text of an EXPLAIN."""
-    result = Result(pa.table({}), report)
-    data = _load(stdout)
-    reader = pa.BufferReader(data)
-    while (start := reader.tell()) < len(data):
-        found = _STREAM_START.search(memoryview(data), start)
-        stream = found.start() if found else len(data)
-        if stream == start:
+def read_result(stdout: IO[bytes], report: dict[str, Any], plan: str | None, wants_rows: bool) -> Result:
+    """Returns the last of a script's results: `plan` if there is one, or else the last Arrow stream."""
+    if plan is not None:
+        return Result(pa.table({"plan": [plan.rstrip()]}), report, plan.rstrip())
+    table = pa.table({})
+    if wants_rows:
+        data = _load(stdout)
+        reader = pa.BufferReader(data)
+        # The text of an earlier EXPLAIN may lie between the streams.
+        while found := _STREAM_START.search(memoryview(data), reader.tell()):
+            reader.seek(found.start())
             table = pa.ipc.open_stream(reader).read_all()
-            result = Result(table if wants_rows else pa.table({}), report)
-        else:
-            plan = reader.read(stream - start).decode().rstrip()
-            result = Result(pa.table({"plan": [plan]}), report, plan)
-    return result
+    return Result(table, report)
 
 
 def _load(file: IO[bytes]) -> pa.Buffer:

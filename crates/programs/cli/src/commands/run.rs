@@ -51,6 +51,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         is_retry: false,
         new_request: None,
         has_begun_rows: false,
+        plan: None,
     };
     let outcome = match (last.run_script(&interrupts).await, &args.request_id) {
         (Err(Error::Failed(failure)), _) if last.has_nothing_left_to_do() => {
@@ -62,7 +63,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     };
     last.monitor.finish(outcome)?;
     if args.events {
-        events::Event::Succeeded.emit();
+        events::Event::Succeeded { plan: last.plan.as_deref() }.emit();
     }
     Ok(())
 }
@@ -84,6 +85,8 @@ struct QueryRun<'a> {
     new_request: Option<RequestFingerprint>,
     /// Whether rows that are computed in the client may have been delivered.
     has_begun_rows: bool,
+    /// What EXPLAIN has printed, if that is the script's latest result.
+    plan: Option<String>,
 }
 
 impl QueryRun<'_> {
@@ -123,10 +126,12 @@ impl QueryRun<'_> {
                 is_retry: false,
                 new_request: None,
                 has_begun_rows: false,
+                plan: self.plan.take(),
             };
             let outcome = run.run(statement.to_string(), interrupts).await;
             self.time_zone = run.time_zone;
             self.path_inputs = run.path_inputs;
+            self.plan = run.plan;
             run.monitor.finish(outcome)?;
             if self.args.events && PUBLICATION.state() == PublicationState::Published {
                 events::Event::Changed.emit();
@@ -151,6 +156,10 @@ impl QueryRun<'_> {
             self.time_zone = Some(zone.clone());
             self.monitor.succeed_locally(None);
             return Ok(());
+        }
+        if query.as_ref().is_ok_and(|it| it.kind().target().is_none() || it.explain_mode() != ExplainMode::No)
+        {
+            self.plan = None;
         }
         self.tell_monitor_the_time_zone();
         let Some(cluster) = &self.args.cluster else {
@@ -332,10 +341,10 @@ impl QueryRun<'_> {
                     let started = Instant::now();
                     interrupts.guard(self.deliver_rows(rows)).await?;
                     let analysis = LocalResult::analysis(self.monitor.report().output.rows, started);
-                    return Ok(print(format!("\n{analysis}"))?);
+                    return self.print_plan(format!("\n{analysis}"));
                 }
                 QueryStep::Rows(rows) if is_analyzing => {
-                    print(format!("\n{}", interrupts.guard(rows.analyze()).await?))?;
+                    self.print_plan(format!("\n{}", interrupts.guard(rows.analyze()).await?))?;
                     self.monitor.succeed_locally(None);
                     return Ok(());
                 }
@@ -432,7 +441,7 @@ impl QueryRun<'_> {
         outcome?;
         match query.explain_mode() {
             ExplainMode::No => note(summary(monitor.report())),
-            _ => print(format!("\n{}", describe(monitor.report())))?,
+            _ => self.print_plan(format!("\n{}", describe(monitor.report())))?,
         }
         interrupts.guard(query.add_result(client, name.id)).await
     }
@@ -484,7 +493,7 @@ impl QueryRun<'_> {
         }
         run_job(client, self.name, prepared, &mut self.monitor, interrupts).await?;
         if is_analyzing {
-            print(format!("\n{}", describe(self.monitor.report())))?;
+            self.print_plan(format!("\n{}", describe(self.monitor.report())))?;
         } else {
             note(summary(self.monitor.report()));
         }
@@ -535,16 +544,22 @@ impl QueryRun<'_> {
     }
 
     fn print_explanation(
-        &self,
+        &mut self,
         Explanation { text, estimate }: &Explanation,
         kind: ExplainMode,
     ) -> Result<()> {
         match self.monitor.format() {
             Some(Format::Json) if kind == ExplainMode::Plan => {
-                Ok(print(serde_json::json!({ "estimate": estimate, "plan": text }))?)
+                self.print_plan(serde_json::json!({ "estimate": estimate, "plan": text }).to_string())
             }
-            _ => Ok(print(wrap(text.trim_end(), screen_width(), 2))?),
+            _ => self.print_plan(wrap(text.trim_end(), screen_width(), 2)),
         }
+    }
+
+    fn print_plan(&mut self, text: String) -> Result<()> {
+        print(&text)?;
+        self.plan.get_or_insert_default().extend([&text, "\n"]);
+        Ok(())
     }
 
     fn environment(&self) -> QueryEnvironment {

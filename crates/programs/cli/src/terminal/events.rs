@@ -32,7 +32,11 @@ pub enum Event<'a> {
         message: &'a str,
     },
     /// The command has done and delivered everything. This is for a parent that cannot learn its exit code.
-    Succeeded,
+    Succeeded {
+        /// The text of the last result, if that is an EXPLAIN's. On standard output nothing says where it starts.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        plan: Option<&'a str>,
+    },
 }
 
 pub fn enable() {
