@@ -77,6 +77,11 @@ def test_a_script_gives_its_last_result(trips):
     assert str(plan).startswith("Input: ") and plan.to_arrow()["plan"].to_pylist() == [str(plan)]
 
 
+@pytest.mark.parametrize("options", [{"save": False}, {"output": False}, {"save": None}])
+def test_a_destination_that_is_switched_off_leaves_the_rows(options):
+    assert tw.sql("SELECT 2 AS two", **options).to_arrow().to_pydict() == {"two": [2]}
+
+
 def test_a_result_can_be_written_in_partitions(trips, tmp_path):
     result = tw.sql(FARES, trips, output=tmp_path / "out", partition_by=["city"], replace_partitions=False)
     assert (len(result), result.report["output"]["rows"]) == (0, 2)

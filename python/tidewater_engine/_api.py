@@ -108,7 +108,7 @@ def _run(
     for name, value in options.items():
         arguments += _to_flags("--" + name.replace("_", "-"), value)
     # A result that is written somewhere may be far larger than this machine, so it is not fetched as well.
-    wants_rows = options.get("output") is None and options.get("save") is None
+    wants_rows = not any(argument.startswith(("--output=", "--save=")) for argument in arguments)
     if wants_rows:
         arguments.append("--format=arrow")
     return _process.run(query, arguments, progress, wants_rows)
