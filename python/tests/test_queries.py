@@ -171,6 +171,22 @@ def test_a_script_that_fails_after_a_write_says_so_and_is_not_retryable(cluster,
         assert raised.value.retryable == (first == "SELECT 1")
 
 
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda: tw.sql(None),
+        lambda: tw.sql("SELECT 1", {"t": ["a.csv", "b.csv"]}),
+        lambda: tw.sql("SELECT 1", {"a=b": "t.csv"}),
+        lambda: tw.sql("SELECT 1", output=b"o"),
+        lambda: tw.connect([7440]),
+    ],
+)
+def test_an_argument_of_the_wrong_type_is_an_invalid_query(call, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(tw.InvalidQueryError):
+        call()
+
+
 def test_an_unreachable_cluster_is_retryable():
     with socket.socket() as closed, pytest.raises(tw.OutcomeUnknownError, match="no majority") as raised:
         closed.bind(("127.0.0.1", 0))

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Union
 
 from . import _process
+from ._errors import InvalidQueryError
 from ._progress import Progress
 from ._result import Result
 
@@ -80,8 +81,8 @@ class Connection:
     """Runs queries on a cluster. It holds only settings, so threads can share it, and it need not be closed."""
 
     def __init__(self, cluster: StrPath | Sequence[str], **options: Unpack[ClusterOptions]) -> None:
-        location = os.fspath(cluster) if isinstance(cluster, (str, os.PathLike)) else ",".join(cluster)
-        self._options = {"cluster": location, **options}
+        locations = cluster if isinstance(cluster, Iterable) and not isinstance(cluster, str) else [cluster]
+        self._options = {"cluster": ",".join(map(_to_text, locations)), **options}
 
     def sql(
         self,
@@ -104,7 +105,9 @@ def _run(
     progress: bool | Callable[[Progress], object],
     options: Mapping[str, Any],
 ) -> Result:
-    arguments = [f"--table={name}={os.fspath(path)}" for name, path in (tables or {}).items()]
+    if not isinstance(query, str):
+        raise InvalidQueryError(f"the query must be a string, not {query!r}")
+    arguments = [_to_table_flag(name, path) for name, path in (tables or {}).items()]
     for name, value in options.items():
         arguments += _to_flags("--" + name.replace("_", "-"), value)
     # A result that is written somewhere may be far larger than this machine, so it is not fetched as well.
@@ -114,8 +117,23 @@ def _run(
     return _process.run(query, arguments, progress, wants_rows)
 
 
+def _to_text(location: object) -> str:
+    text = os.fspath(location) if isinstance(location, os.PathLike) else location
+    if not isinstance(text, str):
+        raise InvalidQueryError(f"expected a string or a path, not {location!r}")
+    return text
+
+
+def _to_table_flag(name: str, path: StrPath) -> str:
+    if "=" in str(name):
+        raise InvalidQueryError(f"a table's name cannot contain '=', as {name!r} does")
+    return f"--table={name}={_to_text(path)}"
+
+
 def _to_flags(flag: str, value: object) -> list[str]:
     if value is None or isinstance(value, bool):
         return [flag] if value else []
+    if isinstance(value, (bytes, bytearray)):
+        raise InvalidQueryError(f"{flag} takes a string, not {value!r}")
     values = value if isinstance(value, Sequence) and not isinstance(value, str) else [value]
     return [f"{flag}={os.fspath(each) if isinstance(each, os.PathLike) else each}" for each in values]
