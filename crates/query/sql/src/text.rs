@@ -175,6 +175,12 @@ mod tests {
     }
 
     #[test]
+    fn a_comment_hides_nothing_behind_a_carriage_return() {
+        assert!(split_script("SELECT count(*) FROM t -- all?\rWHERE n > 1").is_err());
+        assert!(split_script("SELECT '\r' -- a\r\n, 2 -- b\r\r\n/* \r c */\r, 3 -- d\r").is_ok());
+    }
+
+    #[test]
     fn a_decimal_has_only_the_digits_that_it_needs() {
         let decimal = |unscaled: i128, precision, scale| {
             literal(

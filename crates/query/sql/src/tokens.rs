@@ -4,7 +4,7 @@ use std::any::TypeId;
 
 use datafusion_sql::sqlparser::dialect::{Dialect, GenericDialect};
 use datafusion_sql::sqlparser::parser::ParserError;
-use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, TokenizerError};
+use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, TokenizerError, Whitespace};
 
 /// The tokens of [`GenericDialect`], except that a comment that starts with `/*!` is a comment, and not MySQL's code.
 #[derive(Debug)]
@@ -49,7 +49,17 @@ impl Dialect for TokenDialect {
 }
 
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, TokenizerError> {
-    Tokenizer::new(&TokenDialect, sql).tokenize_with_location()
+    let tokens = Tokenizer::new(&TokenDialect, sql).tokenize_with_location()?;
+    for TokenWithSpan { token, span } in &tokens {
+        // Spark and DuckDB end a comment there, but the tokenizer would skip all that follows, up to a line feed.
+        if let Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) = token
+            && comment.trim_end().contains('\r')
+        {
+            let message = "a comment must end with a line feed, not with a carriage return alone".into();
+            return Err(TokenizerError { message, location: span.start });
+        }
+    }
+    Ok(tokens)
 }
 
 /// The parser would take the end of `1_000`, `1.5D` or `'a' 'b'` for an alias.
