@@ -50,7 +50,7 @@ fn tokenize(sql: &str) -> Result<Vec<(Token, usize)>, Failure> {
     Ok(tokens.into_iter().map(with_offset).collect())
 }
 
-/// The placeholders of a statement. `?` takes the next value, and `$2` takes the second.
+/// The placeholders of a statement. `$2` takes the second value, and `?` the one after the highest so far.
 pub struct Placeholders<'a> {
     sql: &'a str,
     /// The byte range of each placeholder in the text, and the index of its value.
@@ -63,9 +63,10 @@ impl<'a> Placeholders<'a> {
             return Err(Failure::invalid(format!("the query is longer than {MAX_SQL_BYTES} bytes")));
         }
         let mut positions = Vec::new();
+        let mut highest = 0;
         for (token, start) in tokenize(sql)? {
             let Token::Placeholder(text) = token else { continue };
-            let number = if text == "?" { Some(positions.len() + 1) } else { text[1..].parse().ok() };
+            let number = if text == "?" { Some(highest + 1) } else { text[1..].parse().ok() };
             let Some(number @ 1..=MAX_PARAMETERS) = number else {
                 return Err(Failure::invalid(format!("{text} is not a parameter: write ? or $1")));
             };
@@ -75,6 +76,7 @@ impl<'a> Placeholders<'a> {
                     "the parameter {text} cannot be found in the query's text"
                 )));
             }
+            highest = highest.max(number);
             positions.push((span, number - 1));
         }
         Ok(Self { sql, positions })
@@ -216,6 +218,14 @@ mod tests {
         );
         assert!(at(8_210_266_876_799, "+14:00").is_ok());
         assert!(at(i64::MAX, "+14:00").is_err());
+    }
+
+    #[test]
+    fn a_question_mark_takes_the_value_after_the_highest_so_far() {
+        let values = [1, 2].map(|value| Arc::new(Int64Array::from(vec![value])) as ArrayRef);
+        let bind = |sql| Placeholders::find(sql)?.bind(&values);
+        assert_eq!(bind("$1, $1, ?").unwrap(), "(1), (1), (2)");
+        assert!(bind("$2, ?").is_err());
     }
 
     #[test]
