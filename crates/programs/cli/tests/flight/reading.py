@@ -186,6 +186,9 @@ def refusals():
                 cursor.execute(sql)
         with raises(dbapi.OperationalError, "cannot compute"):
             cursor.execute("SELECT sum(CAST(city AS INT)) FROM trips")
+        with raises(dbapi.ProgrammingError, "arrow.bool8"):
+            truth = pyarrow.ExtensionArray.from_storage(pyarrow.bool8(), pyarrow.array([2], "int8"))
+            rows(connection, "SELECT ?", pyarrow.record_batch([truth], ["0"]))
         with raises(Exception, "cannot compute"):
             cursor.execute("SELECT 1 / (id - 40000) FROM trips").fetchall()
         with raises(dbapi.NotSupportedError, "table put"):

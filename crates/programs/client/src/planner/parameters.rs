@@ -31,6 +31,12 @@ pub fn bind_parameters(sql: &str, messages: &[ParameterMessage]) -> Result<Strin
         [row] => row.columns(),
         _ => return Err(Failure::invalid("a query takes one row of parameters")),
     };
+    // Such an integer stands for something else, such as a truth value or a period of pandas.
+    for field in batches.iter().flat_map(|row| row.schema_ref().fields()) {
+        if let Some(name) = field.extension_type_name().filter(|_| field.data_type().is_integer()) {
+            return Err(Failure::invalid(format!("a parameter of type {name} is not supported")));
+        }
+    }
     Placeholders::find(sql)?.bind(values)
 }
 
