@@ -17,9 +17,11 @@ EXIT_INVALID = 2
 @dag(schedule="0 1 * * *", start_date=datetime(2027, 1, 1), catchup=False)
 def tidewater_nightly():
     @task(retries=8, retry_delay=timedelta(minutes=5), execution_timeout=timedelta(hours=2))
-    def rollup(logical_date=None, dag_run=None):
+    def rollup(logical_date=None, dag_run=None, dag=None):
         # A run that was triggered by hand may have no logical date.
-        yesterday = (logical_date or dag_run.run_after).date() - timedelta(days=1)
+        due = logical_date or dag_run.run_after
+        # Airflow gives that time in UTC, where the schedule's 1:00 may still be on the day before.
+        yesterday = due.astimezone(dag.timezone).date() - timedelta(days=1)
         ended = subprocess.run(["nightly.sh", yesterday.isoformat()])
         if ended.returncode == EXIT_INVALID:
             raise AirflowFailException("the query or its settings are wrong, so a retry cannot help")

@@ -178,3 +178,16 @@ fn airflow_runs_the_dag_and_does_not_retry_a_wrong_query() {
     night.check_totals();
     night.check_rerun_after_a_late_file(|| drop(run_the_dag().succeeded()));
 }
+
+#[test]
+fn the_dag_takes_yesterday_in_the_zone_of_its_schedule() {
+    let night = NightlySetup::new("2027-07-01");
+    let python = in_repository("target/airflow-venv/bin/python");
+    let airflow =
+        ["AIRFLOW__CORE__DEFAULT_TIMEZONE=Europe/Oslo", python.to_str().unwrap(), "-B", "-m", "airflow"];
+    for words in [&["db", "migrate"][..], &["dags", "test", "tidewater_nightly", "2027-07-02T01:00:00+02:00"]]
+    {
+        night.start("env", &[&airflow, words].concat()).wait().succeeded();
+    }
+    night.check_totals();
+}
