@@ -16,7 +16,8 @@ EXIT_INVALID = 2
 
 @dag(schedule="0 1 * * *", start_date=datetime(2027, 1, 1), catchup=False)
 def tidewater_nightly():
-    @task(retries=8, retry_delay=timedelta(minutes=5), execution_timeout=timedelta(hours=2))
+    # A run that is triggered by hand may be for the same day as one that is under way, and the two must not overlap.
+    @task(retries=8, retry_delay=timedelta(minutes=5), execution_timeout=timedelta(hours=2), max_active_tis_per_dag=1)
     def rollup(logical_date=None, dag_run=None, dag=None):
         # A run that was triggered by hand may have no logical date.
         due = logical_date or dag_run.run_after

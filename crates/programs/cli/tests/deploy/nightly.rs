@@ -191,3 +191,15 @@ fn the_dag_takes_yesterday_in_the_zone_of_its_schedule() {
     }
     night.check_totals();
 }
+
+/// `airflow dags test` applies no limits, so this checks what the scheduler is told.
+#[test]
+fn the_dag_runs_one_script_at_a_time() {
+    let night = NightlySetup::new(DAY);
+    let check = "import runpy, sys\n\
+        dag = runpy.run_path(sys.argv[1])['tidewater_nightly']()\n\
+        assert dag.get_task('rollup').max_active_tis_per_dag == 1";
+    let dag = in_repository("examples/nightly_dag.py");
+    let python = in_repository("target/airflow-venv/bin/python");
+    night.start(python, &["-B", "-c", check, dag.to_str().unwrap()]).wait().succeeded();
+}
