@@ -22,7 +22,7 @@ use super::budget::Reservation;
 use super::status::{malformed, unsupported};
 use super::{QueryRegistry, decode_command, encoded};
 
-/// One row of parameters comes as a schema and a batch. The rest are read only to refuse more rows.
+/// One row of parameters comes as a schema and a batch. A longer request is refused, and never cut short.
 const MAX_MESSAGES: usize = 8;
 /// `$65535` asks for a reply of megabytes.
 const SCHEMA_BYTES_PER_PARAMETER: usize = 128;
@@ -72,7 +72,7 @@ pub async fn bind<F: Future<Output = Result<String, Status>>>(
     messages: impl Stream<Item = Result<FlightData, Status>>,
     bind_values: impl FnOnce(String, Vec<ParameterMessage>) -> F,
 ) -> Result<PutRequest, Status> {
-    let messages: Vec<_> = timeout(BIND_TIMEOUT, messages.take(MAX_MESSAGES).try_collect())
+    let messages: Vec<_> = timeout(BIND_TIMEOUT, messages.take(MAX_MESSAGES + 1).try_collect())
         .await
         .map_err(|_| Status::deadline_exceeded("the parameters did not arrive"))??;
     let descriptor = messages.first().and_then(|first: &FlightData| first.flight_descriptor.as_ref());
@@ -83,6 +83,11 @@ pub async fn bind<F: Future<Output = Result<String, Status>>>(
         Command::CommandPreparedStatementUpdate(it) => (decode_handle(&it.prepared_statement_handle)?, true),
         _ => return Err(unsupported("bulk ingestion. To store files as a table, use `tidewater table put`")),
     };
+    if messages.len() > MAX_MESSAGES {
+        return Err(Status::invalid_argument(format!(
+            "a query takes one row of parameters, in at most {MAX_MESSAGES} messages"
+        )));
+    }
     let data = messages.into_iter().filter(|message| !message.data_header.is_empty());
     let data = data.map(|message| ParameterMessage { header: message.data_header, body: message.data_body });
     let sql = bind_values(handle.written.clone(), data.collect()).await?;
@@ -122,6 +127,20 @@ mod tests {
 
     async fn bind_here(sql: String, messages: Vec<ParameterMessage>) -> Result<String, Status> {
         tidewater_client::bind_parameters(&sql, &messages).map_err(crate::flight::status::status)
+    }
+
+    #[tokio::test]
+    async fn a_second_row_is_refused_however_many_messages_come_before_it() {
+        let row =
+            RecordBatch::try_from_iter([("", Arc::new(StringArray::from(vec!["a"])) as ArrayRef)]).unwrap();
+        let handle = Handle { written: "INSERT INTO t VALUES (?)".into(), bound: None }.encode_to_vec();
+        let command = CommandPreparedStatementQuery { prepared_statement_handle: handle.into() };
+        for others in 0..2 * MAX_MESSAGES {
+            let mut messages = batches_to_flight_data(&row.schema(), [&row, &row]).unwrap();
+            messages[0].flight_descriptor = Some(FlightDescriptor::new_cmd(crate::flight::packed(&command)));
+            messages.splice(2..2, vec![FlightData::default(); others]);
+            assert!(bind(stream::iter(messages).map(Ok), bind_here).await.is_err(), "{others}");
+        }
     }
 
     #[tokio::test]
