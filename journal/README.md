@@ -567,6 +567,18 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 275 | [The plug-in read the wrong field of an Iceberg file if the table had forgotten its history](bug-spark-forgotten-iceberg-schemas.md) |
 | 277 | [Python returned a drawn table as the result of a script whose rows were written](bug-python-script-with-an-output.md) |
 | 278 | [Python raised other exceptions than its own if the command could not be started](bug-python-errors-before-the-start.md) |
+| 440 | [A committed write could be reported as failed, and held its permit for a minute](bug-write-ticket.md) |
+| 441 | [The gateway reported a write as aborted if the cluster had forgotten its job](bug-gateway-forgotten-write.md) |
+| 442 | [Python returned an earlier statement's plan, or only a part of a plan](bug-python-plan-of-a-script.md) |
+| 443 | [Python returned no rows for `save=False`](bug-python-destination-switched-off.md) |
+| 444 | [Python misread some arguments, or raised other exceptions than its own for them](bug-python-argument-types.md) |
+| 445 | [A comment hid the SQL after a lone carriage return](bug-comment-and-carriage-return.md) |
+| 446 | [A `?` beside numbered parameters could take the wrong value](bug-mixed-placeholders.md) |
+| 447 | [A parameter of an extension type was taken for its integer](bug-extension-type-parameter.md) |
+| 448 | [The Airflow DAG rolled up the wrong day east of UTC, and skipped one each autumn](bug-dag-time-zone.md) |
+| 449 | [The Airflow DAG could run the nightly script twice at once](bug-dag-overlapping-runs.md) |
+| 450 | [Rows of parameters after the eighth message were dropped](bug-parameters-cut-short.md) |
+| 451 | [A cursor that is closed unread counts as a query for 60 s](bug-cursor-closed-unread.md), which is open |
 | 276 | [Summer time ended for good with the year 2099](bug-summer-time-after-2099.md) |
 | 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |

@@ -77,6 +77,11 @@ def test_a_script_gives_its_last_result(trips):
     assert str(plan).startswith("Input: ") and plan.to_arrow()["plan"].to_pylist() == [str(plan)]
 
 
+@pytest.mark.parametrize("options", [{"save": False}, {"output": False}, {"save": None}])
+def test_a_destination_that_is_switched_off_leaves_the_rows(options):
+    assert tw.sql("SELECT 2 AS two", **options).to_arrow().to_pydict() == {"two": [2]}
+
+
 def test_a_result_can_be_written_in_partitions(trips, tmp_path):
     result = tw.sql(FARES, trips, output=tmp_path / "out", partition_by=["city"], replace_partitions=False)
     assert (len(result), result.report["output"]["rows"]) == (0, 2)
@@ -89,6 +94,15 @@ def test_a_script_whose_result_is_written_has_no_rows(cluster, trips, tmp_path):
         assert str(connection.sql(f"SELECT 1; EXPLAIN {FARES}", trips, **options)).startswith("Input: ")
         result = connection.sql(f"SELECT 1; {FARES}", trips, **options)
         assert (len(result), result.report["output"]["rows"]) == (0, 2)
+
+
+def test_a_plan_is_that_of_the_last_result_and_is_whole(cluster, trips, tmp_path):
+    connection = tw.connect(cluster.folder)
+    for options in [{"save": "after_a_plan"}, {"output": tmp_path / "out"}]:
+        assert str(connection.sql(f"EXPLAIN {FARES}; {FARES}", trips, **options)) == "Result(rows=0, columns=[])"
+    assert str(connection.sql(f"EXPLAIN {FARES}; EXPLAIN {FARES}", trips)).count("Input: ") == 1
+    analyzed = str(connection.sql(f"EXPLAIN ANALYZE {FARES}", trips))
+    assert analyzed.startswith("Input: ") and "succeeded in" in analyzed
 
 
 def test_a_cluster_saves_a_table_once_for_each_request(cluster, trips):
@@ -155,6 +169,22 @@ def test_a_script_that_fails_after_a_write_says_so_and_is_not_retryable(cluster,
             connection.sql(f"{first}; SELECT count(*) FROM unreachable", tables)
         assert ("have changed a table" in str(raised.value)) == (first != "SELECT 1")
         assert raised.value.retryable == (first == "SELECT 1")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda: tw.sql(None),
+        lambda: tw.sql("SELECT 1", {"t": ["a.csv", "b.csv"]}),
+        lambda: tw.sql("SELECT 1", {"a=b": "t.csv"}),
+        lambda: tw.sql("SELECT 1", output=b"o"),
+        lambda: tw.connect([7440]),
+    ],
+)
+def test_an_argument_of_the_wrong_type_is_an_invalid_query(call, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(tw.InvalidQueryError):
+        call()
 
 
 def test_an_unreachable_cluster_is_retryable():

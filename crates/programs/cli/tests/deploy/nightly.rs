@@ -178,3 +178,28 @@ fn airflow_runs_the_dag_and_does_not_retry_a_wrong_query() {
     night.check_totals();
     night.check_rerun_after_a_late_file(|| drop(run_the_dag().succeeded()));
 }
+
+#[test]
+fn the_dag_takes_yesterday_in_the_zone_of_its_schedule() {
+    let night = NightlySetup::new("2027-07-01");
+    let python = in_repository("target/airflow-venv/bin/python");
+    let airflow =
+        ["AIRFLOW__CORE__DEFAULT_TIMEZONE=Europe/Oslo", python.to_str().unwrap(), "-B", "-m", "airflow"];
+    for words in [&["db", "migrate"][..], &["dags", "test", "tidewater_nightly", "2027-07-02T01:00:00+02:00"]]
+    {
+        night.start("env", &[&airflow, words].concat()).wait().succeeded();
+    }
+    night.check_totals();
+}
+
+/// `airflow dags test` applies no limits, so this checks what the scheduler is told.
+#[test]
+fn the_dag_runs_one_script_at_a_time() {
+    let night = NightlySetup::new(DAY);
+    let check = "import runpy, sys\n\
+        dag = runpy.run_path(sys.argv[1])['tidewater_nightly']()\n\
+        assert dag.get_task('rollup').max_active_tis_per_dag == 1";
+    let dag = in_repository("examples/nightly_dag.py");
+    let python = in_repository("target/airflow-venv/bin/python");
+    night.start(python, &["-B", "-c", check, dag.to_str().unwrap()]).wait().succeeded();
+}
