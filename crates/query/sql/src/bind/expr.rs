@@ -44,14 +44,16 @@ pub struct ExprBinder<'a> {
     outer: &'a [&'a Scope],
     subqueries: &'a dyn BindSubquery,
     pub aliases: &'a [Item],
-    /// After grouping, these are the keys. An alias then wins over a column that no key reads, as in
+    /// After grouping, these are the keys. An alias then wins over a column that is not grouped by, as in
     /// `sum(charge) AS charge ... HAVING charge > 0`.
     pub keys: Option<&'a [ast::Expr]>,
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
     pub has_grouping_sets: bool,
-    /// The bound constants that GROUP BY spells out as keys of grouping sets.
+    /// The bound constants that only some grouping sets have as keys.
     pub written_keys: &'a [ast::Expr],
+    /// The bound keys that are tests with IN or EXISTS. A NOT must stay outside them, or they would not be found.
+    pub test_keys: &'a [ast::Expr],
 }
 
 impl<'a> ExprBinder<'a> {
@@ -71,11 +73,50 @@ impl<'a> ExprBinder<'a> {
             prefers_outer: false,
             has_grouping_sets: false,
             written_keys: &[],
+            test_keys: &[],
         }
     }
 
     /// Binds an expression, but leaves a constant as it is, so that it can still become part of a template.
     pub fn bind(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+        let bound = self.bind_once(expr)?;
+        let Some(keys) = self.keys else { return Ok(bound) };
+        // A key such as `upper(s)` groups by `s` only for an expression that has this key in it.
+        let mut opened = bound.clone();
+        if self.has_grouping_sets {
+            super::enclosed::open_ungrouped(self, keys, &mut opened)?;
+        }
+        let contains = |whole: &ast::Expr, part: &ast::Expr| {
+            find_node(whole, |node| (node == part).then_some(())).is_some()
+        };
+        let is_needed =
+            |key: &&ast::Expr| matches!(key, ast::Expr::CompoundIdentifier(_)) || contains(&opened, key);
+        let needed = Vec::from_iter(keys.iter().filter(is_needed).cloned());
+        // Spark finds a key whatever the order of its terms, and DuckDB reads the alias then. So that stays refused.
+        let may_be_reordered_key = |node: &ast::Expr| {
+            use ast::BinaryOperator::{Multiply, Plus};
+            let ast::Expr::BinaryOp { left, op: op @ (Plus | Multiply), right } = node else { return None };
+            let mirrored = ast::Expr::BinaryOp { left: right.clone(), op: op.clone(), right: left.clone() };
+            let is_in_key = |part: &ast::Expr| {
+                self.bind_once(part).is_ok_and(|part| keys.iter().any(|key| contains(key, &part)))
+            };
+            ((self.is_alias(left) || self.is_alias(right)) && (is_in_key(node) || is_in_key(&mirrored)))
+                .then_some(())
+        };
+        if needed.len() == keys.len()
+            || find_node(expr, |node| self.is_alias(node).then_some(())).is_none()
+            || find_node(expr, may_be_reordered_key).is_some()
+        {
+            return Ok(bound);
+        }
+        ExprBinder { keys: Some(&needed), ..*self }.bind_once(expr)
+    }
+
+    fn is_alias(&self, written: &ast::Expr) -> bool {
+        matches!(super::select::without_parentheses(written), ast::Expr::Identifier(name) if self.alias(&name.value).is_some())
+    }
+
+    fn bind_once(&self, expr: &ast::Expr) -> Result<ast::Expr> {
         let mut expr = expr.clone();
         let mut visitor =
             BindingVisitor { binder: self, subquery_depth: 0, aggregate_depth: 0, alias_nodes: 0 };
@@ -224,6 +265,15 @@ pub fn is_aggregate(call: &ast::Function) -> bool {
     call.over.is_none() && is_aggregate_name(&name_of(call))
 }
 
+/// Whether a test with IN or EXISTS has a NOT of its own, if this is such a test.
+pub fn negation_of(expr: &mut ast::Expr) -> Option<&mut bool> {
+    use ast::Expr::{Exists, InList, InSubquery};
+    match expr {
+        InList { negated, .. } | InSubquery { negated, .. } | Exists { negated, .. } => Some(negated),
+        _ => None,
+    }
+}
+
 /// Finds the first node outside any subquery for which `pick` returns something.
 pub fn find_node<T>(syntax: &impl Visit, pick: impl Fn(&ast::Expr) -> Option<T>) -> Option<T> {
     struct Finder<F>(F, usize);
@@ -346,6 +396,9 @@ impl BindingVisitor<'_> {
     /// Binds a node whose children are bound.
     fn bind_node(&mut self, mut node: ast::Expr) -> Result<ast::Expr> {
         let binder = self.binder;
+        if let Some(key) = self.negated_key(&node)? {
+            return binder.defer(call_of("not", [key]));
+        }
         match node {
             ast::Expr::Identifier(name) => return self.resolve(&[name]),
             ast::Expr::CompoundIdentifier(parts) => return self.resolve(&parts),
@@ -365,6 +418,22 @@ impl BindingVisitor<'_> {
             _ => {}
         }
         Ok(node)
+    }
+
+    /// Returns the key that this node negates, if that key is a test.
+    fn negated_key(&mut self, node: &ast::Expr) -> Result<Option<ast::Expr>> {
+        if self.binder.test_keys.is_empty() {
+            return Ok(None);
+        }
+        let mut test = node.clone();
+        let test = if let ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } = test {
+            *expr
+        } else if negation_of(&mut test).is_some_and(std::mem::take) {
+            self.bind_node(test)?
+        } else {
+            return Ok(None);
+        };
+        Ok(self.binder.test_keys.contains(&test).then_some(test))
     }
 
     /// Defers the constants among the arguments of an aggregate or a window function.

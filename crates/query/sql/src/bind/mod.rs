@@ -28,6 +28,7 @@ use datafusion_sql::sqlparser::ast::{
     TableFactor,
 };
 
+use self::constant_keys::WrittenKeys;
 use self::expr::{BindSubquery, ExprBinder};
 use self::rewrite::{call_of, number};
 use self::scope::{OutputColumn, Scope, ScopeColumn, is_same_name, quoted};
@@ -39,6 +40,10 @@ use crate::parse::{control_flow, refers_to_cte, refuse, unqualified_name};
 
 /// Binds a query in place, and returns the names of its result's columns.
 pub fn bind(context: &Context, query: &mut ast::Query) -> Result<Vec<String>> {
+    let _ = ast::visit_expressions(query, |node| {
+        context.extracts_seconds.update(|found| found || rewrite::extracts_seconds(node));
+        ControlFlow::<()>::Continue(())
+    });
     let columns = Binder { context, ctes: Vec::new(), outer: Vec::new() }.query(query)?;
     name_tests(context, query)?;
     let mut names = UniqueNames::default();
@@ -210,12 +215,10 @@ impl Binder<'_> {
             let joined = self.joined_tables(from, &scope)?;
             scope.columns.extend(joined.columns);
         }
-        let subquery_in_keys = expr::find_node(&select.group_by, |node| {
-            matches!(node, ast::Expr::Subquery(_) | ast::Expr::InSubquery { .. } | ast::Expr::Exists { .. })
-                .then_some(())
-        });
+        let unshared = self.expressions(&scope);
+        let keys = WrittenKeys::of(unshared, &select.group_by, &select::written_items(unshared, select));
         let shared = SharedSubqueries { binder: self, bound: RefCell::default() };
-        let subqueries: &dyn BindSubquery = if subquery_in_keys.is_some() { &shared } else { self };
+        let subqueries: &dyn BindSubquery = if keys.have_subquery() { &shared } else { self };
         SelectBinder::bind(ExprBinder::new(self.context, &scope, &self.outer, subqueries), select, order_by)
     }
 

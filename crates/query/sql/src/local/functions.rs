@@ -15,7 +15,7 @@ use super::decimals::{self, Function};
 use super::scalar::{Operands, Value};
 use super::{exact, percentile};
 use crate::coerce;
-use crate::context::{GROUPING, PERCENTILE_CONT};
+use crate::context::{Context, GROUPING, PERCENTILE_CONT};
 use crate::pushdown::{check_interpolated, fraction_of, returns_its_argument};
 use crate::typed::TypedExpr;
 
@@ -172,23 +172,29 @@ pub fn removes_duplicates(name: &str, arguments: &[Value]) -> Result<bool> {
 }
 
 /// Types a call of a function that exists only over windows.
-pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCall> {
+pub fn window(context: &Context, function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCall> {
     if let ("lag" | "lead", [value, _, default]) = (function.name(), &mut arguments[..]) {
-        // As in Spark, the default takes the value's type. An integer keeps its own, which changes no number.
-        let (to, from) = (&value.nominal, &default.nominal);
-        if to.is_numeric() && (from.is_numeric() && !from.is_integer() || from.is_string())
-            || to.is_string() && from.is_numeric()
-            || *to == DataType::Date32 && matches!(from, DataType::Timestamp(..))
-        {
-            *default = default.map(|default| coerce::cast(default, to, coerce::OnFailure::Error))?;
+        let written = std::mem::replace(default, default_as(&value.nominal, default)?);
+        // Spark's seconds have six places, so it would keep what this cast has dropped.
+        if context.extracts_seconds.get() && has_lost_places(&written, default)? {
+            return plan_err!(
+                "the default {} of {} has more decimal places than {}, and Spark would keep them if that comes from \
+                 extracted seconds: round the default, or cast the value to DOUBLE",
+                written.name,
+                function.name(),
+                value.name
+            );
         }
         let unified = Value::map_all(&[value.clone(), default.clone()], coerce::unify)?;
         value.clone_from(&unified[0]);
         default.clone_from(&unified[1]);
+        // DataFusion takes only a literal here, and would not say why this is none.
+        default.check_constant()?;
     }
     if let Some(offset) = arguments.get_mut(usize::from(function.name() != "ntile")) {
         let is_null = offset.storage.is_null();
         *offset = offset.map(|offset: TypedExpr| offset.cast(&DataType::Int64))?;
+        offset.check_constant()?;
         // A typed NULL may stand for a subquery that has yet to be evaluated.
         let least = if matches!(function.name(), "lag" | "lead") { i64::MIN } else { 1 };
         if is_null
@@ -225,6 +231,31 @@ pub fn window(function: &WindowUDF, mut arguments: Vec<Value>) -> Result<TypedCa
             TypedCall { nominal: value.nominal.clone(), ..as_they_are(&arguments, value.storage.clone()) }
         }
     })
+}
+
+/// As in Spark, the default of `lag` or `lead` takes the type of the value, so that it never changes the other rows.
+fn default_as(value: &DataType, default: &Value) -> Result<Value> {
+    let to = match (value, &default.nominal) {
+        // A wider integer changes no number.
+        (to, from) if to.is_integer() && from.is_integer() => return Ok(default.clone()),
+        (to, from) if to.is_numeric() && (from.is_numeric() || from.is_string()) => to.clone(),
+        (to, _) if to.is_string() => to.clone(),
+        (DataType::Date32, DataType::Timestamp(..)) => DataType::Date32,
+        (DataType::Timestamp(_, None), DataType::Timestamp(unit, Some(_))) => {
+            DataType::Timestamp(*unit, None)
+        }
+        _ => return Ok(default.clone()),
+    };
+    default.map(|default| coerce::cast_exactly(default, &to, coerce::OnFailure::Error))
+}
+
+/// Whether a cast to an integer or a decimal has changed a constant number.
+fn has_lost_places(before: &Value, after: &Value) -> Result<bool> {
+    if exact_scale(&after.storage).is_none() || after.expr.as_literal().is_none() {
+        return Ok(false);
+    }
+    let double = |number: &Value| number.map(|number| number.cast(&DataType::Float64)?.comparable());
+    Ok(double(before)?.expr != double(after)?.expr)
 }
 
 fn as_they_are(arguments: &[Value], result: DataType) -> TypedCall {
