@@ -436,7 +436,9 @@ impl JobMonitor {
             self.report = JobReport { id, state: JobState::Queued, ..report };
         }
         let error = match error.considering_publication() {
-            Error::Unknown(cause) if !self.has_final_job => Error::Unknown(cause),
+            Error::Unknown(cause) if !self.has_final_job || self.report.state == JobState::Failed => {
+                Error::Unknown(cause)
+            }
             Error::Unknown(cause)
                 if self.report.state == JobState::Succeeded && self.has_unconfirmed_save =>
             {

@@ -36,19 +36,18 @@ impl OtherAttempts<'_> {
         {
             return error;
         }
-        // An unknown outcome asks for a retry, so it must not come from a failure and an output that the retry meets too.
+        // A retry would meet the same failure and the same output, so the message must not ask for one.
         if let Error::Failed(failure) = &error
             && self.monitor.was_written_before()
         {
             use FailureKind::{Data, Internal, Invalid};
-            if failure.kind == Invalid {
+            if matches!(failure.kind, Data | Internal) || self.monitor.report().state == JobState::Failed {
+                return Error::Unknown(format!(
+                    "{failure}.\nThe output was written earlier under this request id, and stays. A retry would fail \
+                     in the same way, and a new request id would write the output again"
+                ));
+            } else if failure.kind == Invalid {
                 return error;
-            } else if matches!(failure.kind, Data | Internal)
-                || self.monitor.report().state == JobState::Failed
-            {
-                let message =
-                    format!("{failure}.\nThe output was written earlier under this request id, and stays");
-                return Failure::new(failure.kind, message).into();
             }
         }
         // A bad argument and a reused request id stay refused, unless this very request has been accepted meanwhile.

@@ -209,7 +209,7 @@ fn a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_ou
     run(&second, &[]).succeeded();
 
     run(&first, &[]).ended_with(0, "has written its output before");
-    run(&first, &["--format", "csv"]).ended_with(1, "written earlier under this request id");
+    run(&first, &["--format", "csv"]).ended_with(4, "written earlier under this request id");
 }
 
 #[test]
