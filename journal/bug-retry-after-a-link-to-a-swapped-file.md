@@ -8,8 +8,8 @@ and then a backup made a hard link to a file that had been swapped in. The retry
 **Cause.** The partitions that are left must be unchanged since a swapped file was written. That moment was taken from the file's change time, which a link, `chmod` or `touch` advances.
 
 **Fix.** It is the earliest of the file's times of creation, modification and change. A copy of the file under its own name has three new times, and still hid the change.
-So the times of the pending receipt count too, which is written before the first swap. A change is now hidden only if the times of both have been renewed, as when the whole folder is copied with new times.
+So the times of the pending receipt count too, which is written before the first swap. That still left [bug 371](bug-retry-after-a-folder-was-moved-in.md), whose fix has replaced this one.
 
 **Test.** `the_retry_of_a_half_done_rewrite_keeps_what_was_added_before_a_backup` and `the_retry_of_a_half_done_rewrite_keeps_what_was_added_before_a_copy` in `tools/reproductions/output.py`.
 
-**Cost.** If that file's modification time has been set back, the retry may fail although nothing else has changed.
+**Cost.** None that remains.

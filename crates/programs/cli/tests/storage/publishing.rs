@@ -174,6 +174,9 @@ fn job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed() {
         for day in ["day=1", "day=2"] {
             fs::create_dir_all(intended.join(day).join(&names_in(whole.join(day))[0])).unwrap();
         }
+        let [staged, table] = [&whole.join("day=1"), root].map(|it| it.metadata().unwrap());
+        let checked = format!("checked/{}.{}.{}", staged.ctime(), staged.ctime_nsec(), table.ino());
+        fs::create_dir_all(intended.with_file_name(checked)).unwrap();
         fs::remove_dir_all(root.join("day=1")).unwrap();
         fs::rename(whole.join("day=1"), root.join("day=1")).unwrap();
 

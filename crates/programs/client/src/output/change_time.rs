@@ -3,7 +3,7 @@
 //! Unlike a modification time, an inode's change time cannot be set, and a rename advances it too. But it does not
 //! advance that of anything below, so the folders above a partition are compared by their inodes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -13,6 +13,8 @@ use std::time::{Duration, SystemTime};
 /// The clock of a local file system ticks every few milliseconds, and that of an old one every second.
 const MAX_POLLS: usize = 2000;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Stands for a folder that did not exist.
+const NO_INODE: u64 = 0;
 
 /// The state of a partitioned folder at some moment.
 #[derive(Clone, Debug)]
@@ -36,17 +38,25 @@ impl FolderState {
         Ok(Self { time, parents: parents.collect() })
     }
 
-    /// Counts every change since this file was written too. Its change time alone does not tell when that was, since a
-    /// new link or other rights advance it, and `touch` also advances its modification time.
-    pub fn backdate_to(&mut self, file: Metadata) {
-        let times = [file.created(), file.modified()].into_iter().flatten();
-        let times = times.filter_map(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        // Some file systems give 0 for a time that they do not keep.
-        for time in times.filter(|time| !time.is_zero()) {
-            let time = ChangeTime { seconds: time.as_secs() as i64, nanoseconds: time.subsec_nanos().into() };
-            self.time = self.time.min(time);
+    /// Describes the state of the folder that holds a partition, as `SECONDS.NANOSECONDS.INODE`.
+    pub fn describe(&self, parent: &Path) -> String {
+        let inode = self.parents.get(parent).map_or(NO_INODE, |&(_, inode)| inode);
+        format!("{}.{}.{inode}", self.time.seconds, self.time.nanoseconds)
+    }
+
+    /// Restores a state from the descriptions of folders, whose paths are relative to the table.
+    pub fn restore(table: &Path, descriptions: &BTreeMap<PathBuf, PathBuf>) -> Option<Self> {
+        // A device's number can change with a reboot, and no partition on another device than the table's can be swapped.
+        let (device, _) = inode(table)?;
+        let mut times = Vec::new();
+        let mut parents = HashMap::new();
+        for (parent, description) in descriptions {
+            let mut fields = description.to_str()?.split('.');
+            let seconds = fields.next()?.parse().ok()?;
+            times.push(ChangeTime { seconds, nanoseconds: fields.next()?.parse().ok()? });
+            parents.insert(table.join(parent), (device, fields.next()?.parse().ok()?));
         }
-        self.time = self.time.min(ChangeTime::of(file));
+        Some(Self { time: times.into_iter().min()?, parents })
     }
 
     /// Whether a partition that exists has changed since.

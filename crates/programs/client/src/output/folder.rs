@@ -92,18 +92,15 @@ impl LocalFolder {
         Ok(Self { path, owner, replaces_partitions, receipts, checked, replaces_own_input: false })
     }
 
-    /// Returns whether a client that was killed has swapped some of the owner's partitions. It found none of them changed
-    /// after it had written their files, so the rest must be unchanged since then.
+    /// Returns whether a client that was killed has swapped some of the owner's partitions. The rest must then be in the
+    /// state with which that client compared them.
     pub fn resume_swaps(&mut self) -> Result<bool> {
-        let failed = |error| Error::local(&self.path, error);
         let pending = self.receipts.pending_path(&self.owner);
-        let swapped = SwapProgress::read(&pending).map_err(failed)?.swapped_file(&self.path);
-        let Some((checked, file)) = self.checked.as_mut().zip(swapped) else { return Ok(false) };
-        checked.backdate_to(file);
-        // The file may be a later copy of itself. The receipt is gone only if another attempt has finished the swaps.
-        if let Ok(receipt) = pending.metadata() {
-            checked.backdate_to(receipt);
-        }
+        let progress = SwapProgress::read(&pending).map_err(|error| Error::local(&self.path, error))?;
+        let Some(state) = progress.checked(&self.path).filter(|_| progress.has_begun(&self.path)) else {
+            return Ok(false);
+        };
+        self.checked = Some(Box::new(state));
         Ok(true)
     }
 

@@ -170,12 +170,14 @@ impl OutputLocation {
             let inputs = provenance::inputs_in(&path, &schema);
             if !inputs.is_empty() {
                 output.expect_unchanged_partitions();
-                let has_resumed = match &mut output.storage {
-                    Storage::Files(FileOutput::Folder(folder)) => folder.resume_swaps()?,
-                    _ => false,
-                };
-                if !has_resumed {
-                    provenance::check_unchanged(&path, &inputs)?;
+                if let Err(changed) = provenance::check_unchanged(&path, &inputs) {
+                    let has_resumed = match &mut output.storage {
+                        Storage::Files(FileOutput::Folder(folder)) => folder.resume_swaps()?,
+                        _ => false,
+                    };
+                    if !has_resumed {
+                        return Err(changed.into());
+                    }
                 }
             }
             Ok(output)

@@ -222,6 +222,9 @@ pub(super) fn replace(
             return Err(super::changed_meanwhile(table).into());
         }
     }
+    if let Some(state) = unchanged_since {
+        progress.set_checked(table, state);
+    }
     late_files::record(table, staged.parent().unwrap_or(staged), &checked).map_err(failed)?;
     progress.write(&pending, staged).map_err(failed)?;
     swap_all(table, &swaps)?;

@@ -5,6 +5,7 @@
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.pending/   the job's [`SwapProgress`], until then
 //!     intended/PARTITION/FILE/
 //!     finished/PARTITION/FILE/
+//!     checked/PARENT/STATE/                                      if the query reads the folder: its [`FolderState`]
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.emptied/   the job's rows were deleted with all others
 //! .tidewater-written-by-job-ID.NUMBER.delta/                     the job has committed to a Delta table here
 //! PARTITION/.tidewater-rerun-NUMBER/                             such a job has written this partition again
@@ -33,6 +34,7 @@ use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::change_time::FolderState;
 use super::owner::{Digests, Owner, format_digests, parse_digests};
 use super::partitions::rename;
 use crate::{Error, Result};
@@ -46,6 +48,7 @@ const DELTA_SUFFIX: &str = ".delta";
 const RERUN_PREFIX: &str = ".tidewater-rerun-";
 const INTENDED: &str = "intended";
 const FINISHED: &str = "finished";
+const CHECKED: &str = "checked";
 const FIRST_NUMBER: u64 = 1;
 /// The number of a Delta commit whose receipt was added later, when other jobs may have followed it.
 const UNKNOWN_NUMBER: u64 = 0;
@@ -102,11 +105,13 @@ pub(super) struct Receipts {
     pub has_data: bool,
 }
 
-/// Each map goes from a partition's folder, relative to the table, to the name of one of the job's files in it.
+/// The first two maps go from a partition's folder, relative to the table, to the name of one of the job's files in it.
 #[derive(Default)]
 pub(super) struct SwapProgress {
     finished: BTreeMap<PathBuf, PathBuf>,
     intended: BTreeMap<PathBuf, PathBuf>,
+    /// See [`FolderState::describe`].
+    checked: BTreeMap<PathBuf, PathBuf>,
 }
 
 impl Receipt {
@@ -295,8 +300,7 @@ impl Receipts {
         self.of(owner).any(|receipt| {
             receipt.state == State::Pending
                 && owner.has_lasting_digest(receipt.digests, u64::MAX)
-                && SwapProgress::read(&self.path(receipt))
-                    .is_ok_and(|it| it.swapped_file(&self.folder).is_some())
+                && SwapProgress::read(&self.path(receipt)).is_ok_and(|it| it.has_begun(&self.folder))
         })
     }
 
@@ -393,14 +397,19 @@ impl Receipts {
 
 impl SwapProgress {
     pub fn read(path: &Path) -> io::Result<Self> {
-        Ok(Self { finished: read_swaps(&path.join(FINISHED))?, intended: read_swaps(&path.join(INTENDED))? })
+        // Swaps only ever move from the first list to the second, so a reader without the lock misses none.
+        let intended = read_swaps(&path.join(INTENDED))?;
+        let finished = read_swaps(&path.join(FINISHED))?;
+        Ok(Self { intended, finished, checked: read_swaps(&path.join(CHECKED))? })
     }
 
     /// Replaces the folder atomically and durably.
     pub fn write(&self, path: &Path, scratch: &Path) -> io::Result<()> {
         let temporary = unused_path(scratch);
         let mut folders = BTreeSet::from([temporary.clone()]);
-        for (name, swaps) in [(FINISHED, &self.finished), (INTENDED, &self.intended)] {
+        for (name, swaps) in
+            [(FINISHED, &self.finished), (INTENDED, &self.intended), (CHECKED, &self.checked)]
+        {
             for (partition, file) in swaps {
                 let swap = temporary.join(name).join(partition).join(file);
                 folders.extend(swap.ancestors().take_while(|it| *it != temporary).map(PathBuf::from));
@@ -420,10 +429,21 @@ impl SwapProgress {
         Ok(!table.join(partition).join(file).try_exists()?)
     }
 
-    /// Returns one of the job's files that is in the table.
-    pub fn swapped_file(&self, table: &Path) -> Option<fs::Metadata> {
-        let mut swaps = self.finished.iter().chain(&self.intended);
-        swaps.find_map(|(partition, file)| table.join(partition).join(file).metadata().ok())
+    /// Whether the job has made a swap.
+    pub fn has_begun(&self, table: &Path) -> bool {
+        !self.finished.is_empty()
+            || self.intended.iter().any(|(partition, file)| table.join(partition).join(file).exists())
+    }
+
+    /// Records that the intended partitions were read in this state.
+    pub fn set_checked(&mut self, table: &Path, state: &FolderState) {
+        for parent in self.intended.keys().filter_map(|partition| partition.parent()) {
+            self.checked.insert(parent.into(), state.describe(&table.join(parent)).into());
+        }
+    }
+
+    pub fn checked(&self, table: &Path) -> Option<FolderState> {
+        FolderState::restore(table, &self.checked)
     }
 
     pub fn has_published(&self, partition: &Path) -> bool {
