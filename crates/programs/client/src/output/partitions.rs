@@ -28,6 +28,7 @@ use crate::{Error, Result};
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
 /// list it as empty.
 const DELETION_DELAY: Duration = Duration::from_millis(250);
+const SWAP_MARK_PREFIX: &str = ".tidewater-swap-";
 
 pub(super) fn not_atomic(output: &dyn Display, why: &str) -> Failure {
     Failure::invalid(format!(
@@ -209,7 +210,13 @@ pub(super) fn replace(
             }
             rerun.label(&swap.from).map_err(failed)?;
         }
-        progress.intend(partition, Path::new(file.path.rsplit('/').next().unwrap_or_default()));
+        let mut name = file.path.rsplit('/').next().unwrap_or_default().to_owned();
+        // Equal results have equal file names, and a name that is there already cannot show that the swap was made.
+        if unchanged_since.is_some() && swap.to.join(&name).try_exists().map_err(failed)? {
+            name = format!("{SWAP_MARK_PREFIX}{:016x}", rand::random::<u64>());
+            fs::create_dir(swap.from.join(&name)).and_then(|()| sync_folder(&swap.from)).map_err(failed)?;
+        }
+        progress.intend(partition, Path::new(&name));
         swaps.push(swap);
     }
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
