@@ -51,7 +51,7 @@ impl StagedData {
         format!("{ATTEMPT_PREFIX}{attempt:016x}")
     }
 
-    fn checksum_name(attempt: u64, checksum: u64) -> String {
+    pub fn checksum_name(attempt: u64, checksum: u64) -> String {
         format!("{}.{checksum:016x}", Self::file_name(attempt))
     }
 

@@ -167,6 +167,21 @@ impl JobMonitor {
         self.output.as_ref().is_some_and(OutputLocation::is_half_rewritten)
     }
 
+    /// Returns whether the output was half rewritten, and has been finished from what the earlier attempt had staged.
+    pub async fn finish_rewrite(&self) -> Result<bool> {
+        let Some(output) = self.output.as_ref().filter(|it| it.is_half_rewritten()) else { return Ok(false) };
+        note("An earlier attempt has left the output half rewritten, so its staged files replace the rest.");
+        match output.finish_rewrite().await {
+            Ok(()) => Ok(true),
+            // Nothing has changed, and a cluster may still have the result.
+            Err(tidewater_client::Error::Failed(cause)) => {
+                note(format!("warning: {cause}"));
+                Ok(false)
+            }
+            Err(unknown) => Err(unknown.into()),
+        }
+    }
+
     /// If the query replaces partitions of an output that its script reads, keeps it from erasing what others write meanwhile.
     pub async fn protect_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> Result<()> {
         self.has_listed_input = true;

@@ -204,7 +204,9 @@ impl QueryRun<'_> {
             self.check_delivery(&query)?;
             interrupts.guard(self.monitor.protect_own_input(&query, &options)).await?;
             if self.name.repeatable {
-                if interrupts.guard(self.monitor.has_written_own_input(&query, &options)).await? {
+                if interrupts.guard(self.monitor.has_written_own_input(&query, &options)).await?
+                    || interrupts.guard(self.monitor.finish_rewrite()).await?
+                {
                     return self.skip_published_request();
                 }
                 self.monitor.bind_to_request(OutputRequest::Local(query.fingerprint(&options)))?;
@@ -296,10 +298,14 @@ impl QueryRun<'_> {
             if interrupts.guard(self.monitor.has_written_own_input(query, &options)).await? {
                 return self.skip_published_request();
             }
-            // The swaps have changed the input, so only the accepted job has the rows for the other partitions.
-            if self.monitor.has_half_rewritten_output()
-                && interrupts.guard(client.job_fingerprint(self.name.id)).await?.is_some()
-            {
+            // The swaps have changed the input, so only the staged files and the accepted job have the other partitions.
+            let can_follow_job = self.monitor.has_half_rewritten_output()
+                && interrupts.guard(client.job_fingerprint(self.name.id)).await?.is_some();
+            let prints_job = can_follow_job && self.monitor.format().is_some();
+            if !prints_job && interrupts.guard(self.monitor.finish_rewrite()).await? {
+                return self.skip_published_request();
+            }
+            if can_follow_job {
                 self.is_retry = true;
                 interrupts.guard(self.monitor.bind_to_accepted_job(client, None)).await?;
                 note(

@@ -19,11 +19,7 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 /// records none.
 pub(super) fn verify(staging: &Path, files: &[StagedFile]) -> Result<()> {
     let failed = |error| Error::local(staging, error);
-    let mut recorded = HashMap::new();
-    for entry in fs::read_dir(staging).map_err(failed)? {
-        let name = entry.map_err(failed)?.file_name();
-        recorded.extend(StagedData::parse_checksum_name(&name.to_string_lossy()));
-    }
+    let recorded = recorded(staging).map_err(failed)?;
     for_each_concurrently(files, |file| {
         let StagedData::File { attempt } = file.data else { return Ok(()) };
         let Some(&expected) = recorded.get(&attempt) else { return Ok(()) };
@@ -35,6 +31,15 @@ pub(super) fn verify(staging: &Path, files: &[StagedFile]) -> Result<()> {
             Err(error) => Err(failed(error)),
         }
     })
+}
+
+/// The checksum of each attempt's file.
+pub(super) fn recorded(staging: &Path) -> io::Result<HashMap<u64, u64>> {
+    let mut recorded = HashMap::new();
+    for entry in fs::read_dir(staging)? {
+        recorded.extend(StagedData::parse_checksum_name(&entry?.file_name().to_string_lossy()));
+    }
+    Ok(recorded)
 }
 
 fn checksum(path: &Path) -> io::Result<u64> {

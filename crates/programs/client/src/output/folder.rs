@@ -4,6 +4,7 @@
 //! PARENT/.tidewater-staged-XXXXXX/attempt-…   the files of all attempts, and their checksums
 //! PARENT/.tidewater-staged-XXXXXX/output/     those of the accepted attempts, moved here just before the rename
 //! PARENT/.tidewater-staged-XXXXXX/swaps-1     see [`late_files`]
+//! PARENT/.tidewater-staged-XXXXXX/result-1    see [`staged_result`]
 //! ```
 
 use std::collections::BTreeSet;
@@ -26,10 +27,11 @@ use tidewater_types::Failure;
 use super::change_time::FolderState;
 use super::owner::{OutputRequest, Owner};
 use super::receipts::{self, Receipts, SwapProgress};
-use super::{access, late_files, partitions};
-use crate::{Error, Result};
+use super::staged_result::{self, StagedResult};
+use super::{access, checksums, late_files, partitions};
+use crate::{Error, PublicationRecord, Result};
 
-const OUTPUT: &str = "output";
+pub(super) const OUTPUT: &str = "output";
 
 /// A lock on a folder may be seen only by the machine that took it, so a live client also refreshes the folder's time.
 const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
@@ -102,6 +104,36 @@ impl LocalFolder {
         };
         self.checked = Some(Box::new(state));
         Ok(true)
+    }
+
+    /// See [`super::OutputLocation::finish_rewrite`].
+    pub fn finish_rewrite(mut self, record: &PublicationRecord) -> Result<()> {
+        let table = self.path.clone();
+        let failed = |error| Error::local(&table, error);
+        // Only the lock says that the attempt has ended, and so can neither make nor undo another swap.
+        let lock = receipts::lock(&table).map_err(failed)?;
+        let receipts = Receipts::list(&table).map_err(failed)?;
+        if receipts.has_data && receipts.has_lasting_digest(&self.owner) {
+            return record.publish(|| Ok(()));
+        }
+        let progress = SwapProgress::read(&receipts.pending_path(&self.owner)).map_err(failed)?;
+        let digests = receipts.half_rewritten_with(&self.owner).filter(|_| receipts.has_data);
+        let (Some(digests), Some(state)) = (digests, progress.checked(&table)) else {
+            return Err(failed(io::Error::other("it has no rewrite that can be continued")));
+        };
+        self.owner.resume(digests);
+        let result = StagedResult::of(&table, &progress).map_err(failed)?;
+        let columns = result.columns().map_err(failed)?;
+        let mut staging = self.stage()?;
+        let is_left = |partition: &Path| !progress.has_swapped(&table, partition);
+        let files = result.copy_to(staging.path(), is_left).map_err(failed)?;
+        checksums::verify(staging.path(), &files)?;
+        let output = staging.gather(&files).map_err(failed)?;
+        let owner = &staging.target.owner;
+        let outcome = record.publish(|| {
+            partitions::replace_under(lock, &table, &output, &files, &columns, owner, Some(&state))
+        });
+        staging.keep_if_needed(outcome)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -180,11 +212,7 @@ impl StagingFolder {
                 let unchanged_since =
                     self.target.checked.as_deref().filter(|_| self.target.replaces_own_input);
                 let outcome = partitions::replace(target, &output, files, columns, owner, unchanged_since);
-                // The old partitions may still hold files of other programs.
-                if outcome.as_ref().is_err_and(|error| !matches!(error, Error::Failed(_))) {
-                    self.folder.disable_cleanup(self.folder.path().join(late_files::RECORD).exists());
-                }
-                outcome
+                self.keep_if_needed(outcome)
             }
             // A network file system can report an error for a rename that its server has made.
             Err(error) if !output.exists() => Err(Error::unknown(target, error)),
@@ -196,6 +224,16 @@ impl StagingFolder {
                 _ => Err(failed(error)),
             },
         }
+    }
+
+    /// After swaps that have failed, the folder may hold files of other programs, or partitions that the table lacks.
+    fn keep_if_needed(&mut self, outcome: Result<()>) -> Result<()> {
+        if let Err(error) = &outcome {
+            let may_have_late_files =
+                !matches!(error, Error::Failed(_)) && self.path().join(late_files::RECORD).exists();
+            self.folder.disable_cleanup(may_have_late_files || staged_result::is_needed(self.path()));
+        }
+        outcome
     }
 
     /// Puts `output` in the place of a folder that has nothing but receipts, which it takes over in the same step. The
@@ -301,6 +339,7 @@ fn remove_abandoned(parent: &Path) {
         // A user may have put other files there, or have given a folder of their own a similar name.
         let is_ours = |name: &str| match name {
             late_files::RECORD => late_files::is_spent(&path),
+            staged_result::RECORD => !staged_result::is_needed(&path),
             _ => name == OUTPUT || name.starts_with(ATTEMPT_PREFIX),
         };
         let holds_only_ours = fs::read_dir(&path)?

@@ -18,6 +18,7 @@ mod partition_key;
 mod partitions;
 mod receipts;
 mod s3;
+mod staged_result;
 mod tasks;
 
 use std::path::{Path, PathBuf};
@@ -137,6 +138,15 @@ impl OutputLocation {
     /// After [`Self::bind_to_own_reader`], returns whether an attempt at the request was interrupted during its swaps.
     pub fn is_half_rewritten(&self) -> bool {
         matches!(&self.storage, Storage::Files(FileOutput::Folder(folder)) if folder.is_half_rewritten())
+    }
+
+    /// If [`Self::is_half_rewritten`], replaces the other partitions with the files that the interrupted attempt has staged.
+    pub async fn finish_rewrite(&self) -> Result<()> {
+        let Storage::Files(FileOutput::Folder(folder)) = self.storage.clone() else {
+            return Err(Failure::internal("only a plain folder can be half rewritten").into());
+        };
+        let record = self.record.clone();
+        run_blocking(move || folder.finish_rewrite(&record)).await
     }
 
     /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. The

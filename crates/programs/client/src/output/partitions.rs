@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,6 +23,7 @@ use super::late_files::{self, CheckedSwap};
 use super::owner::Owner;
 use super::partition_key::PartitionKey;
 use super::receipts::{self, PartitionAge, Receipts, SwapProgress};
+use super::staged_result;
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
@@ -170,11 +171,23 @@ pub(super) fn replace(
     owner: &Owner,
     unchanged_since: Option<&FolderState>,
 ) -> Result<()> {
+    // Two clients must not interleave their swaps.
+    let lock = receipts::lock(table).map_err(|error| Error::local(table, error))?;
+    replace_under(lock, table, staged, files, columns, owner, unchanged_since)
+}
+
+/// Like [`replace`], for a caller that has locked the table.
+pub(super) fn replace_under(
+    lock: File,
+    table: &Path,
+    staged: &Path,
+    files: &[StagedFile],
+    columns: &[Field],
+    owner: &Owner,
+    unchanged_since: Option<&FolderState>,
+) -> Result<()> {
     let failed = |error| Error::local(table, error);
     let one_of_each: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, file)).collect();
-
-    // Two clients must not interleave their swaps.
-    let lock = receipts::lock(table).map_err(failed)?;
     late_files::recover(table).map_err(failed)?;
     let mut receipts = Receipts::list(table).map_err(failed)?;
     receipts.record_if_emptied(staged).map_err(failed)?;
@@ -187,9 +200,11 @@ pub(super) fn replace(
     let receipts = Receipts::list(table).map_err(failed)?;
     let pending = receipts.pending_path(owner);
     let mut progress = SwapProgress::read(&pending).map_err(failed)?;
+    let is_resumed = progress.has_begun(table);
     let existing = list(table, columns)?;
     let rerun = receipts.rerun(owner);
     let mut swaps = Vec::new();
+    let mut partitions = BTreeMap::new();
     for file in one_of_each.into_values() {
         let swap = Swap::plan(table, staged, file, columns, &existing)?;
         let partition = swap.to.strip_prefix(table).expect("it is in the table");
@@ -217,6 +232,7 @@ pub(super) fn replace(
             fs::create_dir(swap.from.join(&name)).and_then(|()| sync_folder(&swap.from)).map_err(failed)?;
         }
         progress.intend(partition, Path::new(&name));
+        partitions.insert(&file.partition[..], partition.to_owned());
         swaps.push(swap);
     }
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
@@ -232,9 +248,16 @@ pub(super) fn replace(
     if let Some(state) = unchanged_since {
         progress.set_checked(table, state);
     }
-    late_files::record(table, staged.parent().unwrap_or(staged), &checked).map_err(failed)?;
+    let staging = staged.parent().unwrap_or(staged);
+    let may_be_retried = unchanged_since.is_some() && owner.digests().is_some();
+    let result =
+        may_be_retried.then(|| staged_result::record(staging, &pending, files, columns, &partitions));
+    progress.set_staging(result.transpose().map_err(failed)?);
+    late_files::record(table, staging, &checked).map_err(failed)?;
     progress.write(&pending, staged).map_err(failed)?;
-    swap_all(table, &swaps)?;
+    // An undone swap would count as a change of its partition, and the rewrite could then never be finished.
+    let may_undo = unchanged_since.is_none() || !is_resumed;
+    swap_all(table, &swaps, may_undo)?;
     let keep_late_files = || late_files::keep(table, &checked).map_err(|error| Error::unknown(table, error));
     keep_late_files()?;
     receipts.finish(owner, staged).map_err(|error| Error::unknown(table, error))?;
@@ -277,7 +300,7 @@ impl Swap {
     }
 }
 
-fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {
+fn swap_all(table: &Path, swaps: &[Swap], may_undo: bool) -> Result<()> {
     let failed = |error| Error::local(table, error);
     let unknown = |error| Error::unknown(table, error);
     let ancestors =
@@ -289,6 +312,9 @@ fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {
     }
     for (done, swap) in swaps.iter().enumerate() {
         if let Err(error) = rename(&swap.from, &swap.to, swap.flags) {
+            if !may_undo && done > 0 {
+                return Err(unknown(error));
+            }
             let undo = |swap: &Swap| rename(&swap.to, &swap.from, swap.flags);
             swaps[..done].iter().rev().try_for_each(undo).map_err(unknown)?;
             // A power cut must not keep a swap and lose its reversal.
@@ -385,7 +411,7 @@ mod tests {
             swap("k=2", RenameFlags::NOREPLACE),
             swap("k=missing", RenameFlags::NOREPLACE),
         ];
-        assert!(swap_all(&path("table"), &swaps).is_err());
+        assert!(swap_all(&path("table"), &swaps, true).is_err());
         assert!(path("table/k=1/old").exists() && !path("table/k=2").exists());
     }
 }

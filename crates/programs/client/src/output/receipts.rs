@@ -6,6 +6,7 @@
 //!     intended/PARTITION/FILE/
 //!     finished/PARTITION/FILE/
 //!     checked/PARENT/STATE/                                      if the query reads the folder: its [`FolderState`]
+//!     staged/STAGING/DIGEST/                                     and if it has a request id: see [`super::staged_result`]
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.emptied/   the job's rows were deleted with all others
 //! .tidewater-written-by-job-ID.NUMBER.delta/                     the job has committed to a Delta table here
 //! PARTITION/.tidewater-rerun-NUMBER/                             such a job has written this partition again
@@ -49,6 +50,7 @@ const RERUN_PREFIX: &str = ".tidewater-rerun-";
 const INTENDED: &str = "intended";
 const FINISHED: &str = "finished";
 const CHECKED: &str = "checked";
+const STAGED: &str = "staged";
 const FIRST_NUMBER: u64 = 1;
 /// The number of a Delta commit whose receipt was added later, when other jobs may have followed it.
 const UNKNOWN_NUMBER: u64 = 0;
@@ -112,6 +114,8 @@ pub(super) struct SwapProgress {
     intended: BTreeMap<PathBuf, PathBuf>,
     /// See [`FolderState::describe`].
     checked: BTreeMap<PathBuf, PathBuf>,
+    /// The name of the staging folder that has the intended partitions, and the digest of its list of files.
+    staged: BTreeMap<PathBuf, PathBuf>,
 }
 
 impl Receipt {
@@ -297,11 +301,17 @@ impl Receipts {
 
     /// Whether the owner's request reads this folder, and an attempt at it has made a swap without finishing.
     pub fn is_half_rewritten(&self, owner: &Owner) -> bool {
-        self.of(owner).any(|receipt| {
+        self.half_rewritten_with(owner).is_some()
+    }
+
+    /// If [`Self::is_half_rewritten`], returns the digests that the attempt has recorded.
+    pub fn half_rewritten_with(&self, owner: &Owner) -> Option<Digests> {
+        let found = self.of(owner).find(|receipt| {
             receipt.state == State::Pending
                 && owner.has_lasting_digest(receipt.digests, u64::MAX)
                 && SwapProgress::read(&self.path(receipt)).is_ok_and(|it| it.has_begun(&self.folder))
-        })
+        });
+        found?.digests
     }
 
     /// See [`Owner::has_lasting_digest`].
@@ -400,16 +410,24 @@ impl SwapProgress {
         // Swaps only ever move from the first list to the second, so a reader without the lock misses none.
         let intended = read_swaps(&path.join(INTENDED))?;
         let finished = read_swaps(&path.join(FINISHED))?;
-        Ok(Self { intended, finished, checked: read_swaps(&path.join(CHECKED))? })
+        Ok(Self {
+            intended,
+            finished,
+            checked: read_swaps(&path.join(CHECKED))?,
+            staged: read_swaps(&path.join(STAGED))?,
+        })
     }
 
     /// Replaces the folder atomically and durably.
     pub fn write(&self, path: &Path, scratch: &Path) -> io::Result<()> {
         let temporary = unused_path(scratch);
         let mut folders = BTreeSet::from([temporary.clone()]);
-        for (name, swaps) in
-            [(FINISHED, &self.finished), (INTENDED, &self.intended), (CHECKED, &self.checked)]
-        {
+        for (name, swaps) in [
+            (FINISHED, &self.finished),
+            (INTENDED, &self.intended),
+            (CHECKED, &self.checked),
+            (STAGED, &self.staged),
+        ] {
             for (partition, file) in swaps {
                 let swap = temporary.join(name).join(partition).join(file);
                 folders.extend(swap.ancestors().take_while(|it| *it != temporary).map(PathBuf::from));
@@ -431,8 +449,20 @@ impl SwapProgress {
 
     /// Whether the job has made a swap.
     pub fn has_begun(&self, table: &Path) -> bool {
-        !self.finished.is_empty()
-            || self.intended.iter().any(|(partition, file)| table.join(partition).join(file).exists())
+        self.finished.keys().chain(self.intended.keys()).any(|partition| self.has_swapped(table, partition))
+    }
+
+    pub fn has_swapped(&self, table: &Path, partition: &Path) -> bool {
+        self.has_published(partition)
+            || self.intended.get(partition).is_some_and(|file| table.join(partition).join(file).exists())
+    }
+
+    pub fn staging(&self) -> Option<(&Path, &Path)> {
+        self.staged.first_key_value().map(|(name, digest)| (name.as_path(), digest.as_path()))
+    }
+
+    pub fn set_staging(&mut self, name_and_digest: Option<(PathBuf, PathBuf)>) {
+        self.staged = name_and_digest.into_iter().collect();
     }
 
     /// Records that the intended partitions were read in this state.
