@@ -17,6 +17,8 @@ If the cluster does not know the job either, the refusal says that the folder ma
 
 **What is open.** The retry fails, and the folder stays half rewritten, in these cases:
 
+- Another program has replaced the files of a swapped partition, so the retry cannot tell it from one that is left. If that goes for all of them, the staging folder has been deleted by hand,
+  and another export has come between, nothing shows that the rewrite began, and the retry runs as a new request.
 - A partition that is left has changed. A new file may hold rows that the query has read, as after a compaction, so it can be neither kept nor dropped.
   Running the query again for that partition is wrong if it moves rows between partitions or aggregates across them, since it would read its own output.
 - The client was killed while it undid its swaps after an I/O error, which counts as such a change.

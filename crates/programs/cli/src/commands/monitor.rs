@@ -167,6 +167,11 @@ impl JobMonitor {
         self.output.as_ref().is_some_and(OutputLocation::is_half_rewritten)
     }
 
+    /// See [`OutputLocation::is_partly_written`].
+    pub fn has_partly_written_output(&self) -> bool {
+        self.output.as_ref().is_some_and(OutputLocation::is_partly_written)
+    }
+
     /// Returns whether the output was half rewritten, and has been finished from what the earlier attempt had staged.
     pub async fn finish_rewrite(&self) -> Result<bool> {
         let Some(output) = self.output.as_ref().filter(|it| it.is_half_rewritten()) else { return Ok(false) };

@@ -36,6 +36,20 @@ impl OtherAttempts<'_> {
         {
             return error;
         }
+        if let Error::Failed(failure) = &error
+            && self.monitor.has_partly_written_output()
+        {
+            let message = format!(
+                "{failure}.\nAn earlier attempt with this id has replaced some partitions, so the output is half rewritten. If \
+                 its query reads them, do not use a new request id, which would apply it twice there"
+            );
+            let is_same_request =
+                self.monitor.request().is_some() || self.monitor.has_half_rewritten_output();
+            return match failure.kind {
+                FailureKind::Invalid if !is_same_request => Failure::invalid(message).into(),
+                _ => Error::Unknown(message),
+            };
+        }
         // A retry would meet the same failure and the same output, so the message must not ask for one.
         if let Error::Failed(failure) = &error
             && self.monitor.was_written_before()
@@ -71,7 +85,7 @@ impl OtherAttempts<'_> {
     async fn find(self, only: Option<RequestFingerprint>) -> Result<Option<String>> {
         let is_written = timeout(MAX_OUTPUT_CHECK_TIME, is_written(self.monitor, only)).await;
         if matches!(is_written, Ok(Ok(true))) {
-            return Ok(Some("the output has been written under this request id".into()));
+            return Ok(Some("the output has been written under this request id, wholly or in part".into()));
         }
         // The outcome of the final job is that of every attempt.
         match self.cluster.filter(|_| !self.monitor.report().state.has_ended()) {
@@ -87,7 +101,7 @@ async fn is_written(monitor: &JobMonitor, only: Option<RequestFingerprint>) -> R
     if let Some(fingerprint) = only {
         output.bind_to_request(OutputRequest::New(fingerprint))?;
     }
-    Ok(output.is_complete())
+    Ok(output.is_complete() || output.is_partly_written())
 }
 
 async fn find_job(

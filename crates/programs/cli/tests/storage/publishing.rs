@@ -184,7 +184,11 @@ fn job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed() {
         fs::rename(file, root.join(format!("day={day}/late.parquet"))).unwrap();
         let outcome = replace_days_later(&cluster, &output, id);
         assert_eq!(writer.totals(&output), totals);
-        _ = if day == 1 { outcome.succeeded() } else { outcome.ended_with(1, "another writer has changed") };
+        _ = if day == 1 {
+            outcome.succeeded()
+        } else {
+            outcome.ended_with(4, "has changed since the query read it")
+        };
     }
 }
 

@@ -9,10 +9,11 @@ use tidewater_types::ByteCount;
 use super::dispatch::ExportDispatcher;
 use super::folder::{LocalFolder, StagingFolder};
 use super::owner::Owner;
+use super::receipts::Receipts;
 use super::s3::S3Folder;
 use super::tasks::{ExportSources, OutputLayout};
 use super::{checksums, partitions};
-use crate::{PublicationRecord, Result, run_blocking};
+use crate::{Error, PublicationRecord, Result, run_blocking};
 
 #[derive(Clone)]
 pub(super) enum FileOutput {
@@ -34,7 +35,18 @@ impl FileOutput {
                 Err(partitions::not_atomic(&url, "S3 cannot rename a folder").into())
             }
             Some(url) => S3Folder::check(url, owner).map(Self::S3),
-            None => Ok(Self::Folder(LocalFolder::check(path, owner, replaced_levels)?)),
+            None => LocalFolder::check(path, owner.clone(), replaced_levels).map(Self::Folder).map_err(
+                |failure| {
+                    let has_swapped = |it: Receipts| it.is_partly_written(&owner) || it.is_complete(&owner);
+                    if replaced_levels.is_some() && Receipts::list(path).is_ok_and(has_swapped) {
+                        Error::OutputUnknown(format!(
+                            "an earlier attempt with this id has replaced partitions, and {failure}"
+                        ))
+                    } else {
+                        failure.into()
+                    }
+                },
+            ),
         }
     }
 

@@ -46,6 +46,9 @@ pub(super) struct LocalFolder {
     replaces_partitions: bool,
     /// What the folder held when it was checked.
     receipts: Receipts,
+    /// These are kept because a command asks for them after a failure, when the storage may hang.
+    is_partly_written: bool,
+    is_half_rewritten: bool,
     /// Its state when it was checked, if its partitions may be replaced.
     pub checked: Option<Box<FolderState>>,
     /// Whether the result is computed from the folder, and replaces partitions of it.
@@ -91,7 +94,17 @@ impl LocalFolder {
         }
         let checked = replaced_levels.map(|levels| FolderState::now(&path, levels, &scratch).map(Box::new));
         let checked = checked.transpose().map_err(unusable)?;
-        Ok(Self { path, owner, replaces_partitions, receipts, checked, replaces_own_input: false })
+        let is_partly_written = receipts.is_partly_written(&owner);
+        Ok(Self {
+            path,
+            owner,
+            replaces_partitions,
+            receipts,
+            is_partly_written,
+            is_half_rewritten: false,
+            checked,
+            replaces_own_input: false,
+        })
     }
 
     /// Returns whether a client that was killed has swapped some of the owner's partitions. The rest must then be in the
@@ -141,7 +154,11 @@ impl LocalFolder {
     }
 
     pub fn is_half_rewritten(&self) -> bool {
-        self.receipts.is_half_rewritten(&self.owner)
+        self.is_half_rewritten
+    }
+
+    pub fn is_partly_written(&self) -> bool {
+        self.is_partly_written
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
@@ -153,6 +170,7 @@ impl LocalFolder {
     /// See [`super::OutputLocation::bind_to_own_reader`].
     pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
         self.owner.set_lasting_digest(without_output);
+        self.is_half_rewritten = self.receipts.is_half_rewritten(&self.owner);
         self.is_complete() && self.receipts.has_lasting_digest(&self.owner)
     }
 

@@ -140,6 +140,11 @@ impl OutputLocation {
         matches!(&self.storage, Storage::Files(FileOutput::Folder(folder)) if folder.is_half_rewritten())
     }
 
+    /// Returns whether an attempt under the owner's name, for whichever request, was interrupted during its swaps.
+    pub fn is_partly_written(&self) -> bool {
+        matches!(&self.storage, Storage::Files(FileOutput::Folder(folder)) if folder.is_partly_written())
+    }
+
     /// If [`Self::is_half_rewritten`], replaces the other partitions with the files that the interrupted attempt has staged.
     pub async fn finish_rewrite(&self) -> Result<()> {
         let Storage::Files(FileOutput::Folder(folder)) = self.storage.clone() else {

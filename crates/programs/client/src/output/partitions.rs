@@ -145,6 +145,13 @@ fn may_be_newer(partition: &Path) -> Failure {
     ))
 }
 
+fn changed_since_interruption(partition: &Path) -> Failure {
+    Failure::invalid(format!(
+        "{} has changed since the query read it, so the partitions that are left were not replaced",
+        partition.display()
+    ))
+}
+
 fn unusable(path: &Path, error: &io::Error) -> Failure {
     Failure::invalid(format!("{} cannot be used: {error}", path.display()))
 }
@@ -242,7 +249,12 @@ pub(super) fn replace_under(
         let Some(state) = unchanged_since else { break };
         checked.push(CheckedSwap::list(table, &swap.from, &swap.to).map_err(failed)?);
         if state.precedes_change_of(&swap.to).map_err(failed)? {
-            return Err(super::changed_meanwhile(table).into());
+            return Err(if is_resumed {
+                changed_since_interruption(&swap.to)
+            } else {
+                super::changed_meanwhile(table)
+            }
+            .into());
         }
     }
     if let Some(state) = unchanged_since {

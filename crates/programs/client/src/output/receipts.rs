@@ -38,6 +38,7 @@ use tidewater_types::Failure;
 use super::change_time::FolderState;
 use super::owner::{Digests, Owner, format_digests, parse_digests};
 use super::partitions::rename;
+use super::staged_result::StagedResult;
 use crate::{Error, Result};
 
 pub(crate) const PREFIX: &str = ".tidewater-written-by-";
@@ -314,6 +315,13 @@ impl Receipts {
         found?.digests
     }
 
+    /// Whether an attempt under the owner's name, for whichever request, has made a swap without finishing.
+    pub fn is_partly_written(&self, owner: &Owner) -> bool {
+        !self.has_finished(owner)
+            && self.has_data
+            && SwapProgress::read(&self.pending_path(owner)).is_ok_and(|it| it.has_begun(&self.folder))
+    }
+
     /// See [`Owner::has_lasting_digest`].
     pub fn has_lasting_digest(&self, owner: &Owner) -> bool {
         self.of(owner).any(|receipt| {
@@ -381,7 +389,11 @@ impl Receipts {
                     progress.finished.insert(partition, file);
                 }
             }
-            if progress.finished.is_empty() { discard(path, scratch) } else { progress.write(path, scratch) }
+            if progress.has_begun(&self.folder) {
+                progress.write(path, scratch)
+            } else {
+                discard(path, scratch)
+            }
         };
         let pending = self.receipts.iter().filter(|receipt| receipt.state == State::Pending);
         let mut paths = pending.map(|receipt| self.path(receipt));
@@ -447,9 +459,21 @@ impl SwapProgress {
         Ok(!table.join(partition).join(file).try_exists()?)
     }
 
-    /// Whether the job has made a swap.
+    /// Whether the job has made a swap, or may have.
     pub fn has_begun(&self, table: &Path) -> bool {
-        self.finished.keys().chain(self.intended.keys()).any(|partition| self.has_swapped(table, partition))
+        if self
+            .finished
+            .keys()
+            .chain(self.intended.keys())
+            .any(|partition| self.has_swapped(table, partition))
+        {
+            return true;
+        }
+        // Another program may have replaced every partition that it swapped.
+        match StagedResult::of(table, self) {
+            Ok(result) => result.lacks_a_file(),
+            Err(error) => error.kind() == ErrorKind::PermissionDenied,
+        }
     }
 
     pub fn has_swapped(&self, table: &Path, partition: &Path) -> bool {

@@ -150,6 +150,13 @@ impl StagedResult {
         Ok(schema.fields().iter().map(|field| field.as_ref().clone()).collect())
     }
 
+    /// Whether a file has left the staged output, as it does in a swap.
+    pub fn lacks_a_file(&self) -> bool {
+        let output = self.staging.join(OUTPUT);
+        // A clean-up renames the output before it deletes anything.
+        self.files.iter().any(|file| !output.join(&file.path).exists()) && output.exists()
+    }
+
     /// Stages copies of the files whose partitions `is_left` selects, as a worker would. The caller verifies them.
     pub fn copy_to(&self, staging: &Path, is_left: impl Fn(&Path) -> bool) -> io::Result<Vec<StagedFile>> {
         if !self.is_trusted {
