@@ -75,18 +75,21 @@ impl CheckedSwap {
     /// already have those rows. `is_delayed` says that others have had the time to miss them, and to write them again.
     fn move_late_files(&self, table: &Path, is_delayed: bool) -> io::Result<()> {
         let [from, to] = [&self.staged, &self.partition].map(|path| parent_of(table).join(path));
-        let Some(old) = if_present(Listing::of(&from))?.filter(|it| it.inode == self.old.inode) else {
-            return Ok(());
+        // A copy of the folder has another inode, and may still have late files.
+        let is_old = |it: &Listing| {
+            it.inode == self.old.inode || it.inode != self.new.inode && it.names != self.new.names
         };
+        let Some(old) = if_present(Listing::of(&from))?.filter(is_old) else { return Ok(()) };
         let late = Vec::from_iter(old.names.difference(&self.old.names));
         if late.is_empty() {
             return Ok(());
         }
         // A new name may be that of a file that was renamed or compacted, whose rows the query has read.
-        let mut is_safe = self.old.data().all(|name| old.names.contains(name));
+        let mut is_safe = old.inode == self.old.inode && self.old.data().all(|name| old.names.contains(name));
         if is_delayed {
-            let Some(new) = if_present(Listing::of(&to))? else { return Ok(()) };
-            is_safe &= new.inode == self.new.inode && new.data().eq(self.new.data());
+            // A partition that is missing may only have been moved.
+            let new = if_present(Listing::of(&to))?;
+            is_safe &= new.is_some_and(|new| new.inode == self.new.inode && new.data().eq(self.new.data()));
         }
         if is_safe {
             for name in late {
