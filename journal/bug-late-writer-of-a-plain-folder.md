@@ -4,7 +4,7 @@ Bug 245, which the fix of [bug 243](bug-file-added-during-the-swaps.md) left. It
 
 **How it shows.** A query reads a plain folder and replaces its partitions. Between the last check of a partition and its swap, another program
 overwrites or deletes one of its files. The result has that file's old rows, and the exit code is 0.
-A file that is added or renamed then was [bug 341](bug-late-file-of-a-killed-rewrite.md).
+A file that is added or renamed then was [bug 341](bug-late-file-of-a-killed-rewrite.md). The [undo of a swap](bug-undone-swap-erased-a-file.md) has a gap of the same kind, if the client is killed in it.
 
 **Cause.** Other programs take no lock, and a file system cannot swap a folder on condition that it is unchanged.
 

@@ -322,17 +322,37 @@ fn swap_all(table: &Path, swaps: &[Swap], may_undo: bool) -> Result<()> {
     for swap in swaps {
         super::access::copy_rights_and_owner(&swap.to, &swap.from).map_err(failed)?;
     }
+    let names = |folder: &Path| {
+        visible_children(folder).map(|it| BTreeSet::from_iter(it.into_iter().map(|(name, _)| name)))
+    };
+    let staged =
+        swaps.iter().map(|swap| names(&swap.from)).collect::<io::Result<Vec<_>>>().map_err(failed)?;
     for (done, swap) in swaps.iter().enumerate() {
         if let Err(error) = rename(&swap.from, &swap.to, swap.flags) {
             if !may_undo && done > 0 {
                 return Err(unknown(error));
             }
-            let undo = |swap: &Swap| rename(&swap.to, &swap.from, swap.flags);
-            swaps[..done].iter().rev().try_for_each(undo).map_err(unknown)?;
+            let undo = |(swap, staged): (&Swap, &BTreeSet<String>)| {
+                let is_as_staged = |folder| names(folder).is_ok_and(|it| it == *staged);
+                // What another program has added to the new partition would be deleted with it.
+                if is_as_staged(&swap.to) {
+                    rename(&swap.to, &swap.from, swap.flags)?;
+                    if is_as_staged(&swap.from) {
+                        return Ok(());
+                    }
+                    rename(&swap.from, &swap.to, swap.flags)?;
+                }
+                Err(io::Error::other(format!(
+                    "{error}, and {} has changed since its swap",
+                    swap.to.display()
+                )))
+            };
+            let undone = swaps[..done].iter().zip(&staged).rev().try_for_each(undo);
             // A power cut must not keep a swap and lose its reversal.
             if done > 0 {
                 parents.iter().try_for_each(|parent| sync_folder(parent)).map_err(unknown)?;
             }
+            undone.map_err(unknown)?;
             return Err(failed(error));
         }
     }
