@@ -10,7 +10,7 @@ Bug 341. Its first half was part of [bug 245](bug-late-writer-of-a-plain-folder.
 **Cause.** Only the client's memory said which files it had checked, and any other name counted as new rows.
 
 **Fix.** Before its swaps the client writes the names and the folders' inodes to `swaps-1` in the staging folder. No client removes such a folder while it has other files
-than those, not even one of release 0.2.0. If it has none, any later export of the same user to that parent does. The next export that replaces partitions of that folder moves the other files back, before it lists its input and again under the lock.
+than those, not even one of release 0.2.0. If it has none, any later export to that parent does. The next export that replaces partitions of that folder moves the other files back, before it lists its input and again under the lock.
 A file is moved only if the old partition still has every file that was checked and, after a kill, the new one has exactly the files that were swapped in.
 Otherwise its rows may be there already, or may have been replaced. It is then left where it is, and exports that replace partitions fail and name it, until it has been moved or deleted.
 
@@ -19,4 +19,4 @@ Otherwise its rows may be there already, or may have been replaced. It is then l
 The clean-up has `what_a_killed_rewrite_staged_is_removed_unless_it_has_a_late_file` in `folder.rs` beside it.
 
 **Cost.** A new file in the staging folder, three syncs, and two more listings of the output's parent. A late file of a rewrite that was killed during its swaps stays in the staging folder,
-and readers miss it, until the same user next replaces partitions of that folder. The records of other users are ignored, since they could be forged.
+and readers miss it, until the same user next replaces partitions of that folder. No file is moved by the record of another user, since it could be forged.

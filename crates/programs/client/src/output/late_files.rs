@@ -17,6 +17,7 @@ use tidewater_export::STAGING_PREFIX;
 use tidewater_sys::sync_folder;
 
 use super::partitions::rename;
+use super::staged_result::read_record;
 
 /// It holds the table's name and a list of [`CheckedSwap`], in postcard. Another layout needs another name.
 pub(super) const RECORD: &str = "swaps-1";
@@ -156,7 +157,8 @@ pub(super) fn recover(table: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether the staging folder has a record whose client has ended, and certainly no late file.
+/// Whether the staging folder has a record whose client has ended, and certainly no late file. The record may be any
+/// user's: without it the folder would be removed too, so a forgery gains nothing.
 pub(super) fn is_spent(staging: &Path) -> bool {
     let has_no_late_file = |swap: &CheckedSwap| {
         let old = if_present(Listing::of(&parent_of(staging).join(&swap.staged)));
@@ -172,19 +174,19 @@ fn abandoned(table: &Path) -> impl Iterator<Item = (PathBuf, Vec<CheckedSwap>)> 
     let entries = fs::read_dir(parent_of(table)).into_iter().flatten().flatten();
     let staging = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX));
     staging.filter_map(move |entry| {
+        // Anyone who may write next to the table could forge a record, and have files moved into the table.
+        let record = entry.path().join(RECORD).symlink_metadata().ok();
+        record.filter(|it| it.uid() == rustix::process::geteuid().as_raw())?;
         let (name, swaps) = read_abandoned(&entry.path())?;
         (table.file_name() == Some(&name)).then(|| (entry.path().join(RECORD), swaps))
     })
 }
 
-/// Reads the record of a client that has ended. That of another user does not count, since anyone who may write next to
-/// the table could forge one.
+/// Reads the record of a client that has ended.
 fn read_abandoned(staging: &Path) -> Option<(OsString, Vec<CheckedSwap>)> {
-    let path = staging.join(RECORD);
-    path.symlink_metadata().ok().filter(|it| it.uid() == rustix::process::geteuid().as_raw())?;
     File::open(staging).ok()?.try_lock_shared().ok()?;
     // A client that did not finish its record has swapped nothing.
-    Some(postcard::from_bytes(&fs::read(&path).ok()?).unwrap_or_default())
+    Some(postcard::from_bytes(&read_record(&staging.join(RECORD)).ok()?.0).unwrap_or_default())
 }
 
 #[cfg(test)]
