@@ -30,4 +30,4 @@ A command without a request id cannot be told from a new one, so repeating it ap
 **Tests.** The cases of bug 342 in `tools/reproductions/output.py`, of which one is expected to fail.
 
 **Cost.** A new file in the staging folder, a new entry in the pending receipt, and three syncs. The retry makes one more call to the leader, needs room for a copy of the files
-that are left, and holds the folder's lock while it copies them. No export removes the staging folder until the rewrite has been finished, or its pending receipt deleted.
+that are left, and holds the folder's lock while it copies them. No export removes the staging folder until the rewrite has been finished, or its pending receipt deleted ([bug 377](bug-staging-folder-that-is-still-needed.md)).
