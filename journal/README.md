@@ -428,6 +428,14 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 341 | [A file that was written just before a swap was lost after a kill, or counted twice](bug-late-file-of-a-killed-rewrite.md) |
 | 342 | [The retry of a half-done rewrite was refused](bug-retry-of-a-half-done-rewrite.md), which is partly open |
 | 369 | [The rest of a half-done rewrite could erase a newer file](bug-retry-after-a-link-to-a-swapped-file.md) |
+| 370 | [A retry exited with 1 although its request had written the output](bug-exit-code-1-beside-a-written-output.md) |
+| 371 | [The rest of a half-done rewrite could erase a folder that had been moved in](bug-retry-after-a-folder-was-moved-in.md) |
+| 372 | [The retry of a rewrite skipped partitions whose files kept their names](bug-swap-of-an-equal-result.md) |
+| 373 | [A retry that could not finish a half-done rewrite invited a new request id](bug-failed-retry-of-a-half-done-rewrite.md) |
+| 374 | [The late file of a killed rewrite was deleted after a copy or a move](bug-late-file-after-a-move.md) |
+| 375 | [Undoing a swap erased a file that another program had added](bug-undone-swap-erased-a-file.md) |
+| 376 | [Only the same user removed the folder of a killed rewrite](bug-staging-folder-of-another-user.md) |
+| 377 | [A killed rewrite's folder stays while it has the only copy of some rows](bug-staging-folder-that-is-still-needed.md), which is open |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

@@ -18,6 +18,7 @@ mod partition_key;
 mod partitions;
 mod receipts;
 mod s3;
+mod staged_result;
 mod tasks;
 
 use std::path::{Path, PathBuf};
@@ -139,6 +140,20 @@ impl OutputLocation {
         matches!(&self.storage, Storage::Files(FileOutput::Folder(folder)) if folder.is_half_rewritten())
     }
 
+    /// Returns whether an attempt under the owner's name, for whichever request, was interrupted during its swaps.
+    pub fn is_partly_written(&self) -> bool {
+        matches!(&self.storage, Storage::Files(FileOutput::Folder(folder)) if folder.is_partly_written())
+    }
+
+    /// If [`Self::is_half_rewritten`], replaces the other partitions with the files that the interrupted attempt has staged.
+    pub async fn finish_rewrite(&self) -> Result<()> {
+        let Storage::Files(FileOutput::Folder(folder)) = self.storage.clone() else {
+            return Err(Failure::internal("only a plain folder can be half rewritten").into());
+        };
+        let record = self.record.clone();
+        run_blocking(move || folder.finish_rewrite(&record)).await
+    }
+
     /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. The
     /// write then fails if one of those partitions has changed, because the result may lack that change.
     pub fn expect_unchanged_partitions(&mut self) {
@@ -170,12 +185,14 @@ impl OutputLocation {
             let inputs = provenance::inputs_in(&path, &schema);
             if !inputs.is_empty() {
                 output.expect_unchanged_partitions();
-                let has_resumed = match &mut output.storage {
-                    Storage::Files(FileOutput::Folder(folder)) => folder.resume_swaps()?,
-                    _ => false,
-                };
-                if !has_resumed {
-                    provenance::check_unchanged(&path, &inputs)?;
+                if let Err(changed) = provenance::check_unchanged(&path, &inputs) {
+                    let has_resumed = match &mut output.storage {
+                        Storage::Files(FileOutput::Folder(folder)) => folder.resume_swaps()?,
+                        _ => false,
+                    };
+                    if !has_resumed {
+                        return Err(changed.into());
+                    }
                 }
             }
             Ok(output)

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,11 +23,13 @@ use super::late_files::{self, CheckedSwap};
 use super::owner::Owner;
 use super::partition_key::PartitionKey;
 use super::receipts::{self, PartitionAge, Receipts, SwapProgress};
+use super::staged_result;
 use crate::{Error, Result};
 
 /// The old files are deleted this long after the swap. A reader that had just opened an old folder would otherwise
 /// list it as empty.
 const DELETION_DELAY: Duration = Duration::from_millis(250);
+const SWAP_MARK_PREFIX: &str = ".tidewater-swap-";
 
 pub(super) fn not_atomic(output: &dyn Display, why: &str) -> Failure {
     Failure::invalid(format!(
@@ -143,6 +145,13 @@ fn may_be_newer(partition: &Path) -> Failure {
     ))
 }
 
+fn changed_since_interruption(partition: &Path) -> Failure {
+    Failure::invalid(format!(
+        "{} has changed since the query read it, so the partitions that are left were not replaced",
+        partition.display()
+    ))
+}
+
 fn unusable(path: &Path, error: &io::Error) -> Failure {
     Failure::invalid(format!("{} cannot be used: {error}", path.display()))
 }
@@ -169,11 +178,23 @@ pub(super) fn replace(
     owner: &Owner,
     unchanged_since: Option<&FolderState>,
 ) -> Result<()> {
+    // Two clients must not interleave their swaps.
+    let lock = receipts::lock(table).map_err(|error| Error::local(table, error))?;
+    replace_under(lock, table, staged, files, columns, owner, unchanged_since)
+}
+
+/// Like [`replace`], for a caller that has locked the table.
+pub(super) fn replace_under(
+    lock: File,
+    table: &Path,
+    staged: &Path,
+    files: &[StagedFile],
+    columns: &[Field],
+    owner: &Owner,
+    unchanged_since: Option<&FolderState>,
+) -> Result<()> {
     let failed = |error| Error::local(table, error);
     let one_of_each: BTreeMap<_, _> = files.iter().map(|file| (&file.partition, file)).collect();
-
-    // Two clients must not interleave their swaps.
-    let lock = receipts::lock(table).map_err(failed)?;
     late_files::recover(table).map_err(failed)?;
     let mut receipts = Receipts::list(table).map_err(failed)?;
     receipts.record_if_emptied(staged).map_err(failed)?;
@@ -186,9 +207,11 @@ pub(super) fn replace(
     let receipts = Receipts::list(table).map_err(failed)?;
     let pending = receipts.pending_path(owner);
     let mut progress = SwapProgress::read(&pending).map_err(failed)?;
+    let is_resumed = progress.has_begun(table);
     let existing = list(table, columns)?;
     let rerun = receipts.rerun(owner);
     let mut swaps = Vec::new();
+    let mut partitions = BTreeMap::new();
     for file in one_of_each.into_values() {
         let swap = Swap::plan(table, staged, file, columns, &existing)?;
         let partition = swap.to.strip_prefix(table).expect("it is in the table");
@@ -209,7 +232,14 @@ pub(super) fn replace(
             }
             rerun.label(&swap.from).map_err(failed)?;
         }
-        progress.intend(partition, Path::new(file.path.rsplit('/').next().unwrap_or_default()));
+        let mut name = file.path.rsplit('/').next().unwrap_or_default().to_owned();
+        // Equal results have equal file names, and a name that is there already cannot show that the swap was made.
+        if unchanged_since.is_some() && swap.to.join(&name).try_exists().map_err(failed)? {
+            name = format!("{SWAP_MARK_PREFIX}{:016x}", rand::random::<u64>());
+            fs::create_dir(swap.from.join(&name)).and_then(|()| sync_folder(&swap.from)).map_err(failed)?;
+        }
+        progress.intend(partition, Path::new(&name));
+        partitions.insert(&file.partition[..], partition.to_owned());
         swaps.push(swap);
     }
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
@@ -219,12 +249,27 @@ pub(super) fn replace(
         let Some(state) = unchanged_since else { break };
         checked.push(CheckedSwap::list(table, &swap.from, &swap.to).map_err(failed)?);
         if state.precedes_change_of(&swap.to).map_err(failed)? {
-            return Err(super::changed_meanwhile(table).into());
+            return Err(if is_resumed {
+                changed_since_interruption(&swap.to)
+            } else {
+                super::changed_meanwhile(table)
+            }
+            .into());
         }
     }
-    late_files::record(table, staged.parent().unwrap_or(staged), &checked).map_err(failed)?;
+    if let Some(state) = unchanged_since {
+        progress.set_checked(table, state);
+    }
+    let staging = staged.parent().unwrap_or(staged);
+    let may_be_retried = unchanged_since.is_some() && owner.digests().is_some();
+    let result =
+        may_be_retried.then(|| staged_result::record(staging, &pending, files, columns, &partitions));
+    progress.set_staging(result.transpose().map_err(failed)?);
+    late_files::record(table, staging, &checked).map_err(failed)?;
     progress.write(&pending, staged).map_err(failed)?;
-    swap_all(table, &swaps)?;
+    // An undone swap would count as a change of its partition, and the rewrite could then never be finished.
+    let may_undo = unchanged_since.is_none() || !is_resumed;
+    swap_all(table, &swaps, may_undo)?;
     let keep_late_files = || late_files::keep(table, &checked).map_err(|error| Error::unknown(table, error));
     keep_late_files()?;
     receipts.finish(owner, staged).map_err(|error| Error::unknown(table, error))?;
@@ -267,7 +312,7 @@ impl Swap {
     }
 }
 
-fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {
+fn swap_all(table: &Path, swaps: &[Swap], may_undo: bool) -> Result<()> {
     let failed = |error| Error::local(table, error);
     let unknown = |error| Error::unknown(table, error);
     let ancestors =
@@ -277,14 +322,37 @@ fn swap_all(table: &Path, swaps: &[Swap]) -> Result<()> {
     for swap in swaps {
         super::access::copy_rights_and_owner(&swap.to, &swap.from).map_err(failed)?;
     }
+    let names = |folder: &Path| {
+        visible_children(folder).map(|it| BTreeSet::from_iter(it.into_iter().map(|(name, _)| name)))
+    };
+    let staged =
+        swaps.iter().map(|swap| names(&swap.from)).collect::<io::Result<Vec<_>>>().map_err(failed)?;
     for (done, swap) in swaps.iter().enumerate() {
         if let Err(error) = rename(&swap.from, &swap.to, swap.flags) {
-            let undo = |swap: &Swap| rename(&swap.to, &swap.from, swap.flags);
-            swaps[..done].iter().rev().try_for_each(undo).map_err(unknown)?;
+            if !may_undo && done > 0 {
+                return Err(unknown(error));
+            }
+            let undo = |(swap, staged): (&Swap, &BTreeSet<String>)| {
+                let is_as_staged = |folder| names(folder).is_ok_and(|it| it == *staged);
+                // What another program has added to the new partition would be deleted with it.
+                if is_as_staged(&swap.to) {
+                    rename(&swap.to, &swap.from, swap.flags)?;
+                    if is_as_staged(&swap.from) {
+                        return Ok(());
+                    }
+                    rename(&swap.from, &swap.to, swap.flags)?;
+                }
+                Err(io::Error::other(format!(
+                    "{error}, and {} has changed since its swap",
+                    swap.to.display()
+                )))
+            };
+            let undone = swaps[..done].iter().zip(&staged).rev().try_for_each(undo);
             // A power cut must not keep a swap and lose its reversal.
             if done > 0 {
                 parents.iter().try_for_each(|parent| sync_folder(parent)).map_err(unknown)?;
             }
+            undone.map_err(unknown)?;
             return Err(failed(error));
         }
     }
@@ -375,7 +443,7 @@ mod tests {
             swap("k=2", RenameFlags::NOREPLACE),
             swap("k=missing", RenameFlags::NOREPLACE),
         ];
-        assert!(swap_all(&path("table"), &swaps).is_err());
+        assert!(swap_all(&path("table"), &swaps, true).is_err());
         assert!(path("table/k=1/old").exists() && !path("table/k=2").exists());
     }
 }

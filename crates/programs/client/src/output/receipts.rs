@@ -5,6 +5,8 @@
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.pending/   the job's [`SwapProgress`], until then
 //!     intended/PARTITION/FILE/
 //!     finished/PARTITION/FILE/
+//!     checked/PARENT/STATE/                                      if the query reads the folder: its [`FolderState`]
+//!     staged/STAGING/DIGEST/                                     and if it has a request id: see [`super::staged_result`]
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.emptied/   the job's rows were deleted with all others
 //! .tidewater-written-by-job-ID.NUMBER.delta/                     the job has committed to a Delta table here
 //! PARTITION/.tidewater-rerun-NUMBER/                             such a job has written this partition again
@@ -33,8 +35,10 @@ use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
+use super::change_time::FolderState;
 use super::owner::{Digests, Owner, format_digests, parse_digests};
 use super::partitions::rename;
+use super::staged_result::StagedResult;
 use crate::{Error, Result};
 
 pub(crate) const PREFIX: &str = ".tidewater-written-by-";
@@ -46,6 +50,8 @@ const DELTA_SUFFIX: &str = ".delta";
 const RERUN_PREFIX: &str = ".tidewater-rerun-";
 const INTENDED: &str = "intended";
 const FINISHED: &str = "finished";
+const CHECKED: &str = "checked";
+const STAGED: &str = "staged";
 const FIRST_NUMBER: u64 = 1;
 /// The number of a Delta commit whose receipt was added later, when other jobs may have followed it.
 const UNKNOWN_NUMBER: u64 = 0;
@@ -102,11 +108,15 @@ pub(super) struct Receipts {
     pub has_data: bool,
 }
 
-/// Each map goes from a partition's folder, relative to the table, to the name of one of the job's files in it.
+/// The first two maps go from a partition's folder, relative to the table, to the name of one of the job's files in it.
 #[derive(Default)]
 pub(super) struct SwapProgress {
     finished: BTreeMap<PathBuf, PathBuf>,
     intended: BTreeMap<PathBuf, PathBuf>,
+    /// See [`FolderState::describe`].
+    checked: BTreeMap<PathBuf, PathBuf>,
+    /// The name of the staging folder that has the intended partitions, and the digest of its list of files.
+    staged: BTreeMap<PathBuf, PathBuf>,
 }
 
 impl Receipt {
@@ -292,12 +302,24 @@ impl Receipts {
 
     /// Whether the owner's request reads this folder, and an attempt at it has made a swap without finishing.
     pub fn is_half_rewritten(&self, owner: &Owner) -> bool {
-        self.of(owner).any(|receipt| {
+        self.half_rewritten_with(owner).is_some()
+    }
+
+    /// If [`Self::is_half_rewritten`], returns the digests that the attempt has recorded.
+    pub fn half_rewritten_with(&self, owner: &Owner) -> Option<Digests> {
+        let found = self.of(owner).find(|receipt| {
             receipt.state == State::Pending
                 && owner.has_lasting_digest(receipt.digests, u64::MAX)
-                && SwapProgress::read(&self.path(receipt))
-                    .is_ok_and(|it| it.swapped_file(&self.folder).is_some())
-        })
+                && SwapProgress::read(&self.path(receipt)).is_ok_and(|it| it.has_begun(&self.folder))
+        });
+        found?.digests
+    }
+
+    /// Whether an attempt under the owner's name, for whichever request, has made a swap without finishing.
+    pub fn is_partly_written(&self, owner: &Owner) -> bool {
+        !self.has_finished(owner)
+            && self.has_data
+            && SwapProgress::read(&self.pending_path(owner)).is_ok_and(|it| it.has_begun(&self.folder))
     }
 
     /// See [`Owner::has_lasting_digest`].
@@ -367,7 +389,11 @@ impl Receipts {
                     progress.finished.insert(partition, file);
                 }
             }
-            if progress.finished.is_empty() { discard(path, scratch) } else { progress.write(path, scratch) }
+            if progress.has_begun(&self.folder) {
+                progress.write(path, scratch)
+            } else {
+                discard(path, scratch)
+            }
         };
         let pending = self.receipts.iter().filter(|receipt| receipt.state == State::Pending);
         let mut paths = pending.map(|receipt| self.path(receipt));
@@ -393,14 +419,27 @@ impl Receipts {
 
 impl SwapProgress {
     pub fn read(path: &Path) -> io::Result<Self> {
-        Ok(Self { finished: read_swaps(&path.join(FINISHED))?, intended: read_swaps(&path.join(INTENDED))? })
+        // Swaps only ever move from the first list to the second, so a reader without the lock misses none.
+        let intended = read_swaps(&path.join(INTENDED))?;
+        let finished = read_swaps(&path.join(FINISHED))?;
+        Ok(Self {
+            intended,
+            finished,
+            checked: read_swaps(&path.join(CHECKED))?,
+            staged: read_swaps(&path.join(STAGED))?,
+        })
     }
 
     /// Replaces the folder atomically and durably.
     pub fn write(&self, path: &Path, scratch: &Path) -> io::Result<()> {
         let temporary = unused_path(scratch);
         let mut folders = BTreeSet::from([temporary.clone()]);
-        for (name, swaps) in [(FINISHED, &self.finished), (INTENDED, &self.intended)] {
+        for (name, swaps) in [
+            (FINISHED, &self.finished),
+            (INTENDED, &self.intended),
+            (CHECKED, &self.checked),
+            (STAGED, &self.staged),
+        ] {
             for (partition, file) in swaps {
                 let swap = temporary.join(name).join(partition).join(file);
                 folders.extend(swap.ancestors().take_while(|it| *it != temporary).map(PathBuf::from));
@@ -420,10 +459,45 @@ impl SwapProgress {
         Ok(!table.join(partition).join(file).try_exists()?)
     }
 
-    /// Returns one of the job's files that is in the table.
-    pub fn swapped_file(&self, table: &Path) -> Option<fs::Metadata> {
-        let mut swaps = self.finished.iter().chain(&self.intended);
-        swaps.find_map(|(partition, file)| table.join(partition).join(file).metadata().ok())
+    /// Whether the job has made a swap, or may have.
+    pub fn has_begun(&self, table: &Path) -> bool {
+        if self
+            .finished
+            .keys()
+            .chain(self.intended.keys())
+            .any(|partition| self.has_swapped(table, partition))
+        {
+            return true;
+        }
+        // Another program may have replaced every partition that it swapped.
+        match StagedResult::of(table, self) {
+            Ok(result) => result.lacks_a_file(),
+            Err(error) => error.kind() == ErrorKind::PermissionDenied,
+        }
+    }
+
+    pub fn has_swapped(&self, table: &Path, partition: &Path) -> bool {
+        self.has_published(partition)
+            || self.intended.get(partition).is_some_and(|file| table.join(partition).join(file).exists())
+    }
+
+    pub fn staging(&self) -> Option<(&Path, &Path)> {
+        self.staged.first_key_value().map(|(name, digest)| (name.as_path(), digest.as_path()))
+    }
+
+    pub fn set_staging(&mut self, name_and_digest: Option<(PathBuf, PathBuf)>) {
+        self.staged = name_and_digest.into_iter().collect();
+    }
+
+    /// Records that the intended partitions were read in this state.
+    pub fn set_checked(&mut self, table: &Path, state: &FolderState) {
+        for parent in self.intended.keys().filter_map(|partition| partition.parent()) {
+            self.checked.insert(parent.into(), state.describe(&table.join(parent)).into());
+        }
+    }
+
+    pub fn checked(&self, table: &Path) -> Option<FolderState> {
+        FolderState::restore(table, &self.checked)
     }
 
     pub fn has_published(&self, partition: &Path) -> bool {
