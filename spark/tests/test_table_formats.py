@@ -171,3 +171,11 @@ def test_a_damaged_page_header_that_spark_detects_is_not_aggregated(spark, table
     damage_page_header(Path(file.removeprefix("file:")))
     with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="ChecksumException"):
         print(spark.sql(query).collect())
+
+
+@pytest.mark.parametrize("name", ["_pos", "_spec_id"])
+def test_a_metadata_column_is_not_read_from_a_dropped_column_of_its_name(spark, name):
+    table = f"ice.dropped{name}"
+    spark.sql(f"CREATE TABLE {table} USING iceberg AS SELECT 1 AS n, 7 AS {name}")
+    spark.sql(f"ALTER TABLE {table} DROP COLUMN {name}")
+    assert spark.sql(f"SELECT sum({name}) FROM {table}").first()[0] == 0

@@ -1,12 +1,14 @@
 package tidewater.spark.scan
 
+import java.util.Locale
+
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 import org.apache.hadoop.conf.Configurable
 import org.apache.hadoop.fs.Path
-import org.apache.iceberg.{BaseTable, FileFormat, FileScanTask, ScanTaskGroup, Table, TableProperties}
+import org.apache.iceberg.{BaseTable, FileFormat, FileScanTask, MetadataColumns, ScanTaskGroup, Table, TableProperties}
 import org.apache.iceberg.types.Type.TypeID
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec
@@ -36,7 +38,10 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
     val fields = schemas.values.flatMap(_.columns.asScala)
     val ids = fields.filter(_.name.equalsIgnoreCase(name)).map(_.fieldId).toSet
     val versions = fields.filter(field => ids(field.fieldId))
-    Unsupported.when(ids.isEmpty, s"the column $name is not stored in the files")
+    // The history may have a dropped column with the name of a metadata column, such as `_pos`.
+    Unsupported.when(
+      ids.isEmpty || MetadataColumns.isMetadataColumn(name.toLowerCase(Locale.ROOT)),
+      s"the column $name is not stored in the files")
     Unsupported.when(ids.size > 1 || versions.exists(_.name != name), s"the column $name was renamed or replaced")
     // Writers store `a b` as `a_x20b` and `2nd` as `_2nd`, which may also be the name of another column.
     Unsupported.when(!IcebergScan.isPlain(name), s"the files may have the column `$name` under another name")
