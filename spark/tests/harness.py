@@ -87,6 +87,15 @@ def damage_page_header(file):
     file.write_bytes(before + bytes.fromhex("15 12 15 06 15 08") + after)
 
 
+def damage_row_counts(file):
+    """Makes the footer of a file of 50 rows claim 49, for the file, for its row group and for its one column."""
+    content = file.read_bytes()
+    start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    # In Thrift, this is a field of 64 bits with the value 50.
+    file.write_bytes(content[:start] + content[start:].replace(bytes.fromhex("16 64"), bytes.fromhex("16 62")))
+    assert pq.read_metadata(file).num_rows == 49
+
+
 def eventually(what, condition):
     deadline = time.monotonic() + HANG_TIMEOUT_S
     while not (outcome := condition()):

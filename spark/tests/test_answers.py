@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from pyspark.sql import functions
 
-from harness import check, configured, damage_page_header, plan_of, rows_of, without_plugin
+from harness import check, configured, damage_page_header, damage_row_counts, plan_of, rows_of, without_plugin
 from random_queries import TEMPLATES, Generator, write_table
 
 
@@ -248,3 +248,13 @@ def test_the_buckets_that_spark_skips_are_not_read(spark, tmp_path):
 @pytest.mark.parametrize("key", ["array(-0.0D)", "named_struct('x', array(-0.0F))"])
 def test_a_constant_key_with_a_nested_float_stays_in_spark(spark, key):
     check(spark, f"SELECT k, count(*) FROM (SELECT {key} AS k, n FROM t) GROUP BY ROLLUP(k, n)", declined="is not supported")
+
+
+def test_a_damaged_footer_that_spark_detects_is_not_counted(spark, tmp_path):
+    spark.range(0, 50, 1, 1).write.parquet(str(tmp_path), "overwrite")
+    table = spark.read.parquet(str(tmp_path))
+    check(spark, lambda: table.groupBy().count())
+    [file] = tmp_path.glob("*.parquet")
+    damage_row_counts(file)
+    with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="FAILED_READ_FILE"):
+        print(table.count())

@@ -5,7 +5,7 @@ from pathlib import Path
 import pyspark
 import pytest
 
-from harness import check, configured, damage_page_header, plan_of
+from harness import check, configured, damage_page_header, damage_row_counts, plan_of
 
 pytestmark = pytest.mark.skipif(not pyspark.__version__.startswith("4.1"), reason="needs Spark 4.1")
 
@@ -179,3 +179,14 @@ def test_a_metadata_column_is_not_read_from_a_dropped_column_of_its_name(spark, 
     spark.sql(f"CREATE TABLE {table} USING iceberg AS SELECT 1 AS n, 7 AS {name}")
     spark.sql(f"ALTER TABLE {table} DROP COLUMN {name}")
     assert spark.sql(f"SELECT sum({name}) FROM {table}").first()[0] == 0
+
+
+def test_a_damaged_iceberg_footer_that_spark_detects_is_not_counted(spark):
+    spark.sql("CREATE TABLE ice.miscounted USING iceberg AS SELECT id FROM range(0, 50, 1, 1)")
+    # Iceberg would answer count(*) from its manifests.
+    query = "SELECT sum(1) FROM ice.miscounted"
+    check(spark, query)
+    file = spark.sql("SELECT input_file_name() FROM ice.miscounted").first()[0]
+    damage_row_counts(Path(file.removeprefix("file:")))
+    with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="ChecksumException"):
+        print(spark.sql(query).collect())

@@ -82,7 +82,7 @@ private final class IcebergScan(scan: BatchScanExec) extends TableScan {
       IcebergFile(task.file.location, task.file.fileSizeInBytes, identities)
     }
     val ids = stored.map { case (column, id) => column.name -> id }.toMap
-    if (ids.isEmpty) None else FieldIds.findConflict(scan.session.sparkContext, table, files, ids)
+    FieldIds.findConflict(scan.session.sparkContext, table, files, ids)
   }
 
   private def listTasks(): Seq[FileScanTask] = {

@@ -53,7 +53,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   override def findConflict(list: FileList): Option[String] = {
     val session = relation.sparkSession
     val files = list.files.map(_.path.toUri)
-    if (stored.isEmpty) None else FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq)
+    FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq)
   }
 
   /** Spark skips the buckets that a filter rules out, even if their files have rows that pass it. */
