@@ -574,3 +574,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 334 | [The plug-in aggregated a page whose header was damaged](bug-spark-page-headers.md) |
 | 460 | [The plug-in read a dropped column in place of Iceberg's metadata column](bug-spark-dropped-metadata-name.md) |
 | 461 | [The plug-in counted the rows of a file whose footer was damaged](bug-spark-damaged-row-count.md) |
+| 462 | [The plug-in ignored `spark.sql.optimizer.metadataOnly`](bug-spark-metadata-only.md) |

@@ -258,3 +258,12 @@ def test_a_damaged_footer_that_spark_detects_is_not_counted(spark, tmp_path):
     damage_row_counts(file)
     with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="FAILED_READ_FILE"):
         print(table.count())
+
+
+def test_an_empty_partition_counts_if_spark_answers_from_the_list_of_partitions(spark):
+    spark.sql("CREATE TABLE listed USING parquet PARTITIONED BY (p) AS SELECT 1 AS n, 1 AS p")
+    spark.sql("ALTER TABLE listed ADD PARTITION (p = 9)")
+    check(spark, "SELECT max(p) FROM listed")
+    with configured(spark, {"spark.sql.optimizer.metadataOnly": "true"}):
+        assert spark.sql("SELECT max(p) FROM listed").first()[0] == 9
+        check(spark, "SELECT max(p), sum(n) FROM listed")

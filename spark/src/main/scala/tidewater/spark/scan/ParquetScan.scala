@@ -8,6 +8,7 @@ import org.apache.spark.sql.catalyst.util.ResolveDefaultColumns
 import org.apache.spark.sql.execution.FileSourceScanExec
 import org.apache.spark.sql.execution.datasources.BucketingUtils
 import org.apache.spark.sql.execution.datasources.parquet.{ParquetFileFormat, ParquetOptions}
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{DateType, Decimal, DecimalType, StructField, TimestampNTZType, TimestampType}
 
 import tidewater.spark.{SqlValues, Unsupported}
@@ -81,6 +82,10 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
       Unsupported.when(format.getClass != classOf[ParquetFileFormat], s"its files are $format, and not Parquet")
     }
     Unsupported.when(scan.conf.parquetFieldIdReadEnabled && scan.requiredSchema.exists(hasId), "it reads by field id")
+    // Spark may then answer from the list of partitions, including the empty ones.
+    Unsupported.when(
+      scan.conf.getConf(SQLConf.OPTIMIZER_METADATA_ONLY) && relation.partitionSchema.nonEmpty && scan.requiredSchema.isEmpty,
+      "it reads only partition columns, and spark.sql.optimizer.metadataOnly is on")
     Unsupported.when(scan.dataFilters.exists(_.references.exists(isMetadata)), "it filters by the files' metadata")
   }
 
