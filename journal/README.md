@@ -575,3 +575,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 460 | [The plug-in read a dropped column in place of Iceberg's metadata column](bug-spark-dropped-metadata-name.md) |
 | 461 | [The plug-in counted the rows of a file whose footer was damaged](bug-spark-damaged-row-count.md) |
 | 462 | [The plug-in ignored `spark.sql.optimizer.metadataOnly`](bug-spark-metadata-only.md) |
+| 463 | [The plug-in read files beyond a table's declared buckets](bug-spark-undeclared-buckets.md) |

@@ -267,3 +267,12 @@ def test_an_empty_partition_counts_if_spark_answers_from_the_list_of_partitions(
     with configured(spark, {"spark.sql.optimizer.metadataOnly": "true"}):
         assert spark.sql("SELECT max(p) FROM listed").first()[0] == 9
         check(spark, "SELECT max(p), sum(n) FROM listed")
+
+
+def test_files_beyond_the_declared_buckets_are_left_to_spark(spark, tmp_path):
+    spark.range(0, 100, 1, 1).write.bucketBy(4, "id").saveAsTable("in_four", path=str(tmp_path))
+    spark.sql(f"CREATE TABLE in_two (id BIGINT) USING parquet CLUSTERED BY (id) INTO 2 BUCKETS LOCATION '{tmp_path}'")
+    with configured(spark, {"spark.sql.sources.bucketing.autoBucketedScan.enabled": "false"}):
+        check(spark, "SELECT sum(id) FROM in_four")
+        assert spark.sql("SELECT sum(id) FROM in_two").first()[0] < sum(range(100))
+        check(spark, "SELECT sum(id) FROM in_two", declined="none of the table's buckets")

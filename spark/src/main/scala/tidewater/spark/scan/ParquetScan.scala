@@ -39,6 +39,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   override def listFiles(): FileList = {
     val listing = relation.location.listFiles(scan.partitionFilters, scan.dataFilters)
     Buckets.requireSameStore(listing.flatMap(_.files).map(_.getPath), relation.sparkSession.sparkContext.getConf, hadoop)
+    if (scan.bucketedScan) listing.flatMap(_.files).foreach(file => requireDeclaredBucket(file.getPath.getName))
     val files = listing.flatMap { partition =>
       val values = partitioned.keys.toSeq.map(partitionValue(partition.values, _))
       partition.files.filter(file => isInWantedBucket(file.getPath.getName)).map { file =>
@@ -56,6 +57,11 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     val files = list.files.map(_.path.toUri)
     FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq)
   }
+
+  /** Whether Spark reads such a file, skips it or fails depends on the rest of its plan. */
+  private def requireDeclaredBucket(fileName: String): Unit = Unsupported.when(
+    !BucketingUtils.getBucketId(fileName).exists(id => relation.bucketSpec.exists(id < _.numBuckets)),
+    s"the file $fileName is in none of the table's buckets")
 
   /** Spark skips the buckets that a filter rules out, even if their files have rows that pass it. */
   private def isInWantedBucket(fileName: String): Boolean =
