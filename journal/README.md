@@ -576,3 +576,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 461 | [The plug-in counted the rows of a file whose footer was damaged](bug-spark-damaged-row-count.md) |
 | 462 | [The plug-in ignored `spark.sql.optimizer.metadataOnly`](bug-spark-metadata-only.md) |
 | 463 | [The plug-in read files beyond a table's declared buckets](bug-spark-undeclared-buckets.md) |
+| 464 | [The plug-in counted distinct values across buckets, where Spark counts within each](bug-spark-distinct-by-bucket.md) |

@@ -276,3 +276,11 @@ def test_files_beyond_the_declared_buckets_are_left_to_spark(spark, tmp_path):
         check(spark, "SELECT sum(id) FROM in_four")
         assert spark.sql("SELECT sum(id) FROM in_two").first()[0] < sum(range(100))
         check(spark, "SELECT sum(id) FROM in_two", declined="none of the table's buckets")
+
+
+def test_distinct_values_that_spark_finds_by_bucket_are_left_to_spark(spark, tmp_path):
+    spark.range(0, 100, 1, 1).selectExpr("id", "id % 5 AS n").write.bucketBy(4, "id").saveAsTable("as_written", path=str(tmp_path))
+    spark.sql(f"CREATE TABLE as_declared (id BIGINT, n BIGINT) USING parquet CLUSTERED BY (n) INTO 4 BUCKETS LOCATION '{tmp_path}'")
+    check(spark, "SELECT count(DISTINCT n), sum(id) FROM as_written")
+    assert spark.sql("SELECT count(DISTINCT n) FROM as_declared").first()[0] > 5
+    check(spark, "SELECT count(DISTINCT n) FROM as_declared", declined="by bucket")

@@ -6,7 +6,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.plans.physical.ClusteredDistribution
-import org.apache.spark.sql.execution.{CoalesceExec, FilterExec, ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.{CoalesceExec, FileSourceScanExec, FilterExec, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.LogicalRelation
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
@@ -42,6 +42,12 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
     val columns = AttributeMap(plan.output.zip(physical.output))
     val physicalKeys = keys.map(_.transformUp { case column: Attribute => columns(column) })
     keys.nonEmpty && physical.outputPartitioning.satisfies(ClusteredDistribution(physicalKeys))
+  }
+
+  /** Whether Spark would trust a table's buckets to keep the rows with equal values of these together. */
+  def isBucketedBy(values: Seq[Expression]): Boolean = physical.collectLeaves().head match {
+    case files: FileSourceScanExec => files.bucketedScan && isPartitionedBy(values)
+    case _ => false
   }
 
   private def translate(node: SparkPlan): ExpressionTranslator = node match {
