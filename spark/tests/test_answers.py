@@ -284,3 +284,16 @@ def test_distinct_values_that_spark_finds_by_bucket_are_left_to_spark(spark, tmp
     check(spark, "SELECT count(DISTINCT n), sum(id) FROM as_written")
     assert spark.sql("SELECT count(DISTINCT n) FROM as_declared").first()[0] > 5
     check(spark, "SELECT count(DISTINCT n) FROM as_declared", declined="by bucket")
+
+
+@pytest.mark.parametrize("condition", ["ts < {}", "{} > ts OR ts IS NULL", "ts <> {}", "ts NOT IN ({}, TIMESTAMP'2000-01-01')"])
+def test_a_filter_that_spark_rounds_to_milliseconds_is_left_to_spark(spark, tmp_path, condition):
+    def count_in(unit, constant):
+        pq.write_table(pa.table({"ts": pa.array([1000]).cast(pa.timestamp("ms", "UTC")).cast(pa.timestamp(unit, "UTC"))}), tmp_path / unit)
+        table = spark.read.parquet(str(tmp_path / unit))
+        return lambda: table.where(condition.format(f"TIMESTAMP'1970-01-01 00:00:{constant}'")).groupBy().count()
+
+    check(spark, count_in("us", "01.0005"))
+    check(spark, count_in("ms", "01.001"))
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, count_in("ms", "01.0005"))

@@ -14,7 +14,7 @@ import org.apache.parquet.hadoop.ParquetFileReader
 import org.apache.parquet.hadoop.metadata.FileMetaData
 import org.apache.parquet.hadoop.util.HadoopInputFile
 import org.apache.parquet.schema.{MessageType, Type}
-import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation
+import org.apache.parquet.schema.LogicalTypeAnnotation.{IntLogicalTypeAnnotation, TimestampLogicalTypeAnnotation, TimeUnit}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.execution.datasources.DataSourceUtils
 import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter
@@ -34,14 +34,23 @@ private object FileTypes {
   private val IntDigits = 10
   private val LongDigits = 20
 
-  /** Reads the footers in a Spark job, and describes a file that the engines might read differently, if there is one. */
-  def findConflict(context: SparkContext, hadoop: Configuration, files: Seq[URI], columns: Seq[StructField]): Option[String] = {
+  /**
+   * Reads the footers in a Spark job, and describes a file that the engines might read differently, if there is one.
+   *
+   * @param needMicros the columns that must not be stored in milliseconds
+   */
+  def findConflict(
+      context: SparkContext,
+      hadoop: Configuration,
+      files: Seq[URI],
+      columns: Seq[StructField],
+      needMicros: Seq[String]): Option[String] = {
     val settings = new SerializableConfiguration(hadoop)
     val tasks = context.parallelize(files, files.size.min(context.defaultParallelism))
-    tasks.mapPartitions(_.flatMap(conflictIn(_, settings.value, columns)).take(1)).collect().headOption
+    tasks.mapPartitions(_.flatMap(conflictIn(_, settings.value, columns, needMicros)).take(1)).collect().headOption
   }
 
-  private def conflictIn(file: URI, hadoop: Configuration, columns: Seq[StructField]): Option[String] =
+  private def conflictIn(file: URI, hadoop: Configuration, columns: Seq[StructField], needMicros: Seq[String]): Option[String] =
     try {
       val options = HadoopReadOptions.builder(hadoop).withMetadataFilter(SKIP_ROW_GROUPS).build()
       val reader = ParquetFileReader.open(HadoopInputFile.fromPath(new Path(file), hadoop), options)
@@ -50,8 +59,12 @@ private object FileTypes {
         val fields = footer.getSchema.getFields.asScala.filter(_.getName.equalsIgnoreCase(column.name))
         fields.size > 1 || !fields.forall(isReadAlike(_, column.dataType, footer))
       }
+      val coarse = footer.getSchema.getFields.asScala.filter(isInMillis).map(_.getName).find { name =>
+        needMicros.exists(_.equalsIgnoreCase(name))
+      }
       conflict
         .map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
+        .orElse(coarse.map(name => s"in $file, the column $name is in milliseconds, to which Spark's own filter rounds"))
         .orElse(Checksums.findConflict(new Path(file), hadoop, columns.map(_.name)))
     } catch {
       // Spark's own scan decides whether to skip such a file or to fail.
@@ -78,6 +91,11 @@ private object FileTypes {
 
   private def isUnsigned(field: Type): Boolean = field.getLogicalTypeAnnotation match {
     case integer: IntLogicalTypeAnnotation => !integer.isSigned
+    case _ => false
+  }
+
+  private def isInMillis(field: Type): Boolean = field.getLogicalTypeAnnotation match {
+    case timestamp: TimestampLogicalTypeAnnotation => timestamp.getUnit == TimeUnit.MILLIS
     case _ => false
   }
 
