@@ -297,3 +297,11 @@ def test_a_filter_that_spark_rounds_to_milliseconds_is_left_to_spark(spark, tmp_
     check(spark, count_in("ms", "01.001"))
     with configured(spark, {"spark.tidewater.fallback": "true"}):
         check(spark, count_in("ms", "01.0005"))
+
+
+def test_bytes_of_a_fixed_length_are_no_string(spark, tmp_path):
+    pq.write_table(pa.table({"fixed": pa.array([b"abc"], pa.binary(3)), "varying": [b"abc"]}), tmp_path / "a.parquet")
+    table = spark.read.schema("fixed string, varying string").parquet(str(tmp_path))
+    check(spark, lambda: table.select("varying").distinct())
+    with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="DATA_TYPE_MISMATCH"):
+        print(table.select("fixed").distinct().collect())

@@ -15,6 +15,7 @@ import org.apache.parquet.hadoop.metadata.FileMetaData
 import org.apache.parquet.hadoop.util.HadoopInputFile
 import org.apache.parquet.schema.{MessageType, Type}
 import org.apache.parquet.schema.LogicalTypeAnnotation.{IntLogicalTypeAnnotation, TimestampLogicalTypeAnnotation, TimeUnit}
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.execution.datasources.DataSourceUtils
 import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter
@@ -78,7 +79,9 @@ private object FileTypes {
       // Spark refuses these, or reads a large value as a negative one.
       case (_, _: DecimalType) if isUnsigned(field) => false
       case (ByteType | ShortType | IntegerType, ByteType | ShortType | IntegerType | LongType | DoubleType) => true
-      case (FloatType, DoubleType) | (BinaryType, StringType) | (StringType, BinaryType) => true
+      case (FloatType, DoubleType) | (StringType, BinaryType) => true
+      // Spark refuses bytes of a fixed length.
+      case (BinaryType, StringType) => field.asPrimitiveType.getPrimitiveTypeName == BINARY
       case (ByteType | ShortType | IntegerType, to: DecimalType) => to.precision - to.scale >= IntDigits
       case (LongType, to: DecimalType) => to.precision - to.scale >= LongDigits
       case (from: DecimalType, to: DecimalType) => to.scale >= from.scale && to.precision - to.scale >= from.precision - from.scale
