@@ -305,3 +305,14 @@ def test_bytes_of_a_fixed_length_are_no_string(spark, tmp_path):
     check(spark, lambda: table.select("varying").distinct())
     with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="DATA_TYPE_MISMATCH"):
         print(table.select("fixed").distinct().collect())
+
+
+@pytest.mark.parametrize("condition", ["price < {}", "- {} < price", "price NOT IN ({}, 7)"])
+def test_a_filter_that_overflows_the_decimal_of_a_file_is_left_to_spark(spark, tmp_path, condition):
+    spark.sql("SELECT CAST(1.25 AS DECIMAL(5, 2)) AS price").write.parquet(str(tmp_path), "overwrite")
+    table = spark.read.schema("price decimal(20, 2)").parquet(str(tmp_path))
+    check(spark, lambda: table.where(condition.format("999.99")).groupBy().count())
+    # In 32 bits, these constants are 1.25.
+    wrapped = "42949671.71" if condition.startswith("-") else "42949674.21"
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, lambda: table.where(condition.format(wrapped)).groupBy().count())

@@ -14,7 +14,7 @@ import org.apache.parquet.hadoop.ParquetFileReader
 import org.apache.parquet.hadoop.metadata.FileMetaData
 import org.apache.parquet.hadoop.util.HadoopInputFile
 import org.apache.parquet.schema.{MessageType, Type}
-import org.apache.parquet.schema.LogicalTypeAnnotation.{IntLogicalTypeAnnotation, TimestampLogicalTypeAnnotation, TimeUnit}
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.execution.datasources.DataSourceUtils
@@ -38,20 +38,20 @@ private object FileTypes {
   /**
    * Reads the footers in a Spark job, and describes a file that the engines might read differently, if there is one.
    *
-   * @param needMicros the columns that must not be stored in milliseconds
+   * @param isMisfiltered whether Spark's own filter could lose rows of a file that has this field
    */
   def findConflict(
       context: SparkContext,
       hadoop: Configuration,
       files: Seq[URI],
       columns: Seq[StructField],
-      needMicros: Seq[String]): Option[String] = {
+      isMisfiltered: Type => Boolean): Option[String] = {
     val settings = new SerializableConfiguration(hadoop)
     val tasks = context.parallelize(files, files.size.min(context.defaultParallelism))
-    tasks.mapPartitions(_.flatMap(conflictIn(_, settings.value, columns, needMicros)).take(1)).collect().headOption
+    tasks.mapPartitions(_.flatMap(conflictIn(_, settings.value, columns, isMisfiltered)).take(1)).collect().headOption
   }
 
-  private def conflictIn(file: URI, hadoop: Configuration, columns: Seq[StructField], needMicros: Seq[String]): Option[String] =
+  private def conflictIn(file: URI, hadoop: Configuration, columns: Seq[StructField], isMisfiltered: Type => Boolean): Option[String] =
     try {
       val options = HadoopReadOptions.builder(hadoop).withMetadataFilter(SKIP_ROW_GROUPS).build()
       val reader = ParquetFileReader.open(HadoopInputFile.fromPath(new Path(file), hadoop), options)
@@ -60,12 +60,10 @@ private object FileTypes {
         val fields = footer.getSchema.getFields.asScala.filter(_.getName.equalsIgnoreCase(column.name))
         fields.size > 1 || !fields.forall(isReadAlike(_, column.dataType, footer))
       }
-      val coarse = footer.getSchema.getFields.asScala.filter(isInMillis).map(_.getName).find { name =>
-        needMicros.exists(_.equalsIgnoreCase(name))
-      }
+      val misfiltered = footer.getSchema.getFields.asScala.find(isMisfiltered)
       conflict
         .map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
-        .orElse(coarse.map(name => s"in $file, the column $name is in milliseconds, to which Spark's own filter rounds"))
+        .orElse(misfiltered.map(field => s"in $file, the type of ${field.getName} cannot hold a constant of Spark's own filter"))
         .orElse(Checksums.findConflict(new Path(file), hadoop, columns.map(_.name)))
     } catch {
       // Spark's own scan decides whether to skip such a file or to fail.
@@ -94,11 +92,6 @@ private object FileTypes {
 
   private def isUnsigned(field: Type): Boolean = field.getLogicalTypeAnnotation match {
     case integer: IntLogicalTypeAnnotation => !integer.isSigned
-    case _ => false
-  }
-
-  private def isInMillis(field: Type): Boolean = field.getLogicalTypeAnnotation match {
-    case timestamp: TimestampLogicalTypeAnnotation => timestamp.getUnit == TimeUnit.MILLIS
     case _ => false
   }
 

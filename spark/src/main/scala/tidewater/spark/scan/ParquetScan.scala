@@ -3,7 +3,7 @@ package tidewater.spark.scan
 import scala.collection.mutable
 
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.{Attribute, FileSourceMetadataAttribute}
 import org.apache.spark.sql.catalyst.util.ResolveDefaultColumns
 import org.apache.spark.sql.execution.FileSourceScanExec
 import org.apache.spark.sql.execution.datasources.BucketingUtils
@@ -55,8 +55,8 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   override def findConflict(list: FileList): Option[String] = {
     val session = relation.sparkSession
     val files = list.files.map(_.path.toUri)
-    val needMicros = if (scan.conf.parquetFilterPushDown) scan.dataFilters.flatMap(ParquetScan.needMicros) else Nil
-    FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq, needMicros)
+    val isMisfiltered = FilterConstants.misfit(if (scan.conf.parquetFilterPushDown) scan.dataFilters else Nil)
+    FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq, isMisfiltered)
   }
 
   /** Whether Spark reads such a file, skips it or fails depends on the rest of its plan. */
@@ -118,24 +118,4 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
 
 private object ParquetScan {
   val HasDeletions = "the Delta table has deletion vectors"
-
-  /**
-   * The columns for which a filter must not be rounded down to milliseconds. Spark does so to skip parts of a file that
-   * has that unit, which loses rows under `<` and `<>`.
-   */
-  def needMicros(filter: Expression): Seq[String] = {
-    def names(column: Attribute, values: Iterable[Any]) = {
-      val isTimestamp = column.dataType == TimestampType || column.dataType == TimestampNTZType
-      Option.when(isTimestamp && values.exists { case micros: Long => micros % 1000 != 0; case _ => false })(column.name).toSeq
-    }
-    def constants(values: Seq[Expression]) = values.collect { case Literal(value, _) => value }
-    filter match {
-      case LessThan(column: Attribute, Literal(value, _)) => names(column, Seq(value))
-      case GreaterThan(Literal(value, _), column: Attribute) => names(column, Seq(value))
-      case Not(InSet(column: Attribute, values)) => names(column, values)
-      case Not(test) => test.children.collect { case column: Attribute => names(column, constants(test.children)) }.flatten
-      case _: And | _: Or => filter.children.flatMap(needMicros)
-      case _ => Nil
-    }
-  }
 }

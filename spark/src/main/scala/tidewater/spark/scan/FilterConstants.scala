@@ -1,0 +1,47 @@
+package tidewater.spark.scan
+
+import org.apache.parquet.schema.LogicalTypeAnnotation.{DecimalLogicalTypeAnnotation, TimestampLogicalTypeAnnotation, TimeUnit}
+import org.apache.parquet.schema.Type
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.types.Decimal
+
+/**
+ * To skip parts of a Parquet file, Spark converts a filter's constants to the file's types.
+ *
+ * It rounds a timestamp down to milliseconds, which loses rows under `<` and `<>`. It wraps a decimal that has too many
+ * digits, which loses rows under any comparison, or it fails.
+ */
+private object FilterConstants {
+
+  /** @param mayRoundDown whether the comparison keeps all of its rows if the value is rounded down */
+  private final case class Constant(column: String, value: Any, mayRoundDown: Boolean)
+
+  /** Returns a test, which tasks can run, of whether a file's field cannot hold a constant that it is compared with. */
+  def misfit(filters: Seq[Expression]): Type => Boolean = {
+    val constants = filters.flatMap(constantsIn(_, isNegated = false)).toList
+    field => constants.exists(constant => constant.column.equalsIgnoreCase(field.getName) && !fits(constant, field))
+  }
+
+  private def constantsIn(filter: Expression, isNegated: Boolean): Seq[Constant] = {
+    def of(column: Attribute, values: Iterable[Any], isLess: Boolean = false) =
+      values.map(Constant(column.name, _, mayRoundDown = !isNegated && !isLess)).toSeq
+    filter match {
+      case Not(child) => constantsIn(child, isNegated = true)
+      case _: And | _: Or => filter.children.flatMap(constantsIn(_, isNegated))
+      case BinaryComparison(column: Attribute, Literal(value, _)) => of(column, Seq(value), filter.isInstanceOf[LessThan])
+      case BinaryComparison(Literal(value, _), column: Attribute) => of(column, Seq(value), filter.isInstanceOf[GreaterThan])
+      case In(column: Attribute, list) => of(column, list.collect { case Literal(value, _) => value })
+      case InSet(column: Attribute, values) => of(column, values)
+      case _ => Nil
+    }
+  }
+
+  private def fits(constant: Constant, field: Type): Boolean = (field.getLogicalTypeAnnotation, constant.value) match {
+    case (stored: TimestampLogicalTypeAnnotation, micros: Long) =>
+      stored.getUnit != TimeUnit.MILLIS || micros % 1000 == 0 || constant.mayRoundDown
+    // Spark does not use a constant of another scale.
+    case (stored: DecimalLogicalTypeAnnotation, value: Decimal) =>
+      value.scale != stored.getScale || value.toJavaBigDecimal.precision <= stored.getPrecision
+    case _ => true
+  }
+}
