@@ -316,3 +316,16 @@ def test_a_filter_that_overflows_the_decimal_of_a_file_is_left_to_spark(spark, t
     wrapped = "42949671.71" if condition.startswith("-") else "42949674.21"
     with configured(spark, {"spark.tidewater.fallback": "true"}):
         check(spark, lambda: table.where(condition.format(wrapped)).groupBy().count())
+
+
+@pytest.mark.parametrize("setting, value", [("caseSensitive", "true"), ("parquet.datetimeRebaseModeInRead", "LEGACY")])
+def test_a_setting_that_changes_between_planning_and_running_applies_as_in_spark(spark, tmp_path, setting, value):
+    pq.write_table(pa.table({"N": [1], "day": pa.array([-200_000], pa.date32())}), tmp_path / "a.parquet")
+
+    def run():
+        frame = spark.read.schema("n long, day date").parquet(str(tmp_path)).selectExpr("max(n)", "unix_date(max(day))")
+        assert ("TidewaterAggregate" in plan_of(frame)) == (spark.conf.get("spark.tidewater.enabled", "true") == "true")
+        with configured(spark, {f"spark.sql.{setting}": value, "spark.tidewater.fallback": "true"}):
+            return tuple(frame.collect()[0])
+
+    assert run() == without_plugin(spark, run) != (1, -200_000)

@@ -37,6 +37,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   }
 
   override def listFiles(): FileList = {
+    checkSettings()
     val listing = relation.location.listFiles(scan.partitionFilters, scan.dataFilters)
     Buckets.requireSameStore(listing.flatMap(_.files).map(_.getPath), relation.sparkSession.sparkContext.getConf, hadoop)
     if (scan.bucketedScan) listing.flatMap(_.files).foreach(file => requireDeclaredBucket(file.getPath.getName))
@@ -88,7 +89,6 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     } else {
       Unsupported.when(format.getClass != classOf[ParquetFileFormat], s"its files are $format, and not Parquet")
     }
-    Unsupported.when(scan.conf.parquetFieldIdReadEnabled && scan.requiredSchema.exists(hasId), "it reads by field id")
     // Spark may then answer from the list of partitions, including the empty ones.
     Unsupported.when(
       scan.conf.getConf(SQLConf.OPTIMIZER_METADATA_ONLY) && relation.partitionSchema.nonEmpty && scan.requiredSchema.isEmpty,
@@ -102,8 +102,14 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     Unsupported.when(
       field.exists(_.metadata.contains(ResolveDefaultColumns.EXISTS_DEFAULT_COLUMN_METADATA_KEY)),
       s"the column ${attribute.name} has a default value")
+  }
+
+  /** Spark's scan reads these settings when it lists its files, and they may have changed since the query was planned. */
+  private def checkSettings(): Unit = {
+    TableScan.requireCaseInsensitive(scan)
+    Unsupported.when(scan.conf.parquetFieldIdReadEnabled && scan.requiredSchema.exists(hasId), "it reads by field id")
     // A TIMESTAMP_NTZ may be a DATE in the files, which Spark rebases.
-    if (Seq(DateType, TimestampType, TimestampNTZType).contains(attribute.dataType)) {
+    if (stored.values.exists(field => Seq(DateType, TimestampType, TimestampNTZType).contains(field.dataType))) {
       val options = new ParquetOptions(relation.options, scan.conf)
       val modes = Seq(options.datetimeRebaseModeInRead, options.int96RebaseModeInRead)
       Unsupported.when(modes.exists(_.toString != "CORRECTED"), "a rebase mode for reading is not CORRECTED")

@@ -26,7 +26,7 @@ trait TableScan {
 
 object TableScan {
   def apply(scan: SparkPlan): TableScan = {
-    Unsupported.when(scan.conf.caseSensitiveAnalysis, "spark.sql.caseSensitive is on")
+    requireCaseInsensitive(scan)
     scan match {
       case files: FileSourceScanExec => new ParquetScan(files)
       case batch: BatchScanExec if batch.scan.getClass.getName.startsWith("org.apache.iceberg.") =>
@@ -34,6 +34,9 @@ object TableScan {
       case _ => throw Unsupported(s"its input, ${scan.nodeName}, is not a Parquet, Delta or Iceberg table")
     }
   }
+
+  private[scan] def requireCaseInsensitive(scan: SparkPlan): Unit =
+    Unsupported.when(scan.conf.caseSensitiveAnalysis, "spark.sql.caseSensitive is on")
 
   /** Delta's classes are known only by name, since they need not be on the class path. */
   def isDelta(relation: BaseRelation): Boolean = relation match {
