@@ -610,3 +610,12 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |
 | 333 | [The plug-in kept -0 in a constant key that was an array](bug-spark-nested-constant-keys.md) |
 | 334 | [The plug-in aggregated a page whose header was damaged](bug-spark-page-headers.md) |
+| 460 | [The plug-in read a dropped column in place of Iceberg's metadata column](bug-spark-dropped-metadata-name.md) |
+| 461 | [The plug-in counted the rows of a file whose footer was damaged](bug-spark-damaged-row-count.md) |
+| 462 | [The plug-in ignored `spark.sql.optimizer.metadataOnly`](bug-spark-metadata-only.md) |
+| 463 | [The plug-in read files beyond a table's declared buckets](bug-spark-undeclared-buckets.md) |
+| 464 | [The plug-in counted distinct values across buckets, where Spark counts within each](bug-spark-distinct-by-bucket.md) |
+| 465 | [The plug-in kept rows that Spark skips in a file of milliseconds](bug-spark-filter-in-milliseconds.md) |
+| 466 | [The plug-in read bytes of a fixed length as a string, which Spark refuses](bug-spark-fixed-bytes-as-string.md) |
+| 467 | [The plug-in kept rows that Spark skips in a file with a narrower decimal](bug-spark-filter-on-a-narrow-decimal.md) |
+| 468 | [The plug-in missed a setting that changed between planning and running](bug-spark-settings-after-planning.md) |

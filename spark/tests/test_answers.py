@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from pyspark.sql import functions
 
-from harness import check, configured, damage_page_header, plan_of, rows_of, without_plugin
+from harness import check, configured, damage_page_header, damage_row_counts, plan_of, rows_of, without_plugin
 from random_queries import TEMPLATES, Generator, write_table
 
 
@@ -248,3 +248,84 @@ def test_the_buckets_that_spark_skips_are_not_read(spark, tmp_path):
 @pytest.mark.parametrize("key", ["array(-0.0D)", "named_struct('x', array(-0.0F))"])
 def test_a_constant_key_with_a_nested_float_stays_in_spark(spark, key):
     check(spark, f"SELECT k, count(*) FROM (SELECT {key} AS k, n FROM t) GROUP BY ROLLUP(k, n)", declined="is not supported")
+
+
+def test_a_damaged_footer_that_spark_detects_is_not_counted(spark, tmp_path):
+    spark.range(0, 50, 1, 1).write.parquet(str(tmp_path), "overwrite")
+    table = spark.read.parquet(str(tmp_path))
+    check(spark, lambda: table.groupBy().count())
+    [file] = tmp_path.glob("*.parquet")
+    damage_row_counts(file)
+    with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="FAILED_READ_FILE"):
+        print(table.count())
+
+
+def test_an_empty_partition_counts_if_spark_answers_from_the_list_of_partitions(spark):
+    spark.sql("CREATE TABLE listed USING parquet PARTITIONED BY (p) AS SELECT 1 AS n, 1 AS p")
+    spark.sql("ALTER TABLE listed ADD PARTITION (p = 9)")
+    check(spark, "SELECT max(p) FROM listed")
+    with configured(spark, {"spark.sql.optimizer.metadataOnly": "true"}):
+        assert spark.sql("SELECT max(p) FROM listed").first()[0] == 9
+        check(spark, "SELECT max(p), sum(n) FROM listed")
+
+
+def test_files_beyond_the_declared_buckets_are_left_to_spark(spark, tmp_path):
+    spark.range(0, 100, 1, 1).write.bucketBy(4, "id").saveAsTable("in_four", path=str(tmp_path))
+    spark.sql(f"CREATE TABLE in_two (id BIGINT) USING parquet CLUSTERED BY (id) INTO 2 BUCKETS LOCATION '{tmp_path}'")
+    with configured(spark, {"spark.sql.sources.bucketing.autoBucketedScan.enabled": "false"}):
+        check(spark, "SELECT sum(id) FROM in_four")
+        assert spark.sql("SELECT sum(id) FROM in_two").first()[0] < sum(range(100))
+        check(spark, "SELECT sum(id) FROM in_two", declined="none of the table's buckets")
+
+
+def test_distinct_values_that_spark_finds_by_bucket_are_left_to_spark(spark, tmp_path):
+    spark.range(0, 100, 1, 1).selectExpr("id", "id % 5 AS n").write.bucketBy(4, "id").saveAsTable("as_written", path=str(tmp_path))
+    spark.sql(f"CREATE TABLE as_declared (id BIGINT, n BIGINT) USING parquet CLUSTERED BY (n) INTO 4 BUCKETS LOCATION '{tmp_path}'")
+    check(spark, "SELECT count(DISTINCT n), sum(id) FROM as_written")
+    assert spark.sql("SELECT count(DISTINCT n) FROM as_declared").first()[0] > 5
+    check(spark, "SELECT count(DISTINCT n) FROM as_declared", declined="by bucket")
+
+
+@pytest.mark.parametrize("condition", ["ts < {}", "{} > ts OR ts IS NULL", "ts <> {}", "ts NOT IN ({}, TIMESTAMP'2000-01-01')"])
+def test_a_filter_that_spark_rounds_to_milliseconds_is_left_to_spark(spark, tmp_path, condition):
+    def count_in(unit, constant):
+        pq.write_table(pa.table({"ts": pa.array([1000]).cast(pa.timestamp("ms", "UTC")).cast(pa.timestamp(unit, "UTC"))}), tmp_path / unit)
+        table = spark.read.parquet(str(tmp_path / unit))
+        return lambda: table.where(condition.format(f"TIMESTAMP'1970-01-01 00:00:{constant}'")).groupBy().count()
+
+    check(spark, count_in("us", "01.0005"))
+    check(spark, count_in("ms", "01.001"))
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, count_in("ms", "01.0005"))
+
+
+def test_bytes_of_a_fixed_length_are_no_string(spark, tmp_path):
+    pq.write_table(pa.table({"fixed": pa.array([b"abc"], pa.binary(3)), "varying": [b"abc"]}), tmp_path / "a.parquet")
+    table = spark.read.schema("fixed string, varying string").parquet(str(tmp_path))
+    check(spark, lambda: table.select("varying").distinct())
+    with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="DATA_TYPE_MISMATCH"):
+        print(table.select("fixed").distinct().collect())
+
+
+@pytest.mark.parametrize("condition", ["price < {}", "- {} < price", "price NOT IN ({}, 7)"])
+def test_a_filter_that_overflows_the_decimal_of_a_file_is_left_to_spark(spark, tmp_path, condition):
+    spark.sql("SELECT CAST(1.25 AS DECIMAL(5, 2)) AS price").write.parquet(str(tmp_path), "overwrite")
+    table = spark.read.schema("price decimal(20, 2)").parquet(str(tmp_path))
+    check(spark, lambda: table.where(condition.format("999.99")).groupBy().count())
+    # In 32 bits, these constants are 1.25.
+    wrapped = "42949671.71" if condition.startswith("-") else "42949674.21"
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, lambda: table.where(condition.format(wrapped)).groupBy().count())
+
+
+@pytest.mark.parametrize("setting, value", [("caseSensitive", "true"), ("parquet.datetimeRebaseModeInRead", "LEGACY")])
+def test_a_setting_that_changes_between_planning_and_running_applies_as_in_spark(spark, tmp_path, setting, value):
+    pq.write_table(pa.table({"N": [1], "day": pa.array([-200_000], pa.date32())}), tmp_path / "a.parquet")
+
+    def run():
+        frame = spark.read.schema("n long, day date").parquet(str(tmp_path)).selectExpr("max(n)", "unix_date(max(day))")
+        assert ("TidewaterAggregate" in plan_of(frame)) == (spark.conf.get("spark.tidewater.enabled", "true") == "true")
+        with configured(spark, {f"spark.sql.{setting}": value, "spark.tidewater.fallback": "true"}):
+            return tuple(frame.collect()[0])
+
+    assert run() == without_plugin(spark, run) != (1, -200_000)

@@ -15,6 +15,7 @@ import org.apache.parquet.hadoop.metadata.FileMetaData
 import org.apache.parquet.hadoop.util.HadoopInputFile
 import org.apache.parquet.schema.{MessageType, Type}
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.execution.datasources.DataSourceUtils
 import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter
@@ -34,14 +35,23 @@ private object FileTypes {
   private val IntDigits = 10
   private val LongDigits = 20
 
-  /** Reads the footers in a Spark job, and describes a file that the engines might read differently, if there is one. */
-  def findConflict(context: SparkContext, hadoop: Configuration, files: Seq[URI], columns: Seq[StructField]): Option[String] = {
+  /**
+   * Reads the footers in a Spark job, and describes a file that the engines might read differently, if there is one.
+   *
+   * @param isMisfiltered whether Spark's own filter could lose rows of a file that has this field
+   */
+  def findConflict(
+      context: SparkContext,
+      hadoop: Configuration,
+      files: Seq[URI],
+      columns: Seq[StructField],
+      isMisfiltered: Type => Boolean): Option[String] = {
     val settings = new SerializableConfiguration(hadoop)
     val tasks = context.parallelize(files, files.size.min(context.defaultParallelism))
-    tasks.mapPartitions(_.flatMap(conflictIn(_, settings.value, columns)).take(1)).collect().headOption
+    tasks.mapPartitions(_.flatMap(conflictIn(_, settings.value, columns, isMisfiltered)).take(1)).collect().headOption
   }
 
-  private def conflictIn(file: URI, hadoop: Configuration, columns: Seq[StructField]): Option[String] =
+  private def conflictIn(file: URI, hadoop: Configuration, columns: Seq[StructField], isMisfiltered: Type => Boolean): Option[String] =
     try {
       val options = HadoopReadOptions.builder(hadoop).withMetadataFilter(SKIP_ROW_GROUPS).build()
       val reader = ParquetFileReader.open(HadoopInputFile.fromPath(new Path(file), hadoop), options)
@@ -50,8 +60,10 @@ private object FileTypes {
         val fields = footer.getSchema.getFields.asScala.filter(_.getName.equalsIgnoreCase(column.name))
         fields.size > 1 || !fields.forall(isReadAlike(_, column.dataType, footer))
       }
+      val misfiltered = footer.getSchema.getFields.asScala.find(isMisfiltered)
       conflict
         .map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
+        .orElse(misfiltered.map(field => s"in $file, the type of ${field.getName} cannot hold a constant of Spark's own filter"))
         .orElse(Checksums.findConflict(new Path(file), hadoop, columns.map(_.name)))
     } catch {
       // Spark's own scan decides whether to skip such a file or to fail.
@@ -65,7 +77,9 @@ private object FileTypes {
       // Spark refuses these, or reads a large value as a negative one.
       case (_, _: DecimalType) if isUnsigned(field) => false
       case (ByteType | ShortType | IntegerType, ByteType | ShortType | IntegerType | LongType | DoubleType) => true
-      case (FloatType, DoubleType) | (BinaryType, StringType) | (StringType, BinaryType) => true
+      case (FloatType, DoubleType) | (StringType, BinaryType) => true
+      // Spark refuses bytes of a fixed length.
+      case (BinaryType, StringType) => field.asPrimitiveType.getPrimitiveTypeName == BINARY
       case (ByteType | ShortType | IntegerType, to: DecimalType) => to.precision - to.scale >= IntDigits
       case (LongType, to: DecimalType) => to.precision - to.scale >= LongDigits
       case (from: DecimalType, to: DecimalType) => to.scale >= from.scale && to.precision - to.scale >= from.precision - from.scale
