@@ -16,23 +16,28 @@ The worker sends that once each of its replicas of a table's file is one of thes
 - It has to be kept, as when only one holder is up, and the file has been read from its holders. That reason may last for ever, so the drain does not wait for a deletion.
 - It is corrupt, and a rebuild has failed or the worker is a move's target, which does not rebuild.
 
-If the read fails, the worker offers an intact replica to repair, and becomes a holder. The leader stops waiting once the worker has been down for 10 s. At first it stopped at once,
-and a worker that was declared dead for a moment on a lossy network left with a last intact replica. The conditions for a deletion are unchanged.
+If the read fails, the worker offers an intact replica to repair, and becomes a holder. The conditions for a deletion are unchanged.
+
+**At first the leader gave up on a worker that was down,** at once and later after 10 s. The worker then left `cluster status`, which tells an operator that its disk can go, and it could have a last intact replica.
+The leader cannot know which replicas a silent worker has, nor whether their holders have damage that no one has found. So the drain now waits until the worker returns, `cluster remove` says that it is
+dead, or the catalog has no file left. In 450 random runs of finalized clusters with damaged replicas, 9 workers left with a last intact replica before, and none after.
 
 Deleting what is left would bring back bug 232. Moving it to the quarantine would free the folder, but the worker would no longer offer it to repair when it joins again.
 
-**Test.** `a_drain_waits_for_surplus_replicas_through_a_restart_and_a_change_of_leader` and the three tests after it in `crates/control/control/tests/scenarios/repair.rs`,
-and `a_drained_folder_that_had_a_surplus_replica_joins_another_cluster` in `tools/reproductions/saved.py`. The simulator's seeds 48,200,000 to 48,224,999 pass with the fix.
+**Test.** `a_drain_waits_for_surplus_replicas_through_a_restart_and_a_change_of_leader` and the five tests after it in `crates/control/control/tests/scenarios/repair.rs`,
+and `a_drain_waits_for_a_worker_that_is_down_with_the_last_intact_replica` and `a_drained_folder_that_had_a_surplus_replica_joins_another_cluster` in `tools/reproductions/saved.py`. The simulator's seeds 48,200,000 to 48,224,999 passed with the first fix.
 
 **Cost.** One more event in format version 11. A drain lasts at least until the worker's next sweep, and as long as it takes to read its surplus files from their holders, one at a time and throttled while jobs run.
-It waits while that read fails and the worker's replica may be intact: until the error passes, the table is dropped, or the worker is stopped. The drain of a dead worker ends no sooner than 10 s after
-the current leader declared it dead.
+It waits while that read fails and the worker's replica may be intact: until the error passes, the table is dropped, or the worker is stopped and removed.
+A draining worker that dies for good stays a member until `cluster remove`, as any dead worker does. In 0.2.0 it left by itself. Its replicas are still replaced meanwhile.
 
 **What stays open.** A worker can still leave with replicas, which tie its folder to the cluster:
 
-- It has been down for 10 s, or the cluster is not finalized. Then one of them can be the last intact replica, as before. A drain that waited for a dead worker might never end.
+- The cluster is not finalized. Then one of them can be the last intact replica, as in 0.2.0. Format version 10 has no event with which a worker could say that it is done, and a leader or a worker of 0.2.0 would not wait.
 - Its replica had nowhere to go, because each other failure domain has one. It is then a holder to the end, as in 0.2.0.
 - It has to keep the replica, because fewer than two holders are up, or the replica is corrupt and no holder serves the file. Its intact pages then leave with it.
 - It leaves just before it would have deleted a replica that its drain has moved, or that no table has, as in 0.2.0.
+
+`cluster remove` does not wait for surplus replicas either, because it declares the worker's disk lost. It leaves the folder as it is.
 
 `a_drained_folder_whose_replicas_had_nowhere_to_go_joins_another_cluster` in `tools/reproductions/saved.py` shows the second, and is expected to fail.

@@ -25,9 +25,8 @@ use crate::catalog::{CatalogCommand, FileRef, MAX_REPLICAS, ReplicaMove, TableFi
 use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
-/// While a file has two other replicas, repair waits this long for a dead holder to return. So does the drain of a
-/// dead worker, which may have surplus replicas.
-pub(super) const DEAD_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(10);
+/// While a file has two other replicas, repair waits this long for a dead holder to return.
+const DEAD_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(10);
 /// Repair waits longer for a worker that shut down gracefully, because it is being restarted, perhaps with
 /// its machine. The same applies to a worker that died during a job that is still running, because repair
 /// would compete with that job for the same disks.

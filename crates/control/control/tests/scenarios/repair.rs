@@ -275,7 +275,7 @@ fn a_drain_waits_for_a_surplus_replica_that_is_the_last_intact_one() {
 
 #[test]
 fn a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use() {
-    for ending in ["corruption", "drop", "death"] {
+    for ending in ["corruption", "drop", "removal"] {
         let mut cluster = TestCluster::new(5);
         let table = cluster.put("scans", 1);
         let file = table.files[0].id;
@@ -293,7 +293,12 @@ fn a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use
 
         match ending {
             "corruption" => cluster.inject(drained, ControlEvent::FileCorrupted(file)),
-            "death" => cluster.crash(drained),
+            "removal" => {
+                cluster.crash(drained);
+                cluster.run_for(60 * SECOND);
+                assert_eq!(cluster.cluster_status().workers.len(), 5);
+                assert_eq!(cluster.request(ClientRequest::Remove(cluster.id(drained))), ClientReply::Done);
+            }
             _ => {
                 let request = cluster.drop_request("scans");
                 assert_eq!(cluster.request(request), ClientReply::Done);
@@ -316,4 +321,41 @@ fn a_drain_ends_although_a_surplus_replica_is_kept_for_a_file_with_one_live_hold
     assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
     cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
     assert!(cluster.machines[drained].disk.files.contains_key(&file));
+}
+
+#[test]
+fn a_drain_waits_for_a_worker_that_is_down_with_the_last_intact_replica() {
+    let mut cluster = TestCluster::new(5);
+    let table = cluster.put("scans", 1);
+    let file = table.files[0].id;
+    let (drained, holders, owner) = a_worker_and_the_holders(&cluster, &table);
+    cluster.crash(drained);
+    cluster.machines[drained].disk.files.insert(file, (owner, true));
+    for index in holders {
+        cluster.machines[index].disk.files.insert(file, (owner, false));
+    }
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.run_for(60 * SECOND);
+    cluster.restart(cluster.leader().unwrap());
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.cluster_status().workers.len(), 5);
+
+    cluster.restart(drained);
+    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    assert_eq!(cluster.replicas(file), 3);
+}
+
+#[test]
+fn the_drain_of_a_worker_that_is_down_ends_once_no_table_is_left() {
+    let mut cluster = TestCluster::new(5);
+    cluster.put("scans", 1);
+    let drained = cluster.follower();
+    cluster.crash(drained);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.cluster_status().workers.len(), 5);
+    let request = cluster.drop_request("scans");
+    assert_eq!(cluster.request(request), ClientReply::Done);
+    cluster.run_until(60 * SECOND, |cluster| cluster.cluster_status().workers.len() == 4);
 }

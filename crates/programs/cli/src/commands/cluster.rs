@@ -30,7 +30,10 @@ pub async fn execute(command: ClusterCommand) -> Result<()> {
         }
         ClusterCommand::Drain { worker, target } => {
             connect(&target)?.drain(worker).await?;
-            note(format!("Draining {worker}. It leaves `cluster status` once its replicas have moved."));
+            note(format!(
+                "Draining {worker}. It leaves `cluster status` once its replicas have moved. Keep it running until \
+                 then, or use `cluster remove` if it is dead."
+            ));
         }
         ClusterCommand::Finalize(target) => finalize(&target).await?,
         ClusterCommand::Remove { worker, target } => remove(worker, &target).await?,

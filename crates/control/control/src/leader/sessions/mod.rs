@@ -21,7 +21,7 @@ use self::congestion::{Congestion, Lateness};
 use self::false_deaths::FalseDeaths;
 use self::liveness::Liveness;
 use self::suspicion::{SUSPICION_TIMEOUT, Suspects};
-use super::repair::{DEAD_WORKER_REPAIR_DELAY, DISK_RESERVE};
+use super::repair::DISK_RESERVE;
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
@@ -297,10 +297,11 @@ impl Sessions {
         }
     }
 
-    /// Whether a draining worker has yet to say that it can leave its surplus replicas, and may still say so.
+    /// Whether a draining worker has yet to say that it can leave its surplus replicas. One that is down may have the
+    /// last intact replica of any file, so only its return or its removal ends the wait while there are files.
     pub fn awaits_surplus(&self, cx: &ControlContext, worker: WorkerId) -> bool {
         cx.consensus.cluster_version() >= FormatVersion::V11
-            && self.liveness.down_since(worker).is_none_or(|at| cx.uptime - at < DEAD_WORKER_REPAIR_DELAY)
+            && (self.liveness.down_since(worker).is_none() || cx.catalog.tables.files().next().is_some())
             && self.get(worker).is_none_or(|session| !session.is_surplus_settled)
     }
 
