@@ -12,7 +12,7 @@ If the holders of such a file had all lost it, the table could not be read until
 **Fix.** From cluster version 11, a drain waits until the worker has sent `SurplusSettled(true)` in its current session. So a restart or a new leader makes it wait again.
 The worker sends that once each of its replicas of a table's file is one of these:
 
-- It is being deleted, or the worker is or was its holder during this drain. The leader waits for holders as before.
+- It is being deleted, or this drain has moved it. One that [needs no move](bug-drain-that-moves-nothing.md) counts as the next kind.
 - It has to be kept, as when only one holder is up, and the file has been read from its holders. That reason may last for ever, so the drain does not wait for a deletion.
 - It is corrupt, and a rebuild has failed or the worker is a move's target, which does not rebuild.
 

@@ -219,7 +219,7 @@ pub(crate) enum WorkerEvent {
     /// Those of a draining worker's missing replicas that are corrupt or gone, and not merely unreadable. They are sorted.
     #[serde(serialize_with = "Since::<11>::variant")]
     LostReplicas(Vec<FileId>),
-    /// Whether a draining worker is free to leave the replicas for which it is not a holder. It is false until reported.
+    /// Whether a draining worker is free to leave the replicas that it still has. It is false until reported.
     #[serde(serialize_with = "Since::<11>::variant")]
     SurplusSettled(bool),
 }

@@ -55,6 +55,11 @@ impl Members {
         self.iter().filter(|member| !self.is_draining(member.id))
     }
 
+    /// Returns the number of failure domains that have a member which is not draining.
+    pub fn active_domains(&self) -> usize {
+        domains(self.active())
+    }
+
     /// Returns the first of a file's `holders` in each failure domain. The others add nothing to its safety.
     pub fn one_per_domain(&self, holders: impl Iterator<Item = WorkerId>) -> impl Iterator<Item = WorkerId> {
         let mut seen = [None; MAX_REPLICAS];
@@ -79,7 +84,7 @@ impl Members {
     /// Checks that each file has replicas in two failure domains, unless there is only one worker.
     pub fn check_replicas(&self, mut files: impl Iterator<Item = StoredFile>) -> Result<(), Failure> {
         self.check_failure_domains()?;
-        let needed = domains(self.active()).clamp(1, 2);
+        let needed = self.active_domains().clamp(1, 2);
         let reached = |file: &StoredFile| domains(file.holders.iter().filter_map(|&id| self.get(id)));
         let Some(file) = files.find(|file| reached(file) < needed) else { return Ok(()) };
         let message = format!(

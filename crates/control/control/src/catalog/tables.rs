@@ -145,6 +145,11 @@ impl TableVersion {
         (rows == 0).then_some(count)
     }
 
+    /// The number of replicas that each file should have in a cluster of this many failure domains.
+    pub fn wanted_replicas(&self, domains: usize) -> usize {
+        usize::from(self.replicas).min(domains).clamp(1, MAX_REPLICAS)
+    }
+
     pub fn footprint(&self) -> usize {
         VERSION_BYTES + self.schema.len() + self.files.len() * FILE_BYTES
     }

@@ -21,7 +21,7 @@ use tidewater_types::{ByteCount, FileId, WorkerId};
 use super::jobs::JobManager;
 use super::rebalance::Rebalancer;
 use super::sessions::Sessions;
-use crate::catalog::{CatalogCommand, FileRef, MAX_REPLICAS, ReplicaMove, TableFile, TableVersion};
+use crate::catalog::{CatalogCommand, FileRef, ReplicaMove, TableFile, TableVersion};
 use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
@@ -305,7 +305,7 @@ impl ReplicaHealth {
         Self {
             intact: members.one_per_domain(staying).collect(),
             readable: members.one_per_domain(readable.into_iter()).count(),
-            wanted: usize::from(table.replicas).min(placement.failure_domain_count()).clamp(1, MAX_REPLICAS),
+            wanted: table.wanted_replicas(placement.failure_domain_count()),
         }
     }
 

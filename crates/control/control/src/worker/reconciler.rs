@@ -24,7 +24,8 @@
 //! is it reported, so that it never takes a holder's place while it is corrupt.
 //!
 //! A drain waits until the worker has deleted its surplus replicas. One that must be kept for another condition than the
-//! fifth is only read from its holders, since that condition may hold for ever.
+//! fifth is only read from its holders, since that condition may hold for ever. So is a replica that the drain does not
+//! move, because the other holders are enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,7 +35,7 @@ use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileId, JobId, WorkerId};
 
 use super::surplus::SurplusQueue;
-use crate::catalog::{Catalog, FileRef, TableFile};
+use crate::catalog::{Catalog, FileRef, TableFile, TableVersion};
 use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::event::ControlAction;
@@ -356,7 +357,7 @@ impl ReplicaReconciler {
         }
     }
 
-    /// Tells the leader whether this worker's drain must still wait for a surplus replica.
+    /// Tells the leader whether this worker's drain must still wait for one of its replicas.
     fn report_settled(&mut self, cx: &ControlContext, events: &mut Channel<WorkerEvent>) {
         if !reports_to_drain(cx) {
             return;
@@ -364,7 +365,9 @@ impl ReplicaReconciler {
         let is_settled = |(&file, local): (&FileId, &HeldReplica)| {
             // A move's target does not rebuild its replica.
             let is_useless = local.is_corrupt && (local.is_listed || self.rebuilder.has_failed(file));
-            !local.needs_verification()
+            // A replica that is yet to be moved counts too, because it has nowhere to go once another worker leaves.
+            let is_held = local.is_listed && local.is_drained;
+            !(local.needs_verification() || is_held)
                 || local.state == FileState::Deleting
                 || (local.is_served && local.is_needed(&cx.catalog))
                 || is_useless
@@ -392,13 +395,15 @@ impl ReplicaReconciler {
         if !is_leaving && self.files.values().all(|local| local.is_listed) {
             return self.verifier.sweep(cx.now, iter::empty());
         }
-        let surplus = cx.catalog.tables.files().filter_map(|(at, _, file)| {
+        let domains = is_leaving.then(|| cx.catalog.members.active_domains());
+        let surplus = cx.catalog.tables.files().filter_map(|(at, table, file)| {
             let local = self.files.get_mut(&file.id)?;
             local.is_in_table = true;
             let is_known =
                 matches!(local.state, FileState::Confirmed(version) if version <= cx.catalog.version);
             let is_due = if local.is_needed(&cx.catalog) { is_leaving && !local.is_served } else { is_known };
-            (is_due && local.needs_verification()).then_some((file.id, at))
+            let is_unmoved = || domains.is_some_and(|domains| has_nowhere_to_go(cx, table, file, domains));
+            (is_due && (local.needs_verification() || is_unmoved())).then_some((file.id, at))
         });
         let verified = self.verifier.sweep(cx.now, surplus);
         for &file in &verified {
@@ -490,6 +495,13 @@ pub(super) fn throttle_delay(size: ByteCount, took: Duration) -> Duration {
 /// Whether this worker is draining, and the cluster's version has the events that a drain waits for.
 fn reports_to_drain(cx: &ControlContext) -> bool {
     cx.catalog.members.is_draining(cx.me) && cx.consensus.cluster_version() >= FormatVersion::V11
+}
+
+/// Whether this draining worker is a holder of a file that needs no move, in a cluster of this many failure domains.
+fn has_nowhere_to_go(cx: &ControlContext, table: &TableVersion, file: &TableFile, domains: usize) -> bool {
+    let members = &cx.catalog.members;
+    let staying = members.one_per_domain(file.holders().filter(|&holder| !members.is_draining(holder)));
+    file.is_held_by(cx.me) && staying.count() >= table.wanted_replicas(domains)
 }
 
 fn is_listed(cx: &ControlContext, file: &TableFile) -> bool {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewater_types::{ByteCount, FileId, StoredFile};
 
 use super::reconciler::{FETCH_RETRY_DELAY, MAX_QUEUED_FETCHES, throttle_delay};
-use crate::catalog::FileRef;
+use crate::catalog::{FileRef, TableFile};
 use crate::context::ControlContext;
 use crate::event::ControlAction;
 
@@ -62,10 +62,15 @@ impl SurplusQueue {
         while self.running.is_none()
             && let Some(((_, id), at)) = self.queue.pop_first()
         {
-            if let Some(file) =
-                cx.catalog.tables.file(at).filter(|file| file.id == id && !file.is_held_by(cx.me))
-            {
-                let stored = file.stored();
+            let members = &cx.catalog.members;
+            let is_due =
+                |file: &&TableFile| file.id == id && (!file.is_held_by(cx.me) || members.is_draining(cx.me));
+            if let Some(file) = cx.catalog.tables.file(at).filter(is_due) {
+                let mut stored = file.stored();
+                // A holder that is about to leave reads only from those that stay.
+                if file.is_held_by(cx.me) {
+                    stored.holders.retain(|&holder| !members.is_draining(holder));
+                }
                 self.running = Some((id, stored.size, cx.now));
                 cx.act(action(stored));
             }

@@ -359,3 +359,29 @@ fn the_drain_of_a_worker_that_is_down_ends_once_no_table_is_left() {
     assert_eq!(cluster.request(request), ClientReply::Done);
     cluster.run_until(60 * SECOND, |cluster| cluster.cluster_status().workers.len() == 4);
 }
+
+#[test]
+fn a_drain_waits_for_a_replica_that_has_nowhere_to_go_and_is_the_last_intact_one() {
+    // With four workers, the replicas of the first that is drained have somewhere to go until the second is.
+    for workers in [3, 4] {
+        for delay in (0..10).map(|step| step * SECOND / 20) {
+            let mut cluster = TestCluster::new(workers);
+            let table = cluster.put("scans", 1);
+            let file = &table.files[0];
+            let drained = cluster.index_of(file.holders[0]);
+            for &holder in &file.holders[1..] {
+                let index = cluster.index_of(holder);
+                cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
+            }
+            let other = (0..workers).find(|&index| !file.holders.contains(&cluster.id(index)));
+            other.iter().for_each(|&index| cluster.machines[index].fails_fetches = true);
+            for index in [drained].into_iter().chain(other) {
+                cluster.run_for(3 * SECOND + delay);
+                assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(index))), ClientReply::Done);
+            }
+            cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+            let is_intact = |&holder| cluster.machines[cluster.index_of(holder)].disk.files[&file.id].1;
+            assert!(file.holders[1..].iter().any(is_intact), "{workers} workers, {delay:?}");
+        }
+    }
+}
