@@ -15,6 +15,7 @@
 //! 5. If a table has the file, this worker has just read every page of it from its holders. If that read fails, the
 //!    worker keeps even a corrupt replica, and reports an intact one in the same way. A replica that this worker's
 //!    own drain has moved needs no such read, because the drain would end without waiting for it.
+//! 6. This worker is still a member. Its removal takes it off every list of holders, although nothing has been moved.
 //!
 //! A later move may send the same file here again. The file is then fetched anew after the deletion has
 //! finished, and only then is it reported as received. A replica that was here before its move is fetched too, which
@@ -460,6 +461,7 @@ impl ReplicaReconciler {
     ) {
         let mut garbage = Vec::new();
         let mut needs_version = false;
+        let has_left = cx.catalog.members.get(cx.me).is_none();
         for (&file, local) in &mut self.files {
             let is_being_fetched = self.fetching.is_some_and(|(fetching, ..)| fetching == file);
             if is_being_fetched || self.rebuilder.is_running(file) || local.is_needed(&cx.catalog) {
@@ -468,6 +470,7 @@ impl ReplicaReconciler {
             match local.state {
                 FileState::New(_) => needs_version = true,
                 FileState::Confirmed(version) if version > cx.catalog.version => self.has_changed = true,
+                FileState::Confirmed(_) if has_left => {}
                 FileState::Confirmed(_) if local.needs_verification() && !verified.contains(&file) => {}
                 FileState::Confirmed(_) => {
                     local.state = FileState::Deleting;
