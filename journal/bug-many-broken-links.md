@@ -19,4 +19,7 @@ worker.
 
 **A row that had lost most of its members (bug 147).** Seed 0 of that test later took 373 s, against a limit of 300 s. Exclusions had left one row of the grid with three workers, which ran
 its merges for 100 s while the others were idle, because only a row with no member left got remote workers. A row that has lost most of its members now gets them too, once each
-slot has over four merges waiting. Those merges read their runs over the network. The seed now takes 299 s, so it is still the first that a change of timing will push over the limit.
+slot has over four merges waiting. Those merges read their runs over the network. The seed then took 299 s.
+
+**The test's margin.** The simulator is deterministic, so this test cannot fail only now and then: two processes, on three cores and on four, gave the same times and messages for all 100 seeds.
+The slowest is now seed 92 with 250 s. Seed 0 takes 210 s, and seed 96 takes 208 s. A change to the control plane's messages can move any of them.
