@@ -69,6 +69,26 @@ fn moves_that_keep_failing_do_not_hold_up_the_repair_of_others() {
     cluster.run_until(30 * SECOND, |cluster| cluster.is_fully_replicated(&intact));
 }
 
+/// This is bug 382, which is open.
+#[test]
+#[should_panic(expected = "the condition did not hold after 400s")]
+fn fetches_that_keep_failing_do_not_hold_up_the_others_of_their_worker() {
+    for (before, after) in [(1, 20), (300, 1)] {
+        let mut cluster = TestCluster::new(3);
+        let tables = [cluster.put("before", before), cluster.put("intact", 2), cluster.put("after", after)];
+        for machine in &mut cluster.machines {
+            for file in tables[0].files.iter().chain(&tables[2].files) {
+                machine.disk.files.entry(file.id).and_modify(|(_, is_intact)| *is_intact = false);
+            }
+        }
+        let restored = cluster.follower();
+        cluster.machines[restored].disk.files.clear();
+        cluster.fetch_delay = SECOND / 2;
+        cluster.restart(restored);
+        cluster.run_until(400 * SECOND, |cluster| cluster.is_fully_replicated(&tables[1]));
+    }
+}
+
 #[test]
 fn replicas_that_a_holder_has_yet_to_fetch_are_not_listed() {
     let mut cluster = TestCluster::new(3);
