@@ -21,13 +21,12 @@ use tidewater_types::{ByteCount, FileId, WorkerId};
 use super::jobs::JobManager;
 use super::rebalance::Rebalancer;
 use super::sessions::Sessions;
-use crate::catalog::{CatalogCommand, FileRef, MAX_REPLICAS, ReplicaMove, TableFile, TableVersion};
+use crate::catalog::{CatalogCommand, FileRef, ReplicaMove, TableFile, TableVersion};
 use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
-/// While a file has two other replicas, repair waits this long for a dead holder to return. So does the drain of a
-/// dead worker, which may have surplus replicas.
-pub(super) const DEAD_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(10);
+/// While a file has two other replicas, repair waits this long for a dead holder to return.
+const DEAD_WORKER_REPAIR_DELAY: Duration = Duration::from_secs(10);
 /// Repair waits longer for a worker that shut down gracefully, because it is being restarted, perhaps with
 /// its machine. The same applies to a worker that died during a job that is still running, because repair
 /// would compete with that job for the same disks.
@@ -306,7 +305,7 @@ impl ReplicaHealth {
         Self {
             intact: members.one_per_domain(staying).collect(),
             readable: members.one_per_domain(readable.into_iter()).count(),
-            wanted: usize::from(table.replicas).min(placement.failure_domain_count()).clamp(1, MAX_REPLICAS),
+            wanted: table.wanted_replicas(placement.failure_domain_count()),
         }
     }
 

@@ -69,6 +69,26 @@ fn moves_that_keep_failing_do_not_hold_up_the_repair_of_others() {
     cluster.run_until(30 * SECOND, |cluster| cluster.is_fully_replicated(&intact));
 }
 
+/// This is bug 382, which is open.
+#[test]
+#[should_panic(expected = "the condition did not hold after 400s")]
+fn fetches_that_keep_failing_do_not_hold_up_the_others_of_their_worker() {
+    for (before, after) in [(1, 20), (300, 1)] {
+        let mut cluster = TestCluster::new(3);
+        let tables = [cluster.put("before", before), cluster.put("intact", 2), cluster.put("after", after)];
+        for machine in &mut cluster.machines {
+            for file in tables[0].files.iter().chain(&tables[2].files) {
+                machine.disk.files.entry(file.id).and_modify(|(_, is_intact)| *is_intact = false);
+            }
+        }
+        let restored = cluster.follower();
+        cluster.machines[restored].disk.files.clear();
+        cluster.fetch_delay = SECOND / 2;
+        cluster.restart(restored);
+        cluster.run_until(400 * SECOND, |cluster| cluster.is_fully_replicated(&tables[1]));
+    }
+}
+
 #[test]
 fn replicas_that_a_holder_has_yet_to_fetch_are_not_listed() {
     let mut cluster = TestCluster::new(3);
@@ -275,7 +295,7 @@ fn a_drain_waits_for_a_surplus_replica_that_is_the_last_intact_one() {
 
 #[test]
 fn a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use() {
-    for ending in ["corruption", "drop", "death"] {
+    for ending in ["corruption", "drop", "removal"] {
         let mut cluster = TestCluster::new(5);
         let table = cluster.put("scans", 1);
         let file = table.files[0].id;
@@ -293,7 +313,12 @@ fn a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use
 
         match ending {
             "corruption" => cluster.inject(drained, ControlEvent::FileCorrupted(file)),
-            "death" => cluster.crash(drained),
+            "removal" => {
+                cluster.crash(drained);
+                cluster.run_for(60 * SECOND);
+                assert_eq!(cluster.cluster_status().workers.len(), 5);
+                assert_eq!(cluster.request(ClientRequest::Remove(cluster.id(drained))), ClientReply::Done);
+            }
             _ => {
                 let request = cluster.drop_request("scans");
                 assert_eq!(cluster.request(request), ClientReply::Done);
@@ -316,4 +341,90 @@ fn a_drain_ends_although_a_surplus_replica_is_kept_for_a_file_with_one_live_hold
     assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
     cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
     assert!(cluster.machines[drained].disk.files.contains_key(&file));
+}
+
+#[test]
+fn a_drain_waits_for_a_worker_that_is_down_with_the_last_intact_replica() {
+    let mut cluster = TestCluster::new(5);
+    let table = cluster.put("scans", 1);
+    let file = table.files[0].id;
+    let (drained, holders, owner) = a_worker_and_the_holders(&cluster, &table);
+    cluster.crash(drained);
+    cluster.machines[drained].disk.files.insert(file, (owner, true));
+    for index in holders {
+        cluster.machines[index].disk.files.insert(file, (owner, false));
+    }
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.run_for(60 * SECOND);
+    cluster.restart(cluster.leader().unwrap());
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.cluster_status().workers.len(), 5);
+
+    cluster.restart(drained);
+    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    assert_eq!(cluster.replicas(file), 3);
+}
+
+#[test]
+fn the_drain_of_a_worker_that_is_down_ends_once_no_table_is_left() {
+    let mut cluster = TestCluster::new(5);
+    cluster.put("scans", 1);
+    let drained = cluster.follower();
+    cluster.crash(drained);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.cluster_status().workers.len(), 5);
+    let request = cluster.drop_request("scans");
+    assert_eq!(cluster.request(request), ClientReply::Done);
+    cluster.run_until(60 * SECOND, |cluster| cluster.cluster_status().workers.len() == 4);
+}
+
+#[test]
+fn a_drain_waits_for_a_replica_that_has_nowhere_to_go_and_is_the_last_intact_one() {
+    // With four workers, the replicas of the first that is drained have somewhere to go until the second is.
+    for workers in [3, 4] {
+        for delay in (0..10).map(|step| step * SECOND / 20) {
+            let mut cluster = TestCluster::new(workers);
+            let table = cluster.put("scans", 1);
+            let file = &table.files[0];
+            let drained = cluster.index_of(file.holders[0]);
+            for &holder in &file.holders[1..] {
+                let index = cluster.index_of(holder);
+                cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
+            }
+            let other = (0..workers).find(|&index| !file.holders.contains(&cluster.id(index)));
+            other.iter().for_each(|&index| cluster.machines[index].fails_fetches = true);
+            for index in [drained].into_iter().chain(other) {
+                cluster.run_for(3 * SECOND + delay);
+                assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(index))), ClientReply::Done);
+            }
+            cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+            let is_intact = |&holder| cluster.machines[cluster.index_of(holder)].disk.files[&file.id].1;
+            assert!(file.holders[1..].iter().any(is_intact), "{workers} workers, {delay:?}");
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_has_left_deletes_nothing_before_it_exits() {
+    for (period, delay) in (3..8).flat_map(|period| (0..20).map(move |step| (period, step * SECOND / 50))) {
+        let mut cluster = TestCluster::unfinalized(3);
+        let file = cluster.put("scans", 1).files[0].id;
+        let drained = cluster.follower();
+        for index in (0..3).filter(|&index| index != drained) {
+            cluster.machines[index].disk.files.get_mut(&file).unwrap().1 = false;
+        }
+        // Collecting another table's file also confirms that the catalog knows of this one.
+        cluster.put("other", 1);
+        let request = cluster.drop_request("other");
+        assert_eq!(cluster.request(request), ClientReply::Done);
+        cluster.run_until(60 * SECOND, |cluster| cluster.files() == 3);
+        cluster.run_for(delay);
+        assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+        // The worker exits only once a message tells it to, which can be long after it has applied its removal.
+        cluster.network_fault_period = Some(period);
+        cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+        assert!(cluster.machines[drained].disk.files.contains_key(&file), "{period}, {delay:?}");
+    }
 }
