@@ -38,3 +38,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bug-audit-measured-itself.md) | As strict |
 | `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bug-reused-process-id-in-a-test.md). A worker now counts as ended only once all its threads have | As strict |
 | `workers_with_a_narrower_allow_path_are_done_without` and `workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without` | Speculative attempts could [finish their short job before an unfit worker had started a task](bug-test-expected-an-exclusion-too-soon.md) (bug 364). That job is unchanged, but may miss one unfit worker for each speculative attempt. A second job, which does not end, must always exclude exactly those workers, with the same checks | The old one was wrong: with the unfit workers' fsyncs delayed by 2.5 s it fails on a right answer, and a wait is no reason to exclude. It asks less of a short job that speculates, but every old check is always made of the second job, so it is as strict. The second reader added the bound by the number of attempts, and that `cluster status` names the job, so that the first job's exclusion cannot pass for the second's |
+| Promise 11.6 in `tools/history` | A drain counts as done once the member is removed, so the checker could kill the worker before it had heard of that. Restarted on its folder, it left as it had been told to, and [was reported](promise-checks.md) to have ended by itself. That one exit is now accepted: once, with 0, from the member whose drain the checker completed and whose process it then killed, and with the departure as the last line of its log. The exit code of a draining process, which was ignored, must now be 0 or that kill. Faults, timing and limits are unchanged. With real workers, it accepted three forced cases of the race, which the old check reported, and it reported a drain and a SIGTERM that the checker had not asked for, and an abort during a drain. `--plant` has seven new errors for it | Awaits its second reader |

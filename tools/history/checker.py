@@ -5,6 +5,7 @@ import itertools
 import json
 import math
 import re
+import signal
 from pathlib import Path
 
 from lab import CALM_LIMIT_S, GRACE_S
@@ -504,10 +505,20 @@ class Checker:
                 holds,
                 f"{event['start']:.1f} s: worker {event['worker']} exits with {event['exit']}, {took:.1f} s after SIGTERM",
             )
-        for event in self.events["died"]:
+        for event in self.events["drained"]:
             self.judge(
                 "11.6",
-                False,
+                event["exit"] in (0, -signal.SIGKILL),
+                f"{event['at']:.1f} s: worker {event['worker']} ended with {event['exit']} while it was drained",
+            )
+        # A drained member that was killed before it could leave has still been told to. It may do so once, after its restart.
+        killed_at = {event["member"]: event["at"] for event in self.events["drained"] if event["exit"] == -signal.SIGKILL}
+        for event in self.events["died"]:
+            log = event["log"].rpartition("starting address=")[2].rpartition("this worker is a member ")[2]
+            left = re.fullmatch(r"worker=(w\d+) .*has been drained, and has left the cluster\n", log, re.S)
+            self.judge(
+                "11.6",
+                event["exit"] == 0 and left and killed_at.pop(left[1], math.inf) < event["at"],
                 f"{event['at']:.1f} s: worker {event['worker']} ended by itself with {event['exit']}: {event['log'][-300:]}",
             )
         for event in self.events["log"]:

@@ -98,6 +98,8 @@ class Lab:
         self.unusual_sizes, self.caps = {}, [args.memory_mib] * self.size
         self.machines = [list(range(first, self.size, args.machines)) for first in range(args.machines)]
         self.wanted, self.running, self.peaks = set(), {}, [0] * self.size
+        # The members that have been drained, by worker, until their processes are stopped.
+        self.drained = {}
         self.leader, self.gateway, self.is_over = 0, None, threading.Event()
         for name in ("out", "scratch", "tmp", "markers"):
             (self.folder / name).mkdir()
@@ -148,6 +150,8 @@ class Lab:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
         process.wait()
+        if member := self.drained.pop(n, None):
+            self.record("drained", worker=n, member=member, exit=process.returncode)
 
     def forget_marker(self, n):
         shutil.rmtree(self.folder / "markers" / str(n), ignore_errors=True)

@@ -199,7 +199,9 @@ class Nemesis:
             )
 
         lab.record("drain", worker=n, start=start, done=bool(done := until(is_drained, CALM_LIMIT_S)))
-        if not done:
+        if done:
+            lab.drained[n] = ids[0]
+        else:
             lab.wanted.add(n)
         return done
 

@@ -121,6 +121,40 @@ def plant(history):
     def gateway_ends(events):
         events.append({"type": "hostile", "at": 1, "request": "a planted request", "exit": -6, "mib": 0})
 
+    def drain(events, code):
+        events.append({"type": "drained", "at": 1, "worker": 0, "member": "w999", "exit": code})
+
+    def leave(events, member="w999", code=0, words="this worker has been drained, and has left the cluster"):
+        log = f"this worker is a member worker={member} cluster=0\n{words}\n"
+        events.append({"type": "died", "at": 2, "worker": 0, "exit": code, "log": log})
+
+    def worker_leaves_unasked(events):
+        leave(events)
+
+    def draining_worker_aborts(events):
+        drain(events, -6)
+
+    def worker_that_has_left_leaves_again(events):
+        drain(events, 0)
+        leave(events)
+
+    def killed_drain_ends_twice(events):
+        drain(events, -9)
+        leave(events)
+        leave(events)
+
+    def killed_drain_ends_a_new_member(events):
+        drain(events, -9)
+        leave(events, member="w1000")
+
+    def killed_drain_ends_with_an_error(events):
+        drain(events, -9)
+        leave(events, code=1)
+
+    def killed_drain_ends_for_another_reason(events):
+        drain(events, -9)
+        leave(events, words="stopping")
+
     is_every_error_found = True
     for error, promise in [
         (wrong_answer, "B1"),
@@ -149,6 +183,13 @@ def plant(history):
         (hung_mount_holds_up_a_call, "4.19"),
         (secret_is_shown, "12.4"),
         (gateway_ends, "4.10"),
+        (worker_leaves_unasked, "11.6"),
+        (draining_worker_aborts, "11.6"),
+        (worker_that_has_left_leaves_again, "11.6"),
+        (killed_drain_ends_twice, "11.6"),
+        (killed_drain_ends_a_new_member, "11.6"),
+        (killed_drain_ends_with_an_error, "11.6"),
+        (killed_drain_ends_for_another_reason, "11.6"),
     ]:
         error(events := copy.deepcopy(history))
         new = [detail for detail in Checker(events).violations[promise] if detail not in before.violations[promise]]
