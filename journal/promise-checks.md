@@ -587,3 +587,60 @@ and from `job wait`, beside 71 appends and 13 kills or pauses of workers. 119 cl
 The other 93 exited with 1 or 2 because their input had changed, and were applied to none. Every append was there once.
 
 Not run: the audit's reproductions, the fuzzers, S3, Python, Spark, and full or slow disks.
+
+## 2027-01-02: `cab29b02`
+
+Every worker had 64 MiB and one core. Up to three runs shared the machine with other work, so its load was as high as 228, and it stalled for 1 s in all. Each of these seeds ran once.
+No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. **No bug is new.**
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 272001 | 5 | No | A third of the episodes, once each, on `74682760` | 3,860 | 1,277 | 1,261 | 30 | 52.2 | B4, 4.2 |
+| 272002 | 5 | No | The second third, on `74682760` | 3,957 | 1,431 | 1,379 | 79 | 53.3 | None |
+| 272003 | 5 | No | The last third | 2,763 | 869 | 904 | 31 | 54.4 | None |
+| 272004 | 3 | Yes | Nine episodes, with `storm` and `chaos` | 3,217 | 950 | 1,202 | 42 | 47.8 | None |
+| 272005 | 15 | Yes | Five, with `storm` and `chaos` | 2,384 | 878 | 842 | 40 | 47.2 | None |
+| 272006 | 5 | Yes | `--old` with `bdc434ae`, then `storm` | 3,222 | 1,141 | 1,125 | 40 | 53.8 | None |
+| 272007 | 15 | No | Five, with `storm` and `slow-links` | 2,671 | 1,004 | 929 | 47 | 50.6 | None |
+| 272008 | 3 | No | Six, with `storm` and `chaos` | 2,530 | 896 | 910 | 52 | 50.7 | None |
+| 272013 | 5 | Yes | The first third | 3,487 | 1,164 | 1,152 | 36 | 49.1 | B4, 4.2 |
+| 272014 | 5 | Yes | The second third | 3,283 | 1,205 | 1,159 | 64 | 50.1 | None |
+
+`74682760` differs only by one fix in the client. Seeds 272003, 272013 and 272014 together met every episode but `upgrade`, whose stand-in release was not built. `--plant` found all 33 errors in the history of 272003.
+
+| What was broken | Seeds | Bug |
+|---|---|---|
+| A bare majority stopped after a reboot | 272001, 272013 | 137 |
+
+The longest call, a query of a table of over 100 small files beside `crowd`, took 170 s under a load of up to 144. A wide query in `full-queue` took 158 s. Both are within the bound of 4.3, but over the 150 s that the project's own audit allows a call.
+
+The separate scripts of the last two checks ran again, on 5 workers without TLS.
+
+| Seed | Case | Calls | Answers compared | Faults | Result |
+|---|---|---|---|---|---|
+| 272009 | Input, folders and a Delta table in `s3s-fs` | 389 | 274 | 10 | 14 clients were killed. Every other call succeeded |
+| 272010 | The Python package | 498 | 204 | 9 | 25 calls raised `OutcomeUnknownError` while the majority was down. One read raised `FaultError` while all three holders of a file were down |
+| 272011 | Full ext4 disks | 534 | 279 | 9 | Every call succeeded |
+| 272012 | A plain folder and a Delta table, rewritten from themselves | 1,025 | | 15 | Of 441 rewrites, 288 succeeded and were applied once. The others were refused because their input had changed, and were not applied. Each of 115 appends was there once |
+
+**The checker's false report of 11.6 is [fixed](replaced-tests.md),** and the seeds from 272005 on ran with that fix. Seed 272021 tested it with real workers, after a mistake in the added episodes had ended 272020.
+
+| Forced case | The old check | The new check |
+|---|---|---|
+| A draining worker is paused, killed after its removal, and restarted. Three times | Reported each | Accepted each |
+| A worker is drained without the checker's knowledge | Reported | Reported |
+| A worker gets SIGTERM without the checker's knowledge | Reported | Reported |
+| A draining worker aborts | Reported only what followed its restart | Also reported the abort |
+
+**The slowdown of 65 s in 271806 is explained by a lack of processor time, and needs no `bare-resize`.** Tasks run at a lower priority than heartbeats, so on a busy machine jobs crawl while the cluster looks well.
+
+| Evidence | Finding |
+|---|---|
+| The logs of 271806 | The load rose from 22 to 121. No attempt failed, no worker was excluded or marked slow, and the leader stayed. Jobs kept ending, and all sped up within one second, with no event in the cluster |
+| The log of a CI run on that machine, with a higher share of the processors | By its durations, the simulator's seeds started within seconds of the slowdown. The log has no times there, so this is an estimate |
+| Seed 272022: no fault, but 12 busy loops for 60 s on the four cores of the run | The same picture. From 1 to 14 calls ended in 10 s in place of over 100, the longest took 68 s, and `cluster status` took at most 0.4 s. It ended with the loops |
+| Seed 271806 again, with the same episodes up to `bare-resize`, and four other runs of that episode | The cluster was calm after 5 to 18 s |
+
+The processor time of the first run was not recorded, so the cause is inferred from these, and was not measured there.
+
+Not run: the audit's reproductions, the fuzzers, Spark, and slow disks.
