@@ -571,6 +571,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 449 | [The Airflow DAG could run the nightly script twice at once](bug-dag-overlapping-runs.md) |
 | 450 | [Rows of parameters after the eighth message were dropped](bug-parameters-cut-short.md) |
 | 451 | [A cursor that was closed unread made the gateway refuse queries for 60 s](bug-cursor-closed-unread.md) |
+| 452 | [A statement ran once for several empty rows of parameters](bug-empty-rows-of-parameters.md) |
 | 276 | [Summer time ended for good with the year 2099](bug-summer-time-after-2099.md) |
 | 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |

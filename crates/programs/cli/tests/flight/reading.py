@@ -189,6 +189,8 @@ def refusals():
         with raises(dbapi.ProgrammingError, "arrow.bool8"):
             truth = pyarrow.ExtensionArray.from_storage(pyarrow.bool8(), pyarrow.array([2], "int8"))
             rows(connection, "SELECT ?", pyarrow.record_batch([truth], ["0"]))
+        with raises(dbapi.ProgrammingError, "one row of parameters"):
+            cursor.executemany("SELECT 1", pyarrow.record_batch({"a": [1, 2, 3]}).select([]))
         with raises(Exception, "cannot compute"):
             cursor.execute("SELECT 1 / (id - 40000) FROM trips").fetchall()
         with raises(dbapi.NotSupportedError, "table put"):

@@ -28,7 +28,8 @@ pub fn bind_parameters(sql: &str, messages: &[ParameterMessage]) -> Result<Strin
         .map_err(|error| Failure::invalid(format!("the parameters are not valid Arrow: {error}")))?;
     let values = match batches.as_slice() {
         [] => &[],
-        [row] => row.columns(),
+        // Rows without columns count too. A driver may send an empty batch for a statement without parameters.
+        [row] if row.num_rows() <= 1 => row.columns(),
         _ => return Err(Failure::invalid("a query takes one row of parameters")),
     };
     // Such an integer stands for something else, such as a truth value or a period of pandas.
