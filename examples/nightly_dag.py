@@ -5,13 +5,32 @@ Retrying is always safe: a retry follows the job that an earlier try began, unle
 If files arrive late, clear the day's task. It then computes, saves and exports new totals.
 """
 
+import signal
 import subprocess
+from contextlib import suppress
 from datetime import datetime, timedelta
 
+import psutil
 from airflow.sdk import dag, task
 from airflow.sdk.exceptions import AirflowFailException
 
 EXIT_INVALID = 2
+
+
+def run_to_end(command):
+    """Returns the exit code. On a timeout it kills the command's children too, which would run beside the retry."""
+    # It stays in the task's process group, which Airflow kills when a running task is cleared.
+    script = subprocess.Popen(command)
+    try:
+        return script.wait()
+    finally:
+        if script.poll() is None:
+            script.send_signal(signal.SIGSTOP)
+            for child in psutil.Process(script.pid).children(recursive=True):
+                with suppress(psutil.NoSuchProcess):
+                    child.kill()
+            script.kill()
+            script.wait()
 
 
 @dag(schedule="0 1 * * *", start_date=datetime(2027, 1, 1), catchup=False)
@@ -23,10 +42,12 @@ def tidewater_nightly():
         due = logical_date or dag_run.run_after
         # Airflow gives that time in UTC, where the schedule's 1:00 may still be on the day before.
         yesterday = due.astimezone(dag.timezone).date() - timedelta(days=1)
-        ended = subprocess.run(["nightly.sh", yesterday.isoformat()])
-        if ended.returncode == EXIT_INVALID:
+        command = ["nightly.sh", yesterday.isoformat()]
+        code = run_to_end(command)
+        if code == EXIT_INVALID:
             raise AirflowFailException("the query or its settings are wrong, so a retry cannot help")
-        ended.check_returncode()
+        if code != 0:
+            raise subprocess.CalledProcessError(code, command)
 
     rollup()
 

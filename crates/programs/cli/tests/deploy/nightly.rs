@@ -203,3 +203,41 @@ fn the_dag_runs_one_script_at_a_time() {
     let python = in_repository("target/airflow-venv/bin/python");
     night.start(python, &["-B", "-c", check, dag.to_str().unwrap()]).wait().succeeded();
 }
+
+/// Airflow ends a task that is out of time by raising an exception in it, here while it waits for the script.
+#[test]
+fn a_task_that_times_out_leaves_no_process_behind() {
+    let night = NightlySetup::new(DAY);
+    let check = r#"
+import os, pathlib, runpy, subprocess, sys, time
+dag = runpy.run_path(sys.argv[1])["tidewater_nightly"]()
+os.chdir(sys.argv[2])
+os.environ["PATH"] = f"{os.getcwd()}:{os.environ['PATH']}"
+os.mkfifo("alive")
+alive = os.open("alive", os.O_RDONLY | os.O_NONBLOCK)
+child = "import time; open('started', 'w'); time.sleep(60); print('survived')"
+script = pathlib.Path("nightly.sh")
+script.write_text(f'#!/bin/sh\n"{sys.executable}" -c "{child}" >alive\nexit 0\n')
+script.chmod(0o755)
+
+def time_out(script, timeout=None, wait=subprocess.Popen.wait):
+    subprocess.Popen.wait = wait
+    while not os.path.exists("started"):
+        time.sleep(0.01)
+    raise TimeoutError
+
+subprocess.Popen.wait = time_out
+try:
+    dag.get_task("rollup").python_callable(logical_date=dag.start_date, dag=dag)
+    sys.exit("the timeout was swallowed")
+except TimeoutError:
+    os.set_blocking(alive, True)
+    assert os.read(alive, 100) == b"", "the child survived"
+"#;
+    let dag = in_repository("examples/nightly_dag.py");
+    let python = in_repository("target/airflow-venv/bin/python");
+    night
+        .start(python, &["-B", "-c", check, dag.to_str().unwrap(), &night.cluster.path("")])
+        .wait()
+        .succeeded();
+}
