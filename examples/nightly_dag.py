@@ -8,13 +8,15 @@ If files arrive late, clear the day's task. It then computes, saves and exports 
 import signal
 import subprocess
 from contextlib import suppress
-from datetime import datetime, timedelta
+from datetime import timedelta
 
 import psutil
-from airflow.sdk import dag, task
+from airflow.sdk import CronTriggerTimetable, dag, task, timezone
 from airflow.sdk.exceptions import AirflowFailException
 
 EXIT_INVALID = 2
+# This is in Airflow's default time zone.
+START = timezone.datetime(2027, 1, 1)
 
 
 def run_to_end(command):
@@ -33,7 +35,8 @@ def run_to_end(command):
             script.wait()
 
 
-@dag(schedule="0 1 * * *", start_date=datetime(2027, 1, 1), catchup=False)
+# With a plain cron string, Airflow's `create_cron_data_intervals` would make the logical date a day earlier.
+@dag(schedule=CronTriggerTimetable("0 1 * * *", timezone=START.tzinfo), start_date=START, catchup=False)
 def tidewater_nightly():
     # A run that is triggered by hand may be for the same day as one that is under way, and the two must not overlap.
     @task(retries=8, retry_delay=timedelta(minutes=5), execution_timeout=timedelta(hours=2), max_active_tis_per_dag=1)

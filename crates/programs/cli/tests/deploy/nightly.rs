@@ -241,3 +241,20 @@ except TimeoutError:
         .wait()
         .succeeded();
 }
+
+#[test]
+fn the_dag_keeps_its_timetable_if_airflow_makes_data_intervals() {
+    let night = NightlySetup::new(DAY);
+    let check = "import runpy, sys, airflow.sdk\n\
+        timetable = runpy.run_path(sys.argv[1])['tidewater_nightly']().timetable\n\
+        assert isinstance(timetable, airflow.sdk.CronTriggerTimetable), timetable\n\
+        assert str(timetable.timezone) == 'Europe/Oslo', timetable";
+    let settings = [
+        "AIRFLOW__SCHEDULER__CREATE_CRON_DATA_INTERVALS=true",
+        "AIRFLOW__CORE__DEFAULT_TIMEZONE=Europe/Oslo",
+    ];
+    let dag = in_repository("examples/nightly_dag.py");
+    let python = in_repository("target/airflow-venv/bin/python");
+    let command = [python.to_str().unwrap(), "-B", "-c", check, dag.to_str().unwrap()];
+    night.start("env", &[&settings[..], &command].concat()).wait().succeeded();
+}
