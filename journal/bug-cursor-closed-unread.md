@@ -14,5 +14,8 @@ up to 10 s more for a permit. The result's own task releases the permit, after i
 **Test.** `a_waiting_query_takes_the_place_of_the_oldest_unfetched_result` in `crates/programs/cli/tests/flight/main.rs`, and
 `flight_cursor_that_is_closed_unread_frees_its_place` in `tools/reproductions/clients.py`.
 
+**Still open.** A query is refused if the results that hold the permits became ready during its wait, since their clients may be about to fetch them.
+`flight_cursors_that_are_closed_unread_together_are_not_refused` is expected to fail.
+
 **Cost.** The query still waits 10 s, since only time tells an abandoned ticket from a live one. On a full gateway, a client that takes over 10 s to
 begin its download, as one that hands partitions to other machines may, can get `NOT_FOUND` and must run its query again. It used to have 60 s.
