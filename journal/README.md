@@ -574,6 +574,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 452 | [A statement ran once for several empty rows of parameters](bug-empty-rows-of-parameters.md) |
 | 453 | [A task of the Airflow DAG that timed out left its command running](bug-dag-timeout-leaves-a-child.md) |
 | 454 | [The Airflow DAG was a day behind if Airflow made data intervals](bug-dag-data-intervals.md) |
+| 455 | [Drivers run a batch without parameters once, and JDBC ignores a rollback](bug-what-drivers-do-not-send.md), which is open |
 | 276 | [Summer time ended for good with the year 2099](bug-summer-time-after-2099.md) |
 | 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |
