@@ -570,7 +570,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 448 | [The Airflow DAG rolled up the wrong day east of UTC, and skipped one each autumn](bug-dag-time-zone.md) |
 | 449 | [The Airflow DAG could run the nightly script twice at once](bug-dag-overlapping-runs.md) |
 | 450 | [Rows of parameters after the eighth message were dropped](bug-parameters-cut-short.md) |
-| 451 | [A cursor that was closed unread made the gateway refuse queries for 60 s](bug-cursor-closed-unread.md), which is partly open |
+| 451 | [A cursor that is closed unread counts as a query for 60 s](bug-cursor-closed-unread.md), which is open |
 | 452 | [A statement ran once for several empty rows of parameters](bug-empty-rows-of-parameters.md) |
 | 453 | [A task of the Airflow DAG that timed out left its command running](bug-dag-timeout-leaves-a-child.md) |
 | 454 | [The Airflow DAG was a day behind if Airflow made data intervals](bug-dag-data-intervals.md) |

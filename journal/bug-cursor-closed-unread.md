@@ -1,21 +1,18 @@
-# A cursor that was closed unread made the gateway refuse queries for 60 s
+# A cursor that is closed unread counts as a query for 60 s
 
 Bug 451.
 
 **How it showed.** With `--max-queries 2`, two cursors executed a `SELECT` and were closed before any fetch. The next query was refused as busy.
 
-**Cause.** The driver never sends the ticket, and tells the gateway nothing about it, so the result kept its permit until the ticket expired.
-Closing the statement or the connection cannot end the ticket, since another connection may fetch it.
+**Cause.** The driver never sends the ticket, and tells the gateway nothing about it, so the result keeps its permit until the ticket expires.
 
-**Fix.** A query that has waited its 10 s, and would be refused, ends the oldest result that has gone unfetched for all of that time. It then waits
-up to 10 s more for a permit. The result's own task releases the permit, after its planner process has been closed, so the bound on memory holds.
-[A write keeps no result](bug-write-ticket.md).
+**Fix.** None that is safe. Closing the statement or the connection cannot end the ticket, since another connection may fetch it. An unfetched result can hold
+a planner process, so releasing its permit would break the gateway's bound on memory. [Writes are fixed](bug-write-ticket.md).
 
-**Test.** `a_waiting_query_takes_the_place_of_the_oldest_unfetched_result` in `crates/programs/cli/tests/flight/main.rs`, and
-`flight_cursor_that_is_closed_unread_frees_its_place` in `tools/reproductions/clients.py`.
+**Test.** `flight_cursor_that_is_closed_unread_frees_its_place` in `tools/reproductions/clients.py` is expected to fail.
 
-**Still open.** A query is refused if the results that hold the permits became ready during its wait, since their clients may be about to fetch them.
-`flight_cursors_that_are_closed_unread_together_are_not_refused` is expected to fail.
+**Cost.** None, as nothing has changed.
 
-**Cost.** The query still waits 10 s, since only time tells an abandoned ticket from a live one. On a full gateway, a client that takes over 10 s to
-begin its download, as one that hands partitions to other machines may, can get `NOT_FOUND` and must run its query again. It used to have 60 s.
+**A fix that was undone.** A query that had waited its 10 s ended the oldest result that had gone unfetched for that long, and took its place. That
+kept the bound on memory. But a live client that took over 10 s to begin its download then lost the result of a job that may have run for hours,
+which is worse than a refusal that can be retried.

@@ -84,19 +84,6 @@ def writes():
         assert_equal(rows(connection, "SELECT count(*) FROM t"), [(3,)])
 
 
-def unfetched():
-    """The gateway allows two queries at a time, and ends no more unfetched results than it must."""
-    with connect() as connection, connection.cursor() as cursor:
-        rows(connection, "CREATE TABLE t AS SELECT 1 AS n")
-        (older,), _ = cursor.adbc_execute_partitions("SELECT count(*) FROM t")
-        (newer,), _ = cursor.adbc_execute_partitions("SELECT 2")
-        assert_equal(rows(connection, "SELECT 3"), [(3,)])
-        cursor.adbc_read_partition(newer)
-        assert_equal(cursor.fetchall(), [(2,)])
-        with raises(dbapi.Error, "good once"):
-            cursor.adbc_read_partition(older)
-
-
 def digest(batches):
     """Returns the number of rows, a checksum that ignores their order, and their size."""
     count = checksum = size = 0

@@ -57,11 +57,6 @@ fn a_committed_write_holds_no_permit_and_its_ticket_does_not_expire() {
 }
 
 #[test]
-fn a_waiting_query_takes_the_place_of_the_oldest_unfetched_result() {
-    check(3, &["--max-queries", "2"], "lifetimes", "unfetched");
-}
-
-#[test]
 fn planning_holds_its_permit_and_stops_with_its_client() {
     check(1, &["--max-queries", "1", "--planning-timeout", "1h"], "planning", "cancelling");
 }

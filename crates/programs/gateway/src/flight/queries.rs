@@ -7,9 +7,8 @@
 //! Rows are read only as fast as the client consumes them (backpressure).
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
@@ -50,14 +49,7 @@ pub struct QueryRegistry {
     permits: Arc<Semaphore>,
     pending_cleanups: Semaphore,
     /// The results that have not been fetched yet, by ticket. Each holds a permit.
-    unfetched: Mutex<HashMap<Bytes, UnfetchedResult>>,
-}
-
-/// Dropping it ends its query.
-struct UnfetchedResult {
-    schema: SchemaRef,
-    task: oneshot::Sender<Download>,
-    issued: Instant,
+    unfetched: Mutex<HashMap<Bytes, (SchemaRef, oneshot::Sender<Download>)>>,
 }
 
 /// A result that is ready to be fetched.
@@ -84,29 +76,14 @@ impl QueryRegistry {
         })
     }
 
-    /// A query is refused only if no result has gone unfetched for the whole of its wait.
     pub async fn admit(&self) -> Result<OwnedSemaphorePermit, Status> {
-        let arrived = Instant::now();
-        let mut waiting = pin!(self.permits.clone().acquire_owned());
-        let mut permit = timeout(ADMISSION_TIMEOUT, &mut waiting).await;
-        if permit.is_err() && self.expire_ticket_issued_before(arrived) {
-            permit = timeout(ADMISSION_TIMEOUT, waiting).await;
-        }
+        let permit = timeout(ADMISSION_TIMEOUT, self.permits.clone().acquire_owned()).await;
         permit.ok().and_then(Result::ok).ok_or_else(|| {
             Status::resource_exhausted(format!(
                 "the gateway is busy with {} queries: try again later, or raise `serve --max-queries`",
                 self.gateway.max_queries
             ))
         })
-    }
-
-    /// Ends the oldest such result, whose task then releases its permit. A driver says nothing when a cursor is closed
-    /// before its first fetch, so only time tells that it was.
-    fn expire_ticket_issued_before(&self, time: Instant) -> bool {
-        let mut unfetched = self.unfetched.lock();
-        let older = unfetched.iter().filter(|(_, result)| result.issued <= time);
-        let oldest = older.min_by_key(|(_, result)| result.issued).map(|(ticket, _)| ticket.clone());
-        oldest.and_then(|ticket| unfetched.remove(&ticket)).is_some()
     }
 
     pub async fn count_parameters(&self, sql: &str) -> Result<usize, Status> {
@@ -167,12 +144,11 @@ impl QueryRegistry {
         }
         let ticket_not_found = || {
             Status::not_found(format!(
-                "a ticket is good once, at one gateway, for {TICKET_LIFETIME:?}, or for {ADMISSION_TIMEOUT:?} if that \
-                 is busy: run the query again, unless it is an EXPLAIN ANALYZE that changes a table, which it has done"
+                "a ticket is good once, for {TICKET_LIFETIME:?}, at one gateway: run the query again, unless it is \
+                 an EXPLAIN ANALYZE that changes a table, which it has done"
             ))
         };
-        let UnfetchedResult { schema, task, .. } =
-            self.unfetched.lock().remove(ticket).ok_or_else(ticket_not_found)?;
+        let (schema, task) = self.unfetched.lock().remove(ticket).ok_or_else(ticket_not_found)?;
         let (rows, batches) = mpsc::channel(1);
         let (outcome, ending) = oneshot::channel();
         task.send(Download { rows, outcome }).map_err(|_| ticket_not_found())?;
@@ -225,8 +201,7 @@ impl QueryRegistry {
         let ticket = Bytes::from_owner(rand::random::<[u8; 16]>());
         let schema = answer.schema();
         let (task, fetched) = oneshot::channel();
-        let result = UnfetchedResult { schema: schema.clone(), task, issued: Instant::now() };
-        self.unfetched.lock().insert(ticket.clone(), result);
+        self.unfetched.lock().insert(ticket.clone(), (schema.clone(), task));
         let download =
             match caller.send(Ok(ReadyResult { ticket: ticket.clone(), schema, rows: answer.rows() })) {
                 Ok(()) => timeout(TICKET_LIFETIME, fetched).await.ok().and_then(Result::ok),
