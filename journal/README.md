@@ -577,6 +577,15 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 403 | [An alias lost to a column that was only a part of a key](bug-alias-of-a-part-of-a-key.md) |
 | 404 | [A constant key that was named by its alias kept its value inside an expression](bug-constant-key-by-its-alias.md) |
 | 405 | [The negation of a key with IN or EXISTS was not read from that key](bug-negated-key.md) |
+| 406 | [HAVING read a column where Spark and DuckDB read its alias](bug-hidden-alias-in-having.md) |
+| 407 | [ORDER BY did not read an alias named `current_date`](bug-alias-named-by-the-clock.md) |
+| 408 | [NOT BETWEEN, and the two spellings of NOT IN, did not match their key](bug-spellings-of-a-negated-key.md) |
+| 409 | [`CASE x WHEN` and `ifnull` did not match their key](bug-key-in-another-spelling.md) |
+| 410 | [A constant key that was not spelled out in an expression kept its value](bug-unwritten-constant-key.md) |
+| 411 | [A constant key could not be compared with its alias](bug-constant-key-beside-its-alias.md) |
+| 412 | [The default of `lag` was still rounded if the field of `date_part` was computed](bug-computed-field-of-seconds.md) |
+| 413 | [The default of `lag` is refused beside unrelated seconds](bug-default-beside-seconds.md), which is open |
+| 414 | [Two kinds of name are not found across parentheses](bug-names-across-parentheses.md), which is open |
 | 348 | [`lag` did not read a constant key](bug-lag-of-a-constant-key.md) |
 | 349 | [A retry that was refused blamed its input](bug-refused-retry-blamed-its-input.md) |
 | 350 | [A column of an enclosing query hid `current_date`](bug-outer-column-hid-the-clock.md) |

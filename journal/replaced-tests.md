@@ -42,3 +42,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed` | The receipt that it builds has the checked state, as a real one now does (bug 371). Its refusal must exit with 4 and not with 1 (bug 373). The totals are the same | As strict |
 | `the_retry_of_a_half_done_rewrite_without_a_cluster_says_what_is_left` | It deletes the staging folder, from which the retry would now succeed (bug 342). Its assertions are the same | As strict |
 | Promise 11.6 in `tools/history` | A drain counts as done once the member is removed, so the checker could kill the worker before it had heard of that. Restarted on its folder, it left as it had been told to, and [was reported](promise-checks.md) to have ended by itself. That one exit is now accepted: once, with 0, from the member whose drain the checker completed and whose process it then killed, and with the departure as the last line of its log. The exit code of a draining process, which was ignored, must now be 0 or that kill. Faults, timing and limits are unchanged. With real workers, it accepted three forced cases of the race, which the old check reported, and it reported a drain and a SIGTERM that the checker had not asked for, and an abort during a drain. `--plant` has seven new errors for it | As strict: the old check failed a worker that did as it was told, and every other exit is still reported |
+| `1 IN (SELECT …)` under `ROLLUP (one)`, in `grouping_sets.slt` | It was expected to be true in the total, and is now [refused](bug-constant-key-by-its-alias.md) (bug 404). The second reader ran it: Spark gives false there, and DuckDB NULL. The other four columns keep their expected values, and the refusal must have its exit code and its message. The second reader added the same test with `one` in every set, where it is still true | The old one was wrong, and the new ones are as strict |

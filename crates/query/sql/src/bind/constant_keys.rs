@@ -20,6 +20,8 @@ pub struct WrittenKeys<'a> {
     all: Vec<ast::Expr>,
     /// The constants that some grouping set lacks.
     constants: Vec<ast::Expr>,
+    /// The aliases of those constants that no column and no other alias competes with.
+    aliases: Vec<(String, ast::Expr)>,
 }
 
 impl<'a> WrittenKeys<'a> {
@@ -39,7 +41,14 @@ impl<'a> WrittenKeys<'a> {
         all.retain(|key| !matches!(key, ast::Expr::Value(it) if it.value == ast::Value::Null));
         let mut constants = all.clone();
         constants.retain(|key| is_constant(&binder, key) && !sets.iter().all(|set| set.contains(key)));
-        Self { binder, all, constants }
+        let named = || items.iter().flatten().filter_map(|(expr, alias)| Some((&(*alias)?.value, *expr)));
+        let is_unique = |name: &str| {
+            matches!(binder.scope.position(None, name), Ok(None))
+                && named().filter(|(other, _)| is_same_name(other, name)).count() == 1
+        };
+        let aliases = named().filter(|(name, expr)| constants.contains(expr) && is_unique(name));
+        let aliases = aliases.map(|(name, expr)| (name.clone(), expr.clone())).collect();
+        Self { binder, all, constants, aliases }
     }
 
     /// Binding rewrites some constants, such as `1e0`.
@@ -47,15 +56,44 @@ impl<'a> WrittenKeys<'a> {
         self.constants.iter().map(|key| self.binder.bind(key)).collect()
     }
 
-    /// The keys that are tests with IN or EXISTS. One that reads an alias cannot be bound yet, and is left out.
-    pub fn bound_tests(&self) -> Vec<ast::Expr> {
-        let is_test = |key: &&ast::Expr| match key {
-            ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => {
-                negation_of(&mut without_parentheses(expr).clone()).is_some()
-            }
-            _ => negation_of(&mut (*key).clone()).is_some(),
+    /// The keys that are tests. One that reads an alias cannot be bound yet, and is left out.
+    ///
+    /// `x NOT IN (1, 2)` and `NOT x IN (1, 2)` are listed without their NOT, so that both are bound alike. Under grouping
+    /// sets, an equality is listed so that both kinds of CASE are.
+    pub fn bound_tests(&self, has_grouping_sets: bool) -> Vec<ast::Expr> {
+        let as_test = |key: &ast::Expr| {
+            let mut test = match key {
+                _ if let Some(test) = first_equality(key) => {
+                    return (has_grouping_sets && !is_constant(&self.binder, &test)).then_some(test);
+                }
+                ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => without_parentheses(expr).clone(),
+                _ => key.clone(),
+            };
+            *negation_of(&mut test)? = false;
+            let has_subquery = matches!(test, ast::Expr::InSubquery { .. } | ast::Expr::Exists { .. });
+            Some(if has_subquery || is_constant(&self.binder, key) { key.clone() } else { test })
         };
-        self.all.iter().filter(is_test).filter_map(|key| self.binder.bind(key).ok()).collect()
+        let mut binder = self.binder;
+        binder.has_grouping_sets = has_grouping_sets;
+        self.all.iter().filter_map(as_test).filter_map(|test| binder.bind(&test).ok()).collect()
+    }
+
+    /// Whether this is like `l = 'x'` for `'x' AS l`, which is NULL with the key whichever the constant means.
+    fn is_beside_its_alias(&self, node: &ast::Expr) -> bool {
+        use ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
+        let ast::Expr::BinaryOp {
+            left,
+            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Plus | Minus | Multiply,
+            right,
+        } = node
+        else {
+            return false;
+        };
+        let is_alias_of = |name: &ast::Expr, constant: &ast::Expr| {
+            matches!(name, ast::Expr::Identifier(name)
+                if self.aliases.iter().any(|(alias, key)| is_same_name(alias, &name.value) && key == constant))
+        };
+        is_alias_of(left, right) || is_alias_of(right, left)
     }
 
     pub fn have_subquery(&self) -> bool {
@@ -82,6 +120,15 @@ impl<'a> WrittenKeys<'a> {
             qualify.visit(finder)?;
             windows.visit(finder)?;
             distinct_on.visit(finder)?;
+            // DuckDB refuses to sort by a string, and Spark does not take it for the key.
+            if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(entries), .. }) = &order_by
+                && let Some(key) = entries.iter().map(|entry| without_parentheses(&entry.expr)).find(|key| {
+                    matches!(key, ast::Expr::Value(it) if !matches!(it.value, ast::Value::Number(..)))
+                        && self.constants.contains(key)
+                })
+            {
+                return ControlFlow::Break(key.to_string());
+            }
             order_by.visit(finder)
         };
         search().break_value().map_or(Ok(()), |key| {
@@ -129,6 +176,21 @@ pub fn reads_another_row(function: &ast::ObjectName) -> bool {
     matches!(function.to_string().to_lowercase().as_str(), "lag" | "lead" | "nth_value")
 }
 
+/// This key if it is an equality, or the one that it tests first if it is a CASE.
+fn first_equality(key: &ast::Expr) -> Option<ast::Expr> {
+    let op = ast::BinaryOperator::Eq;
+    match without_parentheses(key) {
+        test @ ast::Expr::BinaryOp { op: ast::BinaryOperator::Eq, .. } => Some(test.clone()),
+        ast::Expr::Case { operand: None, conditions, .. } => first_equality(&conditions.first()?.condition),
+        ast::Expr::Case { operand: Some(left), conditions, .. } => Some(ast::Expr::BinaryOp {
+            left: left.clone(),
+            op,
+            right: conditions.first()?.condition.clone().into(),
+        }),
+        _ => None,
+    }
+}
+
 fn is_constant(binder: &ExprBinder, expr: &ast::Expr) -> bool {
     let varies = |node: &ast::Expr| {
         binder.is_operand(node) || bare_call(node).is_some_and(|name| binder.has_column(name))
@@ -157,6 +219,20 @@ fn is_one_literal(node: &ast::Expr) -> bool {
     }
 }
 
+/// The expression that Spark and DuckDB see inside this node: `true` in `x IS TRUE`, or the test that a NOT IN negates.
+fn unwritten_part(node: &ast::Expr) -> Option<ast::Expr> {
+    match node {
+        ast::Expr::IsTrue(_) | ast::Expr::IsNotTrue(_) => Some(ast::Expr::value(ast::Value::Boolean(true))),
+        ast::Expr::IsFalse(_) | ast::Expr::IsNotFalse(_) => {
+            Some(ast::Expr::value(ast::Value::Boolean(false)))
+        }
+        _ => {
+            let mut test = node.clone();
+            negation_of(&mut test).is_some_and(std::mem::take).then_some(test)
+        }
+    }
+}
+
 impl VisitorMut for PartFinder<'_> {
     type Break = String;
 
@@ -168,14 +244,18 @@ impl VisitorMut for PartFinder<'_> {
     }
 
     fn pre_visit_expr(&mut self, node: &mut ast::Expr) -> ControlFlow<String> {
-        let WrittenKeys { binder, all, constants } = self.keys;
+        let WrittenKeys { binder, all, constants, .. } = self.keys;
         let is_key = |expr: &ast::Expr| all.contains(without_parentheses(expr));
         if self.depth > 0 && constants.contains(without_parentheses(node)) {
             return ControlFlow::Break(node.to_string());
         }
+        if let Some(part) = unwritten_part(node).filter(|part| constants.contains(part) && !is_key(node)) {
+            return ControlFlow::Break(part.to_string());
+        }
         self.depth += 1;
         if is_key(node)
             || is_one_literal(node)
+            || self.keys.is_beside_its_alias(node)
             || matches!(node, ast::Expr::Function(call) if is_aggregate(call))
         {
             erase(node);

@@ -49,10 +49,12 @@ pub struct ExprBinder<'a> {
     pub keys: Option<&'a [ast::Expr]>,
     /// Whether a column of an enclosing query wins over an alias.
     pub prefers_outer: bool,
+    /// Whether an alias wins over a function without parentheses, as it does in ORDER BY.
+    pub aliases_hide_calls: bool,
     pub has_grouping_sets: bool,
     /// The bound constants that only some grouping sets have as keys.
     pub written_keys: &'a [ast::Expr],
-    /// The bound keys that are tests with IN or EXISTS. A NOT must stay outside them, or they would not be found.
+    /// The bound keys that are tests. A NOT must stay outside them, or they would not be found.
     pub test_keys: &'a [ast::Expr],
 }
 
@@ -71,6 +73,7 @@ impl<'a> ExprBinder<'a> {
             aliases: &[],
             keys: None,
             prefers_outer: false,
+            aliases_hide_calls: false,
             has_grouping_sets: false,
             written_keys: &[],
             test_keys: &[],
@@ -265,11 +268,14 @@ pub fn is_aggregate(call: &ast::Function) -> bool {
     call.over.is_none() && is_aggregate_name(&name_of(call))
 }
 
-/// Whether a test with IN or EXISTS has a NOT of its own, if this is such a test.
+/// Whether a test with IN, BETWEEN or EXISTS has a NOT of its own, if this is such a test.
 pub fn negation_of(expr: &mut ast::Expr) -> Option<&mut bool> {
-    use ast::Expr::{Exists, InList, InSubquery};
+    use ast::Expr::{Between, Exists, InList, InSubquery};
     match expr {
-        InList { negated, .. } | InSubquery { negated, .. } | Exists { negated, .. } => Some(negated),
+        Between { negated, .. }
+        | InList { negated, .. }
+        | InSubquery { negated, .. }
+        | Exists { negated, .. } => Some(negated),
         _ => None,
     }
 }
@@ -359,8 +365,13 @@ impl VisitorMut for BindingVisitor<'_> {
         if self.subquery_depth > 0 {
             return ControlFlow::Continue(());
         }
+        let is_alias = |name: &Ident| {
+            self.binder.aliases_hide_calls
+                && self.aggregate_depth == 0
+                && self.binder.alias(&name.value).is_some_and(|(_, item)| !item.is_named_by_call)
+        };
         if let Some(name) = bare_call(expr)
-            && self.binder.has_column(name)
+            && (self.binder.has_column(name) || is_alias(name))
         {
             *expr = ast::Expr::Identifier(name.clone());
         }
@@ -370,6 +381,13 @@ impl VisitorMut for BindingVisitor<'_> {
                 name.quote_style = None;
             }
             control_flow(super::calls::check(call))?;
+            // In both Spark and DuckDB, the one name matches a key that has the other.
+            if self.binder.has_grouping_sets
+                && matches!(name_of(call).as_str(), "ifnull" | "nvl")
+                && matches!(&call.args, ast::FunctionArguments::List(list) if list.args.len() == 2)
+            {
+                call.name = vec![Ident::new("coalesce")].into();
+            }
         }
         self.aggregate_depth += usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
         let enclose = |operand| self.binder.enclose(operand);
@@ -399,6 +417,7 @@ impl BindingVisitor<'_> {
         if let Some(key) = self.negated_key(&node)? {
             return binder.defer(call_of("not", [key]));
         }
+        self.spell_out_compared_keys(&mut node)?;
         match node {
             ast::Expr::Identifier(name) => return self.resolve(&[name]),
             ast::Expr::CompoundIdentifier(parts) => return self.resolve(&parts),
@@ -418,6 +437,23 @@ impl BindingVisitor<'_> {
             _ => {}
         }
         Ok(node)
+    }
+
+    /// Turns `CASE x WHEN 1` into `CASE WHEN x = 1` if one of its comparisons is among the keys' tests.
+    fn spell_out_compared_keys(&self, node: &mut ast::Expr) -> Result<()> {
+        let binder = self.binder;
+        if let ast::Expr::Case { operand, conditions, .. } = node
+            && let Some(value) = operand.as_deref().filter(|_| !binder.test_keys.is_empty())
+        {
+            let compare =
+                |when: &ast::CaseWhen| binder.defer_operator(value, ast::BinaryOperator::Eq, &when.condition);
+            let tests = conditions.iter().map(compare).collect::<Result<Vec<_>>>()?;
+            if tests.iter().any(|test| binder.test_keys.contains(test)) {
+                conditions.iter_mut().zip(tests).for_each(|(when, test)| when.condition = test);
+                *operand = None;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the key that this node negates, if that key is a test.

@@ -41,7 +41,7 @@ impl<'a> SelectBinder<'a> {
             WrittenKeys::of(expressions, &select.group_by, &written_items(expressions, select));
         written_keys.refuse_as_parts(select, order_by.as_deref())?;
         let constant_keys = written_keys.bound_constants()?;
-        let test_keys = written_keys.bound_tests();
+        let test_keys = written_keys.bound_tests(grouping_sets::are_used(&select.group_by));
         let mut expressions: ExprBinder = expressions;
         expressions.written_keys = &constant_keys;
         expressions.test_keys = &test_keys;
@@ -58,6 +58,9 @@ impl<'a> SelectBinder<'a> {
             *condition = expressions.row_condition(condition, "WHERE")?;
         }
         binder.group_by(select)?;
+        if let Some(condition) = &select.having {
+            super::hidden_aliases::refuse_in(binder.with_aliases(), condition)?;
+        }
         for condition in select.having.iter_mut().chain(&mut select.qualify) {
             *condition = binder.with_aliases().condition(condition)?;
         }
@@ -274,10 +277,15 @@ impl<'a> SelectBinder<'a> {
 
     /// As a whole entry of ORDER BY or DISTINCT ON, the name of a result wins over that of a column.
     fn sort_key(&self, expr: &ast::Expr) -> Result<ast::Expr> {
-        match without_parentheses(expr) {
-            ast::Expr::Identifier(name) if let Some((_, item)) = self.with_aliases().alias(&name.value) => {
-                self.with_aliases().only_meaning(&name.value, item)
-            }
+        let mut expressions = self.with_aliases();
+        expressions.aliases_hide_calls = true;
+        let name = match without_parentheses(expr) {
+            ast::Expr::Identifier(name) => Some(name),
+            other => bare_call(other).filter(|name| expressions.has_column(name)),
+        };
+        match name.and_then(|name| Some((name, expressions.alias(&name.value)?.1))) {
+            Some((name, item)) => expressions.only_meaning(&name.value, item),
+            _ if find_node(expr, |node| bare_call(node).map(drop)).is_some() => expressions.bind(expr),
             _ => self.entry(expr),
         }
     }
