@@ -1,15 +1,19 @@
-# A pattern of a whole date reads texts that Spark rejects
+# A pattern read texts that Spark rejects
 
 Bug 393, found by comparing random patterns with Spark. 0.2.0 has it too.
 
-**How it showed.** `to_date('2027-7-1', 'yyyy-MM-dd')` gives 2027-07-01, where Spark fails. Also read are further spaces, a short month for `MMMM`, the second 60, a day of the week, and an offset in another form.
-Conversely, `strptime('9999-1-1', '%Y-%m-%d')` fails, where DuckDB reads it: outside the years 1678 to 2261, a timestamp must fit any constant pattern exactly.
+**How it showed.** `to_date('2027-7-1', 'yyyy-MM-dd')` gave 2027-07-01. Spark fails, under its default `timeParserPolicy` of `CORRECTED`. Also read were further spaces, a short month for `MMMM`, the second 60,
+and an offset in another form. With [the fix of bug 368](bug-pattern-without-a-day.md), `+02` for `XX` was read in calls that had failed before. Conversely, `strptime('9999-1-1', '%Y-%m-%d')` failed, where DuckDB reads it.
 
-**Cause.** Spark's patterns are translated to strftime's, which `chrono` reads leniently.
+**Cause.** Spark's patterns were translated to strftime's, which `chrono` reads leniently. A plan did not say whose a constant pattern was.
 
-**It is open.** [The exact parser](bug-pattern-without-a-day.md) could read all such texts, but a plan with a constant pattern does not say whether that was Spark's. Saying so takes a function that
-workers of 0.2.0 lack, so everyday queries would fail during an upgrade. That was not tried. No text that Spark reads is known to give another value.
+**Fix.** A plan has each pattern twice: translated, and then as it was written. Workers read Spark's patterns with a parser that follows Java's, and strftime's with `chrono`.
 
-**Test.** `a_text_must_fit_its_pattern` in `tools/reproductions/sql.py` is expected to fail.
+A new function would have failed everyday queries on workers of 0.2.0. Those take the second pattern for an alternative, and as it has no `%`, or equals the first, it fits no further text.
+So they answer as they always did, and a job never mixes two releases. A call without such pairs comes from a client of 0.2.0, and is left to DataFusion, so it keeps its meaning too.
 
-**Cost.** None, as nothing has changed.
+Two things that Spark rejects are still read, because `docs/sql.md` has promised them since 0.2.0: a day of the week, which must agree with the date, and a short year for `yyyy` in `to_date`.
+
+**Test.** `dates.slt`, and `a_text_must_fit_its_pattern` in `tools/reproductions/sql.py`. Random texts and patterns were compared with Spark.
+
+**Cost.** A query that relied on the leniency fails, and names the text. Both the client and the workers need this release.

@@ -9,7 +9,7 @@ The same parser gave wrong answers: it dropped the time of day for `HH:mm.SSS`, 
 
 **Fix.** Our parser makes a missing month or day the first. A missing year is 1970 in Spark's patterns, and 1900 in strftime's, as in DuckDB. A date by weeks or quarters is not completed.
 `to_timestamp` is planned as `to_timestamp_micros`, and workers compute that and its siblings with our parser. Planning a new function would have failed everyday queries on workers of 0.2.0.
-`chrono` would read `27-07` by `yyyy-MM` as the year 27. So a text that one of Spark's patterns did not read before must fit as in Java, except that `X` to `XXX` take each other's forms.
+`chrono` would read `27-07` by `yyyy-MM` as the year 27. So a text must [fit one of Spark's patterns as in Java](bug-lenient-patterns.md).
 
 **Test.** `dates.slt`, and `a_pattern_without_a_day_reads_the_first` in `tools/reproductions/sql.py`. About 6,000 random calls in seven zones were compared with Spark 4.1.
 

@@ -160,7 +160,8 @@ fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) ->
         (Operation::Call(name), [condition]) if name == FAILS => Arc::new(Fails(condition.clone())),
         (Operation::Call(name), _) => {
             let types = operands.iter().map(|operand| operand.data_type(input)).collect::<Result<_>>()?;
-            let function = parsing::function(name, types).or_else(|| functions::named(name, &OPTIONS));
+            let function =
+                parsing::function(name, operands, types).or_else(|| functions::named(name, &OPTIONS));
             call(function.ok_or_else(|| internal_datafusion_err!("no function {name}"))?, operands, input)?
         }
         (Operation::Canonical, [value])

@@ -251,19 +251,25 @@ fn may_misread_zone(name: &str, args: &[TypedExpr]) -> bool {
             || !time_zone::is_utc() && needs_local_time && patterns.iter().any(reads_offset))
 }
 
-/// Computes `to_date`, `to_unixtime` or a `to_timestamp` of a text and translated patterns without DataFusion.
-/// `written` has the patterns before their translation.
-fn parse_instant(name: &str, args: Vec<TypedExpr>, written: Vec<TypedExpr>) -> Result<TypedExpr> {
+/// Puts each pattern, as it was written, after its translation. Only workers of 0.2.0 read a text by the translation.
+fn with_written_patterns(args: Vec<TypedExpr>, written: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    let mut operands = vec![args[0].clone()];
+    for (translated, written) in args.into_iter().skip(1).zip(written) {
+        operands.extend([translated, written.value().map_or(Ok(written), TypedExpr::constant)?]);
+    }
+    Ok(operands)
+}
+
+/// Computes `to_date`, `to_unixtime` or a `to_timestamp` of a text and pairs of patterns without DataFusion.
+fn parse_instant(name: &str, args: Vec<TypedExpr>) -> Result<TypedExpr> {
     let unit = match name {
         "to_timestamp_seconds" | "to_unixtime" => TimeUnit::Second,
         "to_timestamp_millis" => TimeUnit::Millisecond,
         "to_timestamp_nanos" => TimeUnit::Nanosecond,
         _ => TimeUnit::Microsecond,
     };
-    let mut operands = vec![TypedExpr::null(&instant(unit))?, args[0].clone()];
-    for (translated, written) in args.into_iter().skip(1).zip(written) {
-        operands.extend([translated, is_strftime(written)?]);
-    }
+    let mut operands = vec![TypedExpr::null(&instant(unit))?, TypedExpr::constant(name == "to_date")?];
+    operands.extend(args);
     let parsed = TypedExpr::call(kernels::PARSE_INSTANT.name(), operands)?;
     match name {
         "to_date" => parsed.cast(&DataType::Date32),
@@ -497,7 +503,13 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
             return formatting::to_char(args[0].clone(), args[1].clone());
         }
         ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
-        ("to_time", [_, _, ..]) => translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?,
+        ("to_time", [_, _, ..]) => {
+            let written = args[1..].to_vec();
+            translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?;
+            if args[0].storage.is_string() && written.iter().any(|it| it.text().is_some()) {
+                args = with_written_patterns(args, written)?;
+            }
+        }
         (_, [_, _, ..]) if name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_unixtime") => {
             let kernel =
                 if name == "to_date" { kernels::PARSE_DATE_PATTERN } else { kernels::PARSE_TIME_PATTERN };
@@ -505,7 +517,10 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
             translate_patterns(kernel, &mut args)?;
             let is_text = args.iter().all(|it| it.storage.is_string());
             if may_misread_zone(name, &args) || is_text && args[1..].iter().any(lacks_part_of_date) {
-                return parse_instant(name, args, written);
+                return parse_instant(name, with_written_patterns(args, written)?);
+            }
+            if is_text {
+                args = with_written_patterns(args, written.clone())?;
             }
             // The nanoseconds of `to_timestamp` end in 2262.
             match (name, &args[0].storage) {

@@ -1,65 +1,57 @@
-//! Parses times by strftime's patterns, to which Spark's have been translated.
+//! Parses times by Spark's patterns and by strftime's.
 //!
-//! chrono is lenient: it skips spaces, and takes a field with fewer digits than its pattern has. That is harmless if the
-//! result is a whole date of our era. Otherwise it hides mistakes, such as `27-07` for `yyyy-MM`. So there the text must
-//! fit its pattern as it must in Java.
+//! A plan gives each pattern twice: translated to strftime's, and then as it was written. Only the second is read here.
+//! A worker of 0.2.0 takes the two for alternatives, of which the second fits no text that the first does not.
 
 use std::borrow::Cow;
-use std::iter::once;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, TimeUnit};
-use chrono::format::{Fixed, Item, Numeric, Pad, Parsed, StrftimeItems, parse, parse_and_remainder};
-use chrono::{DateTime, FixedOffset, Utc};
+use chrono::format::{Parsed, StrftimeItems, parse};
+use chrono::{DateTime, FixedOffset, NaiveDate, Utc};
 use datafusion_common::{Result, exec_datafusion_err, exec_err};
 use datafusion_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
+use datafusion_physical_expr::PhysicalExprRef;
 
-use super::convert;
+use super::{convert, java_times, patterns};
 use crate::casts::ticks_per_second;
+use crate::scalar::as_literal;
 use crate::zones;
 
 const SECONDS_PER_DAY: i64 = 86_400;
-const MAX_OFFSET_SECONDS: i32 = 18 * 3600;
 /// The year of a text that has none.
 const SPARK_DEFAULT_YEAR: i64 = 1970;
 const DUCKDB_DEFAULT_YEAR: i64 = 1900;
 
-/// Reads the fields of a text by a pattern.
-type ReadFields = fn(&str, &str) -> Option<Parsed>;
-
-/// Takes a NULL of the result's type, a text, and pairs of a pattern and of whether it was written as strftime's. The first
-/// pattern that fits is used. A time without a zone or an offset is in the result's zone.
+/// Takes a NULL of the result's type, whether a date is wanted, a text, and pairs of patterns. The first pattern that fits
+/// is used. A time without a zone or an offset is in the result's zone.
 pub fn parse_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
-    let Some((result_type @ DataType::Timestamp(_, Some(zone)), [texts, pairs @ ..])) =
+    let Some((result_type @ DataType::Timestamp(_, Some(zone)), [is_date, texts, pairs @ ..])) =
         operands.split_first().map(|(result, rest)| (result.data_type(), rest))
     else {
-        return exec_err!("parse_instant takes an instant, a text and patterns");
+        return exec_err!("parse_instant takes an instant, a truth value, a text and patterns");
     };
     let (pairs, []) = pairs.as_chunks() else {
-        return exec_err!("parse_instant takes the dialect of each pattern");
+        return exec_err!("parse_instant takes each pattern twice");
     };
     let zone: Tz = zone.parse()?;
-    let patterns = Vec::from_iter(pairs.iter().map(|[pattern, _]| pattern.clone()));
-    let is_strftime =
-        pairs.iter().map(|[_, it]| convert(it, &DataType::Boolean)).collect::<Result<Vec<_>>>()?;
+    let is_date = convert(is_date, &DataType::Boolean)?.as_boolean().true_count() > 0;
+    let written = pairs.iter().map(|[_, it]| convert(it, &DataType::Utf8)).collect::<Result<Vec<_>>>()?;
+    let written = Vec::from_iter(written.iter().map(|it| it.as_string::<i32>()));
+    let of_row = |row| written.iter().filter(move |it| it.is_valid(row)).map(move |it| it.value(row));
     let ticks =
-        parse_rows(texts, &patterns, result_type, |text, pattern, position, row| {
-            match is_strftime[position].as_boolean().value(row) {
-                true => parse_in(zone, text, pattern, read_leniently, Some(DUCKDB_DEFAULT_YEAR)),
-                false => parse_in(zone, text, pattern, read_leniently, None)
-                    .or_else(|| parse_in(zone, text, pattern, read_exactly, Some(SPARK_DEFAULT_YEAR))),
-            }
-        })?;
+        parse_rows(texts, of_row, result_type, |text, pattern| parse_in(zone, text, pattern, is_date))?;
     convert(&(Arc::new(ticks) as ArrayRef), result_type)
 }
 
-/// Returns a function to call in place of DataFusion's of this name, if that would parse a text by patterns. DataFusion
-/// parses a time into nanoseconds, which end in 2262. Plans keep its names, so that workers of 0.2.0 can run them.
-pub fn function(name: &str, operands: Vec<DataType>) -> Option<Arc<ScalarUDF>> {
+/// Returns a function to call in place of DataFusion's of this name, if that has a text and pairs of constant patterns.
+/// Plans keep DataFusion's names, so that workers of 0.2.0 can run them. A plan of 0.2.0 has no pairs, and keeps its meaning.
+pub fn function(name: &str, operands: &[PhysicalExprRef], types: Vec<DataType>) -> Option<Arc<ScalarUDF>> {
     let (unit, result_type) = match name {
         "to_date" => (TimeUnit::Second, Some(DataType::Date32)),
+        "to_time" => (TimeUnit::Nanosecond, Some(DataType::Time64(TimeUnit::Nanosecond))),
         "to_unixtime" => (TimeUnit::Second, Some(DataType::Int64)),
         "to_timestamp_seconds" => (TimeUnit::Second, None),
         "to_timestamp_millis" => (TimeUnit::Millisecond, None),
@@ -67,45 +59,54 @@ pub fn function(name: &str, operands: Vec<DataType>) -> Option<Arc<ScalarUDF>> {
         "to_timestamp_nanos" => (TimeUnit::Nanosecond, None),
         _ => return None,
     };
-    if operands.len() < 2 || !operands.iter().all(DataType::is_string) {
+    if types.len() < 2 || !types.iter().all(DataType::is_string) {
         return None;
     }
+    let written = written_patterns(&operands[1..])?;
     let timestamp = DataType::Timestamp(unit, None);
     let result_type = result_type.unwrap_or(timestamp.clone());
     let declared = result_type.clone();
-    let is_date = result_type == DataType::Date32;
+    let (is_date, is_time) = (name == "to_date", name == "to_time");
     let utc: Tz = "+00:00".parse().ok()?;
     let body = move |operands: &[ColumnarValue]| -> Result<ColumnarValue> {
-        let arrays = ColumnarValue::values_to_arrays(operands)?;
-        let mut ticks = parse_rows(&arrays[0], &arrays[1..], &timestamp, |text, pattern, _, _| {
-            parse_in(utc, text, pattern, read_leniently, None)
-                .filter(|time| is_date || time.timestamp_nanos_opt().is_some())
-                .or_else(|| parse_in(utc, text, pattern, read_exactly, None))
-        })?;
+        let texts = ColumnarValue::values_to_arrays(&operands[..1])?;
+        let parse = |text: &str, pattern: &str| match is_time {
+            true => parse_time_of_day(text, pattern),
+            false => parse_in(utc, text, pattern, is_date),
+        };
+        let mut ticks = parse_rows(&texts[0], |_| written.iter().map(String::as_str), &timestamp, parse)?;
         if is_date {
             ticks = ticks.unary(|seconds| seconds.div_euclid(SECONDS_PER_DAY));
         }
         Ok(ColumnarValue::Array(convert(&(Arc::new(ticks) as ArrayRef), &result_type)?))
     };
-    Some(Arc::new(create_udf(name, operands, declared, Volatility::Immutable, Arc::new(body))))
+    Some(Arc::new(create_udf(name, types, declared, Volatility::Immutable, Arc::new(body))))
 }
 
-/// Returns the ticks of each row's time. `parse` takes a text, a pattern, that pattern's position, and the row.
-fn parse_rows(
+/// Returns the second of each pair that is not NULL, if the first is its translation in all of them.
+fn written_patterns(operands: &[PhysicalExprRef]) -> Option<Vec<String>> {
+    let texts = operands.iter().map(|it| as_literal(it)?.try_as_str()).collect::<Option<Vec<_>>>()?;
+    let (pairs, []) = texts.as_chunks() else { return None };
+    let is_pair = |[first, second]: &[Option<&str>; 2]| {
+        let Some(written) = second else { return first.is_none() };
+        let mut translated = String::new();
+        patterns::for_parsing_dates(written, &mut translated).is_ok() && *first == Some(translated.as_str())
+    };
+    pairs.iter().all(is_pair).then(|| pairs.iter().filter_map(|[_, it]| it.map(str::to_owned)).collect())
+}
+
+/// Returns the ticks of each row's time. `parse` takes a text and a pattern.
+fn parse_rows<'a, Patterns: Iterator<Item = &'a str>>(
     texts: &ArrayRef,
-    patterns: &[ArrayRef],
+    patterns_of_row: impl Fn(usize) -> Patterns,
     timestamp: &DataType,
-    parse: impl Fn(&str, &str, usize, usize) -> Option<DateTime<Utc>>,
+    parse: impl Fn(&str, &str) -> Option<DateTime<Utc>>,
 ) -> Result<Int64Array> {
     let per_second = ticks_per_second(timestamp);
     let texts = convert(texts, &DataType::Utf8)?;
-    let patterns = patterns.iter().map(|it| convert(it, &DataType::Utf8)).collect::<Result<Vec<_>>>()?;
-    let patterns = Vec::from_iter(patterns.iter().map(|it| it.as_string::<i32>()));
     let rows = texts.as_string::<i32>().iter().enumerate().map(|(row, text)| {
-        let valid = patterns.iter().enumerate().filter(|(_, it)| it.is_valid(row));
-        let mut patterns = valid.map(|(position, it)| (position, it.value(row)));
-        let Some((text, (_, first))) = text.zip(patterns.clone().next()) else { return Ok(None) };
-        let Some(time) = patterns.find_map(|(position, pattern)| parse(text, pattern, position, row)) else {
+        let Some((text, first)) = text.zip(patterns_of_row(row).next()) else { return Ok(None) };
+        let Some(time) = patterns_of_row(row).find_map(|pattern| parse(text, pattern)) else {
             return exec_err!("'{text:.100}' is not a time like '{:.100}'", unmarked(first));
         };
         let fraction = i64::from(time.timestamp_subsec_nanos()) / (1_000_000_000 / per_second);
@@ -123,15 +124,24 @@ fn unmarked(pattern: &str) -> Cow<'_, str> {
     }
 }
 
-/// A zone's name is read only at the end, after a space. The fields of the time of day that are not read are 0.
-/// `%Ey` is `%y`, except that 69 is 1969. Without a default year, the date must be whole.
-fn parse_in(
-    zone: Tz,
-    text: &str,
-    pattern: &str,
-    read: ReadFields,
-    default_year: Option<i64>,
-) -> Option<DateTime<Utc>> {
+/// Returns that time on the first day of 1970.
+fn parse_time_of_day(text: &str, pattern: &str) -> Option<DateTime<Utc>> {
+    let parsed = if pattern.contains('%') {
+        read_strftime(text, pattern)?
+    } else {
+        let mut parsed = java_times::read(text, pattern, false)?;
+        // This fails, and changes nothing, if the seconds have another value.
+        let _ = parsed.set_second(0);
+        parsed
+    };
+    Some(NaiveDate::default().and_time(parsed.to_naive_time().ok()?).and_utc())
+}
+
+/// A zone's name is read only at the end, after a space. `%Ey` is `%y`, except that 69 is 1969.
+fn parse_in(zone: Tz, text: &str, pattern: &str, is_date: bool) -> Option<DateTime<Utc>> {
+    if !pattern.contains('%') {
+        return resolve(java_times::read(text, pattern, is_date)?, zone, SPARK_DEFAULT_YEAR);
+    }
     let (zone, text, pattern) = match pattern.trim_end().strip_suffix(" %Z") {
         Some(start) => {
             let (time, name) = text.trim_end().rsplit_once(' ')?;
@@ -144,7 +154,7 @@ fn parse_in(
         return None;
     }
     let plain = unmarked(pattern);
-    let mut parsed = read(text, &plain)?;
+    let mut parsed = read_strftime(text, &plain)?;
     if plain != pattern && parsed.year_mod_100() == Some(69) && parsed.year().is_none() {
         // This changes nothing if the text has a century.
         let _ = parsed.set_year_div_100(19);
@@ -152,9 +162,12 @@ fn parse_in(
     if parsed.timestamp().is_some() {
         return Some(parsed.to_datetime().ok()?.to_utc());
     }
-    if let Some(year) = default_year {
-        complete_date(&mut parsed, year);
-    }
+    resolve(parsed, zone, DUCKDB_DEFAULT_YEAR)
+}
+
+/// The fields of the time of day that were not read are 0.
+fn resolve(mut parsed: Parsed, zone: Tz, default_year: i64) -> Option<DateTime<Utc>> {
+    complete_date(&mut parsed, default_year);
     // Each of these fails, and changes nothing, if the field has another value.
     let _ = (parsed.set_ampm(false), parsed.set_hour12(12), parsed.set_minute(0), parsed.set_second(0));
     let local = parsed.to_naive_datetime_with_offset(0).ok()?;
@@ -186,93 +199,8 @@ fn complete_date(parsed: &mut Parsed, default_year: i64) {
     }
 }
 
-fn read_leniently(text: &str, pattern: &str) -> Option<Parsed> {
+fn read_strftime(text: &str, pattern: &str) -> Option<Parsed> {
     let mut parsed = Parsed::new();
     parse(&mut parsed, text, StrftimeItems::new(pattern)).ok()?;
     Some(parsed)
-}
-
-/// Reads a text as Spark does.
-fn read_exactly(mut text: &str, pattern: &str) -> Option<Parsed> {
-    let fractions =
-        [("%3f", 3), ("%6f", 6), ("%9f", 9)].map(|(it, places)| (StrftimeItems::new(it).next(), places));
-    let mut parsed = Parsed::new();
-    let mut items = StrftimeItems::new(pattern);
-    while let Some(item) = items.next() {
-        text = match &item {
-            Item::Literal(literal) | Item::Space(literal) => {
-                let (start, rest) = text.split_at_checked(literal.len())?;
-                start.eq_ignore_ascii_case(literal).then_some(rest)?
-            }
-            Item::Numeric(..) if fixed_width(&item).is_some() => read_number(&mut parsed, text, &item, 0)?,
-            Item::Numeric(..) => {
-                let reserved = items.clone().map_while(|later| fixed_width(&later)).sum();
-                read_number(&mut parsed, text, &item, reserved)?
-            }
-            _ if let Some((_, places)) = fractions.iter().find(|(it, _)| it.as_ref() == Some(&item)) => {
-                let (digits, rest) = text.split_at(leading_digits(text).min(*places));
-                parsed
-                    .set_nanosecond(digits.parse::<i64>().ok()? * 10i64.pow(9 - digits.len() as u32))
-                    .ok()?;
-                rest
-            }
-            _ => {
-                let rest = parse_and_remainder(&mut parsed, text, once(&item)).ok()?;
-                is_exact_spelling(&item, &text[..text.len() - rest.len()]).then_some(rest)?
-            }
-        };
-    }
-    let is_valid =
-        parsed.second() != Some(60) && parsed.offset().is_none_or(|it| it.abs() <= MAX_OFFSET_SECONDS);
-    (text.is_empty() && is_valid).then_some(parsed)
-}
-
-fn leading_digits(text: &str) -> usize {
-    text.bytes().take_while(u8::is_ascii_digit).count()
-}
-
-fn fixed_width(item: &Item) -> Option<usize> {
-    use Numeric::*;
-    match item {
-        Item::Numeric(Month | Day | Hour | Hour12 | Minute | Second | YearMod100, Pad::Zero) => Some(2),
-        Item::Numeric(Ordinal, Pad::Zero) => Some(3),
-        _ => None,
-    }
-}
-
-/// Returns the rest of the text. A number without a fixed width takes all digits but those `reserved` for the next fields.
-fn read_number<'a>(parsed: &mut Parsed, text: &'a str, item: &Item, reserved: usize) -> Option<&'a str> {
-    let (sign, unsigned) = text.split_at(usize::from(text.starts_with(['+', '-'])));
-    let available = leading_digits(unsigned);
-    let width = fixed_width(item).or(available.checked_sub(reserved)).filter(|width| *width <= available)?;
-    let (digits, rest) = unsigned.split_at(width);
-    let number: i64 = digits.parse().ok()?;
-    match (item, sign, width) {
-        (Item::Numeric(Numeric::Year, Pad::Zero), "", 4)
-        | (Item::Numeric(Numeric::Year, Pad::Zero), "+", 5..)
-        | (Item::Numeric(Numeric::Year, Pad::None), "", _) => parsed.set_year(number).ok()?,
-        (Item::Numeric(Numeric::Year, Pad::Zero), "-", 4..)
-        | (Item::Numeric(Numeric::Year, Pad::None), "-", _)
-            if number != 0 =>
-        {
-            parsed.set_year(-number).ok()?
-        }
-        (Item::Numeric(Numeric::Year | Numeric::IsoYear, _), ..) => return None,
-        (_, "", _) => parse(parsed, &number.to_string(), once(item)).ok()?,
-        _ => return None,
-    }
-    Some(rest)
-}
-
-/// Checks a name or an offset that chrono has read.
-fn is_exact_spelling(item: &Item, text: &str) -> bool {
-    match item {
-        _ if !text.is_ascii() || text.contains(char::is_whitespace) || text.contains("::") => false,
-        // Spark cannot parse these.
-        Item::Fixed(Fixed::ShortWeekdayName | Fixed::LongWeekdayName) => false,
-        Item::Fixed(Fixed::LongMonthName) => text.len() > 3 || text.eq_ignore_ascii_case("may"),
-        Item::Fixed(Fixed::TimezoneOffset) => !text.contains(':'),
-        Item::Fixed(Fixed::TimezoneOffsetColon) => text.contains(':'),
-        _ => !text.ends_with(':'),
-    }
 }

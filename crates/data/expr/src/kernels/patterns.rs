@@ -71,7 +71,7 @@ fn strftime(pattern: &str, direction: Direction, out: &mut String) -> Result<()>
             rest = copy_quoted(rest, out).ok_or_else(|| unsupported("has an unclosed quote"))?;
             continue;
         }
-        let (run, after) = rest.split_at(rest.len() - rest.trim_start_matches(first).len());
+        let (run, after) = split_run(rest);
         if first.is_ascii_alphabetic() || "[]{}#".contains(first) {
             let field = specifier(run, direction);
             out.push_str(
@@ -93,8 +93,14 @@ fn strftime(pattern: &str, direction: Direction, out: &mut String) -> Result<()>
     Ok(())
 }
 
+/// Splits off the first character and its repetitions.
+pub fn split_run(pattern: &str) -> (&str, &str) {
+    let rest = pattern.chars().next().map_or("", |first| pattern.trim_start_matches(first));
+    pattern.split_at(pattern.len() - rest.len())
+}
+
 /// Copies the literal text at the start of `pattern`, and gives what follows. Two quotes stand for one.
-fn copy_quoted<'a>(pattern: &'a str, out: &mut String) -> Option<&'a str> {
+pub fn copy_quoted<'a>(pattern: &'a str, out: &mut String) -> Option<&'a str> {
     if let Some(rest) = pattern.strip_prefix("''") {
         out.push('\'');
         return Some(rest);
