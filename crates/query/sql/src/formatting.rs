@@ -25,6 +25,15 @@ pub fn to_char(time: TypedExpr, written: TypedExpr) -> Result<TypedExpr> {
     };
     // To Spark, a date is the start of its day, which is not midnight if the clocks skip that.
     let may_skip_midnight = time.storage == DataType::Date32 && !time_zone::is_fixed_offset();
+    // If they skip the whole day, it is the next one.
+    let time = match is_java.value() {
+        _ if !may_skip_midnight => time,
+        Some(is_java) if is_java != true.into() => time,
+        known => {
+            let day = time.clone().cast(&instant(unit))?.cast(&DataType::Date32)?;
+            if known.is_some() { day } else { TypedExpr::case(vec![is_java.clone(), day, time])? }
+        }
+    };
     if pattern.value().is_none() {
         let fields = without(&pattern, "%%")?;
         let mut needs_instant = with_text("regexp_like", &fields, "%[-:#_0]*[zZ+]")?;
