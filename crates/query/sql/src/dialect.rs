@@ -516,14 +516,24 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
             let written = args[1..].to_vec();
             translate_patterns(kernel, &mut args)?;
             let is_text = args.iter().all(|it| it.storage.is_string());
-            if may_misread_zone(name, &args) || is_text && args[1..].iter().any(lacks_part_of_date) {
+            // Spark gives the date of an instant, which is the next one if the clocks skip the rest of the day.
+            let may_skip = name == "to_date"
+                && !time_zone::is_fixed_offset()
+                && written.iter().filter_map(TypedExpr::text).any(|it| !it.contains('%'));
+            let needs_instant = |it: &TypedExpr| lacks_part_of_date(it) || may_skip && has_field(it, "HIp");
+            if may_misread_zone(name, &args) || is_text && args[1..].iter().any(needs_instant) {
                 return parse_instant(name, with_written_patterns(args, written)?);
             }
             if is_text {
                 args = with_written_patterns(args, written.clone())?;
             }
-            // The nanoseconds of `to_timestamp` end in 2262.
             match (name, &args[0].storage) {
+                ("to_date", _) if is_text && may_skip => {
+                    let start =
+                        with_datafusion_coercion(function, args)?.cast(&instant(TimeUnit::Microsecond))?;
+                    return start.cast(&DataType::Date32);
+                }
+                // The nanoseconds of `to_timestamp` end in 2262.
                 ("to_timestamp", _) if is_text => {
                     let parse = tidewater_expr::functions::named("to_timestamp_micros", &Default::default());
                     return with_datafusion_coercion(&parse.expect("it is listed"), args);
