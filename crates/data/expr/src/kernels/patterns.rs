@@ -101,7 +101,7 @@ pub fn split_run(pattern: &str) -> (&str, &str) {
 
 /// Copies the literal text at the start of `pattern`, and gives what follows. Two quotes stand for one.
 pub fn copy_quoted<'a>(pattern: &'a str, out: &mut String) -> Option<&'a str> {
-    if let Some(rest) = pattern.strip_prefix("''") {
+    if let Some(rest) = pattern.strip_prefix("''").filter(|rest| !rest.starts_with('\'')) {
         out.push('\'');
         return Some(rest);
     }
