@@ -34,12 +34,7 @@ pub fn read(mut text: &str, mut pattern: &str, takes_short_year: bool) -> Option
             "EEEE" => read_name(&mut parsed, text, Fixed::LongWeekdayName)?,
             "a" => read_name(&mut parsed, text, Fixed::UpperAmPm)?,
             "X" | "XX" | "XXX" | "Z" | "xx" | "xxx" => read_offset(&mut parsed, text, field)?,
-            "SSS" | "SSSSSS" | "SSSSSSSSS" => {
-                let (digits, rest) = text.split_at(leading_digits(text).min(field.len()));
-                let nanoseconds = digits.parse::<i64>().ok()? * 10i64.pow(9 - digits.len() as u32);
-                parsed.set_nanosecond(nanoseconds).ok()?;
-                rest
-            }
+            "SSS" | "SSSSSS" | "SSSSSSSSS" => read_fraction(&mut parsed, text, field.len())?,
             _ if first.is_ascii_alphabetic() => {
                 read_number(&mut parsed, text, field, reserved_digits(pattern))?
             }
@@ -59,7 +54,7 @@ fn skip<'a>(text: &'a str, literal: &str) -> Option<&'a str> {
     literal.chars().all(is_next).then_some(rest.as_str())
 }
 
-fn leading_digits(text: &str) -> usize {
+pub fn leading_digits(text: &str) -> usize {
     text.bytes().take_while(u8::is_ascii_digit).count()
 }
 
@@ -102,7 +97,14 @@ fn read_number<'a>(parsed: &mut Parsed, text: &'a str, field: &str, reserved: us
     outcome.ok().map(|()| rest)
 }
 
-fn read_name<'a>(parsed: &mut Parsed, text: &'a str, name: Fixed) -> Option<&'a str> {
+/// Reads from one digit to this many places.
+pub fn read_fraction<'a>(parsed: &mut Parsed, text: &'a str, places: usize) -> Option<&'a str> {
+    let (digits, rest) = text.split_at(leading_digits(text).min(places));
+    let nanoseconds = digits.parse::<i64>().ok()? * 10i64.pow(9 - digits.len() as u32);
+    parsed.set_nanosecond(nanoseconds).ok().map(|()| rest)
+}
+
+pub fn read_name<'a>(parsed: &mut Parsed, text: &'a str, name: Fixed) -> Option<&'a str> {
     let is_long = matches!(name, Fixed::LongMonthName | Fixed::LongWeekdayName);
     let rest = parse_and_remainder(parsed, text, once(Item::Fixed(name))).ok()?;
     // chrono takes the short name for the long one.

@@ -5,6 +5,7 @@
 
 mod dates;
 mod decimal;
+mod duckdb_times;
 mod java_times;
 mod numbers;
 pub(crate) mod parsing;

@@ -15,7 +15,7 @@ use datafusion_common::{Result, exec_datafusion_err, exec_err};
 use datafusion_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
 use datafusion_physical_expr::PhysicalExprRef;
 
-use super::{convert, java_times, patterns};
+use super::{convert, duckdb_times, java_times, patterns};
 use crate::casts::ticks_per_second;
 use crate::scalar::as_literal;
 use crate::zones;
@@ -107,7 +107,10 @@ fn parse_rows<'a, Patterns: Iterator<Item = &'a str>>(
     let rows = texts.as_string::<i32>().iter().enumerate().map(|(row, text)| {
         let Some((text, first)) = text.zip(patterns_of_row(row).next()) else { return Ok(None) };
         let Some(time) = patterns_of_row(row).find_map(|pattern| parse(text, pattern)) else {
-            return exec_err!("'{text:.100}' is not a time like '{:.100}'", unmarked(first));
+            return exec_err!(
+                "'{text:.100}' is not a time like '{:.100}'",
+                unmarked(patterns::without_mark(first))
+            );
         };
         let fraction = i64::from(time.timestamp_subsec_nanos()) / (1_000_000_000 / per_second);
         let ticks = i128::from(time.timestamp()) * i128::from(per_second) + i128::from(fraction);
@@ -142,6 +145,8 @@ fn parse_in(zone: Tz, text: &str, pattern: &str, is_date: bool) -> Option<DateTi
     if !pattern.contains('%') {
         return resolve(java_times::read(text, pattern, is_date)?, zone, SPARK_DEFAULT_YEAR);
     }
+    let read = if pattern.ends_with(patterns::DUCKDB_MARK) { duckdb_times::read } else { read_strftime };
+    let pattern = patterns::without_mark(pattern);
     let (zone, text, pattern) = match pattern.trim_end().strip_suffix(" %Z") {
         Some(start) => {
             let (time, name) = text.trim_end().rsplit_once(' ')?;
@@ -154,7 +159,7 @@ fn parse_in(zone: Tz, text: &str, pattern: &str, is_date: bool) -> Option<DateTi
         return None;
     }
     let plain = unmarked(pattern);
-    let mut parsed = read_strftime(text, &plain)?;
+    let mut parsed = read(text, &plain)?;
     if plain != pattern && parsed.year_mod_100() == Some(69) && parsed.year().is_none() {
         // This changes nothing if the text has a century.
         let _ = parsed.set_year_div_100(19);

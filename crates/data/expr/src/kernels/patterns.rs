@@ -5,6 +5,9 @@
 
 use datafusion_common::{Result, exec_datafusion_err, exec_err};
 
+/// `strptime` puts this, which chrono lacks, at the end of its pattern, so that a text is read as in DuckDB.
+pub const DUCKDB_MARK: &str = "%!";
+
 #[derive(Clone, Copy, PartialEq)]
 enum Direction {
     Format,
@@ -33,11 +36,16 @@ pub fn from_duckdb(pattern: &str, out: &mut String) -> Result<()> {
 }
 
 pub fn for_parsing_dates(pattern: &str, out: &mut String) -> Result<()> {
-    strftime(pattern, Direction::Parse, out)
+    strftime(without_mark(pattern), Direction::Parse, out)
+}
+
+pub fn without_mark(pattern: &str) -> &str {
+    pattern.strip_suffix(DUCKDB_MARK).unwrap_or(pattern)
 }
 
 /// Refuses an incomplete time of day, because DataFusion would silently parse it as midnight.
 pub fn for_parsing_times(pattern: &str, out: &mut String) -> Result<()> {
+    let pattern = without_mark(pattern);
     strftime(pattern, Direction::Parse, out)?;
     let letter_of = |specifier: &str| specifier.trim_start_matches(['-', '_', '0']).chars().next();
     let letters: String = out.replace("%%", "").split('%').skip(1).filter_map(letter_of).collect();

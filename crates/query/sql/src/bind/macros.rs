@@ -101,11 +101,11 @@ const MACROS: &[Macro] = &[
     (&["from_utc_timestamp"], 2, "timezone('UTC', timezone($2, CAST($1 AS TIMESTAMPTZ)))"),
     (&["to_utc_timestamp"], 2, "timezone($2, timezone('UTC', CAST($1 AS TIMESTAMPTZ)))"),
     (&["strftime"], 2, "to_char($1, strftime_pattern($2))"),
-    // `%Ey`, which chrono lacks, is a year from 1969 to 2068, as DuckDB reads `%y`.
+    // `%Ey`, which chrono lacks, is a year from 1969 to 2068, as DuckDB reads `%y`. `%!` asks for the rest of its rules.
     (
         &["strptime"],
         2,
-        "to_timestamp($1, replace(replace(strftime_pattern($2), '%y', '%Ey'), '%-y', '%-Ey'))",
+        "to_timestamp($1, replace(replace(strftime_pattern($2), '%y', '%Ey'), '%-y', '%-Ey') || '%!')",
     ),
 ];
 
