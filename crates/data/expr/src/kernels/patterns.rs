@@ -5,6 +5,9 @@
 
 use datafusion_common::{Result, exec_datafusion_err, exec_err};
 
+/// `strptime` puts this, which chrono lacks, at the end of its pattern, so that a text is read as in DuckDB.
+pub const DUCKDB_MARK: &str = "%!";
+
 #[derive(Clone, Copy, PartialEq)]
 enum Direction {
     Format,
@@ -33,11 +36,16 @@ pub fn from_duckdb(pattern: &str, out: &mut String) -> Result<()> {
 }
 
 pub fn for_parsing_dates(pattern: &str, out: &mut String) -> Result<()> {
-    strftime(pattern, Direction::Parse, out)
+    strftime(without_mark(pattern), Direction::Parse, out)
+}
+
+pub fn without_mark(pattern: &str) -> &str {
+    pattern.strip_suffix(DUCKDB_MARK).unwrap_or(pattern)
 }
 
 /// Refuses an incomplete time of day, because DataFusion would silently parse it as midnight.
 pub fn for_parsing_times(pattern: &str, out: &mut String) -> Result<()> {
+    let pattern = without_mark(pattern);
     strftime(pattern, Direction::Parse, out)?;
     let letter_of = |specifier: &str| specifier.trim_start_matches(['-', '_', '0']).chars().next();
     let letters: String = out.replace("%%", "").split('%').skip(1).filter_map(letter_of).collect();
@@ -71,7 +79,7 @@ fn strftime(pattern: &str, direction: Direction, out: &mut String) -> Result<()>
             rest = copy_quoted(rest, out).ok_or_else(|| unsupported("has an unclosed quote"))?;
             continue;
         }
-        let (run, after) = rest.split_at(rest.len() - rest.trim_start_matches(first).len());
+        let (run, after) = split_run(rest);
         if first.is_ascii_alphabetic() || "[]{}#".contains(first) {
             let field = specifier(run, direction);
             out.push_str(
@@ -93,9 +101,15 @@ fn strftime(pattern: &str, direction: Direction, out: &mut String) -> Result<()>
     Ok(())
 }
 
+/// Splits off the first character and its repetitions.
+pub fn split_run(pattern: &str) -> (&str, &str) {
+    let rest = pattern.chars().next().map_or("", |first| pattern.trim_start_matches(first));
+    pattern.split_at(pattern.len() - rest.len())
+}
+
 /// Copies the literal text at the start of `pattern`, and gives what follows. Two quotes stand for one.
-fn copy_quoted<'a>(pattern: &'a str, out: &mut String) -> Option<&'a str> {
-    if let Some(rest) = pattern.strip_prefix("''") {
+pub fn copy_quoted<'a>(pattern: &'a str, out: &mut String) -> Option<&'a str> {
+    if let Some(rest) = pattern.strip_prefix("''").filter(|rest| !rest.starts_with('\'')) {
         out.push('\'');
         return Some(rest);
     }
