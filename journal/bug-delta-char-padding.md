@@ -1,13 +1,13 @@
-# One value of a Delta `CHAR(n)` column can form two groups
+# One value of a Delta `CHAR(n)` column could form two groups
 
 Bug 427, found while checking the fixes for 0.2.1.
 
-**How it showed.** Spark 4.1 with Delta 4.4 stores `'a'` in a `CHAR(3)` as it is inserted, and as `'a  '` once an UPDATE of another column has rewritten its row. Spark then finds one group, and Tidewater two.
+**How it showed.** Spark 4.1 with Delta 4.4 stores `'a'` in a `CHAR(3)` as it is inserted, and as `'a  '` once an UPDATE of another column has rewritten its row. Spark then finds one group, and Tidewater found two. A filter or a join missed some of the rows.
 
-**Cause.** Spark pads the column when it reads it, and pads what it is compared with. Tidewater has no such type, and reads the stored text. Its own writes are padded. The documents said that Spark always stores the padding.
+**Cause.** Spark pads the column when it reads it, and pads what it is compared with. Tidewater had no such type, and read the stored text.
 
-**Fix.** None yet, and none has been tried. Padding the column alone would make `code = 'a'` miss the rows that it finds now, and trimming it would do the same to `code = 'a  '`. So the type has to reach comparisons, joins and the pruning of files, as well as the scan.
+**Fix.** The binder replaces such a table by a subquery that pads those columns, and pads the operands of comparisons by Spark's rules, so the workers see only ordinary expressions. `table put` pads the rows that it stores. If a struct's declared type has a `CHAR` under a name that no field has, a query that uses a string field which that type lacks is refused.
 
-**Test.** `a_char_of_a_delta_table_is_one_group_with_and_without_padding` in `tools/reproductions/input.py` is expected to fail.
+**Test.** `a_delta_char_is_padded_as_in_spark` in `crates/programs/cli/tests/storage/lake_cases.py`, and `a_char_of_a_delta_table_is_one_group_with_and_without_padding` in `tools/reproductions/input.py`.
 
-**Cost.** None, as nothing has changed.
+**Cost.** Padding takes time for each row, and the bounds of a `CHAR` prune no files or row groups, although its partitions do. Where Spark pads only the column, as in `LIKE 'a'` and `BETWEEN`, a value that is stored without its padding no longer matches. Tables without a `CHAR` are planned as before.

@@ -54,6 +54,16 @@ pub struct PartitionColumns {
     pub pruned_bytes: ByteCount,
 }
 
+/// A column that its table declares as `CHAR(n)`. The files may have its values without their padding, which the client
+/// adds to the statement, so a worker never sees this.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CharColumn {
+    pub name: String,
+    pub length: usize,
+    /// Whether it is a field of a struct. Spark pads that too, but not what it is compared with.
+    pub is_field: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InputFormat {
     Parquet,

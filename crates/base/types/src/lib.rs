@@ -36,8 +36,8 @@ pub use fragment::{Fragment, Partitioning};
 pub use hot_keys::HotKeyTracker;
 pub use ids::{AttemptId, ClusterId, FileId, JobId, StageId, WorkerId};
 pub use input::{
-    FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, MAX_FILE_SIZE, PartitionColumns,
-    Split, StoredList,
+    CharColumn, FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, MAX_FILE_SIZE,
+    PartitionColumns, Split, StoredList,
 };
 pub use io_limits::IoLimits;
 pub use job_splits::JobSplits;

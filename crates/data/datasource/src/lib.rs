@@ -52,7 +52,7 @@ pub use scan::{SplitScan, scan, scan_file};
 pub use schema::{decode_schema, encode_schema, without_null_types};
 pub use spec::TableSpec;
 pub use stored_list::encode_list;
-pub use string_length::StringLength;
+pub use string_length::{DECLARED_TYPE, StringLength, pad_chars};
 pub use table::{DeferredChecks, FileStatistics, InputTable, build_input, is_utc};
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};

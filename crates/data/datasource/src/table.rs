@@ -5,11 +5,14 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_fileio::{FileOpener, PruningFn};
-use tidewater_types::{ByteCount, Failure, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions};
+use tidewater_types::{
+    ByteCount, CharColumn, Failure, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions,
+};
 
 use crate::read_files::read_all;
+use crate::string_length::declared_parts;
 use crate::{partition_columns, text};
 
 /// A table's files, and its columns with their logical types.
@@ -25,6 +28,8 @@ pub struct InputTable {
     pub statistics: Option<Arc<dyn FileStatistics>>,
     /// A digest of the format and the columns that an explicit list declares. It is zero for any other table.
     pub declaration_digest: u32,
+    /// A scan returns these columns as they are stored, so whoever reads them must pad them.
+    pub char_columns: Vec<CharColumn>,
 }
 
 /// The minimum and maximum values that a table's metadata records for each file.
@@ -87,6 +92,38 @@ impl InputTable {
             checks: Arc::default(),
             statistics: None,
             declaration_digest: 0,
+            char_columns: Vec::new(),
+        }
+    }
+
+    /// Finds the `CHAR`s in the [type](crate::DECLARED_TYPE) that Spark has declared for a top-level column.
+    pub fn declare_type(&mut self, column: &str, declared: &str) {
+        let parts = declared_parts(column, declared, 0);
+        // Spark does not update the declared type when a field is renamed or dropped.
+        let is_lost = |(name, length): &(String, Option<usize>)| {
+            length.is_some() && self.schema.fields().find(name).is_none()
+        };
+        let is_stale =
+            parts.as_ref().is_none_or(|parts| parts.iter().any(|it| it.0 != column && is_lost(it)));
+        let is_in = |name: &str, outer: &str| {
+            name.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+        };
+        let strings = self.schema.fields().iter().filter(|it| *it.data_type() == DataType::Utf8);
+        for name in strings.map(|it| it.name()).filter(|name| is_in(name, column)) {
+            match parts.iter().flatten().find(|(part, _)| is_in(name, part)) {
+                Some(&(ref part, Some(length))) if part == name => self.char_columns.push(CharColumn {
+                    name: name.clone(),
+                    length,
+                    is_field: name != column,
+                }),
+                None if is_stale => {
+                    let message = format!(
+                        "\"{name}\" may be a CHAR that was renamed: its struct is declared as {declared}"
+                    );
+                    Arc::make_mut(&mut self.checks).conflicts.push((name.clone(), Failure::invalid(message)));
+                }
+                _ => {}
+            }
         }
     }
 

@@ -17,13 +17,14 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
-    AllowedPaths, FileOpener, PathOpener, ResultWriter, build_input, encode_schema, scan, without_null_types,
+    AllowedPaths, FileOpener, PathOpener, ResultWriter, build_input, encode_schema, pad_chars, scan,
+    without_null_types,
 };
 use tidewater_sql::DeclaredTimestamp;
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, InputFile, InputSplits, JobInput, OutputDestination, QuorumRisk, Split,
-    StoredFile, TableManifest, TaskError,
+    ByteCount, CharColumn, Failure, FailureKind, InputFile, InputSplits, JobInput, OutputDestination,
+    QuorumRisk, Split, StoredFile, TableManifest, TaskError,
 };
 
 use crate::open_upload::OpenUpload;
@@ -46,6 +47,7 @@ struct Uploader {
     stored_schema: Bytes,
     /// Whether a whole local file can be stored as it is.
     copies_files: bool,
+    char_columns: Vec<CharColumn>,
     cancel: CancellationToken,
 }
 
@@ -105,7 +107,7 @@ async fn upload_declared(
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
     let OutputDestination { table, replicas, mode } = destination;
     let path = path.to_owned();
-    let (input, schema, copies_files) = run_blocking(move || {
+    let (input, schema, copies_files, char_columns) = run_blocking(move || {
         let mut table =
             tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
         // A struct is stored as its fields, which the schema lists after it.
@@ -115,7 +117,7 @@ async fn upload_declared(
         let copies_files = table.has_self_contained_files() && schema.fields() == table.schema.fields();
         table.refuse_other_columns();
         table.check_columns(&schema, &PathOpener)?;
-        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copies_files))
+        Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copies_files, table.char_columns))
     })
     .await?;
     let stop = CancelOnDrop(CancellationToken::default());
@@ -127,6 +129,7 @@ async fn upload_declared(
             schema: schema.clone(),
             stored_schema: stored_schema(&schema, declared),
             copies_files,
+            char_columns: char_columns.clone(),
             cancel: stop.0.clone(),
         });
         let mut stored = Vec::new();
@@ -229,7 +232,7 @@ impl Uploader {
                 let file =
                     ScratchFile::create_in(&temp_dir()).map_err(|error| Error::local(&temp_dir(), error))?;
                 let mut writer = ResultWriter::new(file, self.schema.clone(), READER_OR_WRITER_MEMORY)?;
-                batches.try_for_each(|batch| writer.write(&batch?))?;
+                batches.try_for_each(|batch| writer.write(&pad_chars(batch?, &self.char_columns)?))?;
                 FileContents::Rewritten(writer.finish()?)
             }
         };

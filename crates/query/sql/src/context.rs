@@ -1,6 +1,7 @@
 //! The catalog of tables, functions, aggregates and type names that DataFusion's SQL planner consults.
 
 use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -32,6 +33,8 @@ use crate::time_zone::instant;
 
 pub const GROUPING: &str = "grouping";
 pub const PERCENTILE_CONT: &str = "percentile_cont";
+/// Pads a string with spaces to a constant length, or to that of the longest constant string after it.
+pub const PADDED: &str = "padded_to";
 const PERCENTILE_DISC: &str = "percentile_disc";
 /// These are written like aggregates, but are computed without a function of the engine's.
 const PLANNED_AGGREGATES: [&str; 3] = [GROUPING, PERCENTILE_CONT, PERCENTILE_DISC];
@@ -52,7 +55,8 @@ const SYNONYMS: [(&str, &str); 10] = [
 
 /// The functions that only `dialect` implements, so that nothing but their names matters here. They include the
 /// unary operators, and the suffix of `1L`.
-const LOWERED_FUNCTIONS: [&str; 11] = [
+const LOWERED_FUNCTIONS: [&str; 12] = [
+    PADDED,
     "not",
     "negative",
     "positive",
@@ -94,6 +98,8 @@ pub struct Context {
     result_tables: RefCell<Vec<JobQuery>>,
     deferred: RefCell<DeferredFunctions>,
     next_id: Cell<usize>,
+    /// The lengths of the columns that are a `CHAR`, by their bound expressions.
+    char_lengths: RefCell<HashMap<ast::Expr, usize>>,
     options: ConfigOptions,
     functions: Vec<Arc<ScalarUDF>>,
     planners: [Arc<dyn ExprPlanner>; 3],
@@ -116,6 +122,7 @@ impl Context {
             result_tables: RefCell::default(),
             deferred: RefCell::default(),
             next_id: Cell::new(0),
+            char_lengths: RefCell::default(),
             functions: functions::all(&options).into_iter().chain(lowered).collect(),
             options,
             planners: [
@@ -159,6 +166,16 @@ impl Context {
     /// Returns a name that no other relation or select item of this statement has.
     pub fn new_id(&self, name: &str) -> String {
         with_id(name, self.next_id.replace(self.next_id.get() + 1))
+    }
+
+    pub fn declare_char(&self, column: ast::Expr, length: usize) {
+        self.char_lengths.borrow_mut().insert(column, length);
+    }
+
+    /// The length of a bound expression that is a column of type `CHAR`.
+    pub fn char_length(&self, expr: &ast::Expr) -> Option<usize> {
+        let is_column = matches!(expr, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_));
+        is_column.then(|| self.char_lengths.borrow().get(expr).copied())?
     }
 
     /// Plans an operation over `operands` placeholder columns, and returns the name of its deferred function.

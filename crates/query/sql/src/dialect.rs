@@ -15,6 +15,7 @@ use datafusion_expr::type_coercion::functions::fields_with_udf;
 use datafusion_expr::{Operator, ScalarUDF};
 
 use crate::coerce::{self, OnFailure, argument, rewrite_text};
+use crate::context::PADDED;
 use crate::operators::{self, binary};
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::time_zone::{self, instant};
@@ -61,6 +62,7 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
             DataType::Timestamp(unit, None) => time.clone().cast(&crate::time_zone::utc(unit)),
             _ => Ok(time.clone()),
         },
+        (PADDED, [value, length, others @ ..]) => padded(value, length, others),
         ("tuple", [_, _, ..]) => tuple(args),
         ("tuple_without_nulls", [_, _, ..]) => tuple_without_nulls(args),
         ("strftime_pattern", [pattern]) => rewrite_text(kernels::STRFTIME_PATTERN, pattern.clone()),
@@ -148,6 +150,23 @@ fn first_of_length(
         operands.extend([length.binary(Operator::Eq, chosen.clone())?, value]);
     }
     Ok(operands)
+}
+
+/// Unlike `rpad`, it never shortens a string and cannot fail. It leaves a value of another type as it is.
+fn padded(value: &TypedExpr, length: &TypedExpr, others: &[TypedExpr]) -> Result<TypedExpr> {
+    let Some(ScalarValue::Int64(Some(length))) = length.value() else {
+        return plan_err!("the length of a CHAR must be a constant");
+    };
+    if value.storage != DataType::Utf8 {
+        return Ok(value.clone());
+    }
+    let lengths = others.iter().filter_map(TypedExpr::text).map(|text| text.chars().count() as i64);
+    let length = TypedExpr::constant(lengths.fold(length, i64::max))?;
+    let spaces = TypedExpr::call("repeat", vec![TypedExpr::constant(" ")?, length.clone()])?;
+    let longer = value.clone().binary(Operator::StringConcat, spaces.cast(&DataType::Utf8)?)?;
+    let filled = TypedExpr::call("left", vec![longer, length.clone()])?.cast(&DataType::Utf8)?;
+    let own_length = TypedExpr::call("character_length", vec![value.clone()])?.cast(&DataType::Int64)?;
+    TypedExpr::apply(Operation::Case, vec![own_length.binary(Operator::Lt, length)?, filled, value.clone()])
 }
 
 /// Makes one value of several, such that two results are equal exactly when no field is distinct.

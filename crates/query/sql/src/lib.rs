@@ -70,7 +70,12 @@ pub struct JobStatement {
 pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
     let plan_job = || {
         let StatementSummary { explain, tables, .. } = summarize(sql)?;
-        let table = |name| TableInfo { name, schema: schema.clone().into(), size: ByteCount(0) };
+        let table = |name| TableInfo {
+            name,
+            schema: schema.clone().into(),
+            size: ByteCount(0),
+            char_columns: Vec::new(),
+        };
         let catalog =
             PlanningCatalog { tables: tables.into_iter().map(table).collect(), ..PlanningCatalog::default() };
         match QueryPlan::new(sql, catalog)?.phases() {

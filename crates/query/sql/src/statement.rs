@@ -3,7 +3,7 @@
 use arrow::datatypes::Field;
 use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
-use tidewater_types::ByteCount;
+use tidewater_types::{ByteCount, CharColumn};
 
 /// What can be known about a statement without looking at any table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,4 +112,5 @@ pub struct TableInfo {
     pub schema: SchemaRef,
     /// The size of its files.
     pub size: ByteCount,
+    pub char_columns: Vec<CharColumn>,
 }

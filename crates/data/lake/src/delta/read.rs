@@ -18,8 +18,8 @@ use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 use tidewater_datasource::{
-    AllowedPaths, DeferredChecks, InputTable, RowDeletes, TableSpec, ambiguous_name, encode_partition_values,
-    parallel_map_with,
+    AllowedPaths, DECLARED_TYPE, DeferredChecks, InputTable, RowDeletes, TableSpec, ambiguous_name,
+    encode_partition_values, parallel_map_with,
 };
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
 
@@ -91,6 +91,11 @@ pub(crate) fn open_table(
         ambiguous.chain(doubts.escaped_bytes.into_iter().map(escape_refusal)).collect(),
     );
     input.checks = checks.and_outside_utc(doubts.local_times.into_iter().map(refusal).collect()).into();
+    for column in snapshot.schema().fields() {
+        if let Some(declared) = column.metadata().get(DECLARED_TYPE) {
+            input.declare_type(column.name(), &declared.to_string());
+        }
+    }
     input.partition_columns.names = partitions.iter().map(|column| column.field.name().clone()).collect();
     input.partition_columns.are_listed = true;
     input.options.has_declared_types = true;

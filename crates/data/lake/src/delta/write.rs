@@ -30,7 +30,7 @@ use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation}
 use delta_kernel::{KernelError, KernelResult};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tidewater_datasource::AllowedPaths;
-use tidewater_datasource::StringLength;
+use tidewater_datasource::{DECLARED_TYPE, StringLength};
 use tidewater_types::{Failure, FailureKind};
 
 use super::committer::CountingCommitter;
@@ -56,8 +56,6 @@ const COMMIT_SETTINGS: [&str; 6] = [
 ];
 /// The settings that forbid replacing partitions.
 const REMOVAL_SETTINGS: [&str; 2] = ["delta.appendOnly", "delta.enableChangeDataFeed"];
-/// The key in a column's metadata under which Spark keeps a type that has `CHAR(n)` or `VARCHAR(n)` in it.
-const DECLARED_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
 /// A path in the log is a URI reference.
 const ESCAPED_IN_PATH: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'=').remove(b'-').remove(b'_').remove(b'.');

@@ -85,6 +85,11 @@ fn equality_deletes_apply_to_a_key_that_is_not_in_the_data_file() {
 }
 
 #[test]
+fn a_delta_char_is_padded_as_in_spark() {
+    check_case("a_delta_char_is_padded_as_in_spark");
+}
+
+#[test]
 fn an_iceberg_branch_has_the_schema_of_its_table() {
     check_case("an_iceberg_branch_has_the_schema_of_its_table");
 }

@@ -11,6 +11,7 @@ import uuid
 from pathlib import Path
 
 import deltalake
+import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
 from lake_checks import refused, run
@@ -648,3 +649,39 @@ def an_imported_iceberg_file_keeps_the_values_that_its_bounds_omit():
     pq.write_table(rows, "plain.parquet", row_group_size=1)
     create("plain", rows.schema, "p").add_files([os.path.abspath("plain.parquet")])
     assert run(f"{COUNT} WHERE p > 'x'", "db/plain")[1]["pruned"]["files"] == 1
+
+
+def a_delta_char_is_padded_as_in_spark():
+    """The expected answers are those of Spark 4.1."""
+    os.mkdir("t")
+    codes = ["a", "a  ", "é😀", "long", None]
+    rows = {"n": range(5), "c": codes, "d": ["a"] * 5, "s": ["a"] * 5, "st": [{"y": "b", "x": code} for code in codes]}
+    for name in ["a.parquet", "b.parquet"]:
+        pq.write_table(pa.table(rows), f"t/{name}")
+    struct = {"type": "struct", "fields": [{"name": name, "type": "string", "nullable": True, "metadata": {}} for name in "yx"]}
+
+    def declare(of_struct):
+        types = [("c", "string", "char(3)"), ("d", "string", "char(5)"), ("s", "string", "varchar(3)"), ("p", "string", "char(2)")]
+        fields = [(name, kind, {"__CHAR_VARCHAR_TYPE_STRING": text}) for name, kind, text in [*types, ("st", struct, of_struct)]]
+        write_delta_log([("n", "long", {}), *fields], {"a.parquet": {"p": "p"}, "b.parquet": {"p": "p "}}, ["p"])
+
+    declare("struct<y:varchar(2),x:char(3)>")
+    grouped = "SELECT c, st.x, st.y, p, count(*) FROM {} GROUP BY ALL"
+    groups = [(code, code, "b", "p ", count) for code, count in [("a  ", 4), ("é😀 ", 2), ("long", 2), (None, 2)]]
+    check(grouped.format("t"), "t", groups)
+    harness.tidewater("table", "put", "stored", "t")
+    check(grouped.format("stored"), "t", groups)
+    for condition in [
+        "c = 'a'", "'a     ' = c", "c <= 'a'", "c IN ('a', 'b')", "c IN (lower('A    '), 'b')", "c = d", "c IN (d, p)", "c <=> 'a'",
+        "CASE c WHEN s THEN false WHEN 'a' THEN true END", "p = 'p' AND c = 'a  '", "st.x = 'a  '", "c LIKE 'a  '",
+    ]:
+        check(f"{COUNT} WHERE {condition}", "t", [(4,)])
+    for condition in ["c = s", "c LIKE 'a'", "upper(c) = 'A'", "st.x = 'a'", "c BETWEEN 'a' AND 'a'", "c IN ('a', NULL)"]:
+        check(f"{COUNT} WHERE {condition}", "t", [(0,)])
+    check("WITH w AS (SELECT c AS k FROM t) SELECT k, count(*) FROM w GROUP BY ROLLUP (k) HAVING k = 'a'", "t", [("a  ", 4)])
+    check("SELECT count(*) FROM t JOIN (SELECT d AS c FROM t) USING (c)", "t", [(40,)])
+    check("SELECT count(*) FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.d = a.c)", "t", [(4,)])
+
+    declare("struct<y:string,renamed:char(3)>")
+    refused("SELECT max(st.x) FROM t", "t", "may be a CHAR")
+    check("SELECT count(DISTINCT c), max(st.y) FROM t", "t", [(3, "b")])

@@ -99,6 +99,7 @@ impl PlannerSession {
                 name,
                 schema: input.table.schema.clone(),
                 size: input.table.size(),
+                char_columns: input.table.char_columns.clone(),
             });
             inputs.push(input);
         }

@@ -50,6 +50,7 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
     let open = |name: &str| resolve_table(folder.join(format!("{name}.csv")).to_str().unwrap()).unwrap();
     let names = tidewater_sql::summarize(sql).unwrap().tables;
     let info = |name: &String| TableInfo {
+        char_columns: Vec::new(),
         name: name.clone(),
         schema: open(name).schema,
         size: open(name).files[0].size,

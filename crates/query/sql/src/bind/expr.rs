@@ -138,7 +138,10 @@ impl<'a> ExprBinder<'a> {
         op: ast::BinaryOperator,
         right: &ast::Expr,
     ) -> Result<ast::Expr> {
-        self.defer(ast::Expr::BinaryOp { left: left.clone().into(), op, right: right.clone().into() })
+        let mut operation =
+            ast::Expr::BinaryOp { left: left.clone().into(), op, right: right.clone().into() };
+        super::chars::pad_comparison(self, &mut operation);
+        self.defer(operation)
     }
 
     /// Finds a result by its name in any case. The exact spelling wins.
@@ -353,6 +356,7 @@ impl BindingVisitor<'_> {
             ast::Expr::Tuple(_) => return Ok(node),
             _ => rewrite::after_binding(&mut node)?,
         }
+        super::chars::pad_comparison(binder, &mut node);
         if !binder.is_operand(&node) {
             let operands = binder.take_operands(&mut node);
             return if operands.is_empty() { Ok(node) } else { binder.deferred_call(node, operands) };

@@ -8,6 +8,7 @@
 //! This module binds queries and FROM clauses, `select` binds the other clauses, and `expr` binds expressions.
 
 mod calls;
+mod chars;
 mod constant_keys;
 mod enclosed;
 mod expr;
@@ -36,6 +37,7 @@ use crate::context::Context;
 use crate::deferred::Role;
 use crate::names::UniqueNames;
 use crate::parse::{control_flow, refers_to_cte, refuse, unqualified_name};
+use crate::statement::TableInfo;
 
 /// Binds a query in place, and returns the names of its result's columns.
 pub fn bind(context: &Context, query: &mut ast::Query) -> Result<Vec<String>> {
@@ -132,7 +134,7 @@ impl Binder<'_> {
             return self.select(select, query.order_by.as_mut());
         }
         let columns = self.set_expr(&mut query.body)?;
-        let scope = Scope::of_relation(None, None, &columns);
+        let scope = Scope::of_relation(self.context, None, None, &columns);
         SelectBinder::of_columns(self.expressions(&scope)).order_by(query.order_by.as_mut())?;
         Ok(columns)
     }
@@ -187,6 +189,7 @@ impl Binder<'_> {
                     name: format!("col{number}"),
                     id: format!("column{number}"),
                     is_named_by_call: false,
+                    char_length: None,
                 };
                 Ok((1..=width).map(column).collect())
             }
@@ -226,6 +229,7 @@ impl Binder<'_> {
     }
 
     fn relation(&self, factor: &mut TableFactor) -> Result<Scope> {
+        let mut char_columns = &[][..];
         let (own_name, columns, alias) = match factor {
             TableFactor::Table {
                 name,
@@ -241,7 +245,10 @@ impl Binder<'_> {
                 let own_name = unqualified_name(name)?.value.clone();
                 let (id, columns) = match self.ctes.iter().rfind(|cte| refers_to_cte(name, &cte.name)) {
                     Some(cte) => (cte.id.clone(), cte.columns.clone()),
-                    None => (own_name.clone(), self.table_columns(&own_name)?),
+                    None => {
+                        char_columns = &self.context.table(&own_name)?.char_columns;
+                        (own_name.clone(), self.table_columns(&own_name)?)
+                    }
                 };
                 *name = vec![quoted(&id)].into();
                 (Some(own_name), columns, alias)
@@ -258,11 +265,14 @@ impl Binder<'_> {
         let name = alias.take().map(|alias| alias.name.value).or(own_name);
         let id = self.context.new_id(name.as_deref().unwrap_or("subquery"));
         *alias = Some(TableAlias { explicit: true, name: quoted(&id), columns: Vec::new(), at: None });
-        Ok(Scope::of_relation(name.as_deref(), Some(&id), &columns))
+        if !char_columns.is_empty() {
+            chars::pad_table(&self.expressions(&Scope::default()), factor, &columns, char_columns)?;
+        }
+        Ok(Scope::of_relation(self.context, name.as_deref(), Some(&id), &columns))
     }
 
     fn table_columns(&self, name: &str) -> Result<Vec<OutputColumn>> {
-        let schema = &self.context.table(name)?.schema;
+        let TableInfo { schema, char_columns, .. } = self.context.table(name)?;
         // A table lists each field of a struct as a column of its own, and only those can be read.
         let fields = schema.fields().iter().filter(|field| !matches!(field.data_type(), DataType::Struct(_)));
         Ok(fields
@@ -270,6 +280,10 @@ impl Binder<'_> {
                 name: field.name().clone(),
                 id: field.name().clone(),
                 is_named_by_call: false,
+                char_length: char_columns
+                    .iter()
+                    .find(|it| it.name == *field.name() && !it.is_field)
+                    .map(|it| it.length),
             })
             .collect())
     }

@@ -3,6 +3,8 @@
 use datafusion_common::{Result, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Ident};
 
+use crate::context::Context;
+
 /// A column of a table or a query.
 #[derive(Clone)]
 pub struct OutputColumn {
@@ -12,6 +14,8 @@ pub struct OutputColumn {
     pub id: String,
     /// Whether it has its name only from a call without parentheses, such as `current_date`. It does not hide that function.
     pub is_named_by_call: bool,
+    /// Its length, if it is compared as a [`CHAR`](super::chars).
+    pub char_length: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -48,7 +52,12 @@ impl ScopeColumn {
 
 impl Scope {
     /// `relation` is the name in SQL, and `relation_id` the one in DataFusion's plan.
-    pub fn of_relation(relation: Option<&str>, relation_id: Option<&str>, columns: &[OutputColumn]) -> Self {
+    pub fn of_relation(
+        context: &Context,
+        relation: Option<&str>,
+        relation_id: Option<&str>,
+        columns: &[OutputColumn],
+    ) -> Self {
         let scope_column = |column: &OutputColumn| ScopeColumn {
             relation: relation.map(String::from),
             name: column.name.clone(),
@@ -61,7 +70,13 @@ impl Scope {
             is_merged: false,
             is_named_by_call: column.is_named_by_call,
         };
-        Self { columns: columns.iter().map(scope_column).collect() }
+        let scope = Self { columns: columns.iter().map(scope_column).collect() };
+        for (column, bound) in columns.iter().zip(&scope.columns) {
+            if let Some(length) = column.char_length {
+                context.declare_char(bound.expr.clone(), length);
+            }
+        }
+        scope
     }
 
     /// The columns of one relation, or those that need no qualifier.

@@ -68,10 +68,11 @@ impl<'a> SelectBinder<'a> {
         let mut columns = Vec::new();
         for Item { name, expr, is_named_by_call } in binder.items {
             let id = expressions.context.new_id(&name);
+            let char_length = expressions.context.char_length(&expr);
             select
                 .projection
                 .push(SelectItem::ExprWithAlias { expr: expressions.finish(expr)?, alias: quoted(&id) });
-            columns.push(OutputColumn { name, id, is_named_by_call });
+            columns.push(OutputColumn { name, id, is_named_by_call, char_length });
         }
         if let Some(keys) = binder.keys.filter(|_| expressions.has_grouping_sets) {
             open_ungrouped(&expressions, &keys, select)?;
