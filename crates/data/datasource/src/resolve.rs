@@ -19,7 +19,7 @@ use crate::read_files::read_each;
 use crate::spec::TableSpec;
 use crate::table::{DeferredChecks, InputTable};
 use crate::text::{self, TextInference};
-use crate::{AllowedPaths, file_digests};
+use crate::{AllowedPaths, DECLARED_TYPE, file_digests};
 
 /// The most files that a schema is taken from, unless the option `schema_files` says otherwise.
 const MAX_SCHEMA_FILES: usize = 10_000;
@@ -93,6 +93,8 @@ pub fn open_files(
     crate::partition_columns::check_names(&partition_fields)?;
     let partition_names = partition_fields.iter().map(|field| field.name().clone()).collect();
     inferred.fields.extend(partition_fields);
+    let is_stated = |name: &str| stated.iter().any(|it| it.name().to_lowercase() == name.to_lowercase());
+    inferred.spark_types.retain(|(name, _)| !is_stated(name));
     inferred.apply_stated_types(stated, format, has_unseen_files, &spec)?;
 
     let mut table = InputTable::new(format, files, Arc::new(Schema::new(inferred.fields)));
@@ -102,6 +104,7 @@ pub fn open_files(
     table.declaration_digest = declaration_digest;
     file_digests::record(digested, &mut table.options, open)?;
     table.checks = Arc::new(inferred.checks);
+    inferred.spark_types.iter().for_each(|(name, declared)| table.declare_type(name, declared));
     Ok(table)
 }
 
@@ -140,6 +143,8 @@ struct InferredSchema {
     fields: Vec<Field>,
     options: ReadOptions,
     checks: DeferredChecks,
+    /// The columns for which Spark has recorded a [type](DECLARED_TYPE). As in Spark, the first file decides.
+    spark_types: Vec<(String, String)>,
 }
 
 impl InferredSchema {
@@ -221,19 +226,29 @@ fn merge_footers(
     is_partitioned: bool,
     open: &dyn FileOpener,
 ) -> Result<InferredSchema, Failure> {
-    let defer = |outcome| match outcome {
-        Err(failure @ Failure { kind: FailureKind::Data, .. }) if is_partitioned => Ok(Err(failure)),
-        outcome => outcome.map(Ok),
-    };
+    fn defer<T>(outcome: Result<T, Failure>, is_partitioned: bool) -> Result<Result<T, Failure>, Failure> {
+        match outcome {
+            Err(failure @ Failure { kind: FailureKind::Data, .. }) if is_partitioned => Ok(Err(failure)),
+            outcome => outcome.map(Ok),
+        }
+    }
     let mut inferred = InferredSchema::default();
     let mut merger = SchemaMerger::new();
-    let mut previous = None;
+    let mut previous: Option<FooterColumns> = None;
     let mut schema_changes = 0;
     let mut dotted_names = DottedNames::default();
     for batch in files.chunks(FILES_PER_BATCH) {
-        for (file, outcome) in batch.iter().zip(read_each(batch, open, footer_columns, defer)?) {
+        let outcomes = read_each(batch, open, footer_columns, |it| defer(it, is_partitioned))?;
+        for (file, mut outcome) in batch.iter().zip(outcomes) {
+            if previous.is_none() && outcome.as_ref().is_ok_and(|it| it.may_have_chars) {
+                let first = std::slice::from_ref(file);
+                match read_each(first, open, spark_types, |it| defer(it, is_partitioned))?.remove(0) {
+                    Ok(types) => inferred.spark_types = types,
+                    Err(failure) => outcome = Err(failure),
+                }
+            }
             match outcome {
-                Ok(columns) if previous.as_ref() == Some(&columns) => {}
+                Ok(columns) if previous.as_ref().is_some_and(|it| it.is_like(&columns)) => {}
                 Ok(columns) => {
                     merger.check_related(&file.name(), &columns.types)?;
                     merger.add(&file.name(), &columns.types);
@@ -257,11 +272,17 @@ fn merge_footers(
     Ok(inferred)
 }
 
-#[derive(PartialEq)]
 struct FooterColumns {
     types: Vec<(String, DataType)>,
     /// For each column, whether it is a field of a struct.
     is_field: Vec<bool>,
+    may_have_chars: bool,
+}
+
+impl FooterColumns {
+    fn is_like(&self, other: &Self) -> bool {
+        self.types == other.types && self.is_field == other.is_field
+    }
 }
 
 /// For each name with a dot, in lower case, the first file that has it as a column and the first that has it as a field.
@@ -296,7 +317,27 @@ fn footer_columns(mut file: OpenFile, budget: &ScanMemory) -> Result<FooterColum
         return Err(ScanError::WrongFormat(message));
     }
     let is_field = footer.columns.iter().map(|column| column.is_field).collect();
-    Ok(FooterColumns { types: footer.into_column_types(budget)?, is_field })
+    let may_have_chars =
+        footer.may_be_from_spark() && footer.columns.iter().any(|it| it.logical == DataType::Utf8);
+    Ok(FooterColumns { types: footer.into_column_types(budget)?, is_field, may_have_chars })
+}
+
+/// A record that cannot be parsed is ignored, as it is by Spark.
+fn spark_types(mut file: OpenFile, budget: &ScanMemory) -> Result<Vec<(String, String)>> {
+    #[derive(serde::Deserialize)]
+    struct Struct {
+        fields: Vec<Column>,
+    }
+    #[derive(serde::Deserialize)]
+    struct Column {
+        name: String,
+        #[serde(default)]
+        metadata: serde_json::Value,
+    }
+    let json = Footer::read(&mut file, budget)?.into_spark_schema(budget)?.unwrap_or_default();
+    let columns = serde_json::from_slice(&json).map_or(Vec::new(), |schema: Struct| schema.fields);
+    let declared = |column: Column| Some((column.name, column.metadata[DECLARED_TYPE].as_str()?.into()));
+    Ok(columns.into_iter().filter_map(declared).collect())
 }
 
 fn infer_from_text(

@@ -154,7 +154,9 @@ impl InputTable {
 
     /// Whether each file is a Parquet file that holds its rows of the table as they are, so that it can be copied.
     pub fn has_self_contained_files(&self) -> bool {
-        self.checks.has_identical_files && self.partition_columns.names.is_empty()
+        self.checks.has_identical_files
+            && self.partition_columns.names.is_empty()
+            && self.char_columns.is_empty()
     }
 
     /// Removes the files that `pruning` rules out. It receives the bounds of the `wanted` columns.

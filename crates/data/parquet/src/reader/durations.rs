@@ -55,7 +55,7 @@ pub(super) fn find_durations(
 }
 
 /// Returns false if the footer has no key-value metadata.
-fn skip_to_metadata(footer: &mut RangeReader) -> Result<bool> {
+pub(super) fn skip_to_metadata(footer: &mut RangeReader) -> Result<bool> {
     let mut last = SCHEMA;
     while let Some((id, kind)) = footer.field(last)? {
         if (id, kind) == (KEY_VALUE_METADATA, FieldType::LIST) {

@@ -13,10 +13,10 @@ use tidewater_memory::MemoryReservation;
 use super::calendar::Calendar;
 use super::codec::Codec;
 use super::created_by::CreatedBy;
-use super::durations::find_durations;
-use super::schema::{FileColumn, LeafColumn, decode_schema_cached, skip_schema};
+use super::durations::{find_durations, skip_to_metadata};
+use super::schema::{FileColumn, LeafColumn, SPARK_SCHEMA_ROOT, decode_schema_cached, skip_schema};
 use super::statistics::{Statistics, read_created_by, read_known_orders};
-use super::thrift::{FieldType, ThriftReader, required};
+use super::thrift::{FieldType, ThriftReader, required, short_bytes};
 
 pub const MAGIC: &[u8; 4] = b"PAR1";
 /// About what the library allocates for each element of a schema.
@@ -116,6 +116,32 @@ impl Footer {
             }
         }
         Ok(types)
+    }
+
+    /// Whether its schema has the name that Spark gives to the root.
+    pub fn may_be_from_spark(&self) -> bool {
+        self.encoded_schema.windows(SPARK_SCHEMA_ROOT.len()).any(|name| name == SPARK_SCHEMA_ROOT.as_bytes())
+    }
+
+    /// Returns the JSON in which Spark has recorded its own schema. It reads the rest of the footer.
+    pub fn into_spark_schema(mut self, budget: &ScanMemory) -> Result<Option<Vec<u8>>> {
+        const KEY: &[u8] = b"org.apache.spark.sql.parquet.row.metadata";
+        let mut schema = None;
+        if skip_to_metadata(&mut self.reader)? {
+            for _ in 0..self.reader.list()?.0 {
+                let mut key = None;
+                self.reader.fields(|reader, id, kind| match (id, kind) {
+                    (1, FieldType::BINARY) => short_bytes(reader).map(|bytes| key = bytes),
+                    (2, FieldType::BINARY) if key.as_deref() == Some(KEY) => {
+                        let length = reader.varint()? as u32 as usize;
+                        let _reserved = budget.reserve(length, "a schema")?;
+                        reader.append_to(schema.insert(Vec::new()), length)
+                    }
+                    _ => reader.skip_value(kind),
+                })?;
+            }
+        }
+        Ok(schema)
     }
 
     /// Selects the row groups whose midpoint lies in `slice`, so that each row group belongs to exactly one slice.

@@ -15,7 +15,7 @@ use super::calendar::Rebase;
 use super::thrift::ThriftReader;
 
 /// What Spark calls the root of every schema.
-const SPARK_SCHEMA_ROOT: &str = "spark_schema";
+pub(super) const SPARK_SCHEMA_ROOT: &str = "spark_schema";
 /// The library decodes a schema by recursion.
 const MAX_SCHEMA_DEPTH: usize = 64;
 

@@ -72,6 +72,16 @@ for table, settings in WRITERS.items():
     check_rows(back, rows)
     check_rows(tidewater(TOTALS, table), spark.sql(TOTALS))
 
+# Rows that come from a table with a CHAR keep that type in Spark's own record in the footer.
+codes = spark.sql("SELECT explode(array('a', 'a  ', 'b')) AS code")
+codes.withMetadata("code", {"__CHAR_VARCHAR_TYPE_STRING": "char(3)"}).write.parquet("codes")
+CODES = "SELECT code, count(*) AS n FROM t WHERE code <= 'a' GROUP BY code"
+spark.read.parquet("codes").createOrReplaceTempView("t")
+assert tidewater(CODES, "codes").collect() == spark.sql(CODES).collect() == [("a  ", 2)]
+assert tidewater(CODES, "codes#types=code:STRING").collect() == [("a", 1)]
+harness.tidewater("table", "put", "codes", "codes")
+assert tidewater("SELECT count(DISTINCT code) AS n FROM codes", "codes").collect() == [(2,)]
+
 # The legacy calendar. Statistics are in it too: the first of these dates is stored as a later day than the filter's.
 OLD = """
 SELECT date_add(DATE '0001-01-01', CAST(id * 997 AS INT)) AS born,
