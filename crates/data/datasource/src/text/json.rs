@@ -5,7 +5,7 @@
 //! stay text until they are parsed as their column's type, so none is rounded on the way.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -41,7 +41,7 @@ pub(super) fn infer_columns(
         if !unless_too_large(lines.advance())? {
             break;
         }
-        lines.visit(&mut |name, depth, value| {
+        lines.visit(NestedKeys::OfEveryCopy, &mut |name, depth, value| {
             if !positions.contains_key(name) && (depth == 0 || nested_columns < MAX_NESTED_COLUMNS) {
                 nested_columns += usize::from(depth > 0);
                 positions.insert(name.to_owned(), columns.len());
@@ -89,6 +89,8 @@ pub(super) struct JsonRows {
     values: Vec<Option<(Range<usize>, bool)>>,
     /// For each wanted column, the depth of its key, if the current row has it.
     key_depths: Vec<Option<usize>>,
+    /// For each wanted column, the key that it was last read from, if that is in another case.
+    spellings: Vec<String>,
     allowed: Option<AllowedColumns>,
 }
 
@@ -128,6 +130,7 @@ impl JsonRows {
             bytes: Vec::new(),
             values: vec![None; columns.len()],
             key_depths: vec![None; columns.len()],
+            spellings: vec![String::new(); columns.len()],
             allowed: options.allowed_columns(),
         })
     }
@@ -135,12 +138,15 @@ impl JsonRows {
     /// Refuses a row with a value that no column holds. A nested key is part of the text of its object.
     fn check_keys(&self, allowed: &AllowedColumns) -> Result<()> {
         let mut names = Vec::new();
-        self.lines.visit(&mut |name, _, value| {
+        self.lines.visit(NestedKeys::OfLastCopy, &mut |name, _, value| {
             if value.get() != "null" || allowed.has_exactly(name) {
                 names.push(name.to_owned());
             }
             Ok(false)
         })?;
+        // A key that is repeated is not a second column.
+        let mut seen = HashSet::new();
+        names.retain(|name| seen.insert(name.clone()));
         let Some(name) = allowed.find_other(names.iter().map(String::as_str)) else { return Ok(()) };
         Err(self.lines.invalid(format!(
             "it has a column \"{name}\" that the rows which the schema was taken from lack, so the result would \
@@ -159,7 +165,7 @@ impl TextRows for JsonRows {
         self.key_depths.fill(None);
         let mut problem = None;
         let mut has_other_key = false;
-        self.lines.visit(&mut |name, depth, value| {
+        self.lines.visit(NestedKeys::OfLastCopy, &mut |name, depth, value| {
             has_other_key |= depth == 0 && self.allowed.as_ref().is_some_and(|it| !it.has_exactly(name));
             let Some(key) = self.keys.get(&*fold_case(name)) else { return Ok(false) };
             for wanted in &key.columns {
@@ -169,8 +175,15 @@ impl TextRows for JsonRows {
                     problem = Some(ambiguous_name(name));
                 }
                 // If a line has several spellings, the exact one wins, and otherwise the first.
-                if wanted.name != name && (!wanted.ignores_case || earlier_depth.is_some()) {
+                let spelling = &mut self.spellings[column];
+                if wanted.name != name
+                    && (!wanted.ignores_case || earlier_depth.is_some() && spelling != name)
+                {
                     continue;
+                }
+                spelling.clear();
+                if wanted.name != name {
+                    spelling.push_str(name);
                 }
                 self.key_depths[column] = Some(depth);
                 self.values[column] = text_of(value)?.map(|text| {
@@ -256,6 +269,15 @@ struct LineReader {
 /// Receives a key's full name, its depth and its value, and returns whether to visit the keys inside that value.
 type VisitKey<'a> = dyn FnMut(&str, usize, &RawValue) -> serde_json::Result<bool> + 'a;
 
+/// Which keys are visited inside the objects of a key that is repeated.
+#[derive(Clone, Copy, PartialEq)]
+enum NestedKeys {
+    /// They directly follow their object.
+    OfEveryCopy,
+    /// They follow all the keys beside their object.
+    OfLastCopy,
+}
+
 impl LineReader {
     fn new(stream: TextStream, budget: &ScanMemory) -> Self {
         Self { stream, start: 0, line: Vec::new(), budget: budget.clone(), reserved: None }
@@ -295,14 +317,16 @@ impl LineReader {
         Ok(())
     }
 
-    fn visit(&self, visit: &mut VisitKey) -> Result<()> {
+    fn visit(&self, nested: NestedKeys, visit: &mut VisitKey) -> Result<()> {
         let visited = match str::from_utf8(&self.line) {
-            Ok(line) => visit_object(line.trim_ascii_end(), &mut String::new(), 0, visit).map_err(|error| {
-                format!(
-                    "it is not one JSON object: {}",
-                    error.to_string().replace("at line 1 column", "at column")
-                )
-            }),
+            Ok(line) => {
+                visit_object(line.trim_ascii_end(), &mut String::new(), 0, nested, visit).map_err(|error| {
+                    format!(
+                        "it is not one JSON object: {}",
+                        error.to_string().replace("at line 1 column", "at column")
+                    )
+                })
+            }
             Err(_) => Err("it is not text in UTF-8".into()),
         };
         visited.map_err(|message| self.invalid(message))
@@ -317,10 +341,11 @@ fn visit_object(
     text: &str,
     prefix: &mut String,
     depth: usize,
+    nested: NestedKeys,
     visit: &mut VisitKey,
 ) -> serde_json::Result<()> {
     let mut deserializer = serde_json::Deserializer::from_str(text);
-    deserializer.deserialize_map(ObjectVisitor { prefix, depth, visit })?;
+    deserializer.deserialize_map(ObjectVisitor { prefix, depth, nested, visit })?;
     deserializer.end()
 }
 
@@ -328,7 +353,16 @@ struct ObjectVisitor<'a, 'b> {
     /// The names of the objects around this one, each followed by a dot.
     prefix: &'a mut String,
     depth: usize,
+    nested: NestedKeys,
     visit: &'a mut VisitKey<'b>,
+}
+
+impl ObjectVisitor<'_, '_> {
+    /// Visits the object whose name is in `prefix`.
+    fn descend<E: serde::de::Error>(&mut self, object: &RawValue) -> Result<(), E> {
+        self.prefix.push('.');
+        visit_object(object.get(), self.prefix, self.depth + 1, self.nested, self.visit).map_err(E::custom)
+    }
 }
 
 impl<'de> Visitor<'de> for ObjectVisitor<'_, '_> {
@@ -338,20 +372,28 @@ impl<'de> Visitor<'de> for ObjectVisitor<'_, '_> {
         formatter.write_str("an object")
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<(), A::Error> {
         #[derive(serde::Deserialize)]
         struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
 
         let prefix_length = self.prefix.len();
+        let mut postponed: Vec<(Cow<str>, &RawValue)> = Vec::new();
         while let Some((Name(name), value)) = map.next_entry::<Name, &RawValue>()? {
             self.prefix.truncate(prefix_length);
             self.prefix.push_str(&name);
             let descends = (self.visit)(self.prefix, self.depth, value).map_err(serde::de::Error::custom)?;
+            postponed.retain(|(earlier, _)| *earlier != name);
             if descends && value.get().starts_with('{') {
-                self.prefix.push('.');
-                visit_object(value.get(), self.prefix, self.depth + 1, self.visit)
-                    .map_err(serde::de::Error::custom)?;
+                match self.nested {
+                    NestedKeys::OfEveryCopy => self.descend(value)?,
+                    NestedKeys::OfLastCopy => postponed.push((name, value)),
+                }
             }
+        }
+        for (name, object) in postponed {
+            self.prefix.truncate(prefix_length);
+            self.prefix.push_str(&name);
+            self.descend(object)?;
         }
         Ok(())
     }

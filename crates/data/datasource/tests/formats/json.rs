@@ -1,7 +1,10 @@
 //! Tests of JSON lines.
 
+use std::sync::Arc;
+
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
+use tidewater_datasource::{PathOpener, resolve_table, scan_file};
 
 use crate::csv::check_table;
 use crate::csv_options::{gzip, table};
@@ -79,4 +82,28 @@ fn a_deep_key_is_read_or_refused() {
     }
     assert_eq!(read(&nested(100, false).0.1, 1 << 20).num_rows(), 1);
     check_refused(&nested(100, true).0.1, &["a.json: line 1", "nested more than 64"]);
+}
+
+#[test]
+fn only_the_last_copy_of_a_repeated_key_counts() {
+    let lines = br#"{"a": {"x": 1, "y": 1}, "n": 1, "a": {"y": 2}, "n": 2}
+{"a": {"x": 3}, "a": null}"#;
+    check_table(
+        &table(&[("a.json", lines), ("b.json", br#"{"N": 4, "N": 5}"#)], "").1,
+        &[
+            r#"a Utf8: {"y": 2}|NULL|NULL"#,
+            "a.x Int64: NULL|NULL|NULL",
+            "a.y Int64: 2|NULL|NULL",
+            "n Int64: 2|NULL|5",
+        ],
+    );
+}
+
+#[test]
+fn a_repeated_key_in_another_case_is_no_other_column() {
+    let (_folder, path) = table(&[("a.json", br#"{"n": 1}"#), ("b.json", br#"{"N": 4, "N": 5}"#)], "");
+    let mut input = resolve_table(path.to_str().unwrap()).unwrap();
+    input.refuse_other_columns();
+    let mut batches = scan_file(&input, input.files[1].clone(), 0, Arc::new(PathOpener));
+    assert_eq!(batches.next().unwrap().unwrap().column(0).as_primitive::<Int64Type>().values(), &[5]);
 }
