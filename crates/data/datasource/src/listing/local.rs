@@ -9,7 +9,7 @@ use tidewater_parquet::MAGIC;
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
 use super::folder::{check_depth, unreadable};
-use super::names::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden};
+use super::names::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden, is_hidden_file};
 use super::table_format::{self, MARKERS, TableMarker};
 use super::wildcards;
 use crate::AllowedPaths;
@@ -90,6 +90,9 @@ impl Walker {
         let mut others = entries.iter().filter(|entry| !entry.file_type().is_ok_and(|kind| kind.is_file()));
         others.try_for_each(|entry| self.allowed.check(entry.path()))?;
         for (entry, metadata) in entries.iter().zip(metadata_of_all(&entries)?) {
+            if !metadata.is_dir() && is_hidden_file(&entry.file_name().to_string_lossy()) {
+                continue;
+            }
             let child = entry.path();
             let is_link = entry.file_type().map_err(|error| unreadable(&child, &error))?.is_symlink();
             let canonical_child =

@@ -48,6 +48,16 @@ pub(super) fn is_hidden(name: &str) -> bool {
     name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
 }
 
+/// A file is no partition, so an `=` in its name makes no difference.
+pub(super) fn is_hidden_file(name: &str) -> bool {
+    name.starts_with(['.', '_'])
+}
+
+/// Whether a part of a glob matches this file's name without spelling out what hides it.
+pub(super) fn skips_file(part: &str, name: &str) -> bool {
+    is_hidden_file(name) && !is_hidden_file(part)
+}
+
 /// Parses the part of a glob between two slashes.
 pub(super) fn parse_glob_part(part: &str) -> Result<Pattern, String> {
     // A shell and Spark take `[^a]` for any character but `a`, and the library for `^` or `a`.

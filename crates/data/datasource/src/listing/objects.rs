@@ -9,8 +9,8 @@ use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 
 use super::exports::ExportRoots;
 use super::names::{
-    ListedFile, WILDCARDS, check_skippable, format_by_suffix, format_of, is_hidden, matches_name,
-    parse_glob_part,
+    ListedFile, WILDCARDS, check_skippable, format_by_suffix, format_of, is_hidden, is_hidden_file,
+    matches_name, parse_glob_part, skips_file,
 };
 use super::table_format::{self, MARKERS, SNAPSHOT_PREFIX, TableMarker};
 use crate::parallel::{THREADS, parallel_map, parallel_map_with};
@@ -94,7 +94,8 @@ fn matching(
 fn reaches(parts: &[Pattern], names: &[&str], only_folders: bool) -> bool {
     match (parts, names) {
         ([], []) => !only_folders,
-        ([], below) => !below.iter().any(|name| is_hidden(name)),
+        ([], [folders @ .., file]) => !folders.iter().any(|name| is_hidden(name)) && !is_hidden_file(file),
+        ([part, ..], [file]) if skips_file(part.as_str(), file) && part.as_str() != "**" => false,
         (_, []) => false,
         ([part, more @ ..], [name, below @ ..]) if part.as_str() == "**" => {
             reaches(more, names, only_folders) || (!is_hidden(name) && reaches(parts, below, only_folders))

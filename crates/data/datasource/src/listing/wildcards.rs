@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use tidewater_types::Failure;
 
 use super::folder::{check_depth, unreadable};
-use super::names::{WILDCARDS, is_hidden, matches_name, parse_glob_part};
+use super::names::{WILDCARDS, is_hidden, matches_name, parse_glob_part, skips_file};
 use crate::AllowedPaths;
 
 /// The paths that match, except hidden ones that the pattern does not spell out. A path may repeat.
@@ -27,7 +27,10 @@ pub(super) fn expand(pattern: &str, allowed: &AllowedPaths) -> Result<Vec<PathBu
             if part == "**" {
                 add_folders(folder, allowed, 0, &mut matches)?;
             } else if part.contains(WILDCARDS) {
-                matches.extend(children(&folder, allowed, |name| matches_name(&matcher, name))?);
+                let is_skipped = |name: &str| skips_file(part, name) && folder.join(name).is_file();
+                matches.extend(children(&folder, allowed, |name| {
+                    matches_name(&matcher, name) && !is_skipped(name)
+                })?);
             } else if exists(&folder.join(part))? {
                 matches.push(folder.join(part));
             }

@@ -115,7 +115,16 @@ for key, n in [('a[1].csv', 1), ('a1.csv', 2), ('b[1]/x.csv', 3), ('b1/x.csv', 4
 fn a_glob_selects_the_same_files_as_on_a_disk() {
     let server = Server::start();
     let cluster = server.cluster(1);
-    let files = ["t/a.csv", "t/x/a.csv", "t/_y/a.csv", "t/_y/_temporary/a.csv", "t/_y/_y/a.csv"];
+    let files = [
+        "t/a.csv",
+        "t/x/a.csv",
+        "t/_y/a.csv",
+        "t/_y/_temporary/a.csv",
+        "t/_y/_y/a.csv",
+        "u/a.csv",
+        "u/_k=1.csv",
+        "u/_k=2/a.csv",
+    ];
     for (position, key) in files.iter().enumerate() {
         let n = 1 << position;
         server.python(&format!(r"put('{key}', b'n\n{n}\n')"));
@@ -132,6 +141,13 @@ fn a_glob_selects_the_same_files_as_on_a_disk() {
         ("t/_*/*", "4"),
         ("t/_y/**/*.csv", "4"),
         ("t/_y/_t*", "8"),
+        ("u", "160"),
+        ("u/*", "160"),
+        ("u/**", "160"),
+        ("u/**/*.csv", "160"),
+        ("u/*.csv", "32"),
+        ("u/_*.csv", "64"),
+        ("u/_k=1.csv", "64"),
     ] {
         for table in
             [format!("t=s3://lake/{glob}"), format!("t={}", Path::new(&cluster.path(glob)).display())]
