@@ -11,9 +11,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, DictionaryArray, Int32Array};
-use arrow::compute::take;
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::array::{
+    ArrayRef, AsArray, BinaryArray, Date32Array, DictionaryArray, Int32Array, TimestampMicrosecondArray,
+};
+use arrow::compute::{cast, take};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
 use bytes::Bytes;
 use tidewater_fileio::{Result, ScanError, corrupt};
 use tidewater_types::format;
@@ -155,10 +157,40 @@ pub(crate) fn parse(texts: &[Option<ValueText>], wanted: &Schema) -> Result<Vec<
 }
 
 pub(crate) fn parse_one(text: &ValueText, column: &Field) -> Result<ArrayRef> {
+    if let Some(value) = text.as_ref().and_then(|text| parse_remote_year(text, column.data_type())) {
+        return Ok(value);
+    }
     parse_stated(BinaryArray::from_iter([text.as_ref()]), column.data_type()).map_err(|_| {
         let text = text.as_deref().unwrap_or_default();
         ScanError::InvalidData(format!("its partition value {text:?} is not of type {}", column.data_type()))
             .in_column(column.name())
+    })
+}
+
+/// Parses a date or a timestamp whose year has a sign, as Spark writes those before 0 and after 9999.
+fn parse_remote_year(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+    /// The calendar repeats itself after this many years.
+    const CYCLE_YEARS: i64 = 400;
+    const CYCLE_DAYS: i128 = 146_097;
+    let units_per_day = match data_type {
+        DataType::Date32 => 1,
+        DataType::Timestamp(TimeUnit::Microsecond, _) => 86_400_000_000,
+        _ => return None,
+    };
+    let (digits, rest) =
+        text.strip_prefix(['+', '-'])?.split_once('-').filter(|(digits, _)| digits.len() >= 4)?;
+    let since_2000 = i64::from(text[..=digits.len()].parse::<i32>().ok()?) - 2000;
+    let near = format!("{}-{rest}", 2000 + since_2000.rem_euclid(CYCLE_YEARS));
+    let near = parse_stated(BinaryArray::from_iter_values([near]), data_type).ok()?;
+    let near = cast(&near, &DataType::Int64).ok()?.as_primitive::<Int64Type>().value(0);
+    let value =
+        i128::from(near) + i128::from(since_2000.div_euclid(CYCLE_YEARS)) * CYCLE_DAYS * units_per_day;
+    Some(match data_type {
+        DataType::Date32 => Arc::new(Date32Array::from_value(value.try_into().ok()?, 1)),
+        _ => Arc::new(
+            TimestampMicrosecondArray::from_value(value.try_into().ok()?, 1)
+                .with_data_type(data_type.clone()),
+        ),
     })
 }
 

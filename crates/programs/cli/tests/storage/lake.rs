@@ -90,6 +90,11 @@ fn a_delta_char_is_padded_as_in_spark() {
 }
 
 #[test]
+fn a_delta_partition_may_have_a_year_with_a_sign() {
+    check_case("a_delta_partition_may_have_a_year_with_a_sign");
+}
+
+#[test]
 fn an_iceberg_branch_has_the_schema_of_its_table() {
     check_case("an_iceberg_branch_has_the_schema_of_its_table");
 }

@@ -685,3 +685,20 @@ def a_delta_char_is_padded_as_in_spark():
     declare("struct<y:string,renamed:char(3)>")
     refused("SELECT max(st.x) FROM t", "t", "may be a CHAR")
     check("SELECT count(DISTINCT c), max(st.y) FROM t", "t", [(3, "b")])
+
+
+def a_delta_partition_may_have_a_year_with_a_sign():
+    os.mkdir("t")
+    pq.write_table(pa.table({"n": [1]}), "t/a.parquet")
+
+    def write(kind, value):
+        write_delta_log([("n", "long", {}), ("p", kind, {})], {"a.parquet": {"p": value}}, ["p"])
+
+    for value, days in [("+10000-01-01", 2932897), ("+10000-03-01", 2932957), ("-0001-11-28", -719562)]:
+        write("date", value)
+        check("SELECT max(datediff(p, DATE '1970-01-01')) FROM t WHERE p <> DATE '2027-01-01'", "t", [(days,)])
+    write("timestamp", "+10000-01-01T00:00:01.000000Z")
+    check("SELECT max(unix_timestamp(p)) FROM t", "t", [(2932897 * 86400 + 1,)])
+    for value in ["+10100-02-29", "+99999999-01-01"]:
+        write("date", value)
+        refused("SELECT max(p) FROM t", "t", "is not of type", 1)
