@@ -140,6 +140,12 @@ fn the_files_of_a_table_have_the_same_types_after_an_insert() {
         python(&format!("assert (found := pq.read_table('{name}')['v'].to_pylist()) == {expected}, found"));
     }
 
+    python("pq.write_table(pa.table({'v': pa.array(['{}'], pa.json_())}), 'in.parquet')");
+    cluster.run(&["table", "put", "texts", &cluster.path("in.parquet")]).succeeded();
+    cluster.run(&["run", "INSERT INTO texts VALUES ('x')"]).succeeded();
+    cluster.run(&["table", "get", "texts", &cluster.path("texts")]).succeeded();
+    python("import duckdb; assert duckdb.sql(\"FROM 'texts/*.parquet'\").fetchall() == [('{}',), ('x',)]");
+
     // Files that agree are still copied.
     python("pq.write_table(pa.table({'v': [1]}), 'in.parquet')");
     cluster.run(&["table", "put", "plain", &cluster.path("in.parquet")]).succeeded();
