@@ -436,6 +436,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 375 | [Undoing a swap erased a file that another program had added](bug-undone-swap-erased-a-file.md) |
 | 376 | [Only the same user removed the folder of a killed rewrite](bug-staging-folder-of-another-user.md) |
 | 377 | [A killed rewrite's folder stays while it has the only copy of some rows](bug-staging-folder-that-is-still-needed.md), which is open |
+| 490 | [A rewrite brought back a partition that had been removed](bug-rewrite-of-a-removed-partition.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

@@ -20,27 +20,29 @@ const NO_INODE: u64 = 0;
 #[derive(Clone, Debug)]
 pub(super) struct FolderState {
     time: ChangeTime,
-    /// The device and the inode of each folder that holds partitions of the innermost level.
-    parents: HashMap<PathBuf, (u64, u64)>,
+    /// The device and the inode of each partition of the innermost level, and of each folder that holds such partitions.
+    folders: HashMap<PathBuf, (u64, u64)>,
 }
 
 impl FolderState {
     /// `scratch` is a file on the same file system, and `levels` is the number of partition columns.
     pub fn now(table: &Path, levels: usize, scratch: &File) -> io::Result<Self> {
         let time = ChangeTime::next(scratch)?;
-        let mut folders = vec![table.to_owned()];
-        // What cannot be read is left out, and so counts as changed.
-        for _ in 1..levels {
-            let entries = folders.iter().flat_map(fs::read_dir).flatten().flatten();
-            folders = entries.map(|entry| entry.path()).collect();
-        }
-        let parents = folders.into_iter().filter_map(|path| inode(&path).map(|inode| (path, inode)));
-        Ok(Self { time, parents: parents.collect() })
+        // A parent that cannot be read is left out, and so counts as changed.
+        let children = |folders: &[PathBuf]| {
+            Vec::from_iter(
+                folders.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path()),
+            )
+        };
+        let parents = (1..levels).fold(vec![table.to_owned()], |folders, _| children(&folders));
+        let folders = children(&parents).into_iter().chain(parents);
+        let folders = folders.filter_map(|path| inode(&path).map(|inode| (path, inode)));
+        Ok(Self { time, folders: folders.collect() })
     }
 
-    /// Describes the state of the folder that holds a partition, as `SECONDS.NANOSECONDS.INODE`.
-    pub fn describe(&self, parent: &Path) -> String {
-        let inode = self.parents.get(parent).map_or(NO_INODE, |&(_, inode)| inode);
+    /// Describes the state of a partition or of the folder that holds it, as `SECONDS.NANOSECONDS.INODE`.
+    pub fn describe(&self, folder: &Path) -> String {
+        let inode = self.folders.get(folder).map_or(NO_INODE, |&(_, inode)| inode);
         format!("{}.{}.{inode}", self.time.seconds, self.time.nanoseconds)
     }
 
@@ -49,19 +51,25 @@ impl FolderState {
         // A device's number can change with a reboot, and no partition on another device than the table's can be swapped.
         let (device, _) = inode(table)?;
         let mut times = Vec::new();
-        let mut parents = HashMap::new();
-        for (parent, description) in descriptions {
+        let mut folders = HashMap::new();
+        for (folder, description) in descriptions {
             let mut fields = description.to_str()?.split('.');
             let seconds = fields.next()?.parse().ok()?;
             times.push(ChangeTime { seconds, nanoseconds: fields.next()?.parse().ok()? });
-            parents.insert(table.join(parent), (device, fields.next()?.parse().ok()?));
+            folders.insert(table.join(folder), (device, fields.next()?.parse().ok()?));
         }
-        Some(Self { time: times.into_iter().min()?, parents })
+        Some(Self { time: times.into_iter().min()?, folders })
+    }
+
+    /// The folders that have been removed or renamed since.
+    pub fn vanished(&self) -> impl Iterator<Item = &Path> {
+        let existed = self.folders.iter().filter(|(_, (_, inode))| *inode != NO_INODE);
+        existed.map(|(path, _)| path.as_path()).filter(|path| !path.exists())
     }
 
     /// Whether a partition that exists has changed since.
     pub fn precedes_change_of(&self, partition: &Path) -> io::Result<bool> {
-        let is_same = |parent: &Path| self.parents.get(parent).is_some_and(|&old| inode(parent) == Some(old));
+        let is_same = |parent: &Path| self.folders.get(parent).is_some_and(|&old| inode(parent) == Some(old));
         Ok(!partition.parent().is_some_and(is_same) || self.time.precedes_change_of(partition)?)
     }
 }

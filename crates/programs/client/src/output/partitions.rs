@@ -5,6 +5,7 @@
 //! the swap fails to open them instead of reading a mixture. Different partitions are swapped one after another.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -89,6 +90,16 @@ pub(super) fn list(table: &Path, columns: &[Field]) -> Result<Folders, Failure> 
     }
     outer_levels.append(&mut level);
     Ok(outer_levels)
+}
+
+/// The values that a folder names, whose path is relative to the table.
+fn keys_of(folder: &Path, columns: &[Field]) -> Option<Vec<PartitionKey>> {
+    let key = |(name, column): (&OsStr, &Field)| {
+        let (_, value) =
+            parse_partition_folder(name.to_str()?).filter(|(found, _)| found == column.name())?;
+        PartitionKey::parse(value.as_deref(), column.data_type())
+    };
+    folder.iter().zip(columns).map(key).collect()
 }
 
 /// Returns the levels at which folders name times, and none of them has an offset.
@@ -245,10 +256,19 @@ pub(super) fn replace_under(
     check_not_table_format(swaps.iter().map(|swap| swap.to.as_path()))?;
     swaps.iter().try_for_each(|swap| check_replaceable(&swap.to))?;
     let mut checked = Vec::new();
-    for swap in swaps.iter().filter(|swap| swap.flags == RenameFlags::EXCHANGE) {
+    let keys = |partition: &Path| keys_of(partition.strip_prefix(table).ok()?, columns);
+    let vanished =
+        BTreeSet::from_iter(unchanged_since.into_iter().flat_map(FolderState::vanished).filter_map(keys));
+    for swap in &swaps {
         let Some(state) = unchanged_since else { break };
-        checked.push(CheckedSwap::list(table, &swap.from, &swap.to).map_err(failed)?);
-        if state.precedes_change_of(&swap.to).map_err(failed)? {
+        let has_changed = if swap.flags == RenameFlags::EXCHANGE {
+            checked.push(CheckedSwap::list(table, &swap.from, &swap.to).map_err(failed)?);
+            state.precedes_change_of(&swap.to).map_err(failed)?
+        } else {
+            // Writing it again would bring back deleted rows, or repeat those that were moved.
+            keys(&swap.to).is_some_and(|it| vanished.contains(&it))
+        };
+        if has_changed {
             return Err(if is_resumed {
                 changed_since_interruption(&swap.to)
             } else {

@@ -5,7 +5,7 @@
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.pending/   the job's [`SwapProgress`], until then
 //!     intended/PARTITION/FILE/
 //!     finished/PARTITION/FILE/
-//!     checked/PARENT/STATE/                                      if the query reads the folder: its [`FolderState`]
+//!     checked/FOLDER/STATE/                                      if the query reads the folder: its [`FolderState`]
 //!     staged/STAGING/DIGEST/                                     and if it has a request id: see [`super::staged_result`]
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.emptied/   the job's rows were deleted with all others
 //! .tidewater-written-by-job-ID.NUMBER.delta/                     the job has committed to a Delta table here
@@ -491,8 +491,8 @@ impl SwapProgress {
 
     /// Records that the intended partitions were read in this state.
     pub fn set_checked(&mut self, table: &Path, state: &FolderState) {
-        for parent in self.intended.keys().filter_map(|partition| partition.parent()) {
-            self.checked.insert(parent.into(), state.describe(&table.join(parent)).into());
+        for folder in self.intended.keys().flat_map(|partition| partition.ancestors().take(2)) {
+            self.checked.insert(folder.into(), state.describe(&table.join(folder)).into());
         }
     }
 
