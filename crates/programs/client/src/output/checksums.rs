@@ -13,7 +13,7 @@ use tidewater_types::Failure;
 use super::s3::for_each_concurrently;
 use crate::{Error, Result};
 
-const READ_BUFFER_BYTES: usize = 256 << 10;
+pub(super) const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// Fails if a file in the staging folder does not have the checksum that its writer recorded. A worker of release 0.2.0
 /// records none.

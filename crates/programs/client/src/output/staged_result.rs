@@ -7,9 +7,9 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::fs::{File, Metadata, Permissions};
+use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use arrow::datatypes::{Field, Schema};
@@ -17,7 +17,7 @@ use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_export::{StagedData, StagedFile};
-use tidewater_sys::sync_folder;
+use tidewater_sys::{HashingWriter, sync_folder};
 use tidewater_types::ByteCount;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -98,14 +98,34 @@ fn digest(record: &[u8]) -> PathBuf {
     format!("{:016x}", xxh3_64(record)).into()
 }
 
-/// Returns the bytes of a file, and its owner. Another user may have put anything in its place, such as a pipe.
-pub(super) fn read_record(path: &Path) -> io::Result<(Vec<u8>, u32)> {
+/// Another user may have put anything in the file's place, such as a pipe.
+fn open_plain_file(path: &Path) -> io::Result<(File, Metadata)> {
     let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let mut file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
     let metadata = file.metadata()?;
     if !metadata.is_file() {
         return Err(ErrorKind::InvalidInput.into());
     }
+    Ok((file, metadata))
+}
+
+/// Makes a durable copy. The path may lead to any file of this user's, so others may read the copy only once it has the checksum.
+fn copy_verified(from: &Path, to: &Path, checksum: u64) -> io::Result<()> {
+    let (source, metadata) = open_plain_file(from)?;
+    let mut writer = HashingWriter::new(File::options().write(true).create_new(true).mode(0o600).open(to)?);
+    io::copy(&mut BufReader::with_capacity(checksums::READ_BUFFER_BYTES, source), &mut writer)?;
+    let (copy, found) = writer.finish();
+    if found != checksum {
+        return Err(io::Error::other("it is damaged"));
+    }
+    // The copy is this user's, so it must not become a program that runs as its owner.
+    copy.set_permissions(Permissions::from_mode(metadata.mode() & 0o666))?;
+    copy.sync_all()
+}
+
+/// Returns the bytes of a file, and its owner.
+pub(super) fn read_record(path: &Path) -> io::Result<(Vec<u8>, u32)> {
+    let (mut file, metadata) = open_plain_file(path)?;
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
     Ok((bytes, metadata.uid()))
@@ -157,7 +177,7 @@ impl StagedResult {
         self.files.iter().any(|file| !output.join(&file.path).exists()) && output.exists()
     }
 
-    /// Stages copies of the files whose partitions `is_left` selects, as a worker would. The caller verifies them.
+    /// Stages copies of the files whose partitions `is_left` selects, as a worker would. The caller reads them back.
     pub fn copy_to(&self, staging: &Path, is_left: impl Fn(&Path) -> bool) -> io::Result<Vec<StagedFile>> {
         if !self.is_trusted {
             return Err(io::Error::other(format!("{} belongs to another user", self.staging.display())));
@@ -167,8 +187,8 @@ impl StagedResult {
             let to = staging.join(StagedData::file_name(attempt));
             let unusable = |why: &str| io::Error::other(format!("{} {why}", from.display()));
             let checksum = file.checksum.ok_or_else(|| unusable("has no checksum"))?;
-            fs::copy(&from, &to).map_err(|error| unusable(&format!("cannot be copied: {error}")))?;
-            File::open(&to)?.sync_all()?;
+            copy_verified(&from, &to, checksum)
+                .map_err(|error| unusable(&format!("cannot be copied: {error}")))?;
             File::create_new(staging.join(StagedData::checksum_name(attempt, checksum)))?;
             Ok(StagedFile {
                 path: file.path.clone(),
