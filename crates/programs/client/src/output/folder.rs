@@ -369,7 +369,9 @@ fn remove_abandoned(parent: &Path) {
         }
     };
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX) {
+        // A link could lead to any folder, and opening a pipe would block.
+        let is_folder = || entry.file_type().is_ok_and(|it| it.is_dir());
+        if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX) && is_folder() {
             let _ = remove(entry.path());
         }
     }
