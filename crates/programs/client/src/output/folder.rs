@@ -354,6 +354,10 @@ fn remove_abandoned(parent: &Path) {
     let remove = |path: PathBuf| -> io::Result<()> {
         let folder = File::open(&path)?;
         let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
+        // The lock comes first, since a stalled owner could otherwise swap and be killed after the listing.
+        if age <= MIN_ABANDONED_AGE || folder.try_lock_shared().is_err() {
+            return Ok(());
+        }
         // A user may have put other files there, or have given a folder of their own a similar name.
         let is_ours = |name: &str| match name {
             late_files::RECORD => late_files::is_spent(&path),
@@ -362,11 +366,7 @@ fn remove_abandoned(parent: &Path) {
         };
         let holds_only_ours = fs::read_dir(&path)?
             .all(|entry| entry.is_ok_and(|entry| is_ours(&entry.file_name().to_string_lossy())));
-        if age > MIN_ABANDONED_AGE && holds_only_ours && folder.try_lock().is_ok() {
-            remove_staging_folder(&path)
-        } else {
-            Ok(())
-        }
+        if holds_only_ours && folder.try_lock().is_ok() { remove_staging_folder(&path) } else { Ok(()) }
     };
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         // A link could lead to any folder, and opening a pipe would block.
