@@ -3,7 +3,8 @@
 Bug 377, which comes from the fixes of [bug 341](bug-late-file-of-a-killed-rewrite.md) and [bug 342](bug-retry-of-a-half-done-rewrite.md). It is open.
 
 **How it shows.** A query replaces partitions of a plain folder that it reads, and is killed during its swaps. Promise 2.7 says that a later client removes its hidden folder.
-None does while that has a file of another program, or the partitions that a request with an id has yet to swap in. If nobody writes to that output again, it stays for ever.
+None does while that has a file of another program, or the partitions that a request with an id has yet to swap in, even if the output
+[is missing](bug-staged-files-of-a-moved-folder.md). If nobody writes to that output again, it stays for ever.
 
 **Cause.** Removing it would lose those rows.
 

@@ -140,6 +140,11 @@ pub(super) fn is_needed(staging: &Path) -> bool {
     // A client that did not finish its record has swapped nothing.
     let Ok(result) = postcard::from_bytes::<StagedResult>(&bytes) else { return false };
     let receipt = staging.with_file_name(&result.receipt);
+    // A table that is missing may only have been moved.
+    if receipt.parent().is_some_and(|table| !table.exists()) {
+        let output = staging.join(OUTPUT);
+        return result.files.iter().any(|file| output.join(&file.path).exists());
+    }
     // A client that is killed at the very end leaves its pending receipt beside the finished one.
     if receipt.with_extension("").exists() {
         return false;
