@@ -33,7 +33,6 @@ use std::path::{Path, PathBuf};
 use rustix::fs::RenameFlags;
 use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_sys::sync_folder;
-use tidewater_types::Failure;
 
 use super::change_time::FolderState;
 use super::owner::{Digests, Owner, format_digests, parse_digests};
@@ -287,15 +286,14 @@ impl Receipts {
         let mut current = self.of(owner).filter(|receipt| receipt.state.is_current());
         let outcome = current.try_for_each(|receipt| owner.check(&place, receipt.digests));
         if outcome.is_err() && self.is_half_rewritten(owner) {
-            return Err(Failure::invalid(format!(
+            return Err(Error::OutputUnknown(format!(
                 "{place} may be half rewritten: an earlier attempt at this request was interrupted after it had \
                  replaced some or all of its partitions, and the query reads them. Do not repeat it with a new request \
                  id, which would apply it twice there. If a cluster still has the job's result, `job wait --request-id` \
                  with the same output options replaces the rest. Otherwise restore the folder, or rewrite only the \
                  rest: {} names a file for each partition, and those that have their file were replaced",
                 self.pending_path(owner).display()
-            ))
-            .into());
+            )));
         }
         outcome
     }
