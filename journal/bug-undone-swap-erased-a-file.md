@@ -11,4 +11,5 @@ deleted the new partition with that file, and exited with 1.
 
 **Test.** The case of bug 375 in `tools/reproductions/output.py`.
 
-**Cost.** One more listing of each staged partition. A kill between the undo and the second comparison can still lose a file that was added since the first, which is part of [bug 245](bug-late-writer-of-a-plain-folder.md).
+**Cost.** One more listing of each staged partition. A file that is added between the first comparison and the undo is still lost if the client is then killed, or cannot swap again.
+So are a hidden file, a change of a staged file, and a file that is added after the second comparison through a folder that was open. That is part of [bug 245](bug-late-writer-of-a-plain-folder.md).
