@@ -38,6 +38,6 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bug-audit-measured-itself.md) | As strict |
 | `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bug-reused-process-id-in-a-test.md). A worker now counts as ended only once all its threads have | As strict |
 | `workers_with_a_narrower_allow_path_are_done_without` and `workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without` | Speculative attempts could [finish their short job before an unfit worker had started a task](bug-test-expected-an-exclusion-too-soon.md) (bug 364). That job is unchanged, but may miss one unfit worker for each speculative attempt. A second job, which does not end, must always exclude exactly those workers, with the same checks | The old one was wrong: with the unfit workers' fsyncs delayed by 2.5 s it fails on a right answer, and a wait is no reason to exclude. It asks less of a short job that speculates, but every old check is always made of the second job, so it is as strict. The second reader added the bound by the number of attempts, and that `cluster status` names the job, so that the first job's exclusion cannot pass for the second's |
-| `a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_output` | Its last retry must exit with 4 and not with 1, as promise 5.3 says (bug 370) | As strict |
-| `job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed` | The receipt that it builds has the checked state, as a real one now does (bug 371). Its refusal must exit with 4 and not with 1 (bug 373). The totals are the same | As strict |
-| `the_retry_of_a_half_done_rewrite_without_a_cluster_says_what_is_left` | It deletes the staging folder, from which the retry would now succeed (bug 342). Its assertions are the same | As strict |
+| `a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_output` | Its last retry must exit with 4 and not with 1, as promise 5.3 says (bug 370) | The old one was wrong: it required code 1 beside a published output. As strict: one exact code, and the same message |
+| `job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed` | The receipt that it builds has the checked state, as a real one now does (bug 371). Its refusal must exit with 4 and not with 1 (bug 373). The totals are the same | The old one was wrong: it required code 1 with one partition replaced, and no client writes its receipt now. As strict: the refusal's new text names the same cause |
+| `the_retry_of_a_half_done_rewrite_without_a_cluster_says_what_is_left` | It deletes the staging folder, from which the retry would now succeed (bug 342). Its assertions were the same | The old one required a failure that is now a success, so the deletion is right. But it had become weaker, since a new note also says "half rewritten". The second reader made it require the refusal's own text and code 4 |
