@@ -581,3 +581,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 466 | [The plug-in read bytes of a fixed length as a string, which Spark refuses](bug-spark-fixed-bytes-as-string.md) |
 | 467 | [The plug-in kept rows that Spark skips in a file with a narrower decimal](bug-spark-filter-on-a-narrow-decimal.md) |
 | 468 | [The plug-in missed a setting that changed between planning and running](bug-spark-settings-after-planning.md) |
+| 469 | [The plug-in kept rows that Spark skips under a filter in October 1582](bug-spark-filter-in-october-1582.md) |

@@ -329,3 +329,14 @@ def test_a_setting_that_changes_between_planning_and_running_applies_as_in_spark
             return tuple(frame.collect()[0])
 
     assert run() == without_plugin(spark, run) != (1, -200_000)
+
+
+@pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP"])
+def test_a_filter_that_spark_moves_to_the_end_of_the_julian_calendar_is_left_to_spark(spark, tmp_path, kind):
+    with configured(spark, {"spark.sql.parquet.outputTimestampType": "TIMESTAMP_MICROS"}):
+        spark.sql(f"SELECT {kind}'1582-10-10' AS at").write.parquet(str(tmp_path), "overwrite")
+    query = f"SELECT count(*) FROM parquet.`{tmp_path}` WHERE at >= {kind}"
+    for day in ["0001-01-01", "1582-10-04", "1582-10-15", "1900-01-01", "9999-12-31"]:
+        check(spark, f"{query}'{day}'")
+    assert spark.sql(f"{query}'1582-10-07'").first()[0] == 0
+    check(spark, f"{query}'1582-10-07'", declined="Julian")

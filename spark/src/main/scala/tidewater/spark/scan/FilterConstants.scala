@@ -3,7 +3,8 @@ package tidewater.spark.scan
 import org.apache.parquet.schema.LogicalTypeAnnotation.{DecimalLogicalTypeAnnotation, TimestampLogicalTypeAnnotation, TimeUnit}
 import org.apache.parquet.schema.Type
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.types.Decimal
+import org.apache.spark.sql.catalyst.util.DateTimeUtils
+import org.apache.spark.sql.types.{DataType, DateType, Decimal, TimestampType}
 
 /**
  * To skip parts of a Parquet file, Spark converts a filter's constants to the file's types.
@@ -14,7 +15,7 @@ import org.apache.spark.sql.types.Decimal
 private object FilterConstants {
 
   /** @param mayRoundDown whether the comparison keeps all of its rows if the value is rounded down */
-  private final case class Constant(column: String, value: Any, mayRoundDown: Boolean)
+  private final case class Constant(column: String, dataType: DataType, value: Any, mayRoundDown: Boolean)
 
   /** Returns a test, which tasks can run, of whether a file's field cannot hold a constant that it is compared with. */
   def misfit(filters: Seq[Expression]): Type => Boolean = {
@@ -22,9 +23,18 @@ private object FilterConstants {
     field => constants.exists(constant => constant.column.equalsIgnoreCase(field.getName) && !fits(constant, field))
   }
 
+  /** On its way to the files, a time passes through the calendar of `java.sql`, which lacks ten days of October 1582. */
+  def hasShiftedTime(filters: Seq[Expression]): Boolean = filters.flatMap(constantsIn(_, isNegated = false)).exists { constant =>
+    (constant.dataType, constant.value) match {
+      case (DateType, days: Int) => DateTimeUtils.fromJavaDate(DateTimeUtils.toJavaDate(days)) != days
+      case (TimestampType, micros: Long) => DateTimeUtils.fromJavaTimestamp(DateTimeUtils.toJavaTimestamp(micros)) != micros
+      case _ => false
+    }
+  }
+
   private def constantsIn(filter: Expression, isNegated: Boolean): Seq[Constant] = {
     def of(column: Attribute, values: Iterable[Any], isLess: Boolean = false) =
-      values.map(Constant(column.name, _, mayRoundDown = !isNegated && !isLess)).toSeq
+      values.map(Constant(column.name, column.dataType, _, mayRoundDown = !isNegated && !isLess)).toSeq
     filter match {
       case Not(child) => constantsIn(child, isNegated = true)
       case _: And | _: Or => filter.children.flatMap(constantsIn(_, isNegated))

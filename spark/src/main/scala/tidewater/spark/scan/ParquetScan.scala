@@ -20,6 +20,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   /** The columns by their index in the partition schema. */
   private val partitioned = mutable.LinkedHashMap.empty[Int, Column]
   private def hadoop = relation.sparkSession.sessionState.newHadoopConfWithOptions(relation.options)
+  private def pushedFilters = if (scan.conf.parquetFilterPushDown) scan.dataFilters else Nil
 
   checkFormat()
 
@@ -38,6 +39,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
 
   override def listFiles(): FileList = {
     checkSettings()
+    Unsupported.when(FilterConstants.hasShiftedTime(pushedFilters), "Spark's own filter has a time that the Julian calendar lacks")
     val listing = relation.location.listFiles(scan.partitionFilters, scan.dataFilters)
     Buckets.requireSameStore(listing.flatMap(_.files).map(_.getPath), relation.sparkSession.sparkContext.getConf, hadoop)
     if (scan.bucketedScan) listing.flatMap(_.files).foreach(file => requireDeclaredBucket(file.getPath.getName))
@@ -56,7 +58,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   override def findConflict(list: FileList): Option[String] = {
     val session = relation.sparkSession
     val files = list.files.map(_.path.toUri)
-    val isMisfiltered = FilterConstants.misfit(if (scan.conf.parquetFilterPushDown) scan.dataFilters else Nil)
+    val isMisfiltered = FilterConstants.misfit(pushedFilters)
     FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq, isMisfiltered)
   }
 
