@@ -340,3 +340,14 @@ def test_a_filter_that_spark_moves_to_the_end_of_the_julian_calendar_is_left_to_
         check(spark, f"{query}'{day}'")
     assert spark.sql(f"{query}'1582-10-07'").first()[0] == 0
     check(spark, f"{query}'1582-10-07'", declined="Julian")
+
+
+@pytest.mark.parametrize("kind", [pa.int8(), pa.int32()], ids=str)
+def test_a_list_that_overflows_the_integers_of_a_file_is_left_to_spark(spark, tmp_path, kind):
+    pq.write_table(pa.table({"n": pa.array([5], kind), "wide": [5]}), tmp_path / "a.parquet")
+    table = spark.read.schema("n long, wide long").parquet(str(tmp_path))
+    # In 32 bits, this is 5.
+    large = 2**32 + 5
+    check(spark, lambda: table.where(f"n NOT IN (1, 2) AND n IN (5, {large}) AND n <> {large} AND wide NOT IN (1, {large})").groupBy().count())
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, lambda: table.where(f"n NOT IN (1, {large})").groupBy().count())

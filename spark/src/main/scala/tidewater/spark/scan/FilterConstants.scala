@@ -1,6 +1,7 @@
 package tidewater.spark.scan
 
-import org.apache.parquet.schema.LogicalTypeAnnotation.{DecimalLogicalTypeAnnotation, TimestampLogicalTypeAnnotation, TimeUnit}
+import org.apache.parquet.schema.LogicalTypeAnnotation.{DecimalLogicalTypeAnnotation, IntLogicalTypeAnnotation, TimestampLogicalTypeAnnotation, TimeUnit}
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32
 import org.apache.parquet.schema.Type
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
@@ -10,12 +11,16 @@ import org.apache.spark.sql.types.{DataType, DateType, Decimal, TimestampType}
  * To skip parts of a Parquet file, Spark converts a filter's constants to the file's types.
  *
  * It rounds a timestamp down to milliseconds, which loses rows under `<` and `<>`. It wraps a decimal that has too many
- * digits, which loses rows under any comparison, or it fails.
+ * digits, which loses rows under any comparison, or it fails. Spark 4.1 also wraps the integers of a list, which loses
+ * rows under `NOT IN`.
  */
 private object FilterConstants {
 
-  /** @param mayRoundDown whether the comparison keeps all of its rows if the value is rounded down */
-  private final case class Constant(column: String, dataType: DataType, value: Any, mayRoundDown: Boolean)
+  /**
+   * @param mayRoundDown whether the comparison keeps all of its rows if the value is rounded down
+   * @param isExcluded   whether the value is in the list of a `NOT IN`
+   */
+  private final case class Constant(column: String, dataType: DataType, value: Any, mayRoundDown: Boolean, isExcluded: Boolean)
 
   /** Returns a test, which tasks can run, of whether a file's field cannot hold a constant that it is compared with. */
   def misfit(filters: Seq[Expression]): Type => Boolean = {
@@ -33,8 +38,9 @@ private object FilterConstants {
   }
 
   private def constantsIn(filter: Expression, isNegated: Boolean): Seq[Constant] = {
+    val isExcluded = isNegated && !filter.isInstanceOf[BinaryComparison]
     def of(column: Attribute, values: Iterable[Any], isLess: Boolean = false) =
-      values.map(Constant(column.name, column.dataType, _, mayRoundDown = !isNegated && !isLess)).toSeq
+      values.map(Constant(column.name, column.dataType, _, mayRoundDown = !isNegated && !isLess, isExcluded)).toSeq
     filter match {
       case Not(child) => constantsIn(child, isNegated = true)
       case _: And | _: Or => filter.children.flatMap(constantsIn(_, isNegated))
@@ -52,6 +58,8 @@ private object FilterConstants {
     // Spark does not use a constant of another scale.
     case (stored: DecimalLogicalTypeAnnotation, value: Decimal) =>
       value.scale != stored.getScale || value.toJavaBigDecimal.precision <= stored.getPrecision
+    case (null | _: IntLogicalTypeAnnotation, value: Long) if constant.isExcluded =>
+      value.isValidInt || !field.isPrimitive || field.asPrimitiveType.getPrimitiveTypeName != INT32
     case _ => true
   }
 }
