@@ -583,3 +583,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 468 | [The plug-in missed a setting that changed between planning and running](bug-spark-settings-after-planning.md) |
 | 469 | [The plug-in kept rows that Spark skips under a filter in October 1582](bug-spark-filter-in-october-1582.md) |
 | 470 | [The plug-in kept rows that Spark skips under NOT IN in a file with narrower integers](bug-spark-list-on-a-narrow-integer.md) |
+| 471 | [The plug-in read a column that Spark fills with the rows' positions](bug-spark-row-index-column.md) |

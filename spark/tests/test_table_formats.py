@@ -190,3 +190,10 @@ def test_a_damaged_iceberg_footer_that_spark_detects_is_not_counted(spark):
     damage_row_counts(Path(file.removeprefix("file:")))
     with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="ChecksumException"):
         print(spark.sql(query).collect())
+
+
+def test_a_column_that_spark_fills_with_positions_is_left_to_spark(spark):
+    spark.sql("CREATE TABLE positions USING delta AS SELECT 7L AS _tmp_metadata_row_index")
+    query = "SELECT sum(_tmp_metadata_row_index) FROM positions"
+    assert spark.sql(query).first()[0] == 0
+    check(spark, query, declined="positions")

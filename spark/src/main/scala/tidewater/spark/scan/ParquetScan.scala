@@ -102,6 +102,9 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     val field = relation.dataSchema.find(_.name.equalsIgnoreCase(attribute.name)).filterNot(_ => isMetadata(attribute))
     Unsupported.when(field.isEmpty, s"the column ${attribute.name} is not stored in the files")
     Unsupported.when(
+      attribute.name.equalsIgnoreCase(ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME),
+      s"Spark may fill the column ${attribute.name} with the rows' positions")
+    Unsupported.when(
       field.exists(_.metadata.contains(ResolveDefaultColumns.EXISTS_DEFAULT_COLUMN_METADATA_KEY)),
       s"the column ${attribute.name} has a default value")
   }
