@@ -284,6 +284,9 @@ def test_distinct_values_that_spark_finds_by_bucket_are_left_to_spark(spark, tmp
     check(spark, "SELECT count(DISTINCT n), sum(id) FROM as_written")
     assert spark.sql("SELECT count(DISTINCT n) FROM as_declared").first()[0] > 5
     check(spark, "SELECT count(DISTINCT n) FROM as_declared", declined="by bucket")
+    with configured(spark, {"spark.sql.requireAllClusterKeysForDistribution": "true"}):
+        check(spark, "SELECT count(DISTINCT n), sum(DISTINCT n) FROM as_declared", declined="by bucket")
+        check(spark, "SELECT id, n, count(*) FROM as_declared GROUP BY id, n")
 
 
 @pytest.mark.parametrize("condition", ["ts < {}", "{} > ts OR ts IS NULL", "ts <> {}", "ts NOT IN ({}, TIMESTAMP'2000-01-01')"])

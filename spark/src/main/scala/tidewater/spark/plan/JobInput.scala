@@ -38,16 +38,19 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
   def fileList: FileList = scan.listFiles()
 
   /** Whether Spark would aggregate by these keys with no shuffle, so that the result keeps the input's partitions. */
-  def isPartitionedBy(keys: Seq[Expression]): Boolean = {
-    val columns = AttributeMap(plan.output.zip(physical.output))
-    val physicalKeys = keys.map(_.transformUp { case column: Attribute => columns(column) })
-    keys.nonEmpty && physical.outputPartitioning.satisfies(ClusteredDistribution(physicalKeys))
+  def isPartitionedBy(keys: Seq[Expression]): Boolean =
+    keys.nonEmpty && physical.outputPartitioning.satisfies(ClusteredDistribution(toPhysical(keys)))
+
+  /** Whether Spark could trust a table's buckets to keep the rows with equal values of these together, in any order and with repeats. */
+  def isBucketedBy(values: Seq[Expression]): Boolean = physical.collectLeaves().head match {
+    case files: FileSourceScanExec =>
+      files.bucketedScan && physical.outputPartitioning.satisfies(ClusteredDistribution(toPhysical(values), requireAllClusterKeys = false))
+    case _ => false
   }
 
-  /** Whether Spark would trust a table's buckets to keep the rows with equal values of these together. */
-  def isBucketedBy(values: Seq[Expression]): Boolean = physical.collectLeaves().head match {
-    case files: FileSourceScanExec => files.bucketedScan && isPartitionedBy(values)
-    case _ => false
+  private def toPhysical(values: Seq[Expression]): Seq[Expression] = {
+    val columns = AttributeMap(plan.output.zip(physical.output))
+    values.map(_.transformUp { case column: Attribute => columns(column) })
   }
 
   private def translate(node: SparkPlan): ExpressionTranslator = node match {

@@ -127,7 +127,9 @@ final class PushDownAggregates(session: SparkSession) extends Rule[LogicalPlan] 
     val input = new JobInput(expand.fold(aggregate.child)(_.child), session)
     Unsupported.when(expand.isEmpty && input.isPartitionedBy(keys), "its result keeps the partitions of its input")
     val distinctValues = calls.filter(_.isDistinct).flatMap(_.aggregateFunction.children)
-    Unsupported.when(expand.isEmpty && input.isBucketedBy(keys ++ distinctValues), "Spark finds its distinct values by bucket")
+    Unsupported.when(
+      expand.isEmpty && distinctValues.nonEmpty && input.isBucketedBy(keys ++ distinctValues),
+      "Spark finds its distinct values by bucket")
     val select = new SelectList
     val sets = GroupByClause(keys, expand, input.translator, select)
     val arguments = expand.fold(input.translator) { expand =>
