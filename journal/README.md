@@ -652,3 +652,8 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 466 | [The plug-in read bytes of a fixed length as a string, which Spark refuses](bug-spark-fixed-bytes-as-string.md) |
 | 467 | [The plug-in kept rows that Spark skips in a file with a narrower decimal](bug-spark-filter-on-a-narrow-decimal.md) |
 | 468 | [The plug-in missed a setting that changed between planning and running](bug-spark-settings-after-planning.md) |
+| 469 | [The plug-in kept rows that Spark skips under a filter in October 1582](bug-spark-filter-in-october-1582.md) |
+| 470 | [The plug-in kept rows that Spark skips under NOT IN in a file with narrower integers](bug-spark-list-on-a-narrow-integer.md) |
+| 471 | [The plug-in read a column that Spark fills with the rows' positions](bug-spark-row-index-column.md) |
+| 472 | [The plug-in counted across buckets if two functions had the same distinct values](bug-spark-two-distincts-by-bucket.md) |
+| 473 | [A Spark query that has failed waits for its job](bug-spark-failed-query-waits.md), which is open |

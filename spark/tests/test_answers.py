@@ -284,6 +284,9 @@ def test_distinct_values_that_spark_finds_by_bucket_are_left_to_spark(spark, tmp
     check(spark, "SELECT count(DISTINCT n), sum(id) FROM as_written")
     assert spark.sql("SELECT count(DISTINCT n) FROM as_declared").first()[0] > 5
     check(spark, "SELECT count(DISTINCT n) FROM as_declared", declined="by bucket")
+    with configured(spark, {"spark.sql.requireAllClusterKeysForDistribution": "true"}):
+        check(spark, "SELECT count(DISTINCT n), sum(DISTINCT n) FROM as_declared", declined="by bucket")
+        check(spark, "SELECT id, n, count(*) FROM as_declared GROUP BY id, n")
 
 
 @pytest.mark.parametrize("condition", ["ts < {}", "{} > ts OR ts IS NULL", "ts <> {}", "ts NOT IN ({}, TIMESTAMP'2000-01-01')"])
@@ -329,3 +332,25 @@ def test_a_setting_that_changes_between_planning_and_running_applies_as_in_spark
             return tuple(frame.collect()[0])
 
     assert run() == without_plugin(spark, run) != (1, -200_000)
+
+
+@pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP"])
+def test_a_filter_that_spark_moves_to_the_end_of_the_julian_calendar_is_left_to_spark(spark, tmp_path, kind):
+    with configured(spark, {"spark.sql.parquet.outputTimestampType": "TIMESTAMP_MICROS"}):
+        spark.sql(f"SELECT {kind}'1582-10-10' AS at").write.parquet(str(tmp_path), "overwrite")
+    query = f"SELECT count(*) FROM parquet.`{tmp_path}` WHERE at >= {kind}"
+    for day in ["0001-01-01", "1582-10-04", "1582-10-15", "1900-01-01", "9999-12-31"]:
+        check(spark, f"{query}'{day}'")
+    assert spark.sql(f"{query}'1582-10-07'").first()[0] == 0
+    check(spark, f"{query}'1582-10-07'", declined="Julian")
+
+
+@pytest.mark.parametrize("kind", [pa.int8(), pa.int32()], ids=str)
+def test_a_list_that_overflows_the_integers_of_a_file_is_left_to_spark(spark, tmp_path, kind):
+    pq.write_table(pa.table({"n": pa.array([5], kind), "wide": [5]}), tmp_path / "a.parquet")
+    table = spark.read.schema("n long, wide long").parquet(str(tmp_path))
+    # In 32 bits, this is 5.
+    large = 2**32 + 5
+    check(spark, lambda: table.where(f"n NOT IN (1, 2) AND n IN (5, {large}) AND n <> {large} AND wide NOT IN (1, {large})").groupBy().count())
+    with configured(spark, {"spark.tidewater.fallback": "true"}):
+        check(spark, lambda: table.where(f"n NOT IN (1, {large})").groupBy().count())
