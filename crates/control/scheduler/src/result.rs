@@ -1,6 +1,7 @@
 //! The result's files: where their replicas go, and whether enough of those are still alive.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
 use tidewater_types::{Failure, FailureKind, OutputDestination, StoredFile, WorkerId};
@@ -22,6 +23,8 @@ pub struct ResultTracker {
     /// Whether there are two failure domains among all the workers, and among those that are alive.
     has_two_domains: bool,
     has_two_live_domains: bool,
+    /// Whether the cluster has shrunk so far that one replica is enough. The job's workers include those that have left.
+    allows_one_replica: bool,
     stalled_since: Option<Duration>,
     /// How many attempts at the result each worker has been given.
     attempts: BTreeMap<WorkerIdx, u64>,
@@ -37,6 +40,7 @@ impl ResultTracker {
             placement: None,
             has_two_domains: false,
             has_two_live_domains: false,
+            allows_one_replica: false,
             stalled_since: None,
             attempts: BTreeMap::new(),
         }
@@ -52,7 +56,12 @@ impl ResultTracker {
     }
 
     fn needs_two_replicas(&self) -> bool {
-        self.replicas_wanted > 1 && self.has_two_domains
+        self.replicas_wanted > 1 && self.has_two_domains && !self.allows_one_replica
+    }
+
+    /// Returns whether that has changed, in which case [`Self::workers_changed`] must follow.
+    pub fn allow_one_replica(&mut self, is_allowed: bool) -> bool {
+        mem::replace(&mut self.allows_one_replica, is_allowed) != is_allowed
     }
 
     pub fn failure_domains_changed(&mut self) {

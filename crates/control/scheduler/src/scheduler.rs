@@ -201,6 +201,13 @@ impl JobScheduler {
         }
     }
 
+    /// Records whether the cluster has shrunk to one worker, whose results need no second replica.
+    pub fn allow_one_replica(&mut self, is_allowed: bool, now: Duration) {
+        if self.outcome.is_none() && self.result.allow_one_replica(is_allowed) {
+            self.recompute_unreplicated_results(now);
+        }
+    }
+
     /// Excludes a worker that has returned after repeated losses, if it gets tasks and enough others do. It is safe to
     /// repeat the call.
     pub fn worker_keeps_being_lost(&mut self, worker: WorkerId, until: Duration, now: Duration) {

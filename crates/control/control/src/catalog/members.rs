@@ -60,6 +60,12 @@ impl Members {
         domains(self.active())
     }
 
+    /// Returns the only member that is not draining, if no other failure domain is left to take a second replica.
+    pub fn last_worker(&self) -> Option<WorkerId> {
+        let mut active = self.active();
+        active.next().filter(|_| active.next().is_none() && domains(self.iter()) == 1).map(|member| member.id)
+    }
+
     /// Returns the first of a file's `holders` in each failure domain. The others add nothing to its safety.
     pub fn one_per_domain(&self, holders: impl Iterator<Item = WorkerId>) -> impl Iterator<Item = WorkerId> {
         let mut seen = [None; MAX_REPLICAS];

@@ -195,6 +195,7 @@ impl Leader {
     pub fn membership_changed(&mut self, cx: &mut ControlContext) {
         self.placement.invalidate();
         self.repair.mark_dirty();
+        self.jobs.membership_changed(cx);
         for (worker, session) in self.sessions.sync_membership(cx) {
             self.handle_session_lost(cx, worker, &session);
         }

@@ -366,6 +366,48 @@ fn all_the_holders_of_a_file_can_be_removed_once_its_table_is_dropped() {
 }
 
 #[test]
+fn a_job_outlives_a_drain_that_leaves_one_worker() {
+    for (table, is_joined_later) in [(None, false), (Some("totals"), false), (Some("totals"), true)] {
+        let mut cluster = TestCluster::new(2);
+        cluster.put("scans", 100);
+        let drained = cluster.follower();
+        assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+        let job = cluster.submit(plan(8, 1000, table));
+        cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+        assert_eq!(cluster.report(ClientRequest::Job(job)).state, JobState::Running);
+        if is_joined_later {
+            // Some of the result's files have one replica by then, and must be made again.
+            let has_result = |cluster: &mut TestCluster| {
+                cluster.machines[1 - drained].disk.files.values().any(|&(owner, _)| owner == job)
+            };
+            cluster.run_until(30 * SECOND, has_result);
+            cluster.add();
+        }
+        cluster.finish(job);
+        if let Some(name) = table {
+            let (_, manifest) = cluster.open(name).unwrap();
+            assert!(manifest.files.iter().all(|file| file.holders.len() == 1 + usize::from(is_joined_later)));
+        }
+    }
+}
+
+#[test]
+fn a_job_outlives_the_drain_of_the_other_failure_domain_and_of_a_worker_with_its_runs() {
+    let mut cluster = TestCluster::with_containers(3, Some(2));
+    let (with_runs, elsewhere) = (cluster.id(1), cluster.id(2));
+    cluster.crash(2);
+    cluster.run_for(10 * SECOND);
+    let job = cluster.submit(plan(8, 100, Some("totals")));
+    cluster.run_for(10 * SECOND);
+    assert!(!cluster.machines[1].runs.is_empty());
+    for worker in [with_runs, elsewhere] {
+        assert_eq!(cluster.request(ClientRequest::Drain(worker)), ClientReply::Done);
+    }
+    cluster.finish(job);
+    cluster.run_until(20 * SECOND, |cluster| cluster.machines[1].removed == Some(true));
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut cluster = TestCluster::new(1);
     assert!(matches!(cluster.request(ClientRequest::Drain(cluster.id(0))), ClientReply::Refused(_)));

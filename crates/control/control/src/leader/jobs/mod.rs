@@ -97,6 +97,15 @@ impl JobManager {
         }
     }
 
+    pub fn membership_changed(&mut self, cx: &ControlContext) {
+        let last = cx.catalog.members.last_worker();
+        for job in self.running.values_mut() {
+            job.update_schedule(|schedule| schedule.allow_one_replica(last.is_some(), cx.uptime));
+        }
+        // It may be idle, because a result was waiting for a second failure domain.
+        self.offers.extend(last);
+    }
+
     pub fn worker_draining(&mut self, cx: &ControlContext, worker: WorkerId) {
         self.running.values_mut().for_each(|job| job.schedule.worker_draining(worker, cx.uptime));
     }
