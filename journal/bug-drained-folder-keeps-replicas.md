@@ -30,6 +30,7 @@ and `a_drain_waits_for_a_worker_that_is_down_with_the_last_intact_replica` and `
 **Cost.** One more event in format version 11. A drain lasts at least until the worker's next sweep, and as long as it takes to read its surplus files from their holders, one at a time and throttled while jobs run.
 It waits while that read fails and the worker's replica may be intact: until the error passes, the table is dropped, or the worker is stopped and removed.
 A draining worker that dies for good stays a member until `cluster remove`, as any dead worker does. In 0.2.0 it left by itself. Its replicas are still replaced meanwhile.
+It still counts for the majority, so four workers of which it is one survive no further loss, and the drain of a second of three workers waits for its removal.
 
 **What stays open.** A worker can still leave with replicas, which tie its folder to the cluster:
 

@@ -38,3 +38,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bug-audit-measured-itself.md) | As strict |
 | `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bug-reused-process-id-in-a-test.md). A worker now counts as ended only once all its threads have | As strict |
 | `workers_with_a_narrower_allow_path_are_done_without` and `workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without` | Speculative attempts could [finish their short job before an unfit worker had started a task](bug-test-expected-an-exclusion-too-soon.md) (bug 364). That job is unchanged, but may miss one unfit worker for each speculative attempt. A second job, which does not end, must always exclude exactly those workers, with the same checks | The old one was wrong: with the unfit workers' fsyncs delayed by 2.5 s it fails on a right answer, and a wait is no reason to exclude. It asks less of a short job that speculates, but every old check is always made of the second job, so it is as strict. The second reader added the bound by the number of attempts, and that `cluster status` names the job, so that the first job's exclusion cannot pass for the second's |
+| `a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use` | One of its three endings required that the worker's death ends the drain, although it may have the file's last replica. That was [bug 249](bug-drained-folder-keeps-replicas.md). It now requires that the worker is still a member 60 s after its death, that `cluster remove` is accepted, and that the worker has then left within the same 60 s. A second reader found the setup, the limits and the other two endings unchanged, and saw the new ending fail without the fix | The old one was wrong. It asks for less in that a death alone no longer ends the drain, and is stricter about the replica |
