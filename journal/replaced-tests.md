@@ -46,3 +46,4 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_output` | Its last retry must exit with 4 and not with 1, as promise 5.3 says (bug 370) | The old one was wrong: it required code 1 beside a published output. As strict: one exact code, and the same message |
 | `job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed` | The receipt that it builds has the checked state, as a real one now does (bug 371). Its refusal must exit with 4 and not with 1 (bug 373). The totals are the same | The old one was wrong: it required code 1 with one partition replaced, and no client writes its receipt now. As strict: the refusal's new text names the same cause |
 | `the_retry_of_a_half_done_rewrite_without_a_cluster_says_what_is_left` | It deletes the staging folder, from which the retry would now succeed (bug 342). Its assertions were the same | The old one required a failure that is now a success, so the deletion is right. But it had become weaker, since a new note also says "half rewritten". The second reader made it require the refusal's own text and code 4 |
+| `a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use` | One of its three endings required that the worker's death ends the drain, although it may have the file's last replica. That was [bug 249](bug-drained-folder-keeps-replicas.md). It now requires that the worker is still a member 60 s after its death, that `cluster remove` is accepted, and that the worker has then left within the same 60 s. A second reader found the setup, the limits and the other two endings unchanged, and saw the new ending fail without the fix | The old one was wrong. It asks for less in that a death alone no longer ends the drain, and is stricter about the replica |
