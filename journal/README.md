@@ -571,7 +571,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 394 | [`to_date` kept the date of a time that the clocks skip](bug-date-of-a-skipped-time.md) |
 | 395 | [Four quotes in a date pattern gave two](bug-four-quotes.md) |
 | 396 | [`strptime` read other texts than DuckDB does](bug-strptime-unlike-duckdb.md) |
-| 397 | [`strptime` differs from DuckDB for some numbered weeks](bug-weeks-in-strptime.md), which is open |
+| 397 | [`strptime` differed from DuckDB for some numbered weeks](bug-weeks-in-strptime.md) |
 | 391 | [A date was formatted as a midnight that the clocks skipped](bug-hour-of-a-date.md) |
 | 390 | [`yy` and offsets of early times were not Spark's](bug-formatting-early-times.md) |
 | 392 | [The client ordered intervals field by field](bug-intervals-ordered-by-fields.md) |

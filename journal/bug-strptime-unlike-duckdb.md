@@ -9,6 +9,6 @@ failed before. It refused a short fraction, an offset of only hours, spaces arou
 
 **Fix.** `strptime` marks [its pattern as it was written](bug-lenient-patterns.md), and workers read a text for a marked pattern by DuckDB's rules. To a worker of 0.2.0, that pattern is an alternative that never fits.
 
-**Test.** `dates.slt`. Of 3,000 random calls, only [some with numbered weeks](bug-weeks-in-strptime.md) differ from DuckDB.
+**Test.** `dates.slt`. Of 3,000 random calls, only [some with numbered weeks](bug-weeks-in-strptime.md) differed from DuckDB.
 
 **Cost.** A query that relied on the leniency fails, and names the text. `to_timestamp` with the same pattern still reads it.

@@ -1,14 +1,14 @@
-# `strptime` differs from DuckDB for some numbered weeks
+# `strptime` differed from DuckDB for some numbered weeks
 
 Bug 397, found by comparing random patterns with DuckDB. 0.2.0 has it too.
 
-**How it showed.** `strptime('1948-00', '%Y-%U')` fails, where DuckDB gives 1947-12-28. So does any week or day of a week that lies outside its year, and a week that contradicts the date beside it.
-With `%U` or `%W`, we give the day that `%a` or `%u` names. DuckDB ignores those, and gives the week's first day: a Sunday for `2015-32-Mon`.
+**How it showed.** `strptime('1948-00', '%Y-%U')` failed, where DuckDB gives 1947-12-28. So did any week or day of a week that lies outside its year.
+We also gave the day that `%a` names, where DuckDB gives the week's first day: a Sunday for `2015-32-Mon`. And we heeded a week beside a month, where DuckDB gives the month's first day.
 
 **Cause.** `chrono` checks that all fields describe one day of the given year. DuckDB counts days from the start of the year, and drops the fields that it does not use.
 
-**It is open.** [The fix of bug 396](bug-strptime-unlike-duckdb.md) left these. The failures could be removed by counting days in the same way, which was not tried. The other difference should stay, because DuckDB's answer contradicts the text.
+**Fix.** `strptime` counts the days as DuckDB does. If a field that DuckDB drops contradicts that day, the text is refused: DuckDB's answer is not what the text says, and any other is not DuckDB's.
 
-**Test.** `strptime_reads_a_week_that_starts_in_the_year_before` in `tools/reproductions/sql.py` is expected to fail.
+**Test.** `dates.slt`, and `strptime_reads_a_week_that_starts_in_the_year_before` in `tools/reproductions/sql.py`. Random patterns with weeks were compared with DuckDB.
 
-**Cost.** None, as nothing has changed.
+**Cost.** `strptime('2015-32-Mon', '%Y-%U-%a')` fails, and names the text. `to_timestamp` with the same pattern still gives the Monday.

@@ -4,10 +4,14 @@
 
 use std::iter::once;
 
-use chrono::Weekday;
 use chrono::format::{Fixed, Item, Numeric, Pad, Parsed, StrftimeItems, parse, parse_and_remainder};
+use chrono::{Datelike, NaiveDate, TimeDelta, Weekday};
 
 use super::java_times::{leading_digits, read_fraction, read_name};
+
+/// The year of a text that has none.
+pub const DEFAULT_YEAR: i32 = 1900;
+const WEEKS: [Numeric; 3] = [Numeric::WeekFromSun, Numeric::WeekFromMon, Numeric::IsoWeek];
 
 pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
     let fractions =
@@ -15,6 +19,9 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
     let mut parsed = Parsed::new();
     // A day of the week counts only in a numbered week, so it is kept apart.
     let mut weekday = Parsed::new();
+    // So are the year and the week, if the date is counted from them: it may lie in another year.
+    let mut weeks = Parsed::new();
+    let is_counted = counts_weeks(pattern);
     let mut text = skip_spaces(text);
     for item in StrftimeItems::new(pattern) {
         text = match &item {
@@ -22,7 +29,11 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
             Item::Numeric(field, padding) if *field != Numeric::Timestamp => {
                 let (fields, width) = match field {
                     Numeric::NumDaysFromSun | Numeric::WeekdayFromMon => (&mut weekday, 1),
-                    Numeric::Year | Numeric::IsoYear => (&mut parsed, 4),
+                    Numeric::Year | Numeric::IsoYear => {
+                        (if is_counted { &mut weeks } else { &mut parsed }, 4)
+                    }
+                    Numeric::YearDiv100 | Numeric::YearMod100 if is_counted => (&mut weeks, 2),
+                    _ if is_counted && WEEKS.contains(field) => (&mut weeks, 2),
                     Numeric::Ordinal => (&mut parsed, 3),
                     Numeric::Nanosecond => (&mut parsed, 9),
                     _ => (&mut parsed, 2),
@@ -43,18 +54,54 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
             _ => parse_and_remainder(&mut parsed, text, once(&item)).ok()?,
         };
     }
-    if parsed.isoyear().is_some() && parsed.year().or(parsed.year_mod_100()).is_none() {
-        // This fails, and changes nothing, if the week has another value.
-        let _ = parsed.set_isoweek(1);
-    }
-    if parsed.week_from_sun().or(parsed.week_from_mon()).or(parsed.isoweek()).is_some() {
-        let first = if parsed.week_from_sun().is_some() { Weekday::Sun } else { Weekday::Mon };
-        let has_day = parsed.day().or(parsed.ordinal()).is_some();
-        if let Some(day) = weekday.weekday().or((!has_day).then_some(first)) {
-            parsed.set_weekday(day).ok()?;
+    if is_counted {
+        let date = count_days(&weeks, weekday.weekday(), pattern)?;
+        parsed.set_year(date.year().into()).and(parsed.set_ordinal(date.ordinal().into())).ok()?;
+    } else if parsed.week_from_sun().or(parsed.week_from_mon()).or(parsed.isoweek()).is_some() {
+        // The week only has to agree with the date. Each of these fails, and changes nothing, if the field has another value.
+        if parsed.year().or(parsed.year_mod_100()).is_none() {
+            let _ = parsed.set_year(DEFAULT_YEAR.into());
+        }
+        if parsed.ordinal().is_none() {
+            let _ = (parsed.set_month(1), parsed.set_day(1));
         }
     }
     (skip_spaces(text).is_empty() && parsed.second() != Some(60)).then_some(parsed)
+}
+
+fn has_number(pattern: &str, fields: &[Numeric]) -> bool {
+    StrftimeItems::new(pattern).any(|item| matches!(item, Item::Numeric(field, _) if fields.contains(&field)))
+}
+
+/// Whether the date is given by a week's number, which is 1 for an ISO year alone. A month or a day overrides that.
+fn counts_weeks(pattern: &str) -> bool {
+    let has = |fields: &[Numeric]| has_number(pattern, fields);
+    let is_month = |item| matches!(item, Item::Fixed(Fixed::ShortMonthName | Fixed::LongMonthName));
+    pattern.contains(['U', 'W', 'V', 'G'])
+        && (has(&WEEKS) || has(&[Numeric::IsoYear]) && !has(&[Numeric::Year, Numeric::YearMod100]))
+        && !has(&[Numeric::Month, Numeric::Day, Numeric::Ordinal])
+        && !StrftimeItems::new(pattern).any(is_month)
+}
+
+/// DuckDB heeds only `%u` in an ISO week, and only `%w` in another. A text that otherwise names a later day than the
+/// week's first is refused, because DuckDB's answer would contradict it.
+fn count_days(weeks: &Parsed, weekday: Option<Weekday>, pattern: &str) -> Option<NaiveDate> {
+    let with_century = |year| year + 100 * weeks.year_div_100().unwrap_or(if year < 69 { 20 } else { 19 });
+    let year = weeks.year().or(weeks.year_mod_100().map(with_century));
+    let is_iso = weeks.isoyear().is_some() || weeks.isoweek().is_some();
+    let (year, week, first) = match (weeks.week_from_sun(), weeks.week_from_mon()) {
+        (Some(week), None) if !is_iso => (year, week, Weekday::Sun),
+        (None, Some(week)) if !is_iso => (year, week, Weekday::Mon),
+        (None, None) if year.is_none() => (weeks.isoyear(), weeks.isoweek().unwrap_or(1), Weekday::Mon),
+        _ => return None,
+    };
+    // Week 1 is the one that has this day of January.
+    let (day, heeded) = if is_iso { (4, Numeric::WeekdayFromMon) } else { (7, Numeric::NumDaysFromSun) };
+    let weekday =
+        Some(weekday.unwrap_or(first)).filter(|it| *it == first || has_number(pattern, &[heeded]))?;
+    let start = NaiveDate::from_ymd_opt(year.unwrap_or(DEFAULT_YEAR), 1, day)?.week(first).first_day();
+    start
+        .checked_add_signed(TimeDelta::days((i64::from(week) - 1) * 7 + i64::from(weekday.days_since(first))))
 }
 
 fn is_space(character: char) -> bool {

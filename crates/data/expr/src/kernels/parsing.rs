@@ -23,7 +23,6 @@ use crate::zones;
 const SECONDS_PER_DAY: i64 = 86_400;
 /// The year of a text that has none.
 const SPARK_DEFAULT_YEAR: i64 = 1970;
-const DUCKDB_DEFAULT_YEAR: i64 = 1900;
 
 /// Takes a NULL of the result's type, whether a date is wanted, a text, and pairs of patterns. The first pattern that fits
 /// is used. A time without a zone or an offset is in the result's zone.
@@ -167,7 +166,7 @@ fn parse_in(zone: Tz, text: &str, pattern: &str, is_date: bool) -> Option<DateTi
     if parsed.timestamp().is_some() {
         return Some(parsed.to_datetime().ok()?.to_utc());
     }
-    resolve(parsed, zone, DUCKDB_DEFAULT_YEAR)
+    resolve(parsed, zone, duckdb_times::DEFAULT_YEAR.into())
 }
 
 /// The fields of the time of day that were not read are 0.
