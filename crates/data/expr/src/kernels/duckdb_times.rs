@@ -25,7 +25,7 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
     let mut text = skip_spaces(text);
     for item in StrftimeItems::new(pattern) {
         text = match &item {
-            Item::Space(_) => skip_spaces(text.strip_prefix(is_space)?),
+            Item::Space(spaces) => read_spaces(text, spaces)?,
             Item::Numeric(field, padding) if *field != Numeric::Timestamp => {
                 let (fields, width) = match field {
                     Numeric::NumDaysFromSun | Numeric::WeekdayFromMon => (&mut weekday, 1),
@@ -110,6 +110,17 @@ fn is_space(character: char) -> bool {
 
 fn skip_spaces(text: &str) -> &str {
     text.trim_start_matches(is_space)
+}
+
+/// A run of ASCII's spaces fits any such run. Another space, such as a no-break one, fits only itself.
+fn read_spaces<'a>(mut text: &'a str, mut spaces: &str) -> Option<&'a str> {
+    while let Some(first) = spaces.chars().next() {
+        (text, spaces) = match is_space(first) {
+            true => (skip_spaces(text.strip_prefix(is_space)?), skip_spaces(spaces)),
+            false => (text.strip_prefix(first)?, &spaces[first.len_utf8()..]),
+        };
+    }
+    Some(text)
 }
 
 /// Reads hours, which minutes may follow, and then seconds after a colon.
