@@ -40,7 +40,12 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
                 };
                 let text = if *padding == Pad::Space { skip_spaces(text) } else { text };
                 let (digits, rest) = text.split_at(leading_digits(text).min(width));
-                parse(fields, digits, once(&item)).ok()?;
+                match digits.parse() {
+                    Ok(hour @ 0..=12) if *field == Numeric::Hour && has_half_of_day(pattern) => {
+                        fields.set_hour12(if hour == 0 { 12 } else { hour }).ok()?
+                    }
+                    _ => parse(fields, digits, once(&item)).ok()?,
+                }
                 rest
             }
             Item::Fixed(name @ (Fixed::ShortWeekdayName | Fixed::LongWeekdayName)) => {
@@ -71,6 +76,11 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
 
 fn has_number(pattern: &str, fields: &[Numeric]) -> bool {
     StrftimeItems::new(pattern).any(|item| matches!(item, Item::Numeric(field, _) if fields.contains(&field)))
+}
+
+/// With AM or PM, even `%H` is an hour of that half of the day.
+fn has_half_of_day(pattern: &str) -> bool {
+    pattern.contains('p') && StrftimeItems::new(pattern).any(|item| item == Item::Fixed(Fixed::UpperAmPm))
 }
 
 /// Whether the date is given by a week's number, which is 1 for an ISO year alone. A month or a day overrides that.
