@@ -19,7 +19,7 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
     let mut parsed = Parsed::new();
     // A day of the week counts only in a numbered week, so it is kept apart.
     let mut weekday = Parsed::new();
-    // So are the year and the week, if the date is counted from them: it may lie in another year.
+    // So are the other fields of the date, if it is counted in weeks: it may lie in another year.
     let mut weeks = Parsed::new();
     let is_counted = counts_weeks(pattern);
     let mut text = skip_spaces(text);
@@ -51,7 +51,9 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
             Item::Fixed(name @ (Fixed::ShortWeekdayName | Fixed::LongWeekdayName)) => {
                 read_name(&mut weekday, text, name.clone())?
             }
-            Item::Fixed(Fixed::LongMonthName) => read_name(&mut parsed, text, Fixed::LongMonthName)?,
+            Item::Fixed(name @ (Fixed::ShortMonthName | Fixed::LongMonthName)) => {
+                read_name(if is_counted { &mut weeks } else { &mut parsed }, text, name.clone())?
+            }
             Item::Fixed(Fixed::TimezoneOffset) => read_offset(&mut parsed, text)?,
             _ if let Some((_, places)) = fractions.iter().find(|(it, _)| it.as_ref() == Some(&item)) => {
                 read_fraction(&mut parsed, text, *places)?
@@ -62,14 +64,20 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
     if is_counted {
         let date = count_days(&weeks, weekday.weekday(), pattern)?;
         parsed.set_year(date.year().into()).and(parsed.set_ordinal(date.ordinal().into())).ok()?;
-    } else if parsed.week_from_sun().or(parsed.week_from_mon()).or(parsed.isoweek()).is_some() {
-        // The week only has to agree with the date. Each of these fails, and changes nothing, if the field has another value.
+    } else if parsed
+        .week_from_sun()
+        .or(parsed.week_from_mon())
+        .or(parsed.isoweek())
+        .or(parsed.ordinal())
+        .is_some()
+        && has_number(pattern, &[Numeric::Month, Numeric::Day])
+    {
+        // A week or a day of the year then only has to agree with the date.
         if parsed.year().or(parsed.year_mod_100()).is_none() {
-            let _ = parsed.set_year(DEFAULT_YEAR.into());
+            parsed.set_year(DEFAULT_YEAR.into()).ok()?;
         }
-        if parsed.ordinal().is_none() {
-            let _ = (parsed.set_month(1), parsed.set_day(1));
-        }
+        // Each of these fails, and changes nothing, if the field has another value.
+        let _ = (parsed.set_month(1), parsed.set_day(1));
     }
     (skip_spaces(text).is_empty() && parsed.second() != Some(60)).then_some(parsed)
 }
@@ -83,14 +91,12 @@ fn has_half_of_day(pattern: &str) -> bool {
     pattern.contains('p') && StrftimeItems::new(pattern).any(|item| item == Item::Fixed(Fixed::UpperAmPm))
 }
 
-/// Whether the date is given by a week's number, which is 1 for an ISO year alone. A month or a day overrides that.
+/// Whether the date is given by a week's number, which is 1 for an ISO year alone. A month's number or a day overrides that.
 fn counts_weeks(pattern: &str) -> bool {
     let has = |fields: &[Numeric]| has_number(pattern, fields);
-    let is_month = |item| matches!(item, Item::Fixed(Fixed::ShortMonthName | Fixed::LongMonthName));
     pattern.contains(['U', 'W', 'V', 'G'])
         && (has(&WEEKS) || has(&[Numeric::IsoYear]) && !has(&[Numeric::Year, Numeric::YearMod100]))
         && !has(&[Numeric::Month, Numeric::Day, Numeric::Ordinal])
-        && !StrftimeItems::new(pattern).any(is_month)
 }
 
 /// DuckDB heeds only `%u` in an ISO week, and only `%w` in another. A text that otherwise names a later day than the
@@ -98,11 +104,11 @@ fn counts_weeks(pattern: &str) -> bool {
 fn count_days(weeks: &Parsed, weekday: Option<Weekday>, pattern: &str) -> Option<NaiveDate> {
     let with_century = |year| year + 100 * weeks.year_div_100().unwrap_or(if year < 69 { 20 } else { 19 });
     let year = weeks.year().or(weeks.year_mod_100().map(with_century));
-    let is_iso = weeks.isoyear().is_some() || weeks.isoweek().is_some();
+    let is_iso = year.is_none() && (weeks.isoyear().is_some() || weeks.isoweek().is_some());
     let (year, week, first) = match (weeks.week_from_sun(), weeks.week_from_mon()) {
         (Some(week), None) if !is_iso => (year, week, Weekday::Sun),
         (None, Some(week)) if !is_iso => (year, week, Weekday::Mon),
-        (None, None) if year.is_none() => (weeks.isoyear(), weeks.isoweek().unwrap_or(1), Weekday::Mon),
+        (None, None) if is_iso => (weeks.isoyear(), weeks.isoweek().unwrap_or(1), Weekday::Mon),
         _ => return None,
     };
     // Week 1 is the one that has this day of January.
@@ -110,8 +116,11 @@ fn count_days(weeks: &Parsed, weekday: Option<Weekday>, pattern: &str) -> Option
     let weekday =
         Some(weekday.unwrap_or(first)).filter(|it| *it == first || has_number(pattern, &[heeded]))?;
     let start = NaiveDate::from_ymd_opt(year.unwrap_or(DEFAULT_YEAR), 1, day)?.week(first).first_day();
-    start
-        .checked_add_signed(TimeDelta::days((i64::from(week) - 1) * 7 + i64::from(weekday.days_since(first))))
+    let date = start + TimeDelta::days((i64::from(week) - 1) * 7 + i64::from(weekday.days_since(first)));
+    let iso = date.iso_week();
+    let fits_iso = weeks.isoyear().is_none_or(|it| it == iso.year())
+        && weeks.isoweek().is_none_or(|it| it == iso.week());
+    ((is_iso || fits_iso) && weeks.month().is_none_or(|it| it == date.month())).then_some(date)
 }
 
 fn is_space(character: char) -> bool {
