@@ -4,10 +4,14 @@
 
 use std::iter::once;
 
-use chrono::Weekday;
 use chrono::format::{Fixed, Item, Numeric, Pad, Parsed, StrftimeItems, parse, parse_and_remainder};
+use chrono::{Datelike, NaiveDate, TimeDelta, Weekday};
 
 use super::java_times::{leading_digits, read_fraction, read_name};
+
+/// The year of a text that has none.
+pub const DEFAULT_YEAR: i32 = 1900;
+const WEEKS: [Numeric; 3] = [Numeric::WeekFromSun, Numeric::WeekFromMon, Numeric::IsoWeek];
 
 pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
     let fractions =
@@ -15,27 +19,41 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
     let mut parsed = Parsed::new();
     // A day of the week counts only in a numbered week, so it is kept apart.
     let mut weekday = Parsed::new();
+    // So are the other fields of the date, if it is counted in weeks: it may lie in another year.
+    let mut weeks = Parsed::new();
+    let is_counted = counts_weeks(pattern);
     let mut text = skip_spaces(text);
     for item in StrftimeItems::new(pattern) {
         text = match &item {
-            Item::Space(_) => skip_spaces(text.strip_prefix(is_space)?),
+            Item::Space(spaces) => read_spaces(text, spaces)?,
             Item::Numeric(field, padding) if *field != Numeric::Timestamp => {
                 let (fields, width) = match field {
                     Numeric::NumDaysFromSun | Numeric::WeekdayFromMon => (&mut weekday, 1),
-                    Numeric::Year | Numeric::IsoYear => (&mut parsed, 4),
+                    Numeric::Year | Numeric::IsoYear => {
+                        (if is_counted { &mut weeks } else { &mut parsed }, 4)
+                    }
+                    Numeric::YearDiv100 | Numeric::YearMod100 if is_counted => (&mut weeks, 2),
+                    _ if is_counted && WEEKS.contains(field) => (&mut weeks, 2),
                     Numeric::Ordinal => (&mut parsed, 3),
                     Numeric::Nanosecond => (&mut parsed, 9),
                     _ => (&mut parsed, 2),
                 };
                 let text = if *padding == Pad::Space { skip_spaces(text) } else { text };
                 let (digits, rest) = text.split_at(leading_digits(text).min(width));
-                parse(fields, digits, once(&item)).ok()?;
+                match digits.parse() {
+                    Ok(hour @ 0..=12) if *field == Numeric::Hour && has_half_of_day(pattern) => {
+                        fields.set_hour12(if hour == 0 { 12 } else { hour }).ok()?
+                    }
+                    _ => parse(fields, digits, once(&item)).ok()?,
+                }
                 rest
             }
             Item::Fixed(name @ (Fixed::ShortWeekdayName | Fixed::LongWeekdayName)) => {
                 read_name(&mut weekday, text, name.clone())?
             }
-            Item::Fixed(Fixed::LongMonthName) => read_name(&mut parsed, text, Fixed::LongMonthName)?,
+            Item::Fixed(name @ (Fixed::ShortMonthName | Fixed::LongMonthName)) => {
+                read_name(if is_counted { &mut weeks } else { &mut parsed }, text, name.clone())?
+            }
             Item::Fixed(Fixed::TimezoneOffset) => read_offset(&mut parsed, text)?,
             _ if let Some((_, places)) = fractions.iter().find(|(it, _)| it.as_ref() == Some(&item)) => {
                 read_fraction(&mut parsed, text, *places)?
@@ -43,18 +61,66 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
             _ => parse_and_remainder(&mut parsed, text, once(&item)).ok()?,
         };
     }
-    if parsed.isoyear().is_some() && parsed.year().or(parsed.year_mod_100()).is_none() {
-        // This fails, and changes nothing, if the week has another value.
-        let _ = parsed.set_isoweek(1);
-    }
-    if parsed.week_from_sun().or(parsed.week_from_mon()).or(parsed.isoweek()).is_some() {
-        let first = if parsed.week_from_sun().is_some() { Weekday::Sun } else { Weekday::Mon };
-        let has_day = parsed.day().or(parsed.ordinal()).is_some();
-        if let Some(day) = weekday.weekday().or((!has_day).then_some(first)) {
-            parsed.set_weekday(day).ok()?;
+    if is_counted {
+        let date = count_days(&weeks, weekday.weekday(), pattern)?;
+        parsed.set_year(date.year().into()).and(parsed.set_ordinal(date.ordinal().into())).ok()?;
+    } else if parsed
+        .week_from_sun()
+        .or(parsed.week_from_mon())
+        .or(parsed.isoweek())
+        .or(parsed.ordinal())
+        .is_some()
+        && has_number(pattern, &[Numeric::Month, Numeric::Day])
+    {
+        // A week or a day of the year then only has to agree with the date.
+        if parsed.year().or(parsed.year_mod_100()).is_none() {
+            parsed.set_year(DEFAULT_YEAR.into()).ok()?;
         }
+        // Each of these fails, and changes nothing, if the field has another value.
+        let _ = (parsed.set_month(1), parsed.set_day(1));
     }
     (skip_spaces(text).is_empty() && parsed.second() != Some(60)).then_some(parsed)
+}
+
+fn has_number(pattern: &str, fields: &[Numeric]) -> bool {
+    StrftimeItems::new(pattern).any(|item| matches!(item, Item::Numeric(field, _) if fields.contains(&field)))
+}
+
+/// With AM or PM, even `%H` is an hour of that half of the day.
+fn has_half_of_day(pattern: &str) -> bool {
+    pattern.contains('p') && StrftimeItems::new(pattern).any(|item| item == Item::Fixed(Fixed::UpperAmPm))
+}
+
+/// Whether the date is given by a week's number, which is 1 for an ISO year alone. A month's number or a day overrides that.
+fn counts_weeks(pattern: &str) -> bool {
+    let has = |fields: &[Numeric]| has_number(pattern, fields);
+    pattern.contains(['U', 'W', 'V', 'G'])
+        && (has(&WEEKS) || has(&[Numeric::IsoYear]) && !has(&[Numeric::Year, Numeric::YearMod100]))
+        && !has(&[Numeric::Month, Numeric::Day, Numeric::Ordinal])
+}
+
+/// DuckDB heeds only `%u` in an ISO week, and only `%w` in another. A text that otherwise names a later day than the
+/// week's first is refused, because DuckDB's answer would contradict it.
+fn count_days(weeks: &Parsed, weekday: Option<Weekday>, pattern: &str) -> Option<NaiveDate> {
+    let with_century = |year| year + 100 * weeks.year_div_100().unwrap_or(if year < 69 { 20 } else { 19 });
+    let year = weeks.year().or(weeks.year_mod_100().map(with_century));
+    let is_iso = year.is_none() && (weeks.isoyear().is_some() || weeks.isoweek().is_some());
+    let (year, week, first) = match (weeks.week_from_sun(), weeks.week_from_mon()) {
+        (Some(week), None) if !is_iso => (year, week, Weekday::Sun),
+        (None, Some(week)) if !is_iso => (year, week, Weekday::Mon),
+        (None, None) if is_iso => (weeks.isoyear(), weeks.isoweek().unwrap_or(1), Weekday::Mon),
+        _ => return None,
+    };
+    // Week 1 is the one that has this day of January.
+    let (day, heeded) = if is_iso { (4, Numeric::WeekdayFromMon) } else { (7, Numeric::NumDaysFromSun) };
+    let weekday =
+        Some(weekday.unwrap_or(first)).filter(|it| *it == first || has_number(pattern, &[heeded]))?;
+    let start = NaiveDate::from_ymd_opt(year.unwrap_or(DEFAULT_YEAR), 1, day)?.week(first).first_day();
+    let date = start + TimeDelta::days((i64::from(week) - 1) * 7 + i64::from(weekday.days_since(first)));
+    let iso = date.iso_week();
+    let fits_iso = weeks.isoyear().is_none_or(|it| it == iso.year())
+        && weeks.isoweek().is_none_or(|it| it == iso.week());
+    ((is_iso || fits_iso) && weeks.month().is_none_or(|it| it == date.month())).then_some(date)
 }
 
 fn is_space(character: char) -> bool {
@@ -63,6 +129,17 @@ fn is_space(character: char) -> bool {
 
 fn skip_spaces(text: &str) -> &str {
     text.trim_start_matches(is_space)
+}
+
+/// A run of ASCII's spaces fits any such run. Another space, such as a no-break one, fits only itself.
+fn read_spaces<'a>(mut text: &'a str, mut spaces: &str) -> Option<&'a str> {
+    while let Some(first) = spaces.chars().next() {
+        (text, spaces) = match is_space(first) {
+            true => (skip_spaces(text.strip_prefix(is_space)?), skip_spaces(spaces)),
+            false => (text.strip_prefix(first)?, &spaces[first.len_utf8()..]),
+        };
+    }
+    Some(text)
 }
 
 /// Reads hours, which minutes may follow, and then seconds after a colon.
