@@ -428,6 +428,20 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 341 | [A file that was written just before a swap was lost after a kill, or counted twice](bug-late-file-of-a-killed-rewrite.md) |
 | 342 | [The retry of a half-done rewrite was refused](bug-retry-of-a-half-done-rewrite.md), which is partly open |
 | 369 | [The rest of a half-done rewrite could erase a newer file](bug-retry-after-a-link-to-a-swapped-file.md) |
+| 370 | [A retry exited with 1 although its request had written the output](bug-exit-code-1-beside-a-written-output.md) |
+| 371 | [The rest of a half-done rewrite could erase a folder that had been moved in](bug-retry-after-a-folder-was-moved-in.md) |
+| 372 | [The retry of a rewrite skipped partitions whose files kept their names](bug-swap-of-an-equal-result.md) |
+| 373 | [A retry that could not finish a half-done rewrite invited a new request id](bug-failed-retry-of-a-half-done-rewrite.md) |
+| 374 | [The late file of a killed rewrite was deleted after a copy or a move](bug-late-file-after-a-move.md) |
+| 375 | [Undoing a swap erased a file that another program had added](bug-undone-swap-erased-a-file.md) |
+| 376 | [Only the same user removed the folder of a killed rewrite](bug-staging-folder-of-another-user.md) |
+| 377 | [A killed rewrite's folder stays while it has the only copy of some rows](bug-staging-folder-that-is-still-needed.md), which is open |
+| 490 | [A rewrite brought back a partition that had been removed](bug-rewrite-of-a-removed-partition.md) |
+| 491 | [The retry of a rewrite copied whatever stood in the staging folder](bug-retry-copied-a-planted-file.md) |
+| 492 | [The clean-up of staging folders followed a link](bug-clean-up-followed-a-link.md) |
+| 493 | [A slow clean-up removed the only copy of a half-done rewrite](bug-clean-up-of-a-folder-listed-too-early.md) |
+| 494 | [The staged files of a half rewritten folder were removed while it was moved aside](bug-staged-files-of-a-moved-folder.md) |
+| 495 | [An overlapping attempt exited with 2 beside a half-done rewrite](bug-exit-code-2-beside-a-half-done-rewrite.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |
@@ -453,6 +467,20 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 301 | [NaN and long strings in an imported Iceberg file were read as its partition's value](bug-values-outside-an-imported-partition.md) |
 | 302 | [The folders `k=2027-01-1` and `k=2027-01-01` were one group](bug-folder-with-a-short-date.md) |
 | 303 | [The option `types` hid the conflicts of other columns](bug-stated-type-hid-other-conflicts.md) |
+| 420 | [A folder that a path left through `..` gave its value to a column](bug-folder-left-by-two-dots.md) |
+| 421 | [The glob `[^a]` read the file that it was meant to leave out](bug-caret-in-a-glob.md) |
+| 422 | [A file named `a.tsv.csv` was taken to be separated by tabs](bug-csv-converted-from-tsv.md) |
+| 423 | [A REST catalog could be asked for another table than the one that was named](bug-names-in-a-catalog-url.md) |
+| 424 | [A folder whose date was followed by a space was grouped with that date](bug-folder-with-a-date-and-a-space.md) |
+| 425 | [A stated DECIMAL with a huge negative exponent was read as zero](bug-stated-decimal-with-a-huge-exponent.md) |
+| 426 | [The files of `table get` could have different types for one column](bug-table-get-with-mixed-types.md) |
+| 427 | [One value of a Delta `CHAR(n)` column could form two groups](bug-delta-char-padding.md) |
+| 428 | [A `CHAR(n)` in Spark's Parquet files was not padded](bug-parquet-char-padding.md) |
+| 429 | [A repeated JSON key kept the fields of its earlier copy](bug-repeated-json-key.md) |
+| 430 | [A file named like `_k=1.csv` was read with its folder](bug-hidden-file-with-an-equals-sign.md) |
+| 431 | [A Delta partition of a year after 9999 could not be read](bug-partition-with-a-remote-year.md) |
+| 432 | [The files of `table get` could have both JSON and plain strings](bug-table-get-with-json.md) |
+| 433 | [A `CHAR` field of a Delta struct cannot be read once it is renamed](bug-renamed-char-field.md), which is open |
 | 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md) |
 | 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md) |
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |
@@ -491,6 +519,11 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 239 | [A move was reported although its fetch had failed](bug-failed-fetch-was-reported.md) |
 | 248 | [Jobs could not read a file whose last replicas were unlisted and had different bad pages](bug-corrupt-unlisted-replicas.md) |
 | 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md), which is partly open |
+| 380 | [A drain that moved nothing trusted replicas that no one had read](bug-drain-that-moves-nothing.md) |
+| 381 | [A drained worker deleted a replica between its removal and its exit](bug-deletion-after-leaving.md) |
+| 382 | [Fetches that keep failing starve the others of their worker](bug-failing-fetches-starve-others.md), which is open |
+| 383 | [A job can fail at its time bound while every worker keeps losing runs](bug-every-worker-loses-runs.md), which is open |
+| 384 | [A job failed if a drain left one worker while it ran](bug-drain-to-one-worker.md) |
 | 235 | [A paused client exited with 1 although another had finished its request](bug-paused-client-of-a-finished-request.md) |
 | 237 | [Every retry exited with 4 if the output had been written before](bug-unknown-outcome-on-every-retry.md) |
 | 234 | [Wide queries after a burst of jobs took a small worker over its cap](bug-wide-queries-after-a-burst.md) |
@@ -540,7 +573,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 359 | [Binary was cut and padded as text](bug-binary-cut-as-text.md) |
 | 360 | [The pattern `y` padded the year](bug-padded-year.md) |
 | 361 | [`strptime` read 69 as 2069](bug-year-69.md) |
-| 362 | [The pattern `y` puts a plus before a year after 9999](bug-plus-before-a-year.md), which is open |
+| 362 | [The pattern `y` put a plus before a year after 9999](bug-plus-before-a-year.md) |
 | 305 | [`nvl2` did not match a key of `IS NOT NULL`](bug-nvl2-and-its-key.md) |
 | 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](bug-argument-that-is-not-a-key.md) |
 | 307 | [A window did not partition by a constant key](bug-window-over-a-constant-key.md) |
@@ -548,7 +581,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 309 | [A key with a subquery could not be written out again](bug-subquery-key-written-twice.md) |
 | 310 | [A column as the default of `lag` gave an obscure message](bug-default-of-lag.md) |
 | 311 | [A window over the ranks of one row was refused](bug-window-over-ranks-of-one-row.md) |
-| 312 | [The client cannot return a constant interval](bug-constant-interval-in-the-client.md), which is open |
+| 312 | [The client could not return a constant interval](bug-constant-interval-in-the-client.md) |
 | 313 | [A constant key kept its value inside an expression](bug-constant-key-inside-an-expression.md) |
 | 314 | [A subquery that selected `current_date` hid the function](bug-column-named-by-the-clock.md) |
 | 400 | [The default of `lag` still changed the other rows](bug-default-retyped-the-value.md) |
@@ -576,6 +609,22 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 275 | [The plug-in read the wrong field of an Iceberg file if the table had forgotten its history](bug-spark-forgotten-iceberg-schemas.md) |
 | 277 | [Python returned a drawn table as the result of a script whose rows were written](bug-python-script-with-an-output.md) |
 | 278 | [Python raised other exceptions than its own if the command could not be started](bug-python-errors-before-the-start.md) |
+| 440 | [A committed write could be reported as failed, and held its permit for a minute](bug-write-ticket.md) |
+| 441 | [The gateway reported a write as aborted if the cluster had forgotten its job](bug-gateway-forgotten-write.md) |
+| 442 | [Python returned an earlier statement's plan, or only a part of a plan](bug-python-plan-of-a-script.md) |
+| 443 | [Python returned no rows for `save=False`](bug-python-destination-switched-off.md) |
+| 444 | [Python misread some arguments, or raised other exceptions than its own for them](bug-python-argument-types.md) |
+| 445 | [A comment hid the SQL after a lone carriage return](bug-comment-and-carriage-return.md) |
+| 446 | [A `?` beside numbered parameters could take the wrong value](bug-mixed-placeholders.md) |
+| 447 | [A parameter of an extension type was taken for its integer](bug-extension-type-parameter.md) |
+| 448 | [The Airflow DAG rolled up the wrong day east of UTC, and skipped one each autumn](bug-dag-time-zone.md) |
+| 449 | [The Airflow DAG could run the nightly script twice at once](bug-dag-overlapping-runs.md) |
+| 450 | [Rows of parameters after the eighth message were dropped](bug-parameters-cut-short.md) |
+| 451 | [A cursor that is closed unread counts as a query for 60 s](bug-cursor-closed-unread.md), which is open |
+| 452 | [A statement ran once for several empty rows of parameters](bug-empty-rows-of-parameters.md) |
+| 453 | [A task of the Airflow DAG that timed out left its command running](bug-dag-timeout-leaves-a-child.md) |
+| 454 | [The Airflow DAG was a day behind if Airflow made data intervals](bug-dag-data-intervals.md) |
+| 455 | [Drivers run a batch without parameters once, and JDBC ignores a rollback](bug-what-drivers-do-not-send.md), which is open |
 | 276 | [Summer time ended for good with the year 2099](bug-summer-time-after-2099.md) |
 | 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |
@@ -583,9 +632,34 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 365 | [`date_format` could not print the offset of a TIMESTAMP in UTC](bug-formatting-an-offset.md) |
 | 366 | [`unix_timestamp` with a pattern rounded down before 1970](bug-fraction-before-1970.md) |
 | 367 | [The default of `lag` changed the type of its result](bug-type-of-a-default.md) |
-| 368 | [Some texts cannot be parsed by a pattern](bug-pattern-without-a-day.md), which is open |
+| 368 | [Some texts could not be parsed by a pattern](bug-pattern-without-a-day.md) |
+| 393 | [A pattern read texts that Spark rejects](bug-lenient-patterns.md) |
+| 394 | [`to_date` kept the date of a time that the clocks skip](bug-date-of-a-skipped-time.md) |
+| 395 | [Four quotes in a date pattern gave two](bug-four-quotes.md) |
+| 396 | [`strptime` read other texts than DuckDB does](bug-strptime-unlike-duckdb.md) |
+| 397 | [`strptime` differed from DuckDB for some numbered weeks](bug-weeks-in-strptime.md) |
+| 398 | [`strptime` refused a no-break space](bug-no-break-space-in-strptime.md) |
+| 399 | [`strptime` did not apply PM to `%H`](bug-pm-beside-a-24-hour-field.md) |
+| 510 | [`strptime` refuses `epoch` and `infinity`](bug-words-in-strptime.md), which is open |
+| 391 | [A date was formatted as a midnight that the clocks skipped](bug-hour-of-a-date.md) |
+| 390 | [`yy` and offsets of early times were not Spark's](bug-formatting-early-times.md) |
+| 392 | [The client ordered intervals field by field](bug-intervals-ordered-by-fields.md) |
 | 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
 | 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
 | 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |
 | 333 | [The plug-in kept -0 in a constant key that was an array](bug-spark-nested-constant-keys.md) |
 | 334 | [The plug-in aggregated a page whose header was damaged](bug-spark-page-headers.md) |
+| 460 | [The plug-in read a dropped column in place of Iceberg's metadata column](bug-spark-dropped-metadata-name.md) |
+| 461 | [The plug-in counted the rows of a file whose footer was damaged](bug-spark-damaged-row-count.md) |
+| 462 | [The plug-in ignored `spark.sql.optimizer.metadataOnly`](bug-spark-metadata-only.md) |
+| 463 | [The plug-in read files beyond a table's declared buckets](bug-spark-undeclared-buckets.md) |
+| 464 | [The plug-in counted distinct values across buckets, where Spark counts within each](bug-spark-distinct-by-bucket.md) |
+| 465 | [The plug-in kept rows that Spark skips in a file of milliseconds](bug-spark-filter-in-milliseconds.md) |
+| 466 | [The plug-in read bytes of a fixed length as a string, which Spark refuses](bug-spark-fixed-bytes-as-string.md) |
+| 467 | [The plug-in kept rows that Spark skips in a file with a narrower decimal](bug-spark-filter-on-a-narrow-decimal.md) |
+| 468 | [The plug-in missed a setting that changed between planning and running](bug-spark-settings-after-planning.md) |
+| 469 | [The plug-in kept rows that Spark skips under a filter in October 1582](bug-spark-filter-in-october-1582.md) |
+| 470 | [The plug-in kept rows that Spark skips under NOT IN in a file with narrower integers](bug-spark-list-on-a-narrow-integer.md) |
+| 471 | [The plug-in read a column that Spark fills with the rows' positions](bug-spark-row-index-column.md) |
+| 472 | [The plug-in counted across buckets if two functions had the same distinct values](bug-spark-two-distincts-by-bucket.md) |
+| 473 | [A Spark query that has failed waits for its job](bug-spark-failed-query-waits.md), which is open |

@@ -5,7 +5,7 @@ from pathlib import Path
 import pyspark
 import pytest
 
-from harness import check, configured, damage_page_header, plan_of
+from harness import check, configured, damage_page_header, damage_row_counts, plan_of
 
 pytestmark = pytest.mark.skipif(not pyspark.__version__.startswith("4.1"), reason="needs Spark 4.1")
 
@@ -171,3 +171,29 @@ def test_a_damaged_page_header_that_spark_detects_is_not_aggregated(spark, table
     damage_page_header(Path(file.removeprefix("file:")))
     with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="ChecksumException"):
         print(spark.sql(query).collect())
+
+
+@pytest.mark.parametrize("name", ["_pos", "_spec_id"])
+def test_a_metadata_column_is_not_read_from_a_dropped_column_of_its_name(spark, name):
+    table = f"ice.dropped{name}"
+    spark.sql(f"CREATE TABLE {table} USING iceberg AS SELECT 1 AS n, 7 AS {name}")
+    spark.sql(f"ALTER TABLE {table} DROP COLUMN {name}")
+    assert spark.sql(f"SELECT sum({name}) FROM {table}").first()[0] == 0
+
+
+def test_a_damaged_iceberg_footer_that_spark_detects_is_not_counted(spark):
+    spark.sql("CREATE TABLE ice.miscounted USING iceberg AS SELECT id FROM range(0, 50, 1, 1)")
+    # Iceberg would answer count(*) from its manifests.
+    query = "SELECT sum(1) FROM ice.miscounted"
+    check(spark, query)
+    file = spark.sql("SELECT input_file_name() FROM ice.miscounted").first()[0]
+    damage_row_counts(Path(file.removeprefix("file:")))
+    with configured(spark, {"spark.tidewater.fallback": "true"}), pytest.raises(Exception, match="ChecksumException"):
+        print(spark.sql(query).collect())
+
+
+def test_a_column_that_spark_fills_with_positions_is_left_to_spark(spark):
+    spark.sql("CREATE TABLE positions USING delta AS SELECT 7L AS _tmp_metadata_row_index")
+    query = "SELECT sum(_tmp_metadata_row_index) FROM positions"
+    assert spark.sql(query).first()[0] == 0
+    check(spark, query, declined="positions")

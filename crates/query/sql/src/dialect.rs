@@ -15,6 +15,8 @@ use datafusion_expr::type_coercion::functions::fields_with_udf;
 use datafusion_expr::{Operator, ScalarUDF};
 
 use crate::coerce::{self, OnFailure, argument, rewrite_text};
+use crate::context::PADDED;
+use crate::formatting;
 use crate::operators::{self, binary};
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::time_zone::{self, instant};
@@ -61,6 +63,7 @@ pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
             DataType::Timestamp(unit, None) => time.clone().cast(&crate::time_zone::utc(unit)),
             _ => Ok(time.clone()),
         },
+        (PADDED, [value, length, others @ ..]) => padded(value, length, others),
         ("tuple", [_, _, ..]) => tuple(args),
         ("tuple_without_nulls", [_, _, ..]) => tuple_without_nulls(args),
         ("strftime_pattern", [pattern]) => rewrite_text(kernels::STRFTIME_PATTERN, pattern.clone()),
@@ -150,6 +153,23 @@ fn first_of_length(
     Ok(operands)
 }
 
+/// Unlike `rpad`, it never shortens a string and cannot fail. It leaves a value of another type as it is.
+fn padded(value: &TypedExpr, length: &TypedExpr, others: &[TypedExpr]) -> Result<TypedExpr> {
+    let Some(ScalarValue::Int64(Some(length))) = length.value() else {
+        return plan_err!("the length of a CHAR must be a constant");
+    };
+    if value.storage != DataType::Utf8 {
+        return Ok(value.clone());
+    }
+    let lengths = others.iter().filter_map(TypedExpr::text).map(|text| text.chars().count() as i64);
+    let length = TypedExpr::constant(lengths.fold(length, i64::max))?;
+    let spaces = TypedExpr::call("repeat", vec![TypedExpr::constant(" ")?, length.clone()])?;
+    let longer = value.clone().binary(Operator::StringConcat, spaces.cast(&DataType::Utf8)?)?;
+    let filled = TypedExpr::call("left", vec![longer, length.clone()])?.cast(&DataType::Utf8)?;
+    let own_length = TypedExpr::call("character_length", vec![value.clone()])?.cast(&DataType::Int64)?;
+    TypedExpr::apply(Operation::Case, vec![own_length.binary(Operator::Lt, length)?, filled, value.clone()])
+}
+
 /// Makes one value of several, such that two results are equal exactly when no field is distinct.
 fn tuple(fields: Vec<TypedExpr>) -> Result<TypedExpr> {
     let mut fields = fields.into_iter().map(TypedExpr::comparable);
@@ -208,7 +228,7 @@ fn gives_utc(name: &str, args: &[TypedExpr]) -> bool {
 }
 
 /// Whether a pattern, which has been translated to strftime's, has a field with one of these letters.
-fn has_field(pattern: &TypedExpr, letters: &str) -> bool {
+pub fn has_field(pattern: &TypedExpr, letters: &str) -> bool {
     let pattern = pattern.text().unwrap_or_default().replace("%%", "");
     let mut fields =
         pattern.split('%').skip(1).map(|field| field.trim_start_matches([':', '#', '-', '_', '0']));
@@ -222,6 +242,13 @@ fn reads_offset(pattern: &TypedExpr) -> bool {
 fn reads_time_of_day(pattern: &TypedExpr) -> bool {
     let has = |letters| has_field(pattern, letters);
     has("RTXrc+s") || has("M") && (has("Hk") || has("Il") && has("pP"))
+}
+
+/// Whether a constant pattern lacks the year, the month or the day, and does not give the date in another way.
+fn lacks_part_of_date(pattern: &TypedExpr) -> bool {
+    let has = |letters| has_field(pattern, letters);
+    let is_whole = has("FDxvc+sUWV") || has("Yy") && (has("j") || has("mbBh") && has("de"));
+    pattern.text().is_some() && !is_whole
 }
 
 /// Whether DataFusion's function could misread a zone or an offset in the text.
@@ -243,16 +270,26 @@ fn may_misread_zone(name: &str, args: &[TypedExpr]) -> bool {
             || !time_zone::is_utc() && needs_local_time && patterns.iter().any(reads_offset))
 }
 
-/// Computes `to_date`, `to_unixtime` or a `to_timestamp` of a text and translated patterns without DataFusion.
-fn parse_instant(name: &str, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
+/// Puts each pattern, as it was written, after its translation. Only workers of 0.2.0 read a text by the translation.
+fn with_written_patterns(args: Vec<TypedExpr>, written: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    let mut operands = vec![args[0].clone()];
+    for (translated, written) in args.into_iter().skip(1).zip(written) {
+        operands.extend([translated, written.value().map_or(Ok(written), TypedExpr::constant)?]);
+    }
+    Ok(operands)
+}
+
+/// Computes `to_date`, `to_unixtime` or a `to_timestamp` of a text and pairs of patterns without DataFusion.
+fn parse_instant(name: &str, args: Vec<TypedExpr>) -> Result<TypedExpr> {
     let unit = match name {
         "to_timestamp_seconds" | "to_unixtime" => TimeUnit::Second,
         "to_timestamp_millis" => TimeUnit::Millisecond,
         "to_timestamp_nanos" => TimeUnit::Nanosecond,
         _ => TimeUnit::Microsecond,
     };
-    args.insert(0, TypedExpr::null(&instant(unit))?);
-    let parsed = TypedExpr::call(kernels::PARSE_INSTANT.name(), args)?;
+    let mut operands = vec![TypedExpr::null(&instant(unit))?, TypedExpr::constant(name == "to_date")?];
+    operands.extend(args);
+    let parsed = TypedExpr::call(kernels::PARSE_INSTANT.name(), operands)?;
     match name {
         "to_date" => parsed.cast(&DataType::Date32),
         "to_unixtime" => parsed.cast(&DataType::Int64),
@@ -261,6 +298,11 @@ fn parse_instant(name: &str, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
         }
         _ => Ok(parsed),
     }
+}
+
+/// Whether a pattern, as it was written, is strftime's and not Spark's.
+pub fn is_strftime(pattern: TypedExpr) -> Result<TypedExpr> {
+    TypedExpr::call("contains", vec![pattern.cast(&DataType::Utf8)?, TypedExpr::constant("%")?])
 }
 
 /// Local times are out of order around a change of the clocks. So this takes the bins of the day after and of the day
@@ -476,31 +518,52 @@ fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Resu
                 .binary(Operator::IsNotDistinctFrom, TypedExpr::constant(true)?);
         }
         ("to_hex", _) => return TypedExpr::call("upper", vec![with_datafusion_coercion(function, args)?]),
-        // DataFusion would convert an instant to nanoseconds, which end in 2262.
-        ("to_char", [DataType::Timestamp(_, Some(_)), DataType::Utf8]) => {
-            args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
-            return TypedExpr::call(name, args);
+        ("to_char", [DataType::Date32 | DataType::Timestamp(..), pattern]) if pattern.is_string() => {
+            return formatting::to_char(args[0].clone(), args[1].clone());
         }
-        ("to_char", [time, _]) => {
-            args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?;
-            // Only an instant has an offset to print. In UTC, a TIMESTAMP is stored without its zone.
-            let unit = match time {
-                DataType::Date32 => Some(TimeUnit::Microsecond),
-                DataType::Timestamp(unit, None) if time_zone::is_utc() => Some(*unit),
-                _ => None,
-            };
-            if let Some(unit) = unit.filter(|_| has_field(&args[1], "zZ+")) {
-                args[0] = args[0].clone().cast(&instant(unit))?;
-                return TypedExpr::call(name, args);
+        ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
+        ("to_time", [_, _, ..]) => {
+            let written = args[1..].to_vec();
+            translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?;
+            if args[0].storage.is_string() && written.iter().any(|it| it.text().is_some()) {
+                args = with_written_patterns(args, written)?;
             }
         }
-        ("to_time", [_, _, ..]) => translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?,
         (_, [_, _, ..]) if name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_unixtime") => {
             let kernel =
                 if name == "to_date" { kernels::PARSE_DATE_PATTERN } else { kernels::PARSE_TIME_PATTERN };
+            let written = args[1..].to_vec();
             translate_patterns(kernel, &mut args)?;
-            if may_misread_zone(name, &args) {
-                return parse_instant(name, args);
+            let is_text = args.iter().all(|it| it.storage.is_string());
+            // Spark gives the date of an instant, which is the next one if the clocks skip the rest of the day.
+            let may_skip = name == "to_date"
+                && !time_zone::is_fixed_offset()
+                && written.iter().filter_map(TypedExpr::text).any(|it| !it.contains('%'));
+            let needs_instant = |it: &TypedExpr| lacks_part_of_date(it) || may_skip && has_field(it, "HIp");
+            if may_misread_zone(name, &args) || is_text && args[1..].iter().any(needs_instant) {
+                return parse_instant(name, with_written_patterns(args, written)?);
+            }
+            if is_text {
+                args = with_written_patterns(args, written.clone())?;
+            }
+            match (name, &args[0].storage) {
+                ("to_date", _) if is_text && may_skip => {
+                    let start =
+                        with_datafusion_coercion(function, args)?.cast(&instant(TimeUnit::Microsecond))?;
+                    return start.cast(&DataType::Date32);
+                }
+                // The nanoseconds of `to_timestamp` end in 2262.
+                ("to_timestamp", _) if is_text => {
+                    let parse = tidewater_expr::functions::named("to_timestamp_micros", &Default::default());
+                    return with_datafusion_coercion(&parse.expect("it is listed"), args);
+                }
+                // As in Spark, a time needs no pattern.
+                ("to_timestamp", DataType::Date32 | DataType::Timestamp(..))
+                    if written.iter().all(|it| it.storage.is_string()) =>
+                {
+                    return call(function, vec![args.swap_remove(0)]);
+                }
+                _ => {}
             }
         }
         (_, [_, _, ..]) if name.starts_with("regexp_") => {

@@ -3,7 +3,7 @@
 //! Unlike a modification time, an inode's change time cannot be set, and a rename advances it too. But it does not
 //! advance that of anything below, so the folders above a partition are compared by their inodes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -13,45 +13,63 @@ use std::time::{Duration, SystemTime};
 /// The clock of a local file system ticks every few milliseconds, and that of an old one every second.
 const MAX_POLLS: usize = 2000;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Stands for a folder that did not exist.
+const NO_INODE: u64 = 0;
 
 /// The state of a partitioned folder at some moment.
 #[derive(Clone, Debug)]
 pub(super) struct FolderState {
     time: ChangeTime,
-    /// The device and the inode of each folder that holds partitions of the innermost level.
-    parents: HashMap<PathBuf, (u64, u64)>,
+    /// The device and the inode of each partition of the innermost level, and of each folder that holds such partitions.
+    folders: HashMap<PathBuf, (u64, u64)>,
 }
 
 impl FolderState {
     /// `scratch` is a file on the same file system, and `levels` is the number of partition columns.
     pub fn now(table: &Path, levels: usize, scratch: &File) -> io::Result<Self> {
         let time = ChangeTime::next(scratch)?;
-        let mut folders = vec![table.to_owned()];
-        // What cannot be read is left out, and so counts as changed.
-        for _ in 1..levels {
-            let entries = folders.iter().flat_map(fs::read_dir).flatten().flatten();
-            folders = entries.map(|entry| entry.path()).collect();
-        }
-        let parents = folders.into_iter().filter_map(|path| inode(&path).map(|inode| (path, inode)));
-        Ok(Self { time, parents: parents.collect() })
+        // A parent that cannot be read is left out, and so counts as changed.
+        let children = |folders: &[PathBuf]| {
+            Vec::from_iter(
+                folders.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path()),
+            )
+        };
+        let parents = (1..levels).fold(vec![table.to_owned()], |folders, _| children(&folders));
+        let folders = children(&parents).into_iter().chain(parents);
+        let folders = folders.filter_map(|path| inode(&path).map(|inode| (path, inode)));
+        Ok(Self { time, folders: folders.collect() })
     }
 
-    /// Counts every change since this file was written too. Its change time alone does not tell when that was, since a
-    /// new link or other rights advance it, and `touch` also advances its modification time.
-    pub fn backdate_to(&mut self, file: Metadata) {
-        let times = [file.created(), file.modified()].into_iter().flatten();
-        let times = times.filter_map(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        // Some file systems give 0 for a time that they do not keep.
-        for time in times.filter(|time| !time.is_zero()) {
-            let time = ChangeTime { seconds: time.as_secs() as i64, nanoseconds: time.subsec_nanos().into() };
-            self.time = self.time.min(time);
+    /// Describes the state of a partition or of the folder that holds it, as `SECONDS.NANOSECONDS.INODE`.
+    pub fn describe(&self, folder: &Path) -> String {
+        let inode = self.folders.get(folder).map_or(NO_INODE, |&(_, inode)| inode);
+        format!("{}.{}.{inode}", self.time.seconds, self.time.nanoseconds)
+    }
+
+    /// Restores a state from the descriptions of folders, whose paths are relative to the table.
+    pub fn restore(table: &Path, descriptions: &BTreeMap<PathBuf, PathBuf>) -> Option<Self> {
+        // A device's number can change with a reboot, and no partition on another device than the table's can be swapped.
+        let (device, _) = inode(table)?;
+        let mut times = Vec::new();
+        let mut folders = HashMap::new();
+        for (folder, description) in descriptions {
+            let mut fields = description.to_str()?.split('.');
+            let seconds = fields.next()?.parse().ok()?;
+            times.push(ChangeTime { seconds, nanoseconds: fields.next()?.parse().ok()? });
+            folders.insert(table.join(folder), (device, fields.next()?.parse().ok()?));
         }
-        self.time = self.time.min(ChangeTime::of(file));
+        Some(Self { time: times.into_iter().min()?, folders })
+    }
+
+    /// The folders that have been removed or renamed since.
+    pub fn vanished(&self) -> impl Iterator<Item = &Path> {
+        let existed = self.folders.iter().filter(|(_, (_, inode))| *inode != NO_INODE);
+        existed.map(|(path, _)| path.as_path()).filter(|path| !path.exists())
     }
 
     /// Whether a partition that exists has changed since.
     pub fn precedes_change_of(&self, partition: &Path) -> io::Result<bool> {
-        let is_same = |parent: &Path| self.parents.get(parent).is_some_and(|&old| inode(parent) == Some(old));
+        let is_same = |parent: &Path| self.folders.get(parent).is_some_and(|&old| inode(parent) == Some(old));
         Ok(!partition.parent().is_some_and(is_same) || self.time.precedes_change_of(partition)?)
     }
 }

@@ -4,6 +4,7 @@
 //! PARENT/.tidewater-staged-XXXXXX/attempt-…   the files of all attempts, and their checksums
 //! PARENT/.tidewater-staged-XXXXXX/output/     those of the accepted attempts, moved here just before the rename
 //! PARENT/.tidewater-staged-XXXXXX/swaps-1     see [`late_files`]
+//! PARENT/.tidewater-staged-XXXXXX/result-1    see [`staged_result`]
 //! ```
 
 use std::collections::BTreeSet;
@@ -26,10 +27,11 @@ use tidewater_types::Failure;
 use super::change_time::FolderState;
 use super::owner::{OutputRequest, Owner};
 use super::receipts::{self, Receipts, SwapProgress};
-use super::{access, late_files, partitions};
-use crate::{Error, Result};
+use super::staged_result::{self, StagedResult};
+use super::{access, checksums, late_files, partitions};
+use crate::{Error, PublicationRecord, Result};
 
-const OUTPUT: &str = "output";
+pub(super) const OUTPUT: &str = "output";
 
 /// A lock on a folder may be seen only by the machine that took it, so a live client also refreshes the folder's time.
 const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
@@ -44,6 +46,9 @@ pub(super) struct LocalFolder {
     replaces_partitions: bool,
     /// What the folder held when it was checked.
     receipts: Receipts,
+    /// These are kept because a command asks for them after a failure, when the storage may hang.
+    is_partly_written: bool,
+    is_half_rewritten: bool,
     /// Its state when it was checked, if its partitions may be replaced.
     pub checked: Option<Box<FolderState>>,
     /// Whether the result is computed from the folder, and replaces partitions of it.
@@ -89,22 +94,59 @@ impl LocalFolder {
         }
         let checked = replaced_levels.map(|levels| FolderState::now(&path, levels, &scratch).map(Box::new));
         let checked = checked.transpose().map_err(unusable)?;
-        Ok(Self { path, owner, replaces_partitions, receipts, checked, replaces_own_input: false })
+        let is_partly_written = receipts.is_partly_written(&owner);
+        Ok(Self {
+            path,
+            owner,
+            replaces_partitions,
+            receipts,
+            is_partly_written,
+            is_half_rewritten: false,
+            checked,
+            replaces_own_input: false,
+        })
     }
 
-    /// Returns whether a client that was killed has swapped some of the owner's partitions. It found none of them changed
-    /// after it had written their files, so the rest must be unchanged since then.
+    /// Returns whether a client that was killed has swapped some of the owner's partitions. The rest must then be in the
+    /// state with which that client compared them.
     pub fn resume_swaps(&mut self) -> Result<bool> {
-        let failed = |error| Error::local(&self.path, error);
         let pending = self.receipts.pending_path(&self.owner);
-        let swapped = SwapProgress::read(&pending).map_err(failed)?.swapped_file(&self.path);
-        let Some((checked, file)) = self.checked.as_mut().zip(swapped) else { return Ok(false) };
-        checked.backdate_to(file);
-        // The file may be a later copy of itself. The receipt is gone only if another attempt has finished the swaps.
-        if let Ok(receipt) = pending.metadata() {
-            checked.backdate_to(receipt);
-        }
+        let progress = SwapProgress::read(&pending).map_err(|error| Error::local(&self.path, error))?;
+        let Some(state) = progress.checked(&self.path).filter(|_| progress.has_begun(&self.path)) else {
+            return Ok(false);
+        };
+        self.checked = Some(Box::new(state));
         Ok(true)
+    }
+
+    /// See [`super::OutputLocation::finish_rewrite`].
+    pub fn finish_rewrite(mut self, record: &PublicationRecord) -> Result<()> {
+        let table = self.path.clone();
+        let failed = |error| Error::local(&table, error);
+        // Only the lock says that the attempt has ended, and so can neither make nor undo another swap.
+        let lock = receipts::lock(&table).map_err(failed)?;
+        let receipts = Receipts::list(&table).map_err(failed)?;
+        if receipts.has_data && receipts.has_lasting_digest(&self.owner) {
+            return record.publish(|| Ok(()));
+        }
+        let progress = SwapProgress::read(&receipts.pending_path(&self.owner)).map_err(failed)?;
+        let digests = receipts.half_rewritten_with(&self.owner).filter(|_| receipts.has_data);
+        let (Some(digests), Some(state)) = (digests, progress.checked(&table)) else {
+            return Err(failed(io::Error::other("it has no rewrite that can be continued")));
+        };
+        self.owner.resume(digests);
+        let result = StagedResult::of(&table, &progress).map_err(failed)?;
+        let columns = result.columns().map_err(failed)?;
+        let mut staging = self.stage()?;
+        let is_left = |partition: &Path| !progress.has_swapped(&table, partition);
+        let files = result.copy_to(staging.path(), is_left).map_err(failed)?;
+        checksums::verify(staging.path(), &files)?;
+        let output = staging.gather(&files).map_err(failed)?;
+        let owner = &staging.target.owner;
+        let outcome = record.publish(|| {
+            partitions::replace_under(lock, &table, &output, &files, &columns, owner, Some(&state))
+        });
+        staging.keep_if_needed(outcome)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -112,7 +154,11 @@ impl LocalFolder {
     }
 
     pub fn is_half_rewritten(&self) -> bool {
-        self.receipts.is_half_rewritten(&self.owner)
+        self.is_half_rewritten
+    }
+
+    pub fn is_partly_written(&self) -> bool {
+        self.is_partly_written
     }
 
     /// See [`super::OutputLocation::bind_to_request`].
@@ -124,6 +170,7 @@ impl LocalFolder {
     /// See [`super::OutputLocation::bind_to_own_reader`].
     pub fn bind_to_own_reader(&mut self, without_output: RequestFingerprint) -> bool {
         self.owner.set_lasting_digest(without_output);
+        self.is_half_rewritten = self.receipts.is_half_rewritten(&self.owner);
         self.is_complete() && self.receipts.has_lasting_digest(&self.owner)
     }
 
@@ -183,11 +230,7 @@ impl StagingFolder {
                 let unchanged_since =
                     self.target.checked.as_deref().filter(|_| self.target.replaces_own_input);
                 let outcome = partitions::replace(target, &output, files, columns, owner, unchanged_since);
-                // The old partitions may still hold files of other programs.
-                if outcome.as_ref().is_err_and(|error| !matches!(error, Error::Failed(_))) {
-                    self.folder.disable_cleanup(self.folder.path().join(late_files::RECORD).exists());
-                }
-                outcome
+                self.keep_if_needed(outcome)
             }
             // A network file system can report an error for a rename that its server has made.
             Err(error) if !output.exists() => Err(Error::unknown(target, error)),
@@ -199,6 +242,16 @@ impl StagingFolder {
                 _ => Err(failed(error)),
             },
         }
+    }
+
+    /// After swaps that have failed, the folder may hold files of other programs, or partitions that the table lacks.
+    fn keep_if_needed(&mut self, outcome: Result<()>) -> Result<()> {
+        if let Err(error) = &outcome {
+            let may_have_late_files =
+                !matches!(error, Error::Failed(_)) && self.path().join(late_files::RECORD).exists();
+            self.folder.disable_cleanup(may_have_late_files || staged_result::is_needed(self.path()));
+        }
+        outcome
     }
 
     /// Puts `output` in the place of a folder that has nothing but receipts, which it takes over in the same step. The
@@ -301,21 +354,24 @@ fn remove_abandoned(parent: &Path) {
     let remove = |path: PathBuf| -> io::Result<()> {
         let folder = File::open(&path)?;
         let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
+        // The lock comes first, since a stalled owner could otherwise swap and be killed after the listing.
+        if age <= MIN_ABANDONED_AGE || folder.try_lock_shared().is_err() {
+            return Ok(());
+        }
         // A user may have put other files there, or have given a folder of their own a similar name.
         let is_ours = |name: &str| match name {
             late_files::RECORD => late_files::is_spent(&path),
+            staged_result::RECORD => !staged_result::is_needed(&path),
             _ => name == OUTPUT || name.starts_with(ATTEMPT_PREFIX),
         };
         let holds_only_ours = fs::read_dir(&path)?
             .all(|entry| entry.is_ok_and(|entry| is_ours(&entry.file_name().to_string_lossy())));
-        if age > MIN_ABANDONED_AGE && holds_only_ours && folder.try_lock().is_ok() {
-            remove_staging_folder(&path)
-        } else {
-            Ok(())
-        }
+        if holds_only_ours && folder.try_lock().is_ok() { remove_staging_folder(&path) } else { Ok(()) }
     };
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX) {
+        // A link could lead to any folder, and opening a pipe would block.
+        let is_folder = || entry.file_type().is_ok_and(|it| it.is_dir());
+        if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX) && is_folder() {
             let _ = remove(entry.path());
         }
     }

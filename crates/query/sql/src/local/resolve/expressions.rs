@@ -5,13 +5,14 @@ use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, Tre
 use datafusion_common::{Result, internal_err, not_impl_err};
 use datafusion_expr::expr::{Exists, InSubquery, SetComparison, Sort};
 use datafusion_expr::{Expr, LogicalPlan, Subquery};
+use tidewater_expr::kernels;
 
 use super::{Columns, Resolved, Resolver, correlated};
 use crate::guards::{SubqueryGuards, guarded};
 use crate::local::scalar::{Operands, Value};
 use crate::names::{display_name, without_id};
 use crate::time_zone;
-use crate::typed::TypedExpr;
+use crate::typed::{CALENDAR_DURATION, DURATION, TypedExpr};
 
 impl Resolver<'_> {
     pub(super) fn call_filter(
@@ -56,8 +57,17 @@ impl Resolver<'_> {
         self.values(exprs, columns)?.iter().map(comparable).collect()
     }
 
+    /// Like [`Self::keys`], but an interval becomes its length, as in any comparison.
+    pub(super) fn ordered_keys(&mut self, order: &[Sort], columns: &Columns) -> Result<Vec<Value>> {
+        let by_length = |key: Value| match key.storage {
+            DataType::Interval(_) => key.map(|interval| interval.through(kernels::INTERVAL_LENGTH)),
+            _ => Ok(key),
+        };
+        self.keys(order.iter().map(|key| &key.expr), columns)?.into_iter().map(by_length).collect()
+    }
+
     pub(super) fn sort_keys(&mut self, order: &[Sort], columns: &Columns) -> Result<Vec<Sort>> {
-        let keys = self.keys(order.iter().map(|key| &key.expr), columns)?;
+        let keys = self.ordered_keys(order, columns)?;
         Ok(order.iter().zip(keys).map(|(key, value)| key.with_expr(value.expr)).collect())
     }
 
@@ -90,7 +100,19 @@ impl Resolver<'_> {
             _ => {
                 let mut operands = Operands::default();
                 let expr = self.over_operands(expr, columns, &mut operands)?;
-                operands.wrap(operands.lowerer(self.context).typed(&expr)?, &display_name(&expr))
+                let lower = |operands: &Operands| {
+                    operands.wrap(operands.lowerer(self.context).typed(&expr)?, &display_name(&expr))
+                };
+                let Some(durations) = operands.with_durations()? else { return lower(&operands) };
+                // An interval stays one where it can, because it keeps days apart from elapsed time.
+                match lower(&operands) {
+                    Ok(value) if value.storage == CALENDAR_DURATION && !value.has_no_months => {
+                        let has_no_months = lower(&durations).is_ok_and(|it| it.storage == DURATION);
+                        Ok(Value { has_no_months, ..value })
+                    }
+                    Err(error) => lower(&durations).or(Err(error)),
+                    value => value,
+                }
             }
         }
     }
@@ -140,12 +162,7 @@ impl Resolver<'_> {
         if let Some(rewritten) = correlated::rewrite(self.context, node, columns)? {
             return self.value(&rewritten, columns).map(Some);
         }
-        let test = |expr, name: &str| Value {
-            expr,
-            name: name.into(),
-            storage: DataType::Boolean,
-            nominal: DataType::Boolean,
-        };
+        let test = |expr, name: &str| Value::new(expr, name, DataType::Boolean, DataType::Boolean);
         Ok(Some(match node {
             Expr::Column(column) => match columns.get(column) {
                 Some(value) => value.clone(),
@@ -212,7 +229,8 @@ pub(super) fn outer_reference(value: &Value) -> Value {
     Value { expr: Expr::OuterReferenceColumn(field.into(), column.clone()), ..value.clone() }
 }
 
-/// Normalizes floats. The value keeps its nominal type.
+/// Normalizes floats, which keep their nominal type, and intervals.
 pub(super) fn comparable(value: &Value) -> Result<Value> {
+    let value = value.normalized()?;
     Ok(Value { nominal: value.nominal.clone(), ..value.map(TypedExpr::comparable)? })
 }

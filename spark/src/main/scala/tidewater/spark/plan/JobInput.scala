@@ -6,7 +6,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.plans.physical.ClusteredDistribution
-import org.apache.spark.sql.execution.{CoalesceExec, FilterExec, ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.{CoalesceExec, FileSourceScanExec, FilterExec, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.LogicalRelation
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
@@ -38,10 +38,19 @@ final class JobInput(plan: LogicalPlan, session: SparkSession) {
   def fileList: FileList = scan.listFiles()
 
   /** Whether Spark would aggregate by these keys with no shuffle, so that the result keeps the input's partitions. */
-  def isPartitionedBy(keys: Seq[Expression]): Boolean = {
+  def isPartitionedBy(keys: Seq[Expression]): Boolean =
+    keys.nonEmpty && physical.outputPartitioning.satisfies(ClusteredDistribution(toPhysical(keys)))
+
+  /** Whether Spark could trust a table's buckets to keep the rows with equal values of these together, in any order and with repeats. */
+  def isBucketedBy(values: Seq[Expression]): Boolean = physical.collectLeaves().head match {
+    case files: FileSourceScanExec =>
+      files.bucketedScan && physical.outputPartitioning.satisfies(ClusteredDistribution(toPhysical(values), requireAllClusterKeys = false))
+    case _ => false
+  }
+
+  private def toPhysical(values: Seq[Expression]): Seq[Expression] = {
     val columns = AttributeMap(plan.output.zip(physical.output))
-    val physicalKeys = keys.map(_.transformUp { case column: Attribute => columns(column) })
-    keys.nonEmpty && physical.outputPartitioning.satisfies(ClusteredDistribution(physicalKeys))
+    values.map(_.transformUp { case column: Attribute => columns(column) })
   }
 
   private def translate(node: SparkPlan): ExpressionTranslator = node match {

@@ -8,6 +8,7 @@ import org.apache.spark.sql.catalyst.util.ResolveDefaultColumns
 import org.apache.spark.sql.execution.FileSourceScanExec
 import org.apache.spark.sql.execution.datasources.BucketingUtils
 import org.apache.spark.sql.execution.datasources.parquet.{ParquetFileFormat, ParquetOptions}
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{DateType, Decimal, DecimalType, StructField, TimestampNTZType, TimestampType}
 
 import tidewater.spark.{SqlValues, Unsupported}
@@ -19,6 +20,7 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   /** The columns by their index in the partition schema. */
   private val partitioned = mutable.LinkedHashMap.empty[Int, Column]
   private def hadoop = relation.sparkSession.sessionState.newHadoopConfWithOptions(relation.options)
+  private def pushedFilters = if (scan.conf.parquetFilterPushDown) scan.dataFilters else Nil
 
   checkFormat()
 
@@ -36,8 +38,11 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   }
 
   override def listFiles(): FileList = {
+    checkSettings()
+    Unsupported.when(FilterConstants.hasShiftedTime(pushedFilters), "Spark's own filter has a time that the Julian calendar lacks")
     val listing = relation.location.listFiles(scan.partitionFilters, scan.dataFilters)
     Buckets.requireSameStore(listing.flatMap(_.files).map(_.getPath), relation.sparkSession.sparkContext.getConf, hadoop)
+    if (scan.bucketedScan) listing.flatMap(_.files).foreach(file => requireDeclaredBucket(file.getPath.getName))
     val files = listing.flatMap { partition =>
       val values = partitioned.keys.toSeq.map(partitionValue(partition.values, _))
       partition.files.filter(file => isInWantedBucket(file.getPath.getName)).map { file =>
@@ -53,8 +58,14 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
   override def findConflict(list: FileList): Option[String] = {
     val session = relation.sparkSession
     val files = list.files.map(_.path.toUri)
-    if (stored.isEmpty) None else FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq)
+    val isMisfiltered = FilterConstants.misfit(pushedFilters)
+    FileTypes.findConflict(session.sparkContext, hadoop, files, stored.values.toSeq, isMisfiltered)
   }
+
+  /** Whether Spark reads such a file, skips it or fails depends on the rest of its plan. */
+  private def requireDeclaredBucket(fileName: String): Unit = Unsupported.when(
+    !BucketingUtils.getBucketId(fileName).exists(id => relation.bucketSpec.exists(id < _.numBuckets)),
+    s"the file $fileName is in none of the table's buckets")
 
   /** Spark skips the buckets that a filter rules out, even if their files have rows that pass it. */
   private def isInWantedBucket(fileName: String): Boolean =
@@ -80,7 +91,10 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     } else {
       Unsupported.when(format.getClass != classOf[ParquetFileFormat], s"its files are $format, and not Parquet")
     }
-    Unsupported.when(scan.conf.parquetFieldIdReadEnabled && scan.requiredSchema.exists(hasId), "it reads by field id")
+    // Spark may then answer from the list of partitions, including the empty ones.
+    Unsupported.when(
+      scan.conf.getConf(SQLConf.OPTIMIZER_METADATA_ONLY) && relation.partitionSchema.nonEmpty && scan.requiredSchema.isEmpty,
+      "it reads only partition columns, and spark.sql.optimizer.metadataOnly is on")
     Unsupported.when(scan.dataFilters.exists(_.references.exists(isMetadata)), "it filters by the files' metadata")
   }
 
@@ -88,10 +102,19 @@ private final class ParquetScan(scan: FileSourceScanExec) extends TableScan {
     val field = relation.dataSchema.find(_.name.equalsIgnoreCase(attribute.name)).filterNot(_ => isMetadata(attribute))
     Unsupported.when(field.isEmpty, s"the column ${attribute.name} is not stored in the files")
     Unsupported.when(
+      attribute.name.equalsIgnoreCase(ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME),
+      s"Spark may fill the column ${attribute.name} with the rows' positions")
+    Unsupported.when(
       field.exists(_.metadata.contains(ResolveDefaultColumns.EXISTS_DEFAULT_COLUMN_METADATA_KEY)),
       s"the column ${attribute.name} has a default value")
+  }
+
+  /** Spark's scan reads these settings when it lists its files, and they may have changed since the query was planned. */
+  private def checkSettings(): Unit = {
+    TableScan.requireCaseInsensitive(scan)
+    Unsupported.when(scan.conf.parquetFieldIdReadEnabled && scan.requiredSchema.exists(hasId), "it reads by field id")
     // A TIMESTAMP_NTZ may be a DATE in the files, which Spark rebases.
-    if (Seq(DateType, TimestampType, TimestampNTZType).contains(attribute.dataType)) {
+    if (stored.values.exists(field => Seq(DateType, TimestampType, TimestampNTZType).contains(field.dataType))) {
       val options = new ParquetOptions(relation.options, scan.conf)
       val modes = Seq(options.datetimeRebaseModeInRead, options.int96RebaseModeInRead)
       Unsupported.when(modes.exists(_.toString != "CORRECTED"), "a rebase mode for reading is not CORRECTED")
