@@ -266,9 +266,9 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 31 | [A query that named a table many times took every worker over its cap](bug-table-named-many-times.md) |
 | 32 | [A malformed plan of 81 bytes took each leader over its cap](bug-plan-with-many-parts.md) |
 | 33 | [A job older than an hour failed at a new leader that had none of its output](bug-old-job-failed-at-a-new-leader.md) |
-| 34, 144 | [A leader behind a bad link declared healthy workers dead until the job failed](bug-leader-behind-a-bad-link.md) |
-| 35 | [Founders with empty disks founded a second cluster, or waited for ever](bug-second-cluster.md) |
-| 36 | [A backup from when the cluster had one worker led a cluster of its own](bug-copy-of-a-sole-member-led-alone.md) |
+| 34, 144 | [A leader behind a bad link declared healthy workers dead until the job failed](bug-leader-behind-a-bad-link.md), of which 144 is partly open |
+| 35 | [Founders with empty disks founded a second cluster, or waited for ever](bug-second-cluster.md), which is partly open |
+| 36 | [A backup from when the cluster had one worker led a cluster of its own](bug-copy-of-a-sole-member-led-alone.md), which is partly open |
 | 37 | [Two builds with one version number shared a job, which gave a wrong answer](bug-builds-of-one-release-mixed.md) |
 | 38 | [The retry of a job that had replaced one of its inputs was refused, with advice to run it again](bug-retry-of-an-incremental-rollup-refused.md) |
 | 39 | [A replica that the file system reported as corrupt still counted](bug-unreadable-replica-still-counts.md) |
@@ -336,7 +336,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 101 | [With a request id, planning waited for ever on a hung mount](bug-request-id-on-a-hung-mount.md) |
 | 104 | [A query from Python hung if standard input was closed](bug-python-closed-standard-input.md) |
 | 107, 147 | [Many lasting broken links were found one timeout at a time](bug-many-broken-links.md) |
-| 106 | [A worker whose disk hung ignored SIGTERM](bug-hung-disk-ignored-sigterm.md) |
+| 106 | [A worker whose disk hung ignored SIGTERM](bug-hung-disk-ignored-sigterm.md), which is partly open |
 | 105 | [One worker whose mount hung held up each export for 300 s](bug-hung-worker-holds-up-an-export.md) |
 | 109 | [As many table files as are allowed took a worker of 64 MiB to 78](bug-start-with-many-replicas-exceeded-the-cap.md) |
 | 110 | [A job of very many tasks took a worker over its cap](bug-many-finished-tasks.md) |
@@ -354,7 +354,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |
 | 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |
-| 119, 157 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
+| 119, 157 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md), of which 157 is partly open |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
 | 122 | [A broken connection to a Delta log in S3 was not retried, or panicked the planner](bug-broken-connections-to-a-delta-log.md) |
@@ -371,7 +371,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 133 | [AND, CASE and FILTER did not guard across joins, subqueries and windows](bug-guards-across-joins.md) |
 | 134 | [`recover` exited with 1 long after a damaged log had healed](bug-recover-after-a-healed-log.md) |
 | 135, 141 | [A death took over 5 s to be declared across a change of leader](bug-silence-forgotten-with-the-leader.md) |
-| 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md) |
+| 137 | [A bare majority stops after one machine reboots](bug-bare-majority-reboot.md), which is open |
 | 169 | [A worker died of SIGXFSZ at its limit on the size of a file](bug-file-size-limit.md) |
 | 170 | [A worker panicked at its limit on processes](bug-process-limit.md) |
 | 171 | [A sort of wide rows took a worker over its cap](bug-fetch-buffers-outlived-the-fetch.md) |
@@ -389,10 +389,10 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 200 | [The check of a join's key left no room for its dimension](bug-key-checks-filled-the-memory.md) |
 | 204 | [`lag` by an offset of NULL gave the current row](bug-lag-by-null.md) |
 | 208 | [A month beside a day in a CASE was 30 days](bug-month-among-alternatives.md) |
-| 230 | [Days beside a difference of instants became 24 hours each](bug-days-beside-elapsed-time.md) |
+| 230 | [Days beside a difference of instants became 24 hours each](bug-days-beside-elapsed-time.md), which is partly open |
 |  | [Computed days became 24 hours each in a sum with months](bug-days-summed-with-months.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
-| 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
+| 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md), which is partly open |
 | 250 | [A condition that was NULL did not guard the next one](bug-null-guarded-nothing.md) |
 | 252 | [The client computed the select list before WHERE](bug-select-list-before-where.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
@@ -401,7 +401,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 347 | [A worker that returned with less memory could fail a running job](bug-leader-applied-a-record-last.md) |
 | 363 | [A running job kept the old failure domain of a worker](bug-job-kept-a-failure-domain.md) |
 | 364 | [A test expected a short job to exclude workers that had not tried a task](bug-test-expected-an-exclusion-too-soon.md) |
-| 140 | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md) |
+| 140 | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md), which is partly open |
 |  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
 |  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |
 | 155 | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
@@ -482,14 +482,14 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 432 | [The files of `table get` could have both JSON and plain strings](bug-table-get-with-json.md) |
 | 433 | [A `CHAR` field of a Delta struct cannot be read once it is renamed](bug-renamed-char-field.md), which is open |
 | 434 | [The alias of a constant is padded beside a `CHAR`](bug-char-beside-an-alias.md), which is open |
-| 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md) |
-| 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md) |
+| 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md), which is partly open |
+| 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md), which is partly open |
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |
 |  | [A wildcard silently left out the columns that only unsampled files or rows have](bug-wildcard-omitted-unsampled-columns.md) |
 |  | [A column named "a.b" answered for the field b of the struct a](bug-column-with-a-dot-hid-a-field.md) |
 |  | [A refusal spoke of a struct that no file had](bug-message-named-a-missing-struct.md) |
 |  | [A late JSON string was read as a number, and a deep key as NULL](bug-late-json-strings-and-deep-keys.md) |
-| 167 | [A CSV file with no header could lose its first row](bug-first-row-taken-for-a-header.md) |
+| 167 | [A CSV file with no header could lose its first row](bug-first-row-taken-for-a-header.md), which is partly open |
 |  | [An explicit list counted a file twice if it spelled its path in two ways](bug-file-listed-by-two-paths.md) |
 |  | [`EXPLAIN ANALYZE` with `--output` wrote nothing for a statement that ends in the client](bug-explain-analyze-without-output.md) |
 |  | [`FROM a, b RIGHT JOIN c` silently differed from Spark](bug-comma-before-an-outer-join.md) |
@@ -497,13 +497,13 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [`bool_and` and `bool_or` failed over a moving frame](bug-boolean-aggregates-over-moving-frames.md) |
 | 138 | [`table list` counted replicas that a restored worker had yet to fetch](bug-unfetched-replicas-were-counted.md) |
 |  | [`recover` took the files of old inserts for those of unknown jobs](bug-recover-took-old-inserts-for-strays.md) |
-| 108 | [A majority whose fsyncs took 5 s had no leader](bug-slow-fsyncs-leave-no-leader.md) |
+| 108 | [A majority whose fsyncs took 5 s had no leader](bug-slow-fsyncs-leave-no-leader.md), which is partly open |
 | 117 | [A failed export could not be repeated on a busy cluster](bug-results-dropped-early.md) |
 |  | [A cluster could have more tables than it could list](bug-too-many-tables-to-list.md) |
 | 103, 142 | [A full catalog stopped queries of the tables that exist](bug-full-catalog.md) |
 | 136 | [A cluster whose workers all had new addresses waited for ever](bug-all-workers-moved.md) |
 | 145 | [A worker that could not read its log did not say what to do](bug-unreadable-log.md) |
-| 146 | [A disk that is lost just as two workers become three stops the cluster](bug-disk-lost-as-two-become-three.md) |
+| 146 | [A disk that is lost just as two workers become three stops the cluster](bug-disk-lost-as-two-become-three.md), which is partly open |
 |  | [Without TLS, a message that was corrupted on its way was believed](bug-messages-without-checksums.md) |
 |  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](bug-instants-converted-again.md) |
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |
@@ -634,6 +634,9 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 366 | [`unix_timestamp` with a pattern rounded down before 1970](bug-fraction-before-1970.md) |
 | 367 | [The default of `lag` changed the type of its result](bug-type-of-a-default.md) |
 | 368 | [Some texts could not be parsed by a pattern](bug-pattern-without-a-day.md) |
+| 390 | [`yy` and offsets of early times were not Spark's](bug-formatting-early-times.md) |
+| 391 | [A date was formatted as a midnight that the clocks skipped](bug-hour-of-a-date.md) |
+| 392 | [The client ordered intervals field by field](bug-intervals-ordered-by-fields.md) |
 | 393 | [A pattern read texts that Spark rejects](bug-lenient-patterns.md) |
 | 394 | [`to_date` kept the date of a time that the clocks skip](bug-date-of-a-skipped-time.md) |
 | 395 | [Four quotes in a date pattern gave two](bug-four-quotes.md) |
@@ -642,9 +645,6 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 398 | [`strptime` refused a no-break space](bug-no-break-space-in-strptime.md) |
 | 399 | [`strptime` did not apply PM to `%H`](bug-pm-beside-a-24-hour-field.md) |
 | 510 | [`strptime` refuses `epoch` and `infinity`](bug-words-in-strptime.md), which is open |
-| 391 | [A date was formatted as a midnight that the clocks skipped](bug-hour-of-a-date.md) |
-| 390 | [`yy` and offsets of early times were not Spark's](bug-formatting-early-times.md) |
-| 392 | [The client ordered intervals field by field](bug-intervals-ordered-by-fields.md) |
 | 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
 | 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
 | 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |

@@ -1,6 +1,6 @@
 # The default of `lag` over extracted seconds lost its fraction
 
-Bug 402, found by trying to break the fix of [bug 367](bug-type-of-a-default.md).
+Bug 402, found by trying to break the fix of [bug 367](bug-type-of-a-default.md), which caused it. 0.2.0 gave Spark's answer.
 
 **How it showed.** `lag(extract(second FROM t), 1, 0.5)` gave 0 for the first row. Spark gives 0.5, and DuckDB 1.
 
@@ -11,4 +11,4 @@ and making the seconds a decimal would change every result that has them.
 
 **Test.** `windows` in `crates/programs/cli/tests/slt`.
 
-**Cost.** The default was refused even if its value had nothing to do with those seconds, until [bug 413](bug-default-beside-seconds.md) was fixed.
+**Cost.** Such a call, which 0.2.0 answered, needs a cast. The default was refused even if its value had nothing to do with those seconds, until [bug 413](bug-default-beside-seconds.md) was fixed.

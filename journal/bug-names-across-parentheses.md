@@ -6,6 +6,8 @@ Bug 414, which is open. It was found by comparing statements with Spark and Duck
 
 **Cause.** An aggregate belongs to the query in which it is written. A query in parentheses shows ORDER BY only its results.
 
-**Why it is open.** Neither gives a wrong answer, and each needs a new rule in the binder.
+**Fix.** None was tried. Neither gives a wrong answer, and each needs a new rule in the binder.
 
 **Test.** `names_are_found_across_parentheses` in `tools/reproductions`, which is expected to fail.
+
+**Cost.** None, as nothing has changed.

@@ -38,9 +38,6 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bug-audit-measured-itself.md) | As strict |
 | `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bug-reused-process-id-in-a-test.md). A worker now counts as ended only once all its threads have | As strict |
 | `workers_with_a_narrower_allow_path_are_done_without` and `workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without` | Speculative attempts could [finish their short job before an unfit worker had started a task](bug-test-expected-an-exclusion-too-soon.md) (bug 364). That job is unchanged, but may miss one unfit worker for each speculative attempt. A second job, which does not end, must always exclude exactly those workers, with the same checks | The old one was wrong: with the unfit workers' fsyncs delayed by 2.5 s it fails on a right answer, and a wait is no reason to exclude. It asks less of a short job that speculates, but every old check is always made of the second job, so it is as strict. The second reader added the bound by the number of attempts, and that `cluster status` names the job, so that the first job's exclusion cannot pass for the second's |
-| `a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_output` | Its last retry must exit with 4 and not with 1, as promise 5.3 says (bug 370) | As strict |
-| `job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed` | The receipt that it builds has the checked state, as a real one now does (bug 371). Its refusal must exit with 4 and not with 1 (bug 373). The totals are the same | As strict |
-| `the_retry_of_a_half_done_rewrite_without_a_cluster_says_what_is_left` | It deletes the staging folder, from which the retry would now succeed (bug 342). Its assertions are the same | As strict |
 | Promise 11.6 in `tools/history` | A drain counts as done once the member is removed, so the checker could kill the worker before it had heard of that. Restarted on its folder, it left as it had been told to, and [was reported](promise-checks.md) to have ended by itself. That one exit is now accepted: once, with 0, from the member whose drain the checker completed and whose process it then killed, and with the departure as the last line of its log. The exit code of a draining process, which was ignored, must now be 0 or that kill. Faults, timing and limits are unchanged. With real workers, it accepted three forced cases of the race, which the old check reported, and it reported a drain and a SIGTERM that the checker had not asked for, and an abort during a drain. `--plant` has seven new errors for it | As strict: the old check failed a worker that did as it was told, and every other exit is still reported |
 | `1 IN (SELECT …)` under `ROLLUP (one)`, in `grouping_sets.slt` | It was expected to be true in the total, and is now [refused](bug-constant-key-by-its-alias.md) (bug 404). The second reader ran it: Spark gives false there, and DuckDB NULL. The other four columns keep their expected values, and the refusal must have its exit code and its message. The second reader added the same test with `one` in every set, where it is still true | The old one was wrong, and the new ones are as strict |
 | `HAVING dayname(seen) = 'Fri'` under `ROLLUP (CAST(seen AS DATE))`, in `clauses.slt` | It was expected to read the column and give 2027-01-02, and is now [refused](bug-hidden-alias-in-having.md) (bug 406). The second reader ran it: Spark reads the alias and gives no row, and neither does DuckDB give that row. The refusal must have its exit code and its message. The same expression in ORDER BY must still read the column and give 2027-01-02, as it does in Spark | The old one was wrong, and the new ones are as strict |
