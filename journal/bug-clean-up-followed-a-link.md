@@ -6,7 +6,7 @@ Bug 492.
 
 **Cause.** The clean-up went by the name, and did not look at the entry's type.
 
-**Fix.** It skips all but real folders. Someone who may rename entries beside the output can still exchange one for a link after that check, as they can the output itself.
+**Fix.** It skips all but real folders. That check could be raced, which was [bug 496](bug-clean-up-raced-by-a-link.md).
 
 **Test.** The case of bug 492 in `tools/reproductions/output.py`.
 

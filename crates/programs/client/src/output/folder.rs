@@ -8,15 +8,18 @@
 //! ```
 
 use std::collections::BTreeSet;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Component, Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::Field;
-use rustix::fs::RenameFlags;
+use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, RenameFlags, openat, renameat, unlinkat};
 use rustix::io::Errno;
 use tempfile::TempDir;
 use tidewater_control::protocol::RequestFingerprint;
@@ -36,6 +39,7 @@ pub(super) const OUTPUT: &str = "output";
 /// A lock on a folder may be seen only by the machine that took it, so a live client also refreshes the folder's time.
 const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_REMOVED_LEVELS: usize = 256;
 
 /// An output folder that was available when it was checked. The check leaves nothing behind, so neither does a job
 /// that fails or is killed.
@@ -335,24 +339,49 @@ fn keep_fresh(folder: File) -> mpsc::Sender<()> {
     refresher
 }
 
-/// The folder's owner may only have stalled. So its output is renamed before anything in it is deleted, and the owner
-/// then either has published all of it, or fails.
-fn remove_staging_folder(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()? {
-        let mut path = entry.path();
-        if entry.file_name() == OUTPUT {
-            path.set_file_name(StagedData::file_name(rand::random()));
-            fs::rename(entry.path(), &path)?;
-        }
-        if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+/// Fails for a link, which could lead to any folder, and for a pipe, which would block.
+pub(super) fn open_real_folder(parent: impl AsFd, path: &Path) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(openat(parent, path, flags, Mode::empty())?.into())
+}
+
+fn names_in(folder: &File) -> io::Result<Vec<OsString>> {
+    let names =
+        Dir::read_from(folder)?.map(|entry| Ok(OsStr::from_bytes(entry?.file_name().to_bytes()).into()));
+    let mut names = names.collect::<io::Result<Vec<OsString>>>()?;
+    names.retain(|name| name != "." && name != "..");
+    Ok(names)
+}
+
+/// Removes a file, a link, or a folder with all that it holds. Another user could nest folders until the stack overflows.
+fn remove_entry(parent: &File, name: &OsStr, levels_left: usize) -> io::Result<()> {
+    let mut flags = AtFlags::empty();
+    if levels_left > 0
+        && let Ok(folder) = open_real_folder(parent, name.as_ref())
+    {
+        names_in(&folder)?.iter().try_for_each(|name| remove_entry(&folder, name, levels_left - 1))?;
+        flags = AtFlags::REMOVEDIR;
     }
-    fs::remove_dir(folder)
+    Ok(unlinkat(parent, name, flags)?)
+}
+
+/// The folder's owner may only have stalled. So its output is renamed before anything in it is deleted, and the owner
+/// then either has published all of it, or fails. The folder is open, since a link may have taken its name by now.
+fn empty_staging_folder(folder: &File) -> io::Result<()> {
+    for mut name in names_in(folder)? {
+        if name == OUTPUT {
+            name = StagedData::file_name(rand::random()).into();
+            renameat(folder, OUTPUT, folder, &name)?;
+        }
+        remove_entry(folder, &name, MAX_REMOVED_LEVELS)?;
+    }
+    Ok(())
 }
 
 /// Removes the staging folders that killed clients left in `parent`. Errors are ignored.
 fn remove_abandoned(parent: &Path) {
     let remove = |path: PathBuf| -> io::Result<()> {
-        let folder = File::open(&path)?;
+        let folder = open_real_folder(CWD, &path)?;
         let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
         // The lock comes first, since a stalled owner could otherwise swap and be killed after the listing.
         if age <= MIN_ABANDONED_AGE || folder.try_lock_shared().is_err() {
@@ -364,14 +393,15 @@ fn remove_abandoned(parent: &Path) {
             staged_result::RECORD => !staged_result::is_needed(&path),
             _ => name == OUTPUT || name.starts_with(ATTEMPT_PREFIX),
         };
-        let holds_only_ours = fs::read_dir(&path)?
-            .all(|entry| entry.is_ok_and(|entry| is_ours(&entry.file_name().to_string_lossy())));
-        if holds_only_ours && folder.try_lock().is_ok() { remove_staging_folder(&path) } else { Ok(()) }
+        let holds_only_ours = names_in(&folder)?.iter().all(|name| is_ours(&name.to_string_lossy()));
+        if holds_only_ours && folder.try_lock().is_ok() {
+            empty_staging_folder(&folder)?;
+            fs::remove_dir(&path)?;
+        }
+        Ok(())
     };
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
-        // A link could lead to any folder, and opening a pipe would block.
-        let is_folder = || entry.file_type().is_ok_and(|it| it.is_dir());
-        if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX) && is_folder() {
+        if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX) {
             let _ = remove(entry.path());
         }
     }

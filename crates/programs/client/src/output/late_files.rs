@@ -11,11 +11,12 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::RenameFlags;
+use rustix::fs::{AtFlags, CWD, RenameFlags, unlinkat};
 use serde::{Deserialize, Serialize};
 use tidewater_export::STAGING_PREFIX;
 use tidewater_sys::sync_folder;
 
+use super::folder::open_real_folder;
 use super::partitions::rename;
 use super::staged_result::read_record;
 
@@ -146,13 +147,13 @@ pub(super) fn recover_if_idle(table: &Path) -> io::Result<()> {
 
 /// Moves the late files that killed clients have left. The caller holds the table's lock.
 pub(super) fn recover(table: &Path) -> io::Result<()> {
-    for (record, swaps) in abandoned(table) {
+    for (staging, swaps) in abandoned(table) {
         move_all(table, &swaps, true)?;
         // The folder's age says when it may be removed, and another export may be removing it now.
-        let staging = parent_of(&record);
+        let Some(staging) = if_present(open_real_folder(CWD, &staging))? else { continue };
         let time = staging.metadata().and_then(|it| it.modified());
-        if_present(fs::remove_file(&record))?;
-        let _ = time.and_then(|time| File::open(staging)?.set_modified(time));
+        if_present(unlinkat(&staging, RECORD, AtFlags::empty()).map_err(io::Error::from))?;
+        let _ = time.and_then(|time| staging.set_modified(time));
     }
     Ok(())
 }
@@ -169,7 +170,7 @@ pub(super) fn is_spent(staging: &Path) -> bool {
     read_abandoned(staging).is_some_and(|(_, swaps)| swaps.iter().all(has_no_late_file))
 }
 
-/// The records for this table whose clients have ended.
+/// The staging folders of this table whose clients have ended, and their records.
 fn abandoned(table: &Path) -> impl Iterator<Item = (PathBuf, Vec<CheckedSwap>)> {
     let entries = fs::read_dir(parent_of(table)).into_iter().flatten().flatten();
     let staging = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX));
@@ -178,13 +179,13 @@ fn abandoned(table: &Path) -> impl Iterator<Item = (PathBuf, Vec<CheckedSwap>)> 
         let record = entry.path().join(RECORD).symlink_metadata().ok();
         record.filter(|it| it.uid() == rustix::process::geteuid().as_raw())?;
         let (name, swaps) = read_abandoned(&entry.path())?;
-        (table.file_name() == Some(&name)).then(|| (entry.path().join(RECORD), swaps))
+        (table.file_name() == Some(&name)).then(|| (entry.path(), swaps))
     })
 }
 
 /// Reads the record of a client that has ended.
 fn read_abandoned(staging: &Path) -> Option<(OsString, Vec<CheckedSwap>)> {
-    File::open(staging).ok()?.try_lock_shared().ok()?;
+    open_real_folder(CWD, staging).ok()?.try_lock_shared().ok()?;
     // A client that did not finish its record has swapped nothing.
     Some(postcard::from_bytes(&read_record(&staging.join(RECORD)).ok()?.0).unwrap_or_default())
 }
