@@ -21,7 +21,7 @@ If the cluster does not know the job either, the refusal says that the folder ma
   and another export has come between, nothing shows that the rewrite began, and the retry runs as a new request.
 - A partition that is left has changed, or [has gone](bug-rewrite-of-a-removed-partition.md). A new file may hold rows that the query has read, as after a compaction, so it can be neither kept nor dropped.
   Running the query again for that partition is wrong if it moves rows between partitions or aggregates across them, since it would read its own output.
-- The client was killed while it undid its swaps after an I/O error, which counts as such a change. A kill while it then deletes its staged files leaves the folder as it was, but the retry takes that for half rewritten too.
+- The client was killed while it undid its swaps after an I/O error, which counts as such a change.
 - Another input has changed, so that the retry is a different request. `job wait` still finishes the swaps while a cluster has the result.
 - No cluster has the result, and the staged files were deleted or damaged, are another user's, or were written by a worker of 0.2.0, which records no checksums.
 

@@ -253,7 +253,15 @@ impl StagingFolder {
         if let Err(error) = &outcome {
             let may_have_late_files =
                 !matches!(error, Error::Failed(_)) && self.path().join(late_files::RECORD).exists();
-            self.folder.disable_cleanup(may_have_late_files || staged_result::is_needed(self.path()));
+            if may_have_late_files || staged_result::is_needed(self.path()) {
+                self.folder.disable_cleanup(true);
+            } else {
+                // After a kill, a file that is missing from the staged output would pass for one that was swapped.
+                let _ = fs::rename(
+                    self.path().join(OUTPUT),
+                    self.path().join(StagedData::file_name(rand::random())),
+                );
+            }
         }
         outcome
     }
