@@ -220,6 +220,14 @@ impl StagingFolder {
         let LocalFolder { path: target, owner, replaces_partitions, .. } = &self.target;
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
+        let unchanged_since = self.target.checked.as_deref().filter(|_| self.target.replaces_own_input);
+        // The rename replaces an empty folder without any other check.
+        if let Some(state) = unchanged_since
+            && fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_none())
+            && partitions::any_has_vanished(target, state, files, columns)
+        {
+            return Err(super::changed_meanwhile(target).into());
+        }
         let renamed = match fs::rename(&output, target) {
             Err(error) if !replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
                 self.replace_emptied(&output, files)?
@@ -231,8 +239,6 @@ impl StagingFolder {
                 target.parent().map_or(Ok(()), sync_folder).map_err(|error| Error::unknown(target, error))
             }
             Err(error) if *replaces_partitions && error.kind() == ErrorKind::DirectoryNotEmpty => {
-                let unchanged_since =
-                    self.target.checked.as_deref().filter(|_| self.target.replaces_own_input);
                 let outcome = partitions::replace(target, &output, files, columns, owner, unchanged_since);
                 self.keep_if_needed(outcome)
             }

@@ -102,6 +102,21 @@ fn keys_of(folder: &Path, columns: &[Field]) -> Option<Vec<PartitionKey>> {
     folder.iter().zip(columns).map(key).collect()
 }
 
+/// Whether the partition of one of the files was in the table in that state, and has gone since.
+pub(super) fn any_has_vanished(
+    table: &Path,
+    state: &FolderState,
+    files: &[StagedFile],
+    columns: &[Field],
+) -> bool {
+    let vanished = state.vanished().filter_map(|folder| keys_of(folder.strip_prefix(table).ok()?, columns));
+    let vanished = BTreeSet::from_iter(vanished);
+    files
+        .iter()
+        .filter_map(|file| keys_of(Path::new(&file.path).parent()?, columns))
+        .any(|it| vanished.contains(&it))
+}
+
 /// Returns the levels at which folders name times, and none of them has an offset.
 pub(super) fn levels_without_offsets(folders: &Folders) -> BTreeSet<usize> {
     let mut has_offset = BTreeMap::new();
