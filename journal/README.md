@@ -590,7 +590,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 314 | [A subquery that selected `current_date` hid the function](bug-column-named-by-the-clock.md) |
 | 400 | [The default of `lag` still changed the other rows](bug-default-retyped-the-value.md) |
 | 401 | [A default of `lag` that failed gave an internal message](bug-default-that-fails.md) |
-| 402 | [The default of `lag` over extracted seconds lost its fraction](bug-default-of-extracted-seconds.md) |
+| 402 | [The default of `lag` over extracted seconds lost its fraction](bug-default-of-extracted-seconds.md), which is partly open |
 | 403 | [An alias lost to a column that was only a part of a key](bug-alias-of-a-part-of-a-key.md) |
 | 404 | [A constant key that was named by its alias kept its value inside an expression](bug-constant-key-by-its-alias.md) |
 | 405 | [The negation of a key with IN or EXISTS was not read from that key](bug-negated-key.md) |

@@ -9,6 +9,7 @@ Bug 402, found by trying to break the fix of [bug 367](bug-type-of-a-default.md)
 **Fix.** In a statement that extracts seconds, a default that the cast would round is refused. Types do not record where a value came from,
 and making the seconds a decimal would change every result that has them.
 
-**Test.** `windows` in `crates/programs/cli/tests/slt`.
+**Test.** `windows` in `crates/programs/cli/tests/slt`. The wrong answer is gone, but the refusal keeps the bug open:
+`a_default_of_extracted_seconds_keeps_its_fraction` in `tools/reproductions/sql.py` is expected to fail.
 
 **Cost.** Such a call, which 0.2.0 answered, needs a cast. The default was refused even if its value had nothing to do with those seconds, until [bug 413](bug-default-beside-seconds.md) was fixed.
