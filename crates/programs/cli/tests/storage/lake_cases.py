@@ -682,6 +682,19 @@ def a_delta_char_is_padded_as_in_spark():
     check("SELECT count(*) FROM t JOIN (SELECT d AS c FROM t) USING (c)", "t", [(40,)])
     check("SELECT count(*) FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE b.d = a.c)", "t", [(4,)])
 
+    # The alias of a constant is a STRING column, except in a GROUP BY without grouping sets.
+    aliased = "SELECT 'a' AS z, {} FROM (SELECT * FROM t WHERE n IN (0, 3) AND p = 'p') {}".format
+    for test in ["c = z", "(z) <=> c", "c = lower(z)", "c IN (z, 'long ')", "CASE c WHEN z THEN true ELSE false END"]:
+        check(aliased(f"CAST({test} AS INT)", ""), "t", [("a", 0)] * 4)
+        check(aliased("c", f"GROUP BY c HAVING {test}"), "t", [])
+        check(aliased("c", f"QUALIFY {test} AND rank() OVER (ORDER BY n) > 0"), "t", [])
+        check(aliased("n", f"ORDER BY {test}, n LIMIT 1"), "t", [("a", 0)])
+        check(aliased("count(*)", f"GROUP BY ROLLUP (({test}))"), "t", [("a", 4)] * 2)
+        refused(aliased("c", f"WHERE {test}"), "t", "alias of a constant")
+    check(aliased("count(*)", "GROUP BY c = z"), "t", [("a", 2)] * 2)
+    check(aliased("CASE c WHEN z THEN 'alias' WHEN 'a' THEN z END", "WHERE s = z AND c = 'a'"), "t", [("a", "a")] * 2)
+    check(aliased("c AS k", "GROUP BY c HAVING k = 'a' AND z = 'a'"), "t", [("a", "a  ")])
+
     declare("struct<y:string,renamed:char(3)>")
     refused("SELECT max(st.x) FROM t", "t", "may be a CHAR")
     check("SELECT count(DISTINCT c), max(st.y) FROM t", "t", [(3, "b")])

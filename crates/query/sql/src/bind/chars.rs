@@ -1,13 +1,13 @@
 //! Spark's `CHAR(n)`. Such a column is padded with spaces when it is read, and so is a constant or another `CHAR` that
 //! it is compared with. Any other expression over it is a plain string. See `ApplyCharTypePadding` in Spark.
 
-use datafusion_common::Result;
+use datafusion_common::{Result, plan_err};
 use datafusion_sql::sqlparser::ast::{self, BinaryOperator, SelectItem, SetExpr, TableFactor};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::Parser;
 use tidewater_types::CharColumn;
 
-use super::expr::ExprBinder;
+use super::expr::{ExprBinder, find_node, is_aggregate};
 use super::rewrite::{call_of, number};
 use super::scope::{OutputColumn, quoted};
 use crate::context::PADDED;
@@ -36,41 +36,82 @@ pub fn pad_table(
     Ok(())
 }
 
+/// What the alias of a constant is beside a `CHAR`, which in Spark depends on the clause.
+#[derive(Clone, Copy, PartialEq)]
+pub enum AliasOfConstant {
+    /// A `STRING` column, which is not padded.
+    Column,
+    Constant,
+    Refused,
+}
+
 /// Pads the operands of a comparison, which are bound.
 pub fn pad_comparison(binder: &ExprBinder, node: &mut ast::Expr) {
+    if let Some(operands) = padded_operands(binder, node, |expr| !binder.is_operand(expr)) {
+        pad_to_longest(binder, operands);
+    }
+}
+
+/// Like [`pad_comparison`], for a node that was written with the alias of a constant in it.
+pub fn pad_comparison_with_alias(binder: &ExprBinder, node: &mut ast::Expr) -> Result<()> {
+    match binder.alias_of_constant {
+        AliasOfConstant::Constant => pad_comparison(binder, node),
+        AliasOfConstant::Refused if padded_operands(binder, node, reads_no_row).is_some() => {
+            return plan_err!(
+                "a CHAR cannot be compared with the alias of a constant here: write the constant itself"
+            );
+        }
+        AliasOfConstant::Column | AliasOfConstant::Refused => {}
+    }
+    Ok(())
+}
+
+/// Whether a bound expression is a constant, even one that has been deferred.
+pub fn reads_no_row(expr: &ast::Expr) -> bool {
+    use ast::Expr::{CompoundIdentifier, Exists, Function, Identifier, InSubquery, Subquery};
+    let reads_one = |node: &ast::Expr| match node {
+        Identifier(_) | CompoundIdentifier(_) | Subquery(_) | InSubquery { .. } | Exists { .. } => true,
+        Function(call) => call.over.is_some() || is_aggregate(call),
+        _ => false,
+    };
+    find_node(expr, |node| reads_one(node).then_some(())).is_none()
+}
+
+/// Turns `CASE code WHEN x`, which is not bound yet, into `CASE WHEN code = x`, since each test is padded by itself.
+pub fn spell_out_case(node: &mut ast::Expr, is_char: impl Fn(&ast::Expr) -> bool) {
+    let ast::Expr::Case { operand, conditions, .. } = node else { return };
+    let has_char =
+        |subject: &mut Box<ast::Expr>| is_char(subject) || conditions.iter().any(|it| is_char(&it.condition));
+    let Some(subject) = operand.take_if(has_char) else { return };
+    for ast::CaseWhen { condition, .. } in conditions {
+        let right = condition.clone().into();
+        *condition = ast::Expr::BinaryOp { left: subject.clone(), op: BinaryOperator::Eq, right };
+    }
+}
+
+/// The operands of a comparison, if it is one that Spark pads.
+fn padded_operands<'a>(
+    binder: &ExprBinder,
+    node: &'a mut ast::Expr,
+    is_constant: impl Fn(&ast::Expr) -> bool,
+) -> Option<Vec<&'a mut ast::Expr>> {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
     let is_char = |expr: &ast::Expr| binder.context.char_length(expr).is_some();
-    let is_constant = |expr: &ast::Expr| !binder.is_operand(expr);
     let is_null = |expr: &ast::Expr| matches!(expr, ast::Expr::Value(it) if it.value == ast::Value::Null);
     match node {
         ast::Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship, right }
         | ast::Expr::IsDistinctFrom(left, right)
         | ast::Expr::IsNotDistinctFrom(left, right) => {
             let sides = [&**left, &**right];
-            if sides.into_iter().any(is_char) && sides.into_iter().all(|it| is_char(it) || is_constant(it)) {
-                pad_to_longest(binder, vec![left, right]);
-            }
+            (sides.into_iter().any(is_char) && sides.into_iter().all(|it| is_char(it) || is_constant(it)))
+                .then(|| vec![&mut **left, &mut **right])
         }
         // Beside a bare NULL, Spark casts the column, which is then no longer a `CHAR`.
-        ast::Expr::InList { expr, list, .. }
-            if is_char(expr)
-                && !list.iter().any(is_null)
-                && (list.iter().all(is_constant) || list.iter().all(is_char)) =>
-        {
-            pad_to_longest(binder, [&mut **expr].into_iter().chain(list).collect());
-        }
-        ast::Expr::Case { operand, conditions, .. } => {
-            let has_char = |subject: &mut Box<ast::Expr>| {
-                is_char(subject) || conditions.iter().any(|it| is_char(&it.condition))
-            };
-            let Some(subject) = operand.take_if(has_char) else { return };
-            for ast::CaseWhen { condition, .. } in conditions {
-                let right = condition.clone().into();
-                *condition = ast::Expr::BinaryOp { left: subject.clone(), op: Eq, right };
-                pad_comparison(binder, condition);
-            }
-        }
-        _ => {}
+        ast::Expr::InList { expr, list, .. } => (is_char(expr)
+            && !list.iter().any(is_null)
+            && (list.iter().all(is_constant) || list.iter().all(is_char)))
+        .then(|| [&mut **expr].into_iter().chain(list).collect()),
+        _ => None,
     }
 }
 

@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 use datafusion_common::{DataFusionError, Result, not_impl_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Ident, Visit, VisitMut, Visitor, VisitorMut};
 
+use super::chars::{self, AliasOfConstant};
 use super::rewrite::{self, call_of};
 use super::scope::{Scope, ScopeColumn, is_same_name, quoted};
 use crate::context::{Context, is_aggregate_name};
@@ -51,6 +52,7 @@ pub struct ExprBinder<'a> {
     pub prefers_outer: bool,
     /// Whether an alias wins over a function without parentheses, as it does in ORDER BY.
     pub aliases_hide_calls: bool,
+    pub alias_of_constant: AliasOfConstant,
     pub has_grouping_sets: bool,
     /// The bound constants that only some grouping sets have as keys.
     pub written_keys: &'a [ast::Expr],
@@ -74,6 +76,7 @@ impl<'a> ExprBinder<'a> {
             keys: None,
             prefers_outer: false,
             aliases_hide_calls: false,
+            alias_of_constant: AliasOfConstant::Column,
             has_grouping_sets: false,
             written_keys: &[],
             test_keys: &[],
@@ -121,8 +124,14 @@ impl<'a> ExprBinder<'a> {
 
     fn bind_once(&self, expr: &ast::Expr) -> Result<ast::Expr> {
         let mut expr = expr.clone();
-        let mut visitor =
-            BindingVisitor { binder: self, subquery_depth: 0, aggregate_depth: 0, alias_nodes: 0 };
+        let mut visitor = BindingVisitor {
+            binder: self,
+            subquery_depth: 0,
+            aggregate_depth: 0,
+            alias_nodes: 0,
+            constant_aliases: 0,
+            earlier_constant_aliases: Vec::new(),
+        };
         if let ControlFlow::Break(error) = VisitMut::visit(&mut expr, &mut visitor) {
             return Err(error);
         }
@@ -184,7 +193,7 @@ impl<'a> ExprBinder<'a> {
     ) -> Result<ast::Expr> {
         let mut operation =
             ast::Expr::BinaryOp { left: left.clone().into(), op, right: right.clone().into() };
-        super::chars::pad_comparison(self, &mut operation);
+        chars::pad_comparison(self, &mut operation);
         self.defer(operation)
     }
 
@@ -346,6 +355,10 @@ struct BindingVisitor<'a> {
     aggregate_depth: usize,
     /// The nodes that aliases have added. A chain of aliases can double them at each step.
     alias_nodes: usize,
+    /// How many aliases of constants have been resolved.
+    constant_aliases: usize,
+    /// That number as it was when each of the open nodes was entered.
+    earlier_constant_aliases: Vec<usize>,
 }
 
 impl VisitorMut for BindingVisitor<'_> {
@@ -397,7 +410,10 @@ impl VisitorMut for BindingVisitor<'_> {
         let enclose = |operand| self.binder.enclose(operand);
         control_flow(
             super::macros::expand(expr, &enclose).and_then(|()| rewrite::before_binding(expr, &enclose)),
-        )
+        )?;
+        chars::spell_out_case(expr, |written| self.is_char(written));
+        self.earlier_constant_aliases.push(self.constant_aliases);
+        ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
@@ -405,7 +421,9 @@ impl VisitorMut for BindingVisitor<'_> {
             return ControlFlow::Continue(());
         }
         self.aggregate_depth -= usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
-        control_flow(update(expr, |node| self.bind_node(node)))
+        control_flow(update(expr, |node| self.bind_node(node)))?;
+        self.earlier_constant_aliases.pop();
+        ControlFlow::Continue(())
     }
 }
 
@@ -429,7 +447,10 @@ impl BindingVisitor<'_> {
             ast::Expr::Tuple(_) => return Ok(node),
             _ => rewrite::after_binding(&mut node)?,
         }
-        super::chars::pad_comparison(binder, &mut node);
+        match self.earlier_constant_aliases.last() == Some(&self.constant_aliases) {
+            true => chars::pad_comparison(binder, &mut node),
+            false => chars::pad_comparison_with_alias(binder, &mut node)?,
+        }
         if !binder.is_operand(&node) {
             let operands = binder.take_operands(&mut node);
             return if operands.is_empty() { Ok(node) } else { binder.deferred_call(node, operands) };
@@ -511,6 +532,17 @@ impl BindingVisitor<'_> {
         exprs.into_iter().try_for_each(|expr| update(expr, |expr| finish(self.binder, expr)))
     }
 
+    /// Whether an expression that is not bound yet names a `CHAR`. A mistake in it is reported when it is bound.
+    fn is_char(&self, written: &ast::Expr) -> bool {
+        let parts = match super::select::without_parentheses(written) {
+            ast::Expr::Identifier(name) => std::slice::from_ref(name),
+            ast::Expr::CompoundIdentifier(parts) => parts,
+            _ => return false,
+        };
+        let mut trial = BindingVisitor { earlier_constant_aliases: Vec::new(), ..*self };
+        trial.resolve(parts).is_ok_and(|bound| self.binder.context.char_length(&bound).is_some())
+    }
+
     fn resolve(&mut self, parts: &[Ident]) -> Result<ast::Expr> {
         let binder = self.binder;
         let column = binder.scope.find(parts)?.map(|column| &column.expr);
@@ -527,6 +559,7 @@ impl BindingVisitor<'_> {
             if self.alias_nodes > MAX_NODES {
                 return plan_err!("an expression is too large once its aliases are written out");
             }
+            self.constant_aliases += usize::from(chars::reads_no_row(&item.expr));
             return binder.only_meaning(&name.value, item);
         }
         if let Some(column) = column {

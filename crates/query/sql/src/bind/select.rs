@@ -9,6 +9,7 @@ use datafusion_sql::sqlparser::ast::{
     WildcardAdditionalOptions,
 };
 
+use super::chars::AliasOfConstant;
 use super::constant_keys::{WrittenItem, WrittenKeys};
 use super::enclosed::open_ungrouped;
 use super::expr::{ExprBinder, Item, find_aggregate, find_node, refuse_aggregates};
@@ -55,9 +56,16 @@ impl<'a> SelectBinder<'a> {
             let mut expressions = binder.with_aliases();
             expressions.prefers_outer = true;
             expressions.test_keys = &[];
+            // Spark has no aliases in WHERE, so neither reading is known to be the right one.
+            expressions.alias_of_constant = AliasOfConstant::Refused;
             *condition = expressions.row_condition(condition, "WHERE")?;
         }
+        // Spark writes an alias out before it pads only in a GROUP BY without grouping sets.
+        if !expressions.has_grouping_sets {
+            binder.expressions.alias_of_constant = AliasOfConstant::Constant;
+        }
         binder.group_by(select)?;
+        binder.expressions.alias_of_constant = AliasOfConstant::Column;
         if let Some(condition) = &select.having {
             super::hidden_aliases::refuse_in(binder.with_aliases(), condition)?;
         }
