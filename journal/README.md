@@ -641,7 +641,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 397 | [`strptime` differed from DuckDB for some numbered weeks](bug-weeks-in-strptime.md) |
 | 398 | [`strptime` refused a no-break space](bug-no-break-space-in-strptime.md) |
 | 399 | [`strptime` did not apply PM to `%H`](bug-pm-beside-a-24-hour-field.md) |
-| 510 | [`strptime` refuses `epoch` and `infinity`](bug-words-in-strptime.md), which is open |
+| 510 | [`strptime` refused `epoch`](bug-words-in-strptime.md) |
 | 391 | [A date was formatted as a midnight that the clocks skipped](bug-hour-of-a-date.md) |
 | 390 | [`yy` and offsets of early times were not Spark's](bug-formatting-early-times.md) |
 | 392 | [The client ordered intervals field by field](bug-intervals-ordered-by-fields.md) |

@@ -82,6 +82,11 @@ pub fn read(text: &str, pattern: &str) -> Option<Parsed> {
     (skip_spaces(text).is_empty() && parsed.second() != Some(60)).then_some(parsed)
 }
 
+/// DuckDB reads this word whatever the pattern. It also reads `infinity`, for which we have no value.
+pub fn is_epoch(text: &str) -> bool {
+    text.trim_matches(is_space).eq_ignore_ascii_case("epoch")
+}
+
 fn has_number(pattern: &str, fields: &[Numeric]) -> bool {
     StrftimeItems::new(pattern).any(|item| matches!(item, Item::Numeric(field, _) if fields.contains(&field)))
 }

@@ -144,8 +144,13 @@ fn parse_in(zone: Tz, text: &str, pattern: &str, is_date: bool) -> Option<DateTi
     if !pattern.contains('%') {
         return resolve(java_times::read(text, pattern, is_date)?, zone, SPARK_DEFAULT_YEAR);
     }
-    let read = if pattern.ends_with(patterns::DUCKDB_MARK) { duckdb_times::read } else { read_strftime };
+    let is_strptime = pattern.ends_with(patterns::DUCKDB_MARK);
+    let read = if is_strptime { duckdb_times::read } else { read_strftime };
     let pattern = patterns::without_mark(pattern);
+    if is_strptime && duckdb_times::is_epoch(text) {
+        let has_zone = pattern.split("%%").any(|part| part.contains("%z") || part.contains("%Z"));
+        return if has_zone { Some(DateTime::UNIX_EPOCH) } else { resolve(Parsed::new(), zone, 1970) };
+    }
     let (zone, text, pattern) = match pattern.trim_end().strip_suffix(" %Z") {
         Some(start) => {
             let (time, name) = text.trim_end().rsplit_once(' ')?;
