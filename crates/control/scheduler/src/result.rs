@@ -23,8 +23,9 @@ pub struct ResultTracker {
     /// Whether there are two failure domains among all the workers, and among those that are alive.
     has_two_domains: bool,
     has_two_live_domains: bool,
-    /// Whether the cluster has shrunk so far that one replica is enough. The job's workers include those that have left.
-    allows_one_replica: bool,
+    /// If set, this overrides `has_two_domains`. The job's workers include those that have left the cluster, and lack
+    /// those that have joined it but are not up yet.
+    needs_two_domains: Option<bool>,
     stalled_since: Option<Duration>,
     /// How many attempts at the result each worker has been given.
     attempts: BTreeMap<WorkerIdx, u64>,
@@ -40,7 +41,7 @@ impl ResultTracker {
             placement: None,
             has_two_domains: false,
             has_two_live_domains: false,
-            allows_one_replica: false,
+            needs_two_domains: None,
             stalled_since: None,
             attempts: BTreeMap::new(),
         }
@@ -56,12 +57,12 @@ impl ResultTracker {
     }
 
     fn needs_two_replicas(&self) -> bool {
-        self.replicas_wanted > 1 && self.has_two_domains && !self.allows_one_replica
+        self.replicas_wanted > 1 && self.needs_two_domains.unwrap_or(self.has_two_domains)
     }
 
     /// Returns whether that has changed, in which case [`Self::workers_changed`] must follow.
-    pub fn allow_one_replica(&mut self, is_allowed: bool) -> bool {
-        mem::replace(&mut self.allows_one_replica, is_allowed) != is_allowed
+    pub fn set_needs_two_domains(&mut self, needs_two: Option<bool>) -> bool {
+        mem::replace(&mut self.needs_two_domains, needs_two) != needs_two
     }
 
     pub fn failure_domains_changed(&mut self) {

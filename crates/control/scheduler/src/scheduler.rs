@@ -201,9 +201,10 @@ impl JobScheduler {
         }
     }
 
-    /// Records whether the cluster has shrunk to one worker, whose results need no second replica.
-    pub fn allow_one_replica(&mut self, is_allowed: bool, now: Duration) {
-        if self.outcome.is_none() && self.result.allow_one_replica(is_allowed) {
+    /// Records whether the result needs two failure domains, now that the cluster's members have changed. With `None`, it
+    /// does if the workers that the job has known are in two.
+    pub fn set_needs_two_domains(&mut self, needs_two: Option<bool>, now: Duration) {
+        if self.outcome.is_none() && self.result.set_needs_two_domains(needs_two) {
             self.recompute_unreplicated_results(now);
         }
     }

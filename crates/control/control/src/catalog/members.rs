@@ -60,10 +60,18 @@ impl Members {
         domains(self.active())
     }
 
+    /// Whether the members, including those that are draining, are in several failure domains.
+    pub fn span_failure_domains(&self) -> bool {
+        domains(self.iter()) > 1
+    }
+
     /// Returns the only member that is not draining, if no other failure domain is left to take a second replica.
     pub fn last_worker(&self) -> Option<WorkerId> {
         let mut active = self.active();
-        active.next().filter(|_| active.next().is_none() && domains(self.iter()) == 1).map(|member| member.id)
+        active
+            .next()
+            .filter(|_| active.next().is_none() && !self.span_failure_domains())
+            .map(|member| member.id)
     }
 
     /// Returns the first of a file's `holders` in each failure domain. The others add nothing to its safety.

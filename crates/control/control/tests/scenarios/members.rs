@@ -408,6 +408,20 @@ fn a_job_outlives_the_drain_of_the_other_failure_domain_and_of_a_worker_with_its
 }
 
 #[test]
+fn a_running_save_needs_a_replica_on_a_worker_that_has_joined_but_is_not_up_yet() {
+    let mut cluster = TestCluster::new(1);
+    let job = cluster.submit(plan(8, 1000, Some("totals")));
+    let joiner = cluster.add();
+    cluster.run_until(5 * SECOND, |cluster| cluster.machines[joiner].disk.log.is_some());
+    cluster.machines[joiner].is_paused = true;
+    assert_eq!(cluster.cluster_status().workers.len(), 2);
+    assert_eq!(cluster.report(ClientRequest::Job(job)).state, JobState::Running);
+    cluster.run_for(30 * SECOND);
+    cluster.machines[joiner].is_paused = false;
+    assert_eq!(cluster.finish(job).output.copies, 2);
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut cluster = TestCluster::new(1);
     assert!(matches!(cluster.request(ClientRequest::Drain(cluster.id(0))), ClientReply::Refused(_)));

@@ -99,8 +99,13 @@ impl JobManager {
 
     pub fn membership_changed(&mut self, cx: &ControlContext) {
         let last = cx.catalog.members.last_worker();
-        for job in self.running.values_mut() {
-            job.update_schedule(|schedule| schedule.allow_one_replica(last.is_some(), cx.uptime));
+        let has_two_domains = cx.catalog.members.span_failure_domains();
+        for (&id, job) in &mut self.running {
+            let needs_two = match (saves(cx, id), has_two_domains) {
+                (true, true) => Some(true),
+                _ => last.map(|_| false),
+            };
+            job.update_schedule(|schedule| schedule.set_needs_two_domains(needs_two, cx.uptime));
         }
         // It may be idle, because a result was waiting for a second failure domain.
         self.offers.extend(last);
