@@ -497,6 +497,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 383 | [A job can fail at its time bound while every worker keeps losing runs](bug-every-worker-loses-runs.md), which is open |
 | 384 | [A job failed if a drain left one worker while it ran](bug-drain-to-one-worker.md) |
 | 385 | [A save kept one replica although a second worker had joined](bug-save-while-a-second-worker-joins.md) |
+| 386 | [A query failed if the workers that were left shared one failure domain](bug-query-left-with-one-failure-domain.md) |
 | 235 | [A paused client exited with 1 although another had finished its request](bug-paused-client-of-a-finished-request.md) |
 | 237 | [Every retry exited with 4 if the output had been written before](bug-unknown-outcome-on-every-retry.md) |
 | 234 | [Wide queries after a burst of jobs took a small worker over its cap](bug-wide-queries-after-a-burst.md) |

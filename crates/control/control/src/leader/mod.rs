@@ -184,6 +184,7 @@ impl Leader {
             CatalogChange::Draining(worker) => {
                 self.placement.invalidate();
                 self.jobs.worker_draining(cx, *worker);
+                self.jobs.membership_changed(cx);
             }
             CatalogChange::CrashLogged(id) => self.jobs.crash_logged(cx, *id),
             CatalogChange::JobsAged => {}

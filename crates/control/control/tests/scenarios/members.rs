@@ -422,6 +422,38 @@ fn a_running_save_needs_a_replica_on_a_worker_that_has_joined_but_is_not_up_yet(
 }
 
 #[test]
+fn a_query_outlives_changes_that_leave_several_workers_in_one_failure_domain() {
+    let mut cluster = TestCluster::new(2);
+    let drained = cluster.follower();
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    let job = cluster.submit(plan(20, 1000, None));
+    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    let failure_domain = Some(format!("machine {}", 1 - drained));
+    cluster.machines[drained].disk = Disk { failure_domain, ..Disk::default() };
+    cluster.restart(drained);
+    cluster.wait_until_up(2);
+    assert_eq!(cluster.report(ClientRequest::Job(job)).state, JobState::Running);
+    cluster.finish(job);
+}
+
+#[test]
+fn after_the_removal_of_the_other_failure_domain_only_a_save_waits_until_one_worker_is_left() {
+    let mut cluster = TestCluster::with_containers(3, Some(2));
+    let (with_runs, elsewhere) = (cluster.id(1), cluster.id(2));
+    cluster.crash(2);
+    cluster.run_for(10 * SECOND);
+    let [query, save] = [None, Some("totals")].map(|table| cluster.submit(plan(8, 100, table)));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.request(ClientRequest::Remove(elsewhere)), ClientReply::Done);
+    cluster.finish(query);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.report(ClientRequest::Job(save)).state, JobState::Running);
+    assert!(!cluster.machines[1].runs.is_empty());
+    assert_eq!(cluster.request(ClientRequest::Drain(with_runs)), ClientReply::Done);
+    cluster.finish(save);
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut cluster = TestCluster::new(1);
     assert!(matches!(cluster.request(ClientRequest::Drain(cluster.id(0))), ClientReply::Refused(_)));

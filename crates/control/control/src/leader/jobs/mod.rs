@@ -97,18 +97,24 @@ impl JobManager {
         }
     }
 
+    /// Tells the jobs how many failure domains their results need. Call it also when a member begins to drain.
     pub fn membership_changed(&mut self, cx: &ControlContext) {
         let last = cx.catalog.members.last_worker();
         let has_two_domains = cx.catalog.members.span_failure_domains();
         for (&id, job) in &mut self.running {
             let needs_two = match (saves(cx, id), has_two_domains) {
                 (true, true) => Some(true),
-                _ => last.map(|_| false),
+                // Several workers in one failure domain cannot save, so the job's only hope is another worker.
+                (true, false) => last.map(|_| false),
+                (false, true) => None,
+                (false, false) => Some(false),
             };
             job.update_schedule(|schedule| schedule.set_needs_two_domains(needs_two, cx.uptime));
         }
-        // It may be idle, because a result was waiting for a second failure domain.
-        self.offers.extend(last);
+        if !has_two_domains {
+            // They may be idle, because a result was waiting for a second failure domain.
+            self.offers.extend(cx.catalog.members.active().map(|member| member.id));
+        }
     }
 
     pub fn worker_draining(&mut self, cx: &ControlContext, worker: WorkerId) {
