@@ -11,6 +11,7 @@ partitions, which is when the job runs. So the cancellation waits, and never rea
 **Fix.** None yet. The plug-in could listen for failed jobs of the same SQL execution. But not every such failure ends the query, and the plug-in's own
 error could then overtake the real one.
 
-**Test.** `spark_query_that_fails_elsewhere_cancels_its_job` in `tools/reproductions/clients.py` is expected to fail.
+**Test.** `spark_query_that_fails_elsewhere_cancels_its_job` in `tools/reproductions/clients.py` is expected to fail. It is listed as racy, because
+it looks for the job's result, and a job that fails for another reason leaves none.
 
 **Cost.** None, as nothing has changed.
