@@ -586,3 +586,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 471 | [The plug-in read a column that Spark fills with the rows' positions](bug-spark-row-index-column.md) |
 | 472 | [The plug-in counted across buckets if two functions had the same distinct values](bug-spark-two-distincts-by-bucket.md) |
 | 473 | [A Spark query that has failed waits for its job](bug-spark-failed-query-waits.md), which is open |
+| 474 | [The plug-in kept rows that Spark skips if its executors are in another time zone](bug-spark-filter-across-time-zones.md) |

@@ -63,7 +63,7 @@ private object FileTypes {
       val misfiltered = footer.getSchema.getFields.asScala.find(isMisfiltered)
       conflict
         .map(column => s"in $file, the column ${column.name} is not one column of type ${column.dataType.sql}")
-        .orElse(misfiltered.map(field => s"in $file, the type of ${field.getName} cannot hold a constant of Spark's own filter"))
+        .orElse(misfiltered.map(field => s"in $file, Spark's own filter would change a constant that ${field.getName} is compared with"))
         .orElse(Checksums.findConflict(new Path(file), hadoop, columns.map(_.name)))
     } catch {
       // Spark's own scan decides whether to skip such a file or to fail.

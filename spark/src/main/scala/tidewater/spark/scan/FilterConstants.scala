@@ -20,22 +20,30 @@ private object FilterConstants {
    * @param mayRoundDown whether the comparison keeps all of its rows if the value is rounded down
    * @param isExcluded   whether the value is in the list of a `NOT IN`
    */
-  private final case class Constant(column: String, dataType: DataType, value: Any, mayRoundDown: Boolean, isExcluded: Boolean)
+  private final case class Constant(column: String, dataType: DataType, value: Any, mayRoundDown: Boolean, isExcluded: Boolean) {
+    /** The driver converts a time to a class of `java.sql` in its time zone, and an executor converts it back in its own. */
+    private val sent: Option[java.util.Date] = (dataType, value) match {
+      case (DateType, days: Int) => Some(DateTimeUtils.toJavaDate(days))
+      case (TimestampType, micros: Long) => Some(DateTimeUtils.toJavaTimestamp(micros))
+      case _ => None
+    }
 
-  /** Returns a test, which tasks can run, of whether a file's field cannot hold a constant that it is compared with. */
-  def misfit(filters: Seq[Expression]): Type => Boolean = {
-    val constants = filters.flatMap(constantsIn(_, isNegated = false)).toList
-    field => constants.exists(constant => constant.column.equalsIgnoreCase(field.getName) && !fits(constant, field))
-  }
-
-  /** On its way to the files, a time passes through the calendar of `java.sql`, which lacks ten days of October 1582. */
-  def hasShiftedTime(filters: Seq[Expression]): Boolean = filters.flatMap(constantsIn(_, isNegated = false)).exists { constant =>
-    (constant.dataType, constant.value) match {
-      case (DateType, days: Int) => DateTimeUtils.fromJavaDate(DateTimeUtils.toJavaDate(days)) != days
-      case (TimestampType, micros: Long) => DateTimeUtils.fromJavaTimestamp(DateTimeUtils.toJavaTimestamp(micros)) != micros
+    /** Whether this process gets another time back. In any zone, the calendar of `java.sql` lacks ten days of October 1582. */
+    def isShifted: Boolean = sent match {
+      case Some(date: java.sql.Date) => DateTimeUtils.fromJavaDate(date) != value
+      case Some(time: java.sql.Timestamp) => DateTimeUtils.fromJavaTimestamp(time) != value
       case _ => false
     }
   }
+
+  /** Returns a test, which tasks can run, of whether Spark would change a constant that a file's field is compared with. */
+  def misfit(filters: Seq[Expression]): Type => Boolean = {
+    val constants = filters.flatMap(constantsIn(_, isNegated = false)).toList
+    field => constants.exists(constant => constant.column.equalsIgnoreCase(field.getName) && (constant.isShifted || !fits(constant, field)))
+  }
+
+  /** Whether a time changes even if the executors are in the driver's time zone. */
+  def hasShiftedTime(filters: Seq[Expression]): Boolean = filters.flatMap(constantsIn(_, isNegated = false)).exists(_.isShifted)
 
   private def constantsIn(filter: Expression, isNegated: Boolean): Seq[Constant] = {
     val isExcluded = isNegated && !filter.isInstanceOf[BinaryComparison]
