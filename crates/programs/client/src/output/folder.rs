@@ -396,7 +396,8 @@ fn empty_staging_folder(folder: &File) -> io::Result<()> {
 fn remove_abandoned(parent: &Path) {
     let remove = |path: PathBuf| -> io::Result<()> {
         let folder = open_real_folder(CWD, &path)?;
-        let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
+        let opened = folder.metadata()?;
+        let age = opened.modified()?.elapsed().unwrap_or_default();
         // The lock comes first, since a stalled owner could otherwise swap and be killed after the listing.
         if age <= MIN_ABANDONED_AGE || folder.try_lock_shared().is_err() {
             return Ok(());
@@ -407,7 +408,14 @@ fn remove_abandoned(parent: &Path) {
             staged_result::RECORD => !staged_result::is_needed(&path),
             _ => name == OUTPUT || name.starts_with(ATTEMPT_PREFIX),
         };
-        let holds_only_ours = names_in(&folder)?.iter().all(|name| is_ours(&name.to_string_lossy()));
+        let names = names_in(&folder)?;
+        let holds_only_ours = names.iter().all(|name| is_ours(&name.to_string_lossy()));
+        // The records were read by their paths, and a record that has been moved away seems not to be needed.
+        let identity = |it: &fs::Metadata| (it.dev(), it.ino(), it.ctime(), it.ctime_nsec());
+        let has_record = names.iter().any(|name| name == late_files::RECORD || name == staged_result::RECORD);
+        if has_record && identity(&path.symlink_metadata()?) != identity(&opened) {
+            return Ok(());
+        }
         if holds_only_ours && folder.try_lock().is_ok() {
             empty_staging_folder(&folder)?;
             fs::remove_dir(&path)?;
