@@ -19,7 +19,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::Field;
-use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, RenameFlags, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, RenameFlags, StatxAttributes, StatxFlags};
+use rustix::fs::{openat, renameat, statx, unlinkat};
 use rustix::io::Errno;
 use tempfile::TempDir;
 use tidewater_control::protocol::RequestFingerprint;
@@ -359,6 +360,12 @@ pub(super) fn open_real_folder(parent: impl AsFd, path: &Path) -> io::Result<Fil
     Ok(openat(parent, path, flags, Mode::empty())?.into())
 }
 
+/// Linux tells this from version 5.8 on.
+pub(super) fn is_mount_point(parent: impl AsFd, path: &Path) -> bool {
+    statx(parent, path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT, StatxFlags::empty())
+        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
 fn names_in(folder: &File) -> io::Result<Vec<OsString>> {
     let names =
         Dir::read_from(folder)?.map(|entry| Ok(OsStr::from_bytes(entry?.file_name().to_bytes()).into()));
@@ -372,6 +379,7 @@ fn remove_entry(parent: &File, name: &OsStr, levels_left: usize) -> io::Result<(
     let mut flags = AtFlags::empty();
     if levels_left > 0
         && let Ok(folder) = open_real_folder(parent, name.as_ref())
+        && !is_mount_point(&folder, Path::new("."))
     {
         names_in(&folder)?.iter().try_for_each(|name| remove_entry(&folder, name, levels_left - 1))?;
         flags = AtFlags::REMOVEDIR;

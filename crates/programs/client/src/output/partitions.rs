@@ -20,6 +20,7 @@ use tidewater_sys::sync_folder;
 use tidewater_types::Failure;
 
 use super::change_time::FolderState;
+use super::folder::is_mount_point;
 use super::late_files::{self, CheckedSwap};
 use super::owner::Owner;
 use super::partition_key::PartitionKey;
@@ -152,6 +153,21 @@ fn check_replaceable(partition: &Path) -> Result<(), Failure> {
         } else if is_catalog_data_file(&path) {
             return Err(belongs_to_table(&path, "part of a table that a catalog manages"));
         }
+    }
+    // What is mounted in a hidden folder would move with the old partition, and be deleted with it.
+    let subfolders = |folder: &Path| {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.filter(|entry| entry.file_type().is_ok_and(|it| it.is_dir())).map(|entry| entry.path())
+    };
+    let mut left = Vec::from_iter(subfolders(partition));
+    while let Some(folder) = left.pop() {
+        if is_mount_point(CWD, &folder) {
+            let folder = folder.display();
+            return Err(Failure::invalid(format!(
+                "{folder} is a mount point, and replacing its partition would delete its files"
+            )));
+        }
+        left.extend(subfolders(&folder));
     }
     Ok(())
 }
