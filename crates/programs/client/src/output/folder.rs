@@ -264,10 +264,13 @@ impl StagingFolder {
                 self.folder.disable_cleanup(true);
             } else {
                 // After a kill, a file that is missing from the staged output would pass for one that was swapped.
-                let _ = fs::rename(
+                let renamed = fs::rename(
                     self.path().join(OUTPUT),
                     self.path().join(StagedData::file_name(rand::random())),
                 );
+                if renamed.is_err() && self.path().join(staged_result::RECORD).exists() {
+                    self.folder.disable_cleanup(true);
+                }
             }
         }
         outcome
