@@ -448,6 +448,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 499 | [A staging folder that was moved during a clean-up lost the only copy of some rows](bug-staging-folder-moved-during-the-clean-up.md) |
 | 515 | [Replacing a partition deleted what was mounted in it](bug-mount-point-in-a-partition.md) |
 | 516 | [An undone rewrite passed for half done if its staged output could not be renamed](bug-failed-rename-after-an-undone-rewrite.md) |
+| 517 | [A staging folder with deeply nested folders was never removed](bug-deeply-nested-staging-folder.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

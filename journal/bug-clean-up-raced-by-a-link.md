@@ -11,4 +11,4 @@ Without any race, a link to the staging folder of another output of the same nam
 
 **Tests.** The cases of bug 496 in `tools/reproductions/output.py`.
 
-**Cost.** A staging folder with more than 256 levels of folders is not removed.
+**Cost.** A staging folder with more than 256 levels of folders was not removed, which was [bug 517](bug-deeply-nested-staging-folder.md).

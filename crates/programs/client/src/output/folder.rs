@@ -377,14 +377,19 @@ fn names_in(folder: &File) -> io::Result<Vec<OsString>> {
     Ok(names)
 }
 
-/// Removes a file, a link, or a folder with all that it holds. Another user could nest folders until the stack overflows.
-fn remove_entry(parent: &File, name: &OsStr, levels_left: usize) -> io::Result<()> {
+/// Removes a file, a link, or a folder with all that it holds. Another user could nest folders until the stack overflows,
+/// so what lies too deep is moved up into `staging`, for the next export.
+fn remove_entry(staging: &File, parent: &File, name: &OsStr, levels_left: usize) -> io::Result<()> {
     let mut flags = AtFlags::empty();
-    if levels_left > 0
-        && let Ok(folder) = open_real_folder(parent, name.as_ref())
+    if let Ok(folder) = open_real_folder(parent, name.as_ref())
         && !is_mount_point(&folder, Path::new("."))
     {
-        names_in(&folder)?.iter().try_for_each(|name| remove_entry(&folder, name, levels_left - 1))?;
+        if levels_left == 0 {
+            return Ok(renameat(parent, name, staging, StagedData::file_name(rand::random()))?);
+        }
+        names_in(&folder)?
+            .iter()
+            .try_for_each(|name| remove_entry(staging, &folder, name, levels_left - 1))?;
         flags = AtFlags::REMOVEDIR;
     }
     Ok(unlinkat(parent, name, flags)?)
@@ -398,7 +403,7 @@ fn empty_staging_folder(folder: &File) -> io::Result<()> {
             name = StagedData::file_name(rand::random()).into();
             renameat(folder, OUTPUT, folder, &name)?;
         }
-        remove_entry(folder, &name, MAX_REMOVED_LEVELS)?;
+        remove_entry(folder, folder, &name, MAX_REMOVED_LEVELS)?;
     }
     Ok(())
 }
