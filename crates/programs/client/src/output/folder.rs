@@ -222,9 +222,9 @@ impl StagingFolder {
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
         let unchanged_since = self.target.checked.as_deref().filter(|_| self.target.replaces_own_input);
-        // The rename replaces an empty folder without any other check.
+        // The rename replaces an empty or missing folder without any other check.
         if let Some(state) = unchanged_since
-            && fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_none())
+            && (!target.exists() || fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_none()))
             && partitions::any_has_vanished(target, state, files, columns)
         {
             return Err(super::changed_meanwhile(target).into());
