@@ -19,7 +19,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::Field;
-use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, RenameFlags, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, CWD, Dir, Mode, OFlags, RenameFlags, StatxAttributes, StatxFlags};
+use rustix::fs::{openat, renameat, statx, unlinkat};
 use rustix::io::Errno;
 use tempfile::TempDir;
 use tidewater_control::protocol::RequestFingerprint;
@@ -221,9 +222,9 @@ impl StagingFolder {
         let failed = |error| Error::local(target, error);
         let output = self.gather(files).map_err(failed)?;
         let unchanged_since = self.target.checked.as_deref().filter(|_| self.target.replaces_own_input);
-        // The rename replaces an empty folder without any other check.
+        // The rename replaces an empty or missing folder without any other check.
         if let Some(state) = unchanged_since
-            && fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_none())
+            && (!target.exists() || fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_none()))
             && partitions::any_has_vanished(target, state, files, columns)
         {
             return Err(super::changed_meanwhile(target).into());
@@ -263,10 +264,13 @@ impl StagingFolder {
                 self.folder.disable_cleanup(true);
             } else {
                 // After a kill, a file that is missing from the staged output would pass for one that was swapped.
-                let _ = fs::rename(
+                let renamed = fs::rename(
                     self.path().join(OUTPUT),
                     self.path().join(StagedData::file_name(rand::random())),
                 );
+                if renamed.is_err() && self.path().join(staged_result::RECORD).exists() {
+                    self.folder.disable_cleanup(true);
+                }
             }
         }
         outcome
@@ -359,6 +363,12 @@ pub(super) fn open_real_folder(parent: impl AsFd, path: &Path) -> io::Result<Fil
     Ok(openat(parent, path, flags, Mode::empty())?.into())
 }
 
+/// Linux tells this from version 5.8 on.
+pub(super) fn is_mount_point(parent: impl AsFd, path: &Path) -> bool {
+    statx(parent, path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT, StatxFlags::empty())
+        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
 fn names_in(folder: &File) -> io::Result<Vec<OsString>> {
     let names =
         Dir::read_from(folder)?.map(|entry| Ok(OsStr::from_bytes(entry?.file_name().to_bytes()).into()));
@@ -367,13 +377,19 @@ fn names_in(folder: &File) -> io::Result<Vec<OsString>> {
     Ok(names)
 }
 
-/// Removes a file, a link, or a folder with all that it holds. Another user could nest folders until the stack overflows.
-fn remove_entry(parent: &File, name: &OsStr, levels_left: usize) -> io::Result<()> {
+/// Removes a file, a link, or a folder with all that it holds. Another user could nest folders until the stack overflows,
+/// so what lies too deep is moved up into `staging`, for the next export.
+fn remove_entry(staging: &File, parent: &File, name: &OsStr, levels_left: usize) -> io::Result<()> {
     let mut flags = AtFlags::empty();
-    if levels_left > 0
-        && let Ok(folder) = open_real_folder(parent, name.as_ref())
+    if let Ok(folder) = open_real_folder(parent, name.as_ref())
+        && !is_mount_point(&folder, Path::new("."))
     {
-        names_in(&folder)?.iter().try_for_each(|name| remove_entry(&folder, name, levels_left - 1))?;
+        if levels_left == 0 {
+            return Ok(renameat(parent, name, staging, StagedData::file_name(rand::random()))?);
+        }
+        names_in(&folder)?
+            .iter()
+            .try_for_each(|name| remove_entry(staging, &folder, name, levels_left - 1))?;
         flags = AtFlags::REMOVEDIR;
     }
     Ok(unlinkat(parent, name, flags)?)
@@ -387,7 +403,7 @@ fn empty_staging_folder(folder: &File) -> io::Result<()> {
             name = StagedData::file_name(rand::random()).into();
             renameat(folder, OUTPUT, folder, &name)?;
         }
-        remove_entry(folder, &name, MAX_REMOVED_LEVELS)?;
+        remove_entry(folder, folder, &name, MAX_REMOVED_LEVELS)?;
     }
     Ok(())
 }
@@ -396,7 +412,8 @@ fn empty_staging_folder(folder: &File) -> io::Result<()> {
 fn remove_abandoned(parent: &Path) {
     let remove = |path: PathBuf| -> io::Result<()> {
         let folder = open_real_folder(CWD, &path)?;
-        let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
+        let opened = folder.metadata()?;
+        let age = opened.modified()?.elapsed().unwrap_or_default();
         // The lock comes first, since a stalled owner could otherwise swap and be killed after the listing.
         if age <= MIN_ABANDONED_AGE || folder.try_lock_shared().is_err() {
             return Ok(());
@@ -407,7 +424,14 @@ fn remove_abandoned(parent: &Path) {
             staged_result::RECORD => !staged_result::is_needed(&path),
             _ => name == OUTPUT || name.starts_with(ATTEMPT_PREFIX),
         };
-        let holds_only_ours = names_in(&folder)?.iter().all(|name| is_ours(&name.to_string_lossy()));
+        let names = names_in(&folder)?;
+        let holds_only_ours = names.iter().all(|name| is_ours(&name.to_string_lossy()));
+        // The records were read by their paths, and a record that has been moved away seems not to be needed.
+        let identity = |it: &fs::Metadata| (it.dev(), it.ino(), it.ctime(), it.ctime_nsec());
+        let has_record = names.iter().any(|name| name == late_files::RECORD || name == staged_result::RECORD);
+        if has_record && identity(&path.symlink_metadata()?) != identity(&opened) {
+            return Ok(());
+        }
         if holds_only_ours && folder.try_lock().is_ok() {
             empty_staging_folder(&folder)?;
             fs::remove_dir(&path)?;
