@@ -489,12 +489,9 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 431 | [A Delta partition of a year after 9999 could not be read](bug-partition-with-a-remote-year.md) |
 | 432 | [The files of `table get` could have both JSON and plain strings](bug-table-get-with-json.md) |
 | 433 | [A `CHAR` field of a Delta struct cannot be read once it is renamed](bug-renamed-char-field.md), which is open |
-| 434 | [The alias of a constant is padded beside a `CHAR`](bug-char-beside-an-alias.md), which is open |
 | 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md), which is partly open |
 | 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md), which is partly open |
 | 434 | [The alias of a constant was padded beside a `CHAR`](bug-char-beside-an-alias.md) |
-| 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md) |
-| 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md) |
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |
 |  | [A wildcard silently left out the columns that only unsampled files or rows have](bug-wildcard-omitted-unsampled-columns.md) |
 |  | [A column named "a.b" answered for the field b of the struct a](bug-column-with-a-dot-hid-a-field.md) |
@@ -657,11 +654,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 397 | [`strptime` differed from DuckDB for some numbered weeks](bug-weeks-in-strptime.md) |
 | 398 | [`strptime` refused a no-break space](bug-no-break-space-in-strptime.md) |
 | 399 | [`strptime` did not apply PM to `%H`](bug-pm-beside-a-24-hour-field.md) |
-| 510 | [`strptime` refuses `epoch` and `infinity`](bug-words-in-strptime.md), which is open |
 | 510 | [`strptime` refused `epoch`](bug-words-in-strptime.md) |
-| 391 | [A date was formatted as a midnight that the clocks skipped](bug-hour-of-a-date.md) |
-| 390 | [`yy` and offsets of early times were not Spark's](bug-formatting-early-times.md) |
-| 392 | [The client ordered intervals field by field](bug-intervals-ordered-by-fields.md) |
 | 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
 | 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
 | 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |
