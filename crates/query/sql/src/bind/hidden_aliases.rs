@@ -13,18 +13,11 @@ use super::rewrite::plain_arguments;
 /// Checks a condition as it is written.
 pub fn refuse_in(binder: ExprBinder, having: &ast::Expr) -> Result<()> {
     let Some(keys) = binder.keys.filter(|_| binder.has_grouping_sets) else { return Ok(()) };
-    let mut condition = having.clone();
-    // What has only one meaning is left out. So are subqueries, which would get new ids each time they are bound.
+    let mut condition = over_groups(having);
+    let whole = condition.clone();
     let _ = ast::visit_expressions_mut(&mut condition, |node| {
-        let null = ast::Expr::value(ast::Value::Null);
-        match node {
-            ast::Expr::InSubquery { expr: left, .. }
-            | ast::Expr::AnyOp { left, .. }
-            | ast::Expr::AllOp { left, .. } => *node = std::mem::replace(left, null),
-            ast::Expr::Subquery(_) | ast::Expr::Exists { .. } => *node = null,
-            ast::Expr::Function(call) if is_aggregate(call) => *node = null,
-            _ if leaves_its_alias_unchanged(binder, node) => *node = null,
-            _ => {}
+        if leaves_its_alias_unchanged(binder, node) && !is_in_a_larger_key(binder, node, &whole) {
+            *node = ast::Expr::value(ast::Value::Null);
         }
         ControlFlow::<()>::Continue(())
     });
@@ -47,6 +40,52 @@ pub fn refuse_in(binder: ExprBinder, having: &ast::Expr) -> Result<()> {
         ),
         _ => Ok(()),
     }
+}
+
+/// The part of a written expression that can read a key.
+pub fn over_groups(written: &ast::Expr) -> ast::Expr {
+    let mut expr = written.clone();
+    // What has only one meaning is left out. So are subqueries, which would get new ids each time they are bound.
+    let _ = ast::visit_expressions_mut(&mut expr, |node| {
+        let null = ast::Expr::value(ast::Value::Null);
+        match node {
+            ast::Expr::InSubquery { expr: left, .. }
+            | ast::Expr::AnyOp { left, .. }
+            | ast::Expr::AllOp { left, .. } => *node = std::mem::replace(left, null),
+            ast::Expr::Subquery(_) | ast::Expr::Exists { .. } => *node = null,
+            ast::Expr::Function(call) if is_aggregate(call) => *node = null,
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    expr
+}
+
+/// Whether the condition repeats another key that is computed from this call. The two are NULL in different totals.
+fn is_in_a_larger_key(binder: ExprBinder, call: &ast::Expr, condition: &ast::Expr) -> bool {
+    let (Ok(call), Ok(condition)) = (binder.bind(call), binder.bind(condition)) else { return true };
+    // The condition's subqueries are gone, so a key that has one may have been there.
+    larger_keys(binder, &call).any(|key| has_subquery(key) || occurrences(&condition, key) > 0)
+}
+
+/// The keys that are computed from this bound expression.
+pub fn larger_keys<'a>(binder: ExprBinder<'a>, part: &'a ast::Expr) -> impl Iterator<Item = &'a ast::Expr> {
+    binder.keys.unwrap_or_default().iter().filter(move |key| *key != part && occurrences(key, part) > 0)
+}
+
+pub fn occurrences(whole: &ast::Expr, part: &ast::Expr) -> usize {
+    let mut count = 0;
+    let _ = ast::visit_expressions(whole, |node| {
+        count += usize::from(node == part);
+        ControlFlow::<()>::Continue(())
+    });
+    count
+}
+
+pub fn has_subquery(expr: &ast::Expr) -> bool {
+    use ast::Expr::{Exists, InSubquery, Subquery};
+    find_node(expr, |node| matches!(node, Subquery(_) | InSubquery { .. } | Exists { .. }).then_some(()))
+        .is_some()
 }
 
 /// Whether this is `upper(s)` or the like, and `s` is its own alias. A second call then changes nothing.
