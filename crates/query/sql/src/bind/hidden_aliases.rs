@@ -90,24 +90,28 @@ pub fn has_subquery(expr: &ast::Expr) -> bool {
 
 /// Whether this is `upper(s)` or the like, and `s` is its own alias. A second call then changes nothing.
 fn leaves_its_alias_unchanged(binder: ExprBinder, node: &ast::Expr) -> bool {
-    let is_literal = |expr: &ast::Expr| matches!(expr, ast::Expr::Value(_));
+    // A string could be a negative length, with which each call of `left` takes more away.
+    let is_unsigned = |expr: &ast::Expr| match expr {
+        ast::Expr::Value(it) => it.to_string().starts_with(|first: char| first.is_ascii_digit()),
+        _ => false,
+    };
     let operand =
         match node {
             ast::Expr::Cast { expr, .. }
             | ast::Expr::Trim { expr, trim_what: None, .. }
             | ast::Expr::Floor { expr, .. }
             | ast::Expr::Ceil { expr, .. } => Some((**expr).clone()),
-            ast::Expr::BinaryOp { left, op: ast::BinaryOperator::Modulo, right } if is_literal(right) => {
+            ast::Expr::BinaryOp { left, op: ast::BinaryOperator::Modulo, right } if is_unsigned(right) => {
                 Some((**left).clone())
             }
             ast::Expr::Substring {
                 expr, substring_from: Some(from), substring_for: Some(length), ..
-            } if from.to_string() == "1" && is_literal(length) => Some((**expr).clone()),
+            } if from.to_string() == "1" && is_unsigned(length) => Some((**expr).clone()),
             ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
                 if matches!(name.to_string().to_lowercase().as_str(), "abs" | "round" | "left") =>
             {
                 let arguments = plain_arguments(list).unwrap_or_default();
-                arguments.first().filter(|_| arguments[1..].iter().all(is_literal)).cloned()
+                arguments.first().filter(|_| arguments[1..].iter().all(is_unsigned)).cloned()
             }
             ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
                 if matches!(name.to_string().to_lowercase().as_str(), "upper" | "lower" | "date_trunc") =>
