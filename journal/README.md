@@ -603,6 +603,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 416 | [HAVING could not repeat a rounded key that was named like its column](bug-rounded-key-in-having.md) |
 | 417 | [HAVING read a larger key where Spark and DuckDB read an alias](bug-larger-key-in-having.md) |
 | 418 | [HAVING took `left` with a negative length for a prefix](bug-negative-length-in-having.md) |
+| 419 | [An expression over an alias turned into another key](bug-alias-inside-a-key.md) |
 | 348 | [`lag` did not read a constant key](bug-lag-of-a-constant-key.md) |
 | 349 | [A retry that was refused blamed its input](bug-refused-retry-blamed-its-input.md) |
 | 350 | [A column of an enclosing query hid `current_date`](bug-outer-column-hid-the-clock.md) |

@@ -17,6 +17,7 @@ use crate::parse::bare_call;
 /// The keys of GROUP BY as they are written, there or in the select list.
 pub struct WrittenKeys<'a> {
     binder: ExprBinder<'a>,
+    clause: ast::GroupByExpr,
     all: Vec<ast::Expr>,
     /// The constants that some grouping set lacks.
     constants: Vec<ast::Expr>,
@@ -48,7 +49,7 @@ impl<'a> WrittenKeys<'a> {
         };
         let aliases = named().filter(|(name, expr)| constants.contains(expr) && is_unique(name));
         let aliases = aliases.map(|(name, expr)| (name.clone(), expr.clone())).collect();
-        Self { binder, all, constants, aliases }
+        Self { binder, clause: group_by.clone(), all, constants, aliases }
     }
 
     /// Binding rewrites some constants, such as `1e0`.
@@ -103,6 +104,12 @@ impl<'a> WrittenKeys<'a> {
             }
             _ => false,
         }
+    }
+
+    /// Whether this is a key that GROUP BY gives by its alias or its position, and does not spell out.
+    pub fn is_only_named(&self, written: &ast::Expr) -> bool {
+        self.all.contains(written)
+            && find_node(&self.clause, |node| (node == written).then_some(())).is_none()
     }
 
     pub fn have_subquery(&self) -> bool {

@@ -15,11 +15,8 @@ pub fn refuse_in(binder: ExprBinder, having: &ast::Expr) -> Result<()> {
     let Some(keys) = binder.keys.filter(|_| binder.has_grouping_sets) else { return Ok(()) };
     let mut condition = over_groups(having);
     let whole = condition.clone();
-    let _ = ast::visit_expressions_mut(&mut condition, |node| {
-        if leaves_its_alias_unchanged(binder, node) && !is_in_a_larger_key(binder, node, &whole) {
-            *node = ast::Expr::value(ast::Value::Null);
-        }
-        ControlFlow::<()>::Continue(())
+    erase(&mut condition, |node| {
+        leaves_its_alias_unchanged(binder, node) && !is_in_a_larger_key(binder, node, &whole)
     });
     let is_column = |key: &&ast::Expr| binder.scope.columns.iter().any(|column| column.expr == **key);
     let columns = Vec::from_iter(keys.iter().filter(is_column).cloned());
@@ -63,9 +60,14 @@ pub fn over_groups(written: &ast::Expr) -> ast::Expr {
 
 /// Whether the condition repeats another key that is computed from this call. The two are NULL in different totals.
 fn is_in_a_larger_key(binder: ExprBinder, call: &ast::Expr, condition: &ast::Expr) -> bool {
-    let (Ok(call), Ok(condition)) = (binder.bind(call), binder.bind(condition)) else { return true };
+    let mut rest = condition.clone();
+    erase(&mut rest, |node| node == call);
+    let [Ok(call), Ok(condition), Ok(rest)] = [call, condition, &rest].map(|it| binder.bind(it)) else {
+        return true;
+    };
     // The condition's subqueries are gone, so a key that has one may have been there.
-    larger_keys(binder, &call).any(|key| has_subquery(key) || occurrences(&condition, key) > 0)
+    larger_keys(binder, &call)
+        .any(|key| has_subquery(key) || occurrences(&condition, key) > occurrences(&rest, key))
 }
 
 /// The keys that are computed from this bound expression.
@@ -80,6 +82,15 @@ pub fn occurrences(whole: &ast::Expr, part: &ast::Expr) -> usize {
         ControlFlow::<()>::Continue(())
     });
     count
+}
+
+pub fn erase(expr: &mut ast::Expr, is_erased: impl Fn(&ast::Expr) -> bool) {
+    let _ = ast::visit_expressions_mut(expr, |node| {
+        if is_erased(node) {
+            *node = ast::Expr::value(ast::Value::Null);
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 pub fn has_subquery(expr: &ast::Expr) -> bool {

@@ -7,6 +7,7 @@
 //!
 //! This module binds queries and FROM clauses, `select` binds the other clauses, and `expr` binds expressions.
 
+mod aliases_in_keys;
 mod calls;
 mod chars;
 mod constant_keys;

@@ -61,6 +61,7 @@ impl<'a> SelectBinder<'a> {
         if let Some(condition) = &select.having {
             super::hidden_aliases::refuse_in(binder.with_aliases(), condition)?;
         }
+        super::aliases_in_keys::refuse_in(binder.with_aliases(), &written_keys, select, order_by.as_deref())?;
         for condition in select.having.iter_mut().chain(&mut select.qualify) {
             *condition = binder.with_aliases().condition(condition)?;
         }
