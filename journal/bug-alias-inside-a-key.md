@@ -1,6 +1,6 @@
 # An expression over an alias turned into another key
 
-Bug 419, found by trying to break the fix of [bug 416](bug-rounded-key-in-having.md), which did not cause it.
+Bug 419, found by trying to break the fix of [bug 416](bug-rounded-key-in-having.md), which did not cause it. 0.2.0 answers it too.
 
 **How it showed.** `SELECT n AS a … GROUP BY n, ROLLUP (n + 1) HAVING a + 1 IS NULL` kept the totals, which Spark and DuckDB drop. In the select list and in ORDER BY, `a + 1` was NULL in those totals.
 

@@ -1,6 +1,6 @@
 # HAVING took `left` with a negative length for a prefix
 
-Bug 418, found by trying to break the fix of [bug 416](bug-rounded-key-in-having.md), which caused it. No release had that fix.
+Bug 418, found by trying to break the fix of [bug 416](bug-rounded-key-in-having.md), which let it through again. 0.2.0 answers it too.
 
 **How it showed.** `SELECT left(s, '-1') AS s … GROUP BY ROLLUP (1) HAVING left(s, '-1') = 'ab'` gave a row for `abc`. Spark and DuckDB give none.
 
