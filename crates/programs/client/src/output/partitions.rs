@@ -154,7 +154,11 @@ fn check_replaceable(partition: &Path) -> Result<(), Failure> {
             return Err(belongs_to_table(&path, "part of a table that a catalog manages"));
         }
     }
-    // What is mounted in a hidden folder would move with the old partition, and be deleted with it.
+    // What is mounted in a hidden folder would move with the old partition, and be deleted with it. Of a link, only
+    // the link is replaced.
+    if partition.is_symlink() {
+        return Ok(());
+    }
     let subfolders = |folder: &Path| {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();
         entries.filter(|entry| entry.file_type().is_ok_and(|it| it.is_dir())).map(|entry| entry.path())
