@@ -451,6 +451,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 517 | [A staging folder with deeply nested folders was never removed](bug-deeply-nested-staging-folder.md) |
 | 518 | [A rewrite brought back a folder that had been removed or moved](bug-rewrite-of-a-removed-folder.md) |
 | 519 | [A linked partition was refused for a mount point in its target](bug-mount-point-behind-a-linked-partition.md) |
+| 520 | [What was mounted in a partition just before its swap was deleted](bug-mount-just-before-a-swap.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

@@ -273,6 +273,10 @@ impl StagingFolder {
                 }
             }
         }
+        // A mount that was made after the check has moved here with its partition. A later export stops at it.
+        if partitions::mount_point_below(self.path()).is_some() {
+            self.folder.disable_cleanup(true);
+        }
         outcome
     }
 

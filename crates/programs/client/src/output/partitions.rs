@@ -156,24 +156,31 @@ fn check_replaceable(partition: &Path) -> Result<(), Failure> {
     }
     // What is mounted in a hidden folder would move with the old partition, and be deleted with it. Of a link, only
     // the link is replaced.
-    if partition.is_symlink() {
-        return Ok(());
+    if !partition.is_symlink()
+        && let Some(folder) = mount_point_below(partition)
+    {
+        let folder = folder.display();
+        return Err(Failure::invalid(format!(
+            "{folder} is a mount point, and replacing its partition would delete its files"
+        )));
     }
+    Ok(())
+}
+
+/// Finds a folder that is a mount point, at any depth.
+pub(super) fn mount_point_below(root: &Path) -> Option<PathBuf> {
     let subfolders = |folder: &Path| {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();
         entries.filter(|entry| entry.file_type().is_ok_and(|it| it.is_dir())).map(|entry| entry.path())
     };
-    let mut left = Vec::from_iter(subfolders(partition));
+    let mut left = Vec::from_iter(subfolders(root));
     while let Some(folder) = left.pop() {
         if is_mount_point(CWD, &folder) {
-            let folder = folder.display();
-            return Err(Failure::invalid(format!(
-                "{folder} is a mount point, and replacing its partition would delete its files"
-            )));
+            return Some(folder);
         }
         left.extend(subfolders(&folder));
     }
-    Ok(())
+    None
 }
 
 fn belongs_to_table(path: &Path, format: &str) -> Failure {
