@@ -453,6 +453,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 519 | [A linked partition was refused for a mount point in its target](bug-mount-point-behind-a-linked-partition.md) |
 | 520 | [What was mounted in a partition just before its swap was deleted](bug-mount-just-before-a-swap.md) |
 | 521 | [A partition with a mounted file is replaced, and its staging folder stays](bug-mounted-file-in-a-partition.md), which is open |
+| 522 | [An output that cannot be renamed over fails only after the job](bug-output-that-cannot-be-renamed-over.md), which is open |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |
