@@ -644,3 +644,30 @@ The separate scripts of the last two checks ran again, on 5 workers without TLS.
 The processor time of the first run was not recorded, so the cause is inferred from these, and was not measured there.
 
 Not run: the audit's reproductions, the fuzzers, Spark, and slow disks.
+
+## 2027-01-02: `aac84811`
+
+Every worker had 64 MiB and one core. Three runs at a time shared the machine with other work, so its load was as high as 226, and it stalled for 1 s in all. Each seed ran once.
+No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. **[Bug 480](bug-drain-under-steady-load.md) is new,** and was reported before the check had ended.
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 274001 | 5 | Yes | `--old` with `bdc434ae`, then `storm` and `bare-resize` | 3,138 | 1,038 | 1,173 | 48 | 55.0 | None |
+| 274002 | 5 | No | Two storms, `chaos`, `moving-replicas`, `bare-resize`, `founders`, `moved-domain` | 2,485 | 814 | 930 | 53 | 50.7 | None |
+| 274003 | 15 | Yes | `storm`, `chaos`, `moving-replicas`, `between-jobs` | 1,548 | 595 | 509 | 36 | 46.9 | None |
+| 274006 | 15 | No | `storm`, `moved-domain` | 986 | 357 | 350 | 26 | 46.2 | None |
+
+From 274002 on, drains had 15 times their usual weight among the random faults, and removals and empty disks 5 times. The checker drains no worker of a cluster of three or fewer, so a separate script did.
+
+| Seed | Case | Calls | Result |
+|---|---|---|---|
+| 274021 | A plain folder and a Delta table, rewritten from themselves, with 18 kills or pauses of workers | 1,053 | Of 465 rewrites, 295 succeeded and were applied once. The others exited with 1 or 2, and were not applied. Each of 116 appends was there once |
+| 274022 | 8 drains and 7 joins between one and four workers, with 6 pauses or restarts | 2,079 | Every call succeeded, and 1,527 answers were right. One drain of one of two workers took about 2 min: bug 480 |
+
+| Fuzzer, for 70 s | Seed | Right | Differences |
+|---|---|---|---|
+| `statements.py` | 274011 | 835 | 2, both a scalar subquery that Tidewater found to have several rows |
+| `pruning.py` | 274012 | 240 | 0 |
+
+When this was written, 96 of the audit's 145 cases had run: 95 held, and the other showed bug 137. The rest of them, the other three fuzzers and two runs on three workers had not ended.
+Not run: the other episodes, `--plant`, S3, Python, and full or slow disks.
