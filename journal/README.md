@@ -682,4 +682,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 472 | [The plug-in counted across buckets if two functions had the same distinct values](bug-spark-two-distincts-by-bucket.md) |
 | 473 | [A Spark query that has failed waits for its job](bug-spark-failed-query-waits.md), which is open |
 | 474 | [The plug-in kept rows that Spark skips if its executors are in another time zone](bug-spark-filter-across-time-zones.md) |
-| 480 | [The drain of one of two workers does not end under steady load](bug-drain-under-steady-load.md), which is open |
+| 480 | [The drain of one of two workers did not end under steady load](bug-drain-under-steady-load.md) |

@@ -108,7 +108,7 @@ impl ControlPlane {
             ControlEvent::AttemptEnded { job, attempt, result } => {
                 self.worker.attempt_ended(cx, job, attempt, result)
             }
-            ControlEvent::FileStored { file, owner } => self.worker.reconciler.stored(file, owner),
+            ControlEvent::FileStored { file, owner } => self.worker.file_stored(cx, file, owner),
             ControlEvent::FileUnreadable(file) => self.worker.reconciler.damaged(file),
             ControlEvent::FileCorrupted(file) => self.worker.reconciler.corrupted(file),
             ControlEvent::FileDeleted(file) => self.worker.reconciler.gone(file),

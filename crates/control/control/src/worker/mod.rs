@@ -9,7 +9,7 @@ mod surplus;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, JobId, TaskError, TaskOutput, WorkerId, WorkerLoad};
+use tidewater_types::{AttemptId, FileId, JobId, TaskError, TaskOutput, WorkerId, WorkerLoad};
 
 use self::attempts::LocalAttempts;
 use self::crashes::CrashReporter;
@@ -113,6 +113,12 @@ impl Worker {
                 }
             }
         }
+    }
+
+    pub fn file_stored(&mut self, cx: &ControlContext, file: FileId, owner: JobId) {
+        // The files that are found at startup come before any session, and may be of any age.
+        let is_during_drain = self.is_in_session(cx) && cx.catalog.members.is_draining(cx.me);
+        self.reconciler.stored(file, owner, is_during_drain);
     }
 
     pub fn attempt_ended(

@@ -26,7 +26,8 @@
 //!
 //! A drain waits until the worker has deleted its surplus replicas. One that must be kept for another condition than the
 //! fifth is only read from its holders, since that condition may hold for ever. So is a replica that the drain does not
-//! move, because the other holders are enough.
+//! move, because the other holders are enough. A file that was created during the drain needs no such read, because its
+//! holders have just written it. Otherwise a steady flow of results would keep the drain from ending.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -99,7 +100,8 @@ struct HeldReplica {
     /// Whether this worker was a draining holder when the catalog last listed the replica. A move's target does not count,
     /// because a move can be given up although no other worker has read the file.
     is_drained: bool,
-    /// Whether the file has been read from its holders during this worker's drain. It never permits a deletion.
+    /// Whether the file has been read from its holders, or written to them, during this worker's drain.
+    /// It never permits a deletion.
     is_served: bool,
 }
 
@@ -131,11 +133,15 @@ impl HeldReplica {
 }
 
 impl ReplicaReconciler {
-    pub fn stored(&mut self, file: FileId, owner: JobId) {
+    pub fn stored(&mut self, file: FileId, owner: JobId, is_during_drain: bool) {
         // The deletion has yet to happen, and will remove this replica too.
         if self.files.get(&file).is_some_and(|local| local.state == FileState::Deleting) {
             return;
         }
+        // Anything but a fetch or a rebuild is a new file, which its other holders are writing too.
+        let is_new = !self.files.contains_key(&file)
+            && self.fetching.is_none_or(|(fetching, ..)| fetching != file)
+            && !self.rebuilder.is_running(file);
         self.arrivals += 1;
         self.files.insert(
             file,
@@ -148,7 +154,7 @@ impl ReplicaReconciler {
                 is_under_replicated: false,
                 is_in_table: false,
                 is_drained: false,
-                is_served: false,
+                is_served: is_during_drain && is_new,
             },
         );
         self.has_changed = true;

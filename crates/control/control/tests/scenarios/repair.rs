@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_types::{JobId, TableManifest};
+use tidewater_types::{FileId, JobId, TableManifest};
 
+use crate::client::plan;
 use crate::cluster::{FREE_DISK, SECOND, TestCluster};
 
 fn listed_replicas(cluster: &mut TestCluster, name: &str) -> u32 {
@@ -427,4 +428,50 @@ fn a_worker_that_has_left_deletes_nothing_before_it_exits() {
         cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
         assert!(cluster.machines[drained].disk.files.contains_key(&file), "{period}, {delay:?}");
     }
+}
+
+/// Saves a table with a job, and returns its file, which every worker holds.
+fn save_everywhere(cluster: &mut TestCluster, name: &str) -> FileId {
+    let job = cluster.submit(plan(1, 10, Some(name)));
+    cluster.finish(job);
+    let file = cluster.open(name).unwrap().1.files.remove(0);
+    assert_eq!(file.holders.len(), cluster.machines.len());
+    file.id
+}
+
+#[test]
+fn the_drain_of_one_of_two_workers_ends_while_jobs_keep_ending() {
+    for restarts in [false, true] {
+        let mut cluster = TestCluster::new(2);
+        cluster.put("old", 3);
+        let drained = cluster.follower();
+        let id = cluster.id(drained);
+        assert_eq!(cluster.request(ClientRequest::Drain(id)), ClientReply::Done);
+        save_everywhere(&mut cluster, "first");
+        if restarts {
+            cluster.restart(drained);
+        }
+        let start = cluster.now;
+        while cluster.state_of(id).is_some() {
+            assert!(cluster.now - start < 30 * SECOND, "still draining, restarts: {restarts}");
+            cluster.submit(plan(1, 10, None));
+            cluster.run_for(SECOND / 10);
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_restarts_during_its_drain_reads_the_files_that_it_finds() {
+    let mut cluster = TestCluster::new(2);
+    let drained = cluster.follower();
+    // An open upload holds the drain up, until it is in the snapshot that the restart loads.
+    let (upload, manifest) = cluster.upload(1);
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    (0..50).for_each(|_| _ = cluster.put("other", 1));
+    let file = save_everywhere(&mut cluster, "scans");
+    cluster.machines[1 - drained].disk.files.get_mut(&file).unwrap().1 = false;
+    cluster.restart(drained);
+    assert_eq!(cluster.publish(upload, "late", manifest), ClientReply::Done);
+    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    assert_eq!(cluster.replicas(file), 1);
 }
