@@ -6,7 +6,7 @@ Bug 416, found by trying to break the fix of [bug 406](bug-hidden-alias-in-havin
 
 **Cause.** The alias and the column give the same there, since a second call changes nothing and NULL stays NULL. The list of such calls was too short.
 
-**Fix.** It now has `abs`, `round`, `floor`, `ceil`, `left`, `substr` from 1, and `%`, if their other operands are [numbers without a sign](bug-negative-length-in-having.md).
+**Fix.** It now has `abs`, `round`, `floor`, `ceil`, `left`, `substr` from 1, and `%`, if their other operands are [numbers without a sign](bug-negative-length-in-having.md). Those of `round` [may be negative](bug-key-rounded-to-tens.md).
 
 **Test.** `grouping_sets` in `crates/programs/cli/tests/slt`.
 

@@ -121,8 +121,13 @@ fn leaves_its_alias_unchanged(binder: ExprBinder, node: &ast::Expr) -> bool {
             ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
                 if matches!(name.to_string().to_lowercase().as_str(), "abs" | "round" | "left") =>
             {
+                let rounds = name.to_string().eq_ignore_ascii_case("round");
+                let is_harmless = |argument: &ast::Expr| match argument {
+                    ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => rounds && is_unsigned(expr),
+                    _ => is_unsigned(argument),
+                };
                 let arguments = plain_arguments(list).unwrap_or_default();
-                arguments.first().filter(|_| arguments[1..].iter().all(is_unsigned)).cloned()
+                arguments.first().filter(|_| arguments[1..].iter().all(is_harmless)).cloned()
             }
             ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
                 if matches!(name.to_string().to_lowercase().as_str(), "upper" | "lower" | "date_trunc") =>
