@@ -7,3 +7,7 @@ Bug 513, which is open. Release 0.2.0 refuses this too.
 **Cause.** Not traced. `s` alone is read as the alias. It is refused once the condition also has a key that is computed from the column `s`.
 
 **Test.** The case of bug 513 in `tools/reproductions/sql.py`, which is expected to fail.
+
+**Fix.** None was tried. It was found in the last review of the release.
+
+**Cost.** None, as nothing has changed.

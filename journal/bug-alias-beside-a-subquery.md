@@ -9,3 +9,5 @@ Bug 512, which is open. The fix of [bug 419](bug-alias-inside-a-key.md) caused i
 **Direction for a fix.** Compare the subqueries as they are written.
 
 **Test.** The case of bug 512 in `tools/reproductions/sql.py`, which is expected to fail.
+
+**Cost.** None, as there is no fix.
