@@ -655,6 +655,8 @@ No data was lost, no answer was wrong, no call hung, and no worker exceeded its 
 | 274001 | 5 | Yes | `--old` with `bdc434ae`, then `storm` and `bare-resize` | 3,138 | 1,038 | 1,173 | 48 | 55.0 | None |
 | 274002 | 5 | No | Two storms, `chaos`, `moving-replicas`, `bare-resize`, `founders`, `moved-domain` | 2,485 | 814 | 930 | 53 | 50.7 | None |
 | 274003 | 15 | Yes | `storm`, `chaos`, `moving-replicas`, `between-jobs` | 1,548 | 595 | 509 | 36 | 46.9 | None |
+| 274004 | 3 | Yes | `storm`, `bare-resize`, `founders`, `chaos`, `rolling` | 3,255 | 1,143 | 1,207 | 43 | 48.4 | None |
+| 274005 | 3 | No | `bare-resize`, `storm`, `chaos` | 2,485 | 902 | 901 | 27 | 50.8 | None |
 | 274006 | 15 | No | `storm`, `moved-domain` | 986 | 357 | 350 | 26 | 46.2 | None |
 
 From 274002 on, drains had 15 times their usual weight among the random faults, and removals and empty disks 5 times. The checker drains no worker of a cluster of three or fewer, so a separate script did.
@@ -668,6 +670,11 @@ From 274002 on, drains had 15 times their usual weight among the random faults, 
 |---|---|---|---|
 | `statements.py` | 274011 | 835 | 2, both a scalar subquery that Tidewater found to have several rows |
 | `pruning.py` | 274012 | 240 | 0 |
+| `engine.py`, with 15 faults | 274013 | 48 | 0 |
+| `lake.py` | 274014 | 79 | 0 |
+| `plugin.py` | 274015 | 62 | 0 |
 
-When this was written, 96 of the audit's 145 cases had run: 95 held, and the other showed bug 137. The rest of them, the other three fuzzers and two runs on three workers had not ended.
+Tidewater is right in both differences. Each subquery has two rows for some row of the outer table, and DuckDB gives the same error once the subquery is selected and not compared with 0.
+
+Of the audit's 145 cases, 144 held, and the other showed bug 137. Bugs 11, 33 and 107 have only Rust tests in the audit, which were not run, nor were those of bug 28.
 Not run: the other episodes, `--plant`, S3, Python, and full or slow disks.
