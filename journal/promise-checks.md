@@ -678,3 +678,28 @@ Tidewater is right in both differences. Each subquery has two rows for some row 
 
 Of the audit's 145 cases, 144 held, and the other showed bug 137. Bugs 11, 33 and 107 have only Rust tests in the audit, which were not run, nor were those of bug 28.
 Not run: the other episodes, `--plant`, S3, Python, and full or slow disks.
+
+## 2027-01-02: `c4a41519`
+
+The check was repeated on the last fixes, with the same weights of the faults. Every worker had 64 MiB and one core. Four runs at a time shared the machine with other work, so its load was as high as 251, but it did not stall. Each seed ran once.
+No data was lost, no answer was wrong, no call hung, no worker exceeded its cap, and no new bug was found.
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|
+| 275001 | 5 | Yes | `--old` with `bdc434ae`, then `storm` and `chaos` | 3,149 | 1,041 | 1,105 | 52 | 55.4 | None |
+| 275002 | 5 | No | Two storms, `chaos`, `moving-replicas`, `bare-resize`, `founders`, `moved-domain` | 2,963 | 1,001 | 1,072 | 58 | 51.7 | None |
+| 275003 | 15 | Yes | `storm`, `chaos`, `moving-replicas`, `between-jobs` | 1,845 | 698 | 654 | 32 | 48.1 | None |
+| 275004 | 3 | No | `storm`, `chaos`, `bare-resize`, `founders`, `rolling` | 2,233 | 831 | 733 | 50 | 49.4 | None |
+| 275005 | 3 | Yes | `storm`, `chaos` | 1,015 | 389 | 349 | 25 | 46.8 | None |
+| 275006 | 15 | No | `storm`, `moved-domain` | 706 | 279 | 237 | 22 | 45.3 | None |
+
+| Seed | Case | Calls | Result |
+|---|---|---|---|
+| 275021 | A plain folder and a Delta table, rewritten from themselves, with 23 kills or pauses of workers | 1,462 | Of 630 rewrites, 398 succeeded and were applied once. The others exited with 1 or 2 because their input had changed, and were not applied. Each of 163 appends was there once |
+| 275022 | 37 drains and 35 joins between one and four workers, with 29 pauses or restarts | 2,351 | All calls but one succeeded, and 1,695 answers were right. 20 drains were of one of two workers. Every drain ended within about 12 s, so [bug 480](bug-drain-under-steady-load.md) did not show |
+
+**The script of 275022 reports every failed call, and reported that one.** It breaks no promise. A second worker had just joined a cluster of one, and the first was killed 0.3 s after the copying of its files began.
+A read then failed with 1 and named a file whose only holder was down, as [the promises](../docs/promises.md) say it does. One of two workers is not a minority. The next read, under a second later, was right.
+
+Of the audit's 145 cases, 144 held. The other showed bug 137, which is open and breaks B4 and 4.2. The Spark cases used this binary with the jars of `aac84811`, so they did not cover [the plug-in's last fix](bug-spark-filter-across-time-zones.md).
+Not run: the audit's Rust tests (bugs 11, 28, 33 and 107), the fuzzers, the other episodes, `--plant`, and the separate scripts for S3, Python, and full or slow disks.
