@@ -683,3 +683,4 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 473 | [A Spark query that has failed waits for its job](bug-spark-failed-query-waits.md), which is open |
 | 474 | [The plug-in kept rows that Spark skips if its executors are in another time zone](bug-spark-filter-across-time-zones.md) |
 | 480 | [The drain of one of two workers did not end under steady load](bug-drain-under-steady-load.md) |
+| 481 | [A drain ended while the holder that stays was still replacing its damaged replica](bug-drain-during-a-fetch.md) |

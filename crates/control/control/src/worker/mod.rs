@@ -160,8 +160,8 @@ impl Worker {
                 update_queries(cx);
             }
             CatalogChange::FileMoved { .. } => self.attempts.files_moved(),
-            CatalogChange::Files => self.reconciler.mark_dirty(),
-            CatalogChange::Draining(_) | CatalogChange::CrashLogged(_) | CatalogChange::JobsAged => {}
+            CatalogChange::Files | CatalogChange::Draining(_) => self.reconciler.mark_dirty(),
+            CatalogChange::CrashLogged(_) | CatalogChange::JobsAged => {}
         }
     }
 

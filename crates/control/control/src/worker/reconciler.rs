@@ -297,7 +297,7 @@ impl ReplicaReconciler {
         let mut first_absent = BTreeMap::new();
         let mut absent = Vec::new();
         let is_draining = cx.catalog.members.is_draining(cx.me);
-        for (at, _, file) in cx.catalog.tables.files().filter(|(_, _, file)| is_listed(cx, file)) {
+        for (at, table, file) in cx.catalog.tables.files().filter(|(_, _, file)| is_listed(cx, file)) {
             let retry_at = earlier_missing.get(&file.id).copied();
             let is_due = retry_at.is_none_or(|at| at <= cx.now);
             if let Some(local) = self.files.get_mut(&file.id) {
@@ -311,9 +311,13 @@ impl ReplicaReconciler {
                     }
                     continue;
                 }
-            } else if file.is_held_by(cx.me) {
-                // A move's target is left out, because the leader would give up on the move. So is a damaged replica,
-                // because its intact pages may be needed, and a drain does not wait for a file that all holders report.
+            }
+            // A move's target is left out, because the leader would give up on the move. So is a damaged replica, because
+            // its intact pages may be needed, and a drain does not wait for a file that all holders report. But a drain
+            // that moves nothing would count on that replica, and end before its fetch.
+            if file.is_held_by(cx.me)
+                && (!self.files.contains_key(&file.id) || is_left_to_this_holder(cx, table, file))
+            {
                 first_absent.entry(at.version).or_insert(file.id);
                 if absent.len() < MAX_REPORTED_FILES {
                     absent.push(file.id);
@@ -506,11 +510,19 @@ fn reports_to_drain(cx: &ControlContext) -> bool {
     cx.catalog.members.is_draining(cx.me) && cx.consensus.cluster_version() >= FormatVersion::V11
 }
 
-/// Whether this draining worker is a holder of a file that needs no move, in a cluster of this many failure domains.
+/// Whether this worker is a holder of a file that no drain needs to move, in a cluster of this many failure domains.
 fn has_nowhere_to_go(cx: &ControlContext, table: &TableVersion, file: &TableFile, domains: usize) -> bool {
     let members = &cx.catalog.members;
     let staying = members.one_per_domain(file.holders().filter(|&holder| !members.is_draining(holder)));
     file.is_held_by(cx.me) && staying.count() >= table.wanted_replicas(domains)
+}
+
+/// Whether this holder stays, and another one can leave without a move of the file.
+fn is_left_to_this_holder(cx: &ControlContext, table: &TableVersion, file: &TableFile) -> bool {
+    let members = &cx.catalog.members;
+    !members.is_draining(cx.me)
+        && file.holders().any(|holder| members.is_draining(holder))
+        && has_nowhere_to_go(cx, table, file, members.active_domains())
 }
 
 fn is_listed(cx: &ControlContext, file: &TableFile) -> bool {

@@ -475,3 +475,34 @@ fn a_worker_that_restarts_during_its_drain_reads_the_files_that_it_finds() {
     cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
     assert_eq!(cluster.replicas(file), 1);
 }
+
+#[test]
+fn a_drain_waits_for_holders_that_are_replacing_their_corrupt_replicas() {
+    for (workers, is_new) in [(2, false), (2, true), (3, false)] {
+        let mut cluster = TestCluster::new(workers);
+        let drained = cluster.follower();
+        let old = cluster.put("old", 1).files[0].id;
+        // An open upload holds the drain up, until it has read the file.
+        let (upload, manifest) = cluster.upload(1);
+        assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+        cluster.run_for(SECOND);
+        let file = if is_new { save_everywhere(&mut cluster, "new") } else { old };
+        cluster.run_for(3 * SECOND);
+        // These fetches store nothing, and report that only after the delay.
+        cluster.fetch_delay = 20 * SECOND;
+        for index in (0..workers).filter(|&index| index != drained) {
+            cluster.machines[index].fails_fetches = true;
+            cluster.machines[index].disk.files.get_mut(&file).unwrap().1 = false;
+            cluster.inject(index, ControlEvent::FileCorrupted(file));
+        }
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.publish(upload, "late", manifest), ClientReply::Done);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.machines[drained].removed, None, "{workers} workers, new: {is_new}");
+        cluster.machines.iter_mut().for_each(|machine| machine.fails_fetches = false);
+        cluster.run_until(90 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+        assert!(
+            cluster.machines.iter().all(|machine| machine.disk.files.get(&file).is_none_or(|held| held.1))
+        );
+    }
+}
