@@ -703,3 +703,17 @@ A read then failed with 1 and named a file whose only holder was down, as [the p
 
 Of the audit's 145 cases, 144 held. The other showed bug 137, which is open and breaks B4 and 4.2. The Spark cases used this binary with the jars of `aac84811`, so they did not cover [the plug-in's last fix](bug-spark-filter-across-time-zones.md).
 Not run: the audit's Rust tests (bugs 11, 28, 33 and 107), the fuzzers, the other episodes, `--plant`, and the separate scripts for S3, Python, and full or slow disks.
+
+## 2027-01-02: `f4aef54e`
+
+The check was repeated after the fix of [bug 481](bug-drain-during-a-fetch.md). Drains had 15 times their usual weight among the random faults, and damaged replicas 10 times. Every worker had 64 MiB and one core. Each seed ran once.
+No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap.
+
+| Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Drains | Faults that damaged replicas | Peak MiB | Broken promises |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 276001 | 3 | No | `storm`, `chaos`, `bare-resize` | 1,694 | 613 | 587 | 36 | 0 | 10 | 47.8 | None |
+| 276002 | 5 | Yes | `storm`, `chaos`, `moving-replicas` | 2,088 | 760 | 733 | 29 | 5 | 1 | 48.5 | None |
+| 276003 | 15 | No | `storm`, `chaos`, `moving-replicas` | 2,725 | 984 | 1,006 | 37 | 7 | 2 | 48.3 | None |
+
+One failure of 276003 was excused, because three workers were away. The checker drains no worker of a cluster of three or fewer, so these runs hardly reach that fix. Its entry describes the random runs that do.
+Not run: the audit's cases, the fuzzers, the other episodes, `--old`, `--plant`, and the separate scripts.
