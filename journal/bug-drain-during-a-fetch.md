@@ -15,3 +15,8 @@ Other damaged replicas are reported as late as before, because a drain does not 
 
 **Cost.** Such a drain lasts until the fetch has ended. The report takes up to one sweep, which is 0.3 s, so it cannot stop a removal that is requested before that.
 If three replicas are damaged and the fetches of the draining holder and one other have failed, the drain no longer waits for the first fetch of the third.
+That fetch could have repaired the file. If the two that stay have the same bad page, the table now cannot be read until the drained folder joins again. This is open, as part of [bug 249](bug-drained-folder-keeps-replicas.md).
+`a_drain_waits_for_the_first_fetch_of_the_last_of_three_corrupt_replicas` in `crates/control/control/tests/scenarios/repair.rs` shows it, and is expected to fail. Without this fix, that drain waits.
+
+The fix is kept, because the old bug needed less damage. 2,156 random runs drained clusters of two to four workers on virtual time, with bad pages, slow or failing fetches, and restarts.
+A worker left with the last intact copy of a page in 122 of them without the fix, and in 66 with it: 65 runs became better, and 9 worse. No run deleted such a copy.

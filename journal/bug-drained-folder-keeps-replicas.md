@@ -35,8 +35,8 @@ It still counts for the majority, so four workers of which it is one survive no 
 **What stays open.** A worker can still leave with replicas, which tie its folder to the cluster:
 
 - The cluster is not finalized. Then one of them can be the last intact replica, as in 0.2.0. Format version 10 has no event with which a worker could say that it is done, and a leader or a worker of 0.2.0 would not wait.
-- Its replica had nowhere to go, because each other failure domain has one. It is then a holder to the end, as in 0.2.0.
-- It has to keep the replica, because fewer than two holders are up, or the replica is corrupt and no holder serves the file. Its intact pages then leave with it. In 2 of 2,400 random runs of finalized clusters, it had rebuilt such a replica just before it left.
+- Its replica had nowhere to go, because each other failure domain has one. It is then a holder to the end, as in 0.2.0. It can be the last intact one if the others are damaged after the drain has read the file, and have not reported that.
+- It has to keep the replica, because fewer than two holders are up, or the replica is corrupt and no holder serves the file. Its intact pages then leave with it, even [during a fetch that needs them](bug-drain-during-a-fetch.md). In 2 of 2,400 random runs of finalized clusters, it had rebuilt such a replica just before it left.
 - It leaves just before it would have deleted a replica that its drain has moved, or that no table has, as in 0.2.0.
 
 `cluster remove` does not wait for surplus replicas either, because it declares the worker's disk lost. It leaves the folder as it is.

@@ -506,3 +506,22 @@ fn a_drain_waits_for_holders_that_are_replacing_their_corrupt_replicas() {
         );
     }
 }
+
+/// This is part of bug 249, and is expected to fail. The last fetch may need a page of the draining worker's replica.
+#[test]
+#[should_panic(expected = "left during the fetch")]
+fn a_drain_waits_for_the_first_fetch_of_the_last_of_three_corrupt_replicas() {
+    let mut cluster = TestCluster::new(3);
+    let drained = cluster.follower();
+    let file = cluster.put("scans", 1).files[0].id;
+    cluster.run_for(SECOND);
+    cluster.machines.iter_mut().for_each(|machine| machine.disk.files.get_mut(&file).unwrap().1 = false);
+    cluster.inject(drained, ControlEvent::FileCorrupted(file));
+    cluster.inject((drained + 1) % 3, ControlEvent::FileCorrupted(file));
+    cluster.run_for(SECOND);
+    cluster.fetch_delay = 20 * SECOND;
+    cluster.inject((drained + 2) % 3, ControlEvent::FileCorrupted(file));
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.machines[drained].removed, None, "left during the fetch");
+}
