@@ -31,6 +31,15 @@ These peaks count all the code. The plug-in was not timed again.
 
 This time every clean run was slower than those of 0.2.0, by about 4%. Which fix causes that was not traced.
 
+`f4aef54e`, the last change to the code of 0.2.1, was compared with the same benchmark on a development machine, which is slower and less steady. The input was 20.4 times the memory of 8 workers.
+The first repeat lost the leader, and the others a follower. All twelve results were exact, and so were twelve more on 15 workers. The plug-in, which now checks more footers, was not timed again.
+
+| | `bdc434ae` | `f4aef54e` | Ratio of the medians |
+|---|---|---|---|
+| Clean, seconds | 12.69, 13.59, 13.69 | 13.70, 14.06, 14.84 | 1.03 |
+| With a worker lost | 15.07, 16.51, 16.74 | 16.12, 17.06, 18.11 | 1.03 |
+| Peak memory of a worker, MiB | 56.2 to 58.6 | 49.7 to 51.8 | 0.86 |
+
 Separate machines have not been timed again. These costs show only in part, or not at all:
 
 - [An export to a file system is read back](bug-exported-pages-without-checksums.md) by the client, which matters for a large result.
