@@ -100,7 +100,7 @@ fn send_input(input: &[u8]) -> Vec<u8> {
     let answer = match input {
         [service @ ..=STORE, rest @ ..] => {
             // The frames of the first version have no checksum, which would stop nearly every mutation.
-            let versions = [FormatVersion::FIRST.0; 2];
+            let versions = [FormatVersion::OLDEST.0; 2];
             exchange(WORKER.open, &[&HELLO[..6], &versions, &[*service], &HELLO[9..], rest].concat())
         }
         [HANDSHAKE, rest @ ..] => exchange(WORKER.secured, rest),

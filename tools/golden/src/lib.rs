@@ -47,6 +47,11 @@ pub struct Formats {
 }
 
 impl Formats {
+    /// Whether this program still speaks the version. An older one has only the formats that are stored.
+    pub fn is_spoken(&self) -> bool {
+        VersionRange::CURRENT.contains(self.version)
+    }
+
     /// Adds a top-level type, and every type that it contains.
     pub fn add<T: Serialize + DeserializeOwned>(&mut self, name: &'static str) {
         self.round_trips.insert(name, |version, bytes| format::encode(version, &format::decode::<T>(bytes)?));
@@ -88,7 +93,16 @@ impl Formats {
 
 /// Panics, with advice, unless the formats that `describe` adds match the golden files called `name`.
 pub fn check(name: &str, describe: impl Fn(&mut Formats)) {
-    for version in VersionRange::READABLE.iter() {
+    check_versions(VersionRange::CURRENT, name, describe);
+}
+
+/// As [`check`], for formats that are stored, and so must be read in every version that has been released.
+pub fn check_stored(name: &str, describe: impl Fn(&mut Formats)) {
+    check_versions(VersionRange::READABLE, name, describe);
+}
+
+fn check_versions(versions: VersionRange, name: &str, describe: impl Fn(&mut Formats)) {
+    for version in versions.iter() {
         let mut formats = Formats {
             version,
             tracer: Tracer::default(),

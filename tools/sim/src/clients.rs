@@ -9,7 +9,9 @@ use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, ReadTarget, ReaderId,
     UploadRequest, is_upload_given_up,
 };
-use tidewater_types::{ByteCount, Failure, JobId, JobState, SaveMode, StoredFile, TableManifest, WorkerId};
+use tidewater_types::{
+    ByteCount, Failure, JobId, JobState, SaveMode, StoredFile, TableManifest, TableState, WorkerId,
+};
 
 use crate::event::{Call, SimEvent};
 use crate::executor::Sim;
@@ -158,6 +160,10 @@ impl Client {
             let id = JobId(id.0 ^ u64::from(is_lost));
             world.history.changes[change.0].replaced_input =
                 manifest.filter(|_| save_as == Some(TABLES[0])).map(ChangeId::of);
+            if let Some(read) = input.as_ref().filter(|_| save_as == Some(TABLES[0])) {
+                let state = TableState { version: read.version.0, files: read.manifest.files.len() as u32 };
+                plan.destination.mode = SaveMode::ReplaceUnchanged(state);
+            }
             let reads = input.as_ref().map(|it| it.version);
             if reads.is_some() {
                 plan.inputs[0].files = Default::default();

@@ -4,7 +4,7 @@
 //! fails. Unframed bytes are for callers that share a few buffers: such a caller can stop at any byte when its peer
 //! stalls, and give its buffer to another transfer.
 //!
-//! TCP's checksum misses some corruption, and a changed number still decodes. So from format version 11 on, a frame
+//! TCP's checksum misses some corruption, and a changed number still decodes. So a frame
 //! that TLS does not protect has a CRC-32 between its length and its body. Unframed bytes have checksums of their own.
 
 use std::io::{self, IoSlice};
@@ -109,7 +109,7 @@ impl Connection {
     }
 
     fn has_checksums(&self) -> bool {
-        self.version >= FormatVersion::V11 && matches!(self.stream, Transport::Plain(_))
+        matches!(self.stream, Transport::Plain(_))
     }
 
     /// Sends the parts as one frame.

@@ -206,8 +206,6 @@ async fn read_preface(stream: &mut (impl AsyncRead + Unpin)) -> Result<(u8, Form
 
 fn negotiate(prefix: &[u8]) -> Result<FormatVersion, NetErrorKind> {
     let Some(&[newest, oldest]) = prefix.strip_prefix(&MAGIC) else { return Err(NetErrorKind::BadProtocol) };
-    // Builds before release 0.2.0 sent their only version, followed by a zero.
-    let oldest = if oldest == 0 { newest } else { oldest };
     let theirs = VersionRange { oldest: FormatVersion(oldest), newest: FormatVersion(newest) };
     let ours = VersionRange::CURRENT;
     ours.negotiate(theirs).ok_or(NetErrorKind::VersionMismatch { theirs, ours })

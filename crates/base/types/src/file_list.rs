@@ -95,6 +95,26 @@ impl FileList {
         std::iter::from_fn(move || cursor.advance(&self.packed).and_then(|()| cursor.decode()))
     }
 
+    /// Stores each encoded entry as its differences from the one before.
+    pub fn pack(entries: impl Iterator<Item = Vec<u8>>) -> Bytes {
+        let mut packed = Vec::new();
+        let mut before = Vec::new();
+        for entry in entries {
+            let is_same = |at: usize| before.get(at) == entry.get(at);
+            let is_skipped = |at: usize| (at..entry.len().min(at + MIN_SKIP_BYTES)).all(is_same);
+            packed = append(packed, &entry.len());
+            let mut at = 0;
+            while at < entry.len() {
+                let start = (at..entry.len()).find(|&at| !is_same(at)).unwrap_or(entry.len());
+                let end = (start..entry.len()).find(|&at| is_skipped(at)).unwrap_or(entry.len());
+                packed = append(packed, &(start - at, &entry[start..end]));
+                at = end;
+            }
+            before = entry;
+        }
+        packed.into_boxed_slice().into()
+    }
+
     /// Builds the restart points. It decodes every entry once, so later reads cannot fail.
     fn index(packed: Bytes, max_unpacked_bytes: usize) -> Option<Self> {
         let mut list = Self::default();
@@ -117,23 +137,8 @@ impl FileList {
 
 impl FromIterator<InputFile> for FileList {
     fn from_iter<T: IntoIterator<Item = InputFile>>(files: T) -> Self {
-        let mut packed = Vec::new();
-        let mut before = Vec::new();
-        for file in files {
-            let entry = format::encode_oldest(&file);
-            let is_same = |at: usize| before.get(at) == entry.get(at);
-            let is_skipped = |at: usize| (at..entry.len().min(at + MIN_SKIP_BYTES)).all(is_same);
-            packed = append(packed, &entry.len());
-            let mut at = 0;
-            while at < entry.len() {
-                let start = (at..entry.len()).find(|&at| !is_same(at)).unwrap_or(entry.len());
-                let end = (start..entry.len()).find(|&at| is_skipped(at)).unwrap_or(entry.len());
-                packed = append(packed, &(start - at, &entry[start..end]));
-                at = end;
-            }
-            before = entry;
-        }
-        Self::index(packed.into_boxed_slice().into(), usize::MAX).expect("it was packed just now")
+        let packed = Self::pack(files.into_iter().map(|file| format::encode_oldest(&file)));
+        Self::index(packed, usize::MAX).expect("it was packed just now")
     }
 }
 

@@ -425,8 +425,10 @@ impl Consensus {
 
 #[test]
 fn the_formats_match_the_golden_files() {
-    tidewater_golden::check("consensus", |formats| {
-        formats.add::<(ConsensusMessage, Vec<usize>)>("message");
+    tidewater_golden::check_stored("consensus", |formats| {
+        if formats.is_spoken() {
+            formats.add::<(ConsensusMessage, Vec<usize>)>("message");
+        }
         formats.add::<LogWrite>("log-record");
         formats.add::<Membership>("snapshot");
         formats.add::<membership::MembershipChange>("entry");

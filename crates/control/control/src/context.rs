@@ -132,8 +132,7 @@ impl ControlContext {
         Some(at)
     }
 
-    /// Whether a change to the table has been proposed and not applied. If not, the next entry that this leader
-    /// proposes finds the table as it is now, so the leader can check a condition that the log cannot hold.
+    /// Whether a change to the table has been proposed and not applied.
     pub fn has_pending_change(&self, table: &str) -> bool {
         self.table_changes.get(table).is_some_and(|&at| at > self.catalog.version)
     }

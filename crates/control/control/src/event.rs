@@ -23,10 +23,6 @@ pub const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
-/// Identifies one connection of a client. The driver chooses the numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ConnectionId(pub u64);
-
 #[derive(Debug)]
 pub enum ControlEvent {
     /// The time that [`crate::ControlPlane::poll_timeout`] returned has come.
@@ -38,12 +34,6 @@ pub enum ControlEvent {
     LogWritten,
     Request {
         call_id: CallId,
-        request: ClientRequest,
-    },
-    /// Like [`Self::Request`], from a client of format version 10.
-    OldClientRequest {
-        call_id: CallId,
-        connection: ConnectionId,
         request: ClientRequest,
     },
     /// The driver must send this once for each [`ControlAction::StartAttempt`], even after a cancellation.

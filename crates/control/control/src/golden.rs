@@ -1,6 +1,8 @@
 //! Checks the control plane's messages, its log and the client protocol against the golden files.
 
-use tidewater_types::{ByteCount, FileId, FileList, FileLocation, InputFile, StoredFile, WorkerId};
+use tidewater_types::{
+    ByteCount, FileId, FileList, FileLocation, InputFile, JobReport, StoredFile, WorkerId,
+};
 
 use crate::catalog::{Catalog, CatalogCommand, listing};
 use crate::crash::CrashNote;
@@ -19,15 +21,18 @@ fn the_formats_match_the_golden_files() {
     let input = |file: &StoredFile| {
         InputFile::new(FileLocation::Stored { id: file.id, holders: file.holders.clone() }, file.size)
     };
-    tidewater_golden::check("control", |formats| {
-        formats.add::<Envelope>("session-message");
+    tidewater_golden::check_stored("control", |formats| {
         formats.add::<CatalogCommand>("entry");
         formats.add::<Catalog>("snapshot");
-        formats.add::<ClientRequest>("request");
-        formats.add::<ClientReply>("reply");
+        formats.add::<JobReport>("report");
         formats.add::<CrashNote>("crash-note");
-        formats.add::<InputFile>("file-list-entry");
-        formats.add_value("file-list", &stored.iter().map(input).collect::<FileList>());
         formats.add_bytes("table-listing", &listing::pack(&stored));
+        if formats.is_spoken() {
+            formats.add::<Envelope>("session-message");
+            formats.add::<ClientRequest>("request");
+            formats.add::<ClientReply>("reply");
+            formats.add::<InputFile>("file-list-entry");
+            formats.add_value("file-list", &stored.iter().map(input).collect::<FileList>());
+        }
     });
 }

@@ -41,7 +41,7 @@ use tidewater_types::{ByteCount, WorkerId};
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
 pub use crate::crash::CrashCause;
-pub use crate::event::{CallId, ConnectionId, ControlAction, ControlEvent, LINK_CHECK_TIMEOUT};
+pub use crate::event::{CallId, ControlAction, ControlEvent, LINK_CHECK_TIMEOUT};
 use crate::leader::Leader;
 pub use crate::message::{ControlMessage, WorkerResources};
 use crate::message::{Envelope, MessageKind, SessionMessage};
@@ -99,10 +99,6 @@ impl ControlPlane {
             ControlEvent::LogWritten => cx.consensus.handle_written(cx.now),
             ControlEvent::Request { call_id, request } => match &mut self.leader {
                 Some(leader) => leader.handle_request(cx, call_id, request),
-                None => cx.redirect(call_id),
-            },
-            ControlEvent::OldClientRequest { call_id, connection, request } => match &mut self.leader {
-                Some(leader) => leader.handle_old_client_request(cx, call_id, connection, request),
                 None => cx.redirect(call_id),
             },
             ControlEvent::AttemptEnded { job, attempt, result } => {

@@ -140,24 +140,6 @@ pub struct JobSubmission {
     pub metadata: JobMetadata,
 }
 
-impl JobSubmission {
-    /// Returns the form in which a log of format version 10 holds a job that replaces a table which it has read.
-    ///
-    /// That log has no [`SaveMode::ReplaceUnchanged`], so the leader enforces the condition. It finds the version in
-    /// `reads`, after those of the inputs and a `None`. A leader of version 10 would enforce nothing, so the physical
-    /// plan is marked as one of version 11, which has the same layout. Workers of version 10 then fail the job.
-    pub(crate) fn for_log_of_version_10(&self, read: TableState) -> Self {
-        let mut submission = self.clone();
-        submission.plan.destination.mode = SaveMode::Replace;
-        submission.reads.resize(self.plan.all_inputs().count().max(self.reads.len()), None);
-        submission.reads.extend([None, Some(CatalogVersion(read.version))]);
-        if let Some((_, body)) = self.plan.physical_plan.split_first() {
-            submission.plan.physical_plan = [&[FormatVersion::V11.0], body].concat().into();
-        }
-        submission
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadTarget {
     Table(String),

@@ -15,7 +15,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use tidewater_consensus::{LogWrite, PersistentState};
-use tidewater_types::format::{self, Build, FormatError, FormatVersion};
+use tidewater_types::format::{self, Build, FormatError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::DataFolderLayout;
@@ -36,8 +36,6 @@ pub struct LogContents {
     pub saved: Option<PersistentState>,
     /// Whether records that had been fsynced are corrupt or missing.
     pub is_damaged: bool,
-    /// The cluster version when the last record was written.
-    pub(crate) version: Option<FormatVersion>,
     /// Where the last good record ends.
     end: u64,
 }
@@ -64,20 +62,18 @@ impl LogContents {
         let mut first_bytes = [0; WATERMARK_BYTES as usize];
         reader.read_exact(&mut first_bytes)?;
         let mut saved = None;
-        let mut version = None;
         let mut end = WATERMARK_BYTES;
         while let Some(record) = read_record(&mut reader, length - end)? {
             let write = format::decode(&record).map_err(|error| match error {
                 FormatError::Unsupported(version) => io::Error::other(Build::CURRENT.refusal(version)),
                 _ => other_version(path),
             })?;
-            version = version.max(format::version_of(&record).ok());
             saved = Some(PersistentState::after(saved, write));
             end += HEADER_BYTES + record.len() as u64;
         }
         // Without a watermark, every byte must be assumed to have been fsynced.
         let durable_end = decode_watermark(first_bytes).unwrap_or(length);
-        Ok(Self { is_damaged: end < durable_end || saved.is_none(), saved, version, end })
+        Ok(Self { is_damaged: end < durable_end || saved.is_none(), saved, end })
     }
 }
 

@@ -59,9 +59,6 @@ pub fn open_log(
     config: &mut ConsensusConfig,
 ) -> io::Result<(MarkedLog, Option<PersistentState>)> {
     let mut contents = LogContents::read(&layout.log()).map_err(|error| explain_read_error(layout, error))?;
-    if let Some(version) = contents.version.filter(|&version| version < config.build.formats.oldest) {
-        return Err(io::Error::other(config.build.refusal(version)));
-    }
     let replicas = list_replicas(&layout.files())?;
     let cluster = cluster_of(layout, &contents, &replicas)?;
     if let Some((own, pinned)) = cluster.zip(config.former_cluster).filter(|(own, pinned)| own != pinned) {

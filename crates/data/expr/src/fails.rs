@@ -98,16 +98,6 @@ impl ScalarExpr {
 }
 
 impl RowPlan {
-    /// Rewrites the plan for workers that lack [`FAILS`]. It gives the same rows, but may fail for one that it does not need.
-    pub fn assume_no_failures(&mut self) {
-        self.drop_key_checks();
-        self.rewrite_operators(|operator| match operator {
-            RowOperator::Project { filter: condition, .. } | RowOperator::Join(Join { condition, .. }) => {
-                condition.iter_mut().for_each(|it| it.scalar.assume_no_failures())
-            }
-        });
-    }
-
     /// Lets each join key fail for any row. The joins that decide whether such a row is needed then go, and so do their
     /// dimensions.
     pub fn drop_key_checks(&mut self) {

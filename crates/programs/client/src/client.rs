@@ -130,7 +130,7 @@ impl Client {
     }
 
     /// Returns the fingerprint of the request that became this job. It is `None` if the job is not known or has no
-    /// request id, and also if the leader runs release 0.2.0, which cannot tell.
+    /// request id.
     pub async fn job_fingerprint(&self, id: JobId) -> Result<Option<RequestFingerprint>> {
         match self.leader.call(&ClientRequest::Fingerprint(id)).await? {
             ClientReply::Fingerprint(fingerprint) => Ok(Some(fingerprint)),

@@ -249,7 +249,7 @@ pub(crate) fn is_known_empty(path: &str) -> bool {
 
 #[test]
 fn the_formats_match_the_golden_files() {
-    tidewater_golden::check("fingerprints", |formats| {
+    tidewater_golden::check_stored("fingerprints", |formats| {
         let location = tidewater_types::FileLocation::Path { path: "/scans/1".into(), modified_ns: 5 };
         let listed = digest_files(&[InputFile::new(location, tidewater_types::ByteCount(9))]);
         let input = combine_inputs(

@@ -22,8 +22,7 @@ use tidewater_control::protocol::{
     WorkerLiveness, is_upload_given_up,
 };
 use tidewater_rpc::{Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity};
-use tidewater_types::format::FormatVersion;
-use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind, SaveMode};
+use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -349,20 +348,15 @@ impl LeaderClient {
             Some(connection) => connection,
             None => self.connect(address).await?,
         };
-        if matches!(request, ClientRequest::Fingerprint(_)) && connection.version() < FormatVersion::V11 {
-            return Ok(ClientReply::NotFound);
-        }
-        let older =
-            (connection.version() < FormatVersion::V11).then(|| with_impossible_mode(request)).flatten();
         *was_sent = true;
-        connection.send_message(older.as_ref().unwrap_or(request)).await?;
+        connection.send_message(request).await?;
         let reply = connection.receive_message(MAX_MESSAGE_BYTES).await?;
         let idle = &mut self.state.lock().idle;
         if idle.len() == MAX_IDLE_CONNECTIONS {
             idle.remove(0);
         }
         idle.push((address.into(), connection));
-        Ok(if older.is_some() { explain_impossible_mode(reply) } else { reply })
+        Ok(reply)
     }
 
     /// Opens a connection. A mismatch of version or credentials is permanent, so it fails the request without
@@ -419,49 +413,4 @@ impl LeaderClient {
             }
         }
     }
-}
-
-/// Returns what a leader of format version 10 is sent in place of a save that has a condition, which it cannot enforce.
-///
-/// The save must be refused, but only the leader knows whether its predecessor has accepted an earlier try. So it gets
-/// an insert into a version that never exists. It recognizes that as a retry, or else refuses it.
-fn with_impossible_mode(request: &ClientRequest) -> Option<ClientRequest> {
-    let mut request = request.clone();
-    let mode = match &mut request {
-        ClientRequest::Submit(submission) => &mut submission.plan.destination.mode,
-        ClientRequest::Publish { mode, .. } => mode,
-        _ => return None,
-    };
-    let has_condition = matches!(mode, SaveMode::ReplaceUnchanged(_));
-    *mode = SaveMode::Append { version: 0 };
-    has_condition.then_some(request)
-}
-
-fn explain_impossible_mode(reply: ClientReply) -> ClientReply {
-    match reply {
-        ClientReply::Refused(failure) if failure.message.ends_with("replaced during the insert") => {
-            ClientReply::Refused(Failure::new(
-                FailureKind::Refused,
-                "this statement replaces a table which it reads, and the leader runs release 0.2.0, which could lose \
-                 rows that are inserted meanwhile. Nothing was saved: upgrade the workers, or save under another name",
-            ))
-        }
-        reply => reply,
-    }
-}
-
-#[test]
-fn a_leader_of_version_10_is_never_asked_to_replace_a_table_that_was_read() {
-    use tidewater_types::{JobId, TableManifest, TableState};
-
-    let manifest = TableManifest { schema: Default::default(), files: Vec::new() };
-    let publish = |mode| ClientRequest::Publish {
-        id: JobId(1),
-        name: Some("t".into()),
-        manifest: manifest.clone(),
-        mode,
-    };
-    let compaction = publish(SaveMode::ReplaceUnchanged(TableState { version: 5, files: 2 }));
-    assert_eq!(with_impossible_mode(&compaction), Some(publish(SaveMode::Append { version: 0 })));
-    assert_eq!(with_impossible_mode(&publish(SaveMode::Replace)), None);
 }

@@ -20,7 +20,6 @@ use tidewater_control::protocol::{
 };
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, FileId, IoLimits, JobId, JobInput, Member, OutputDestination,
     QuorumRisk, SaveMode, TableManifest, TaskError,
@@ -134,8 +133,6 @@ pub struct PlanningTarget {
     pub workers: Vec<Member>,
     pub io_limits: IoLimits,
     pub is_encrypted: bool,
-    /// Whether the cluster's version admits workers that lack [`tidewater_expr::FAILS`].
-    pub has_old_workers: bool,
     /// The catalog's version when the workers were listed.
     pub as_of: CatalogVersion,
 }
@@ -156,8 +153,7 @@ impl PlanningTarget {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let is_encrypted = client.leader.dialer.credentials().is_some();
-        let has_old_workers = cluster.cluster_version < FormatVersion::V11;
-        Ok(Self { workers, io_limits, is_encrypted, has_old_workers, as_of: cluster.as_of })
+        Ok(Self { workers, io_limits, is_encrypted, as_of: cluster.as_of })
     }
 }
 
@@ -564,12 +560,11 @@ impl CheckedQuery {
         if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
-        let PlanningTarget { workers, io_limits, is_encrypted, has_old_workers, .. } = target;
+        let PlanningTarget { workers, io_limits, is_encrypted, .. } = target;
         Ok(JobRequest {
             workers,
             io_limits,
             is_encrypted,
-            has_old_workers,
             destination: self.destination(options),
             overrides: options.overrides,
         })

@@ -140,14 +140,11 @@ impl Driver {
         match call {
             Inbound::Peer(message, _room) => self.handle(ControlEvent::Message(message)),
             Inbound::Probe(reply_to) => drop(reply_to.send(self.control.not_ready_reason())),
-            Inbound::Client(request, old_client, reply_to) => {
+            Inbound::Client(request, reply_to) => {
                 self.call_ids += 1;
                 let call_id = CallId(self.call_ids);
                 self.replies.insert(call_id, reply_to);
-                self.handle(match old_client {
-                    Some(connection) => ControlEvent::OldClientRequest { call_id, connection, request },
-                    None => ControlEvent::Request { call_id, request },
-                });
+                self.handle(ControlEvent::Request { call_id, request });
             }
         }
     }

@@ -8,11 +8,10 @@
 //! [`WorkerBudget::frames`]. A request that would not fit there once decoded borrows a slot's memory.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use tidewater_consensus::MAX_CONSENSUS_MESSAGE_BYTES;
+use tidewater_control::ControlMessage;
 use tidewater_control::protocol::{ClientReply, ClientRequest, MAX_MESSAGE_BYTES};
-use tidewater_control::{ConnectionId, ControlMessage};
 use tidewater_executor::ExecutorPool;
 use tidewater_memory::{ConnectionLimits, WorkerBudget};
 use tidewater_rpc::{
@@ -21,7 +20,7 @@ use tidewater_rpc::{
 };
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
-use tidewater_types::format::{self, FormatError, FormatVersion, decode_untrusted};
+use tidewater_types::format::{self, FormatError, decode_untrusted};
 use tidewater_types::{ByteCount, Failure};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
@@ -47,8 +46,7 @@ const _: () = assert!(
 pub(crate) enum Inbound {
     /// A peer's message, and the memory reservation that lasts until the driver has handled it.
     Peer(ControlMessage, SemaphorePermit<'static>),
-    /// A request, with its connection if the client has format version 10.
-    Client(ClientRequest, Option<ConnectionId>, oneshot::Sender<ClientReply>),
+    Client(ClientRequest, oneshot::Sender<ClientReply>),
     /// A health check. The reply is the reason why this worker is not ready, if there is one.
     Probe(oneshot::Sender<Option<&'static str>>),
 }
@@ -64,7 +62,6 @@ pub(crate) struct Server {
     data_limiter: ConnectionLimiter,
     client_limiter: ConnectionLimiter,
     client_data_limiter: ConnectionLimiter,
-    connection_ids: AtomicU64,
     frame_memory_bytes: usize,
     cap: ByteCount,
     must_unmap_code: bool,
@@ -98,7 +95,6 @@ impl Server {
             data_limiter: ConnectionLimiter::new(limits.peer_data),
             client_limiter: ConnectionLimiter::new(limits.clients),
             client_data_limiter: ConnectionLimiter::new(limits.client_data),
-            connection_ids: AtomicU64::new(0),
             frame_memory_bytes: frame_memory,
             cap,
             must_unmap_code: budget.must_unmap_code,
@@ -145,10 +141,9 @@ impl Server {
     }
 
     async fn serve_client(&self, mut connection: Connection) -> Result<(), NetError> {
-        let id = ConnectionId(self.connection_ids.fetch_add(1, Ordering::Relaxed));
         while let Some(size) = connection.next_length(MAX_MESSAGE_BYTES).await? {
             // The future is boxed, so that an idle client takes little memory.
-            let Some(reply) = Box::pin(self.handle_request(&mut connection, id, size)).await? else { break };
+            let Some(reply) = Box::pin(self.handle_request(&mut connection, size)).await? else { break };
             // Waiting for a reservation would keep the reply in memory anyway, so the connection is closed and the
             // client retries.
             let permits = if reply.len() > SMALL_FRAME_BYTES {
@@ -170,7 +165,6 @@ impl Server {
     async fn handle_request(
         &self,
         connection: &mut Connection,
-        id: ConnectionId,
         size: usize,
     ) -> Result<Option<Vec<u8>>, NetError> {
         let decoded_size = if size > SMALL_FRAME_BYTES { size * REQUEST_GROWTH } else { 0 };
@@ -197,8 +191,7 @@ impl Server {
             Ok(request) => {
                 drop(frame);
                 let (reply_to, reply) = oneshot::channel();
-                let old_client = (connection.version() < FormatVersion::V11).then_some(id);
-                let _ = self.inbound.send(Box::new(Inbound::Client(request, old_client, reply_to))).await;
+                let _ = self.inbound.send(Box::new(Inbound::Client(request, reply_to))).await;
                 // The control plane answers every request in bounded time.
                 reply.await.ok()
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use tidewater_expr::{FAILS, JobQuery, JoinKind, PruningPredicate};
+use tidewater_expr::{JobQuery, JoinKind, PruningPredicate};
 use tidewater_sql::{
     Batches, InputId, LocalInputs, PLANNING_STACK_BYTES, PlanningCatalog, QueryPhase, QueryPlan, TableInfo,
 };
@@ -39,15 +39,6 @@ fn a_waiting_condition_prunes_both_sides() {
         assert!(!pruning.may_match(&bounds(5)));
         assert!(pruning.may_match(&bounds(6)));
     }
-}
-
-#[test]
-fn a_plan_for_old_workers_lacks_the_new_function() {
-    let mut job = job("SELECT count(*) FROM t a JOIN t b ON a.k = b.k AND 7 / b.v > 1 AND a.v + 1 = b.v * 2");
-    let calls_it = |job: &JobQuery| format!("{job:?}").contains(&format!("Call({FAILS:?})"));
-    assert!(calls_it(&job));
-    job.rows.assume_no_failures();
-    assert!(!calls_it(&job));
 }
 
 #[test]

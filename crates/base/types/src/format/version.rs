@@ -12,10 +12,10 @@ impl FormatVersion {
     /// The version of release 0.2.0. The handshakes of earlier builds used the numbers below it. Stored values keep
     /// the version in which they were written, so every release reads all versions from this one on.
     pub const FIRST: Self = Self(10);
-    /// The oldest version of a cluster or a peer that this program works with.
-    pub const OLDEST: Self = Self(10);
-    pub const NEWEST: Self = Self(11);
-    /// The version of release 0.2.1, for the checks that keep its features off until an upgrade is finalized.
+    /// The oldest version that this program speaks or writes. A log of an older version is continued in this one.
+    pub const OLDEST: Self = Self(12);
+    pub const NEWEST: Self = Self(12);
+    /// The version of release 0.2.1, for replaying the logs that it and its predecessor wrote.
     pub const V11: Self = Self(11);
 }
 

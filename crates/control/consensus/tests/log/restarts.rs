@@ -1,7 +1,7 @@
 //! Tests of workers that restart with their own disk, an old copy of it, or an empty one.
 
 use tidewater_consensus::FOUNDING_DELAY;
-use tidewater_types::format::{Build, FormatVersion, VersionRange};
+use tidewater_types::format::{Build, Release};
 
 use crate::cluster::{RaftCluster, ms};
 
@@ -339,11 +339,10 @@ fn a_marker_stays_valid_when_another_worker_changes_its_details() {
 
 #[test]
 fn a_worker_that_is_upgraded_while_another_is_down_keeps_its_marker() {
-    let formats = VersionRange { oldest: FormatVersion::FIRST, newest: FormatVersion::FIRST };
     let mut cluster = RaftCluster::switched_off(5, 1);
     cluster.keeps_markers = true;
     for index in 0..5 {
-        cluster.machines[index].build = Some(Build { formats, ..Build::CURRENT });
+        cluster.machines[index].build = Some(Build { release: Release([0, 0, 1]), ..Build::CURRENT });
         cluster.start(index);
     }
     cluster.run_until("founded", ms(5000), RaftCluster::is_healthy);

@@ -54,10 +54,9 @@ pub(crate) struct OpenJob {
     pub crashes: CrashHistory,
     /// The job's age as last recorded in the log.
     pub age: Duration,
-    /// The state in which the job found a table that it both reads and replaces, if its mode has no condition. A
-    /// snapshot of version 10 loses this, so no command's effect may depend on it.
+    /// Only snapshots of version 11 have a value here, and nothing reads it.
     #[serde(with = "OptionalSince::<11>")]
-    pub replaced_input: Option<TableState>,
+    replaced_input: Option<TableState>,
     /// The age at which the job fails, once the log has recorded that it started.
     #[serde(with = "Since::<11>")]
     pub max_age: Option<Duration>,
@@ -108,18 +107,9 @@ impl OpenJob {
         Arc::new(crate::decode_from_log(&self.job.plan))
     }
 
-    /// Returns the version that [`crate::protocol::JobSubmission::for_log_of_version_10`] has recorded, if any.
-    pub(super) fn replaced_version(&self) -> Option<u64> {
-        let [inputs @ .., None, Some(version)] = &self.job.reads[..] else { return None };
-        (inputs.len() >= self.plan().all_inputs().count()).then_some(version.0)
-    }
-
-    /// Returns the state in which the plan reads this version of a table, if one of its inputs does.
-    pub(super) fn listed_state(&self, version: u64) -> Option<TableState> {
-        let plan = self.plan();
-        let mut inputs = plan.all_inputs().zip(&self.job.reads);
-        let (input, _) = inputs.find(|&(_, &read)| read == Some(CatalogVersion(version)))?;
-        Some(TableState { version, files: input.files.len() as u32 })
+    /// Whether release 0.2 accepted the job. Its plan cannot be decoded, so it must fail without starting.
+    pub fn is_from_old_release(&self) -> bool {
+        super::old_plan::is_old(&self.job.plan)
     }
 }
 
@@ -245,12 +235,7 @@ impl Jobs {
         Ok(())
     }
 
-    pub(super) fn accept(
-        &mut self,
-        job: NewJob,
-        replaced_input: Option<TableState>,
-        at: CatalogVersion,
-    ) -> Result<(), Failure> {
+    pub(super) fn accept(&mut self, job: NewJob, at: CatalogVersion) -> Result<(), Failure> {
         self.check_not_forgotten(job.id, job.as_of)?;
         self.check_queue(job.id, job.plan.len(), job.room_for_plans)?;
         self.open.insert(
@@ -261,7 +246,7 @@ impl Jobs {
                 redone: RedoneReport::default(),
                 crashes: CrashHistory::default(),
                 age: Duration::ZERO,
-                replaced_input,
+                replaced_input: None,
                 max_age: None,
             },
         );

@@ -9,6 +9,7 @@ mod command;
 mod jobs;
 pub(crate) mod listing;
 mod members;
+mod old_plan;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +22,7 @@ use tidewater_memory::WorkerBudget;
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, OutputDestination,
-    SaveMode, TableState, WorkerId,
+    SaveMode, WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
@@ -318,53 +319,20 @@ impl Catalog {
             }
             // Splits depend on the files' holders, which change over time, so every worker must list the files at the
             // same position in the log.
-            let mut plan = crate::decode_from_log(&job.plan);
-            self.list_files(&mut plan, &job.reads)?;
-            job.plan = command::encode_like(&job.plan, &plan);
+            job.plan = if old_plan::is_old(&job.plan) {
+                old_plan::with_files(&job.plan, &job.reads, &self.tables)
+            } else {
+                let mut plan = crate::decode_from_log(&job.plan);
+                self.list_files(&mut plan, &job.reads)?;
+                command::encode_like(&job.plan, &plan)
+            };
         }
         self.check_plan(&job.plan)?;
         self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
         let id = job.id;
-        let replaced_input = self.replaced_input(&job.destination, &job.reads);
-        self.jobs.accept(job, replaced_input, self.version)?;
+        self.jobs.accept(job, self.version)?;
         changes.push(CatalogChange::JobAccepted(id));
         Ok(())
-    }
-
-    /// Returns the current state of a table that a job both reads and replaces, if the job's mode has no condition.
-    pub fn replaced_input(
-        &self,
-        destination: &OutputDestination,
-        reads: &[Option<CatalogVersion>],
-    ) -> Option<TableState> {
-        let name = destination.table.as_deref().filter(|_| destination.mode == SaveMode::Replace)?;
-        self.tables.state_of(name).filter(|state| reads.contains(&Some(CatalogVersion(state.version))))
-    }
-
-    /// Returns the table that an open job both reads and replaces, and the version that it read, if the job's mode has
-    /// no condition.
-    pub fn table_to_watch(&self, id: JobId) -> Option<(&str, u64)> {
-        let open = self.jobs.open(id)?;
-        let name = open.job.destination.table.as_deref()?;
-        let state =
-            open.replaced_input.or_else(|| self.replaced_input(&open.job.destination, &open.job.reads));
-        Some((name, state.map(|state| state.version).or_else(|| open.replaced_version())?))
-    }
-
-    /// The leader's stand-in for [`SaveMode::ReplaceUnchanged`], which a client or a log of version 10 cannot state.
-    pub fn check_replaced_input(&self, id: JobId) -> Result<(), Failure> {
-        let Some(((name, version), open)) = self.table_to_watch(id).zip(self.jobs.open(id)) else {
-            return Ok(());
-        };
-        // A snapshot of version 10 has lost the state, but the plan lists the files of each table that it reads.
-        let Some(read) = open.replaced_input.or_else(|| open.listed_state(version)) else {
-            return Err(Failure::data(format!(
-                "a new leader cannot tell whether the table \"{name}\" changed after this statement read it. Nothing \
-                 was saved: run the statement again"
-            )));
-        };
-        let current = self.tables.state_of(name);
-        read.check_unchanged(name, current).map_err(|conflict| Failure::data(conflict.message))
     }
 
     /// Returns the table whose rows a command may change.

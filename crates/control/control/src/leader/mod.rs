@@ -13,14 +13,12 @@ mod confirm_save;
 mod graceful_shutdown;
 mod jobs;
 mod leases;
-mod old_clients;
 mod placement;
 mod rebalance;
 mod repair;
 mod replica_check;
 mod reports;
 mod requests;
-mod save_condition;
 mod sessions;
 mod slow;
 mod upgrade;
@@ -37,7 +35,6 @@ use tidewater_types::WorkerId;
 
 use self::jobs::JobManager;
 use self::leases::Leases;
-use self::old_clients::OldClients;
 use self::placement::PlacementCache;
 use self::repair::Repair;
 use self::requests::RequestHandler;
@@ -45,7 +42,7 @@ use self::sessions::{HeartbeatOutcome, Sessions};
 use self::waiting::PendingRequests;
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
-use crate::event::{CallId, ConnectionId};
+use crate::event::CallId;
 use crate::message::{Heartbeat, SessionId, WorkerCommand, WorkerEvent};
 use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 
@@ -63,7 +60,6 @@ pub(crate) struct Leader {
     sessions: Sessions,
     jobs: JobManager,
     leases: Leases,
-    old_clients: OldClients,
     repair: Repair,
     waiting: PendingRequests,
     placement: PlacementCache,
@@ -95,9 +91,8 @@ impl Leader {
                 .filter(|id| !down.contains(id))
                 .collect(),
             sessions: Sessions::new(cx, sync_deadline, down, silent),
-            jobs: JobManager::new(cx),
+            jobs: JobManager::default(),
             leases: Leases::new(cx),
-            old_clients: OldClients::default(),
             repair: Repair::new(),
             waiting: PendingRequests::default(),
 
@@ -132,17 +127,6 @@ impl Leader {
 
     pub fn handle_request(&mut self, cx: &mut ControlContext, call_id: CallId, request: ClientRequest) {
         self.waiting.add(cx, call_id, request);
-    }
-
-    pub fn handle_old_client_request(
-        &mut self,
-        cx: &mut ControlContext,
-        call_id: CallId,
-        connection: ConnectionId,
-        mut request: ClientRequest,
-    ) {
-        self.old_clients.amend(cx, connection, &mut request);
-        self.handle_request(cx, call_id, request);
     }
 
     /// Whether requests wait for the next step.

@@ -8,7 +8,6 @@
 use bytes::Bytes;
 use tidewater_consensus::ReadId;
 use tidewater_scheduler::JobScheduler;
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{
     ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, JobPlan, MAX_FILE_SIZE, StoredFile,
     TableManifest, WorkerId, ensure_valid,
@@ -18,7 +17,6 @@ use super::jobs::JobManager;
 use super::leases::Leases;
 use super::placement::PlacementCache;
 use super::replica_check::ReplicaCheck;
-use super::save_condition::{mode_to_log, submission_to_log};
 use super::sessions::Sessions;
 use super::{chunked_proposal, reports, upgrade};
 use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, listing, refusal};
@@ -134,16 +132,6 @@ impl RequestHandler<'_> {
                         checked => checked?,
                     }
                 }
-                // The catalog has no limit on a table's length yet.
-                if cx.consensus.cluster_version() < FormatVersion::V11 && cx.catalog.jobs.is_open(*id) {
-                    cx.catalog.tables.check_length(
-                        name.as_deref(),
-                        *mode,
-                        &manifest.schema,
-                        manifest.files.iter(),
-                    )?;
-                    mode_to_log(cx, name.as_deref(), *mode)?;
-                }
                 // If a purge would not help, the catalog refuses the upload in its turn.
                 let check =
                     |purged| cx.catalog.check_room_for_upload(name.is_some(), purged, manifest.files.len());
@@ -183,16 +171,11 @@ impl RequestHandler<'_> {
         }
         // While an earlier try may still be accepted, this one must not be refused, because that would mean
         // that nothing ran.
-        let logged = match submission_to_log(cx, submission) {
-            Ok(Some(logged)) => logged,
-            Err(conflict) if !is_submitting => return Err(conflict),
-            Ok(None) | Err(_) => return Ok(RequestAction::Busy),
-        };
         let with_files = match check_submission(&cx.catalog, submission) {
             Err(_) if is_submitting => return Ok(RequestAction::Busy),
             checked => checked?,
         };
-        let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref metadata } = &*logged;
+        let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref metadata } = submission;
         if !is_submitting {
             if plan.destination.table.is_some() {
                 cx.catalog.members.check_failure_domains()?;
@@ -221,9 +204,7 @@ impl RequestHandler<'_> {
             cx.catalog.check_plan(&encoded)?;
         }
         if !is_submitting {
-            // The log may not be able to hold the mode that the client stated.
-            let as_held =
-                cx.encode_request(&JobPlan { destination: plan.destination.clone(), ..with_files })?;
+            let as_held = cx.encode_request(&with_files)?;
             // A plan that can never fit must not wait for room.
             cx.catalog.check_plan(&as_held)?;
             self.jobs.check_turn(

@@ -11,7 +11,6 @@ use tidewater_consensus::ReadId;
 use tidewater_types::JobId;
 
 use super::requests::{RequestAction, RequestHandler, WaitFor, propose};
-use super::save_condition::mode_to_log;
 use super::{chunked_proposal, confirm_save};
 use crate::catalog::{CatalogCommand, listing};
 use crate::context::ControlContext;
@@ -171,14 +170,9 @@ impl PendingRequests {
         for (call_id, wait) in self.take(is_answered) {
             let WaitFor::ReplicaCheck(.., request) = wait else { continue };
             let ClientRequest::Publish { id, name, manifest, mode } = &*request else { continue };
-            let Ok(Some(mode)) = mode_to_log(cx, name.as_deref(), *mode) else {
-                // The client's next try is refused if the table has changed.
-                cx.redirect(call_id);
-                continue;
-            };
             let files = chunked_proposal::last(cx, *id, &listing::pack(&manifest.files));
             let schema = manifest.schema.clone();
-            let publish = CatalogCommand::Publish { id: *id, name: name.clone(), schema, files, mode };
+            let publish = CatalogCommand::Publish { id: *id, name: name.clone(), schema, files, mode: *mode };
             let action = propose(cx, &publish, None, None);
             self.apply_action(cx, call_id, action);
         }

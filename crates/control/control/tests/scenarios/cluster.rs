@@ -89,7 +89,6 @@ pub struct TestCluster {
     pub tolerated_plans: BTreeMap<JobId, ByteCount>,
     /// Every attempt fails on a worker whose memory cap has been set below this.
     pub needed_memory: ByteCount,
-    pub latest_physical_plan: Vec<u8>,
     pub bytes_sent: usize,
     /// How long each byte occupies its sender's link. The next field is the longest wait of any message for a
     /// link.
@@ -115,18 +114,16 @@ impl TestCluster {
         Self { founders: workers, containers_per_machine, ..Self::default() }.found()
     }
 
-    /// Returns a cluster of release 0.2.0 whose workers have been upgraded to this build, and that is not finalized.
-    pub fn unfinalized(workers: usize) -> Self {
+    /// Returns a cluster of release 0.2.0 whose workers have been upgraded to this build.
+    pub fn upgraded(workers: usize) -> Self {
         let formats = VersionRange { oldest: FormatVersion::FIRST, newest: FormatVersion::FIRST };
         let default_build = Some(Build { release: Release([0, 2, 0]), formats });
         let mut cluster = Self { founders: workers, default_build, ..Self::default() }.found();
         cluster.default_build = None;
-        for index in 0..workers {
-            cluster.restart(index);
-            cluster.run_for(5 * SECOND);
-            cluster.wait_until_up(workers);
-        }
-        assert_eq!(cluster.cluster_status().cluster_version, FormatVersion::FIRST);
+        (0..workers).for_each(|index| cluster.restart(index));
+        cluster.run_for(5 * SECOND);
+        cluster.wait_until_up(workers);
+        assert_eq!(cluster.cluster_status().cluster_version, FormatVersion::OLDEST);
         cluster
     }
 
@@ -372,7 +369,6 @@ impl TestCluster {
                 assert!(!machine.due.values().any(|due| matches!(due, Pending::Attempt(..))), "one slot");
                 self.started.push(task.clone());
                 self.reserved_for_plans = plans;
-                self.latest_physical_plan = plan.physical_plan.to_vec();
                 if self.tolerated_plans.get(&task.job).is_some_and(|&tolerated| plans > tolerated)
                     || machine.disk.memory.is_some_and(|cap| cap < self.needed_memory)
                 {

@@ -171,24 +171,23 @@ fn a_job_of_over_an_hour_survives_a_restart_of_every_worker() {
 
 #[test]
 fn a_job_of_over_an_hour_may_queue_again_and_one_that_never_started_may_not() {
-    for (mut cluster, is_finalized) in [(TestCluster::new(3), true), (TestCluster::unfinalized(3), false)] {
-        // The second job fits only once the first has written some of its data, and the third never does.
-        let mut submit = |disk_mib| {
-            let mut plan = plan(20_000, 1000, None);
-            plan.peak_disk = ByteCount::mib(disk_mib);
-            cluster.submit(plan)
-        };
-        let [first, second, third] = [2000, 1010, 2990].map(&mut submit);
-        cluster.run_for(59 * 60 * SECOND);
-        let state = |cluster: &mut TestCluster, job| cluster.report(ClientRequest::Job(job)).state;
-        let states = |cluster: &mut TestCluster| [first, second, third].map(|job| state(cluster, job));
-        assert_eq!(states(&mut cluster), [JobState::Running, JobState::Running, JobState::Queued]);
-        cluster.run_for(4 * 60 * SECOND);
-        assert_eq!(state(&mut cluster, third), JobState::Failed, "finalized: {is_finalized}");
-        (0..3).for_each(|index| cluster.restart(index));
-        cluster.run_for(10 * SECOND);
-        assert_eq!(states(&mut cluster), [JobState::Running, JobState::Queued, JobState::Failed]);
-    }
+    let mut cluster = TestCluster::new(3);
+    // The second job fits only once the first has written some of its data, and the third never does.
+    let mut submit = |disk_mib| {
+        let mut plan = plan(20_000, 1000, None);
+        plan.peak_disk = ByteCount::mib(disk_mib);
+        cluster.submit(plan)
+    };
+    let [first, second, third] = [2000, 1010, 2990].map(&mut submit);
+    cluster.run_for(59 * 60 * SECOND);
+    let state = |cluster: &mut TestCluster, job| cluster.report(ClientRequest::Job(job)).state;
+    let states = |cluster: &mut TestCluster| [first, second, third].map(|job| state(cluster, job));
+    assert_eq!(states(&mut cluster), [JobState::Running, JobState::Running, JobState::Queued]);
+    cluster.run_for(4 * 60 * SECOND);
+    assert_eq!(state(&mut cluster, third), JobState::Failed);
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(states(&mut cluster), [JobState::Running, JobState::Queued, JobState::Failed]);
 }
 
 #[test]

@@ -304,15 +304,7 @@ fn tasks_leave_room_for_the_replicas_that_their_worker_holds() {
 /// that, the reply that opens the table would be larger than any client accepts.
 #[test]
 fn inserts_never_make_a_table_too_long_to_open() {
-    insert_until_refused(TestCluster::new(3));
-}
-
-#[test]
-fn inserts_never_make_a_table_too_long_to_open_before_finalization() {
-    insert_until_refused(TestCluster::unfinalized(3));
-}
-
-fn insert_until_refused(mut cluster: TestCluster) {
+    let mut cluster = TestCluster::new(3);
     for index in 0..3 {
         cluster.machines[index].disk.memory = Some(ByteCount::mib(16 << 10));
         cluster.restart(index);

@@ -407,29 +407,6 @@ fn a_drain_waits_for_a_replica_that_has_nowhere_to_go_and_is_the_last_intact_one
     }
 }
 
-#[test]
-fn a_worker_that_has_left_deletes_nothing_before_it_exits() {
-    for (period, delay) in (3..8).flat_map(|period| (0..20).map(move |step| (period, step * SECOND / 50))) {
-        let mut cluster = TestCluster::unfinalized(3);
-        let file = cluster.put("scans", 1).files[0].id;
-        let drained = cluster.follower();
-        for index in (0..3).filter(|&index| index != drained) {
-            cluster.machines[index].disk.files.get_mut(&file).unwrap().1 = false;
-        }
-        // Collecting another table's file also confirms that the catalog knows of this one.
-        cluster.put("other", 1);
-        let request = cluster.drop_request("other");
-        assert_eq!(cluster.request(request), ClientReply::Done);
-        cluster.run_until(60 * SECOND, |cluster| cluster.files() == 3);
-        cluster.run_for(delay);
-        assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
-        // The worker exits only once a message tells it to, which can be long after it has applied its removal.
-        cluster.network_fault_period = Some(period);
-        cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
-        assert!(cluster.machines[drained].disk.files.contains_key(&file), "{period}, {delay:?}");
-    }
-}
-
 /// Saves a table with a job, and returns its file, which every worker holds.
 fn save_everywhere(cluster: &mut TestCluster, name: &str) -> FileId {
     let job = cluster.submit(plan(1, 10, Some(name)));

@@ -4,7 +4,6 @@ use tidewater_control::protocol::{
     ClientReply, ClientRequest, InputDetails, InputFingerprint, JobSubmission, RequestFingerprint,
 };
 use tidewater_types::FailureKind;
-use tidewater_types::format::FormatVersion;
 
 use crate::client::plan;
 use crate::cluster::{MS, TestCluster};
@@ -122,18 +121,17 @@ fn a_job_that_replaced_its_own_input_is_recognized_until_another_replaces_it() {
 
 #[test]
 fn the_leader_tells_which_request_became_a_job() {
-    for mut cluster in [TestCluster::new(3), TestCluster::unfinalized(3)] {
-        let first = submission(&mut cluster, FIRST, "totals");
-        assert_eq!(cluster.request(ClientRequest::Fingerprint(first.id)), ClientReply::NotFound);
-        assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
-        assert_eq!(cluster.request(ClientRequest::Fingerprint(first.id)), ClientReply::Fingerprint(FIRST));
-        cluster.finish(first.id);
-        cluster.restart(cluster.leader().unwrap());
-        assert_eq!(cluster.request(ClientRequest::Fingerprint(first.id)), ClientReply::Fingerprint(FIRST));
+    let mut cluster = TestCluster::new(3);
+    let first = submission(&mut cluster, FIRST, "totals");
+    assert_eq!(cluster.request(ClientRequest::Fingerprint(first.id)), ClientReply::NotFound);
+    assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
+    assert_eq!(cluster.request(ClientRequest::Fingerprint(first.id)), ClientReply::Fingerprint(FIRST));
+    cluster.finish(first.id);
+    cluster.restart(cluster.leader().unwrap());
+    assert_eq!(cluster.request(ClientRequest::Fingerprint(first.id)), ClientReply::Fingerprint(FIRST));
 
-        let anonymous = cluster.submit(plan(1, 1, None));
-        assert_eq!(cluster.request(ClientRequest::Fingerprint(anonymous)), ClientReply::NotFound);
-    }
+    let anonymous = cluster.submit(plan(1, 1, None));
+    assert_eq!(cluster.request(ClientRequest::Fingerprint(anonymous)), ClientReply::NotFound);
 }
 
 /// The fingerprint of a request that reads the table `t`, to which it saves, and files with the digest `day`.
@@ -173,13 +171,12 @@ fn a_job_that_replaced_one_of_two_inputs_is_recognized_until_either_changes() {
 }
 
 #[test]
-fn a_request_from_before_finalization_is_recognized_after_it() {
-    let mut cluster = TestCluster::unfinalized(3);
+fn a_request_that_was_stored_without_details_is_recognized() {
+    let mut cluster = TestCluster::new(3);
     cluster.put("t", 2);
     let fingerprint = rollup(&mut cluster, 1);
-    let first = submission(&mut cluster, fingerprint, "other");
+    let first = submission(&mut cluster, RequestFingerprint { details: None, ..fingerprint }, "other");
     assert_eq!(cluster.request(ClientRequest::Submit(first.clone())), ClientReply::Done);
-    assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::V11)), ClientReply::Done);
     assert!(is_taken_for_a_retry(&mut cluster, &first, fingerprint));
     assert!(is_taken_for_a_retry(&mut cluster, &first, RequestFingerprint { details: None, ..fingerprint }));
     let next_day = rollup(&mut cluster, 2);

@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{
-    CatalogVersion, ClientReply, ClientRequest, LEASE_DURATION, ReadTarget, ReaderId, UploadRequest,
-    WorkerLiveness,
+    ClientReply, ClientRequest, LEASE_DURATION, UploadRequest, WorkerLiveness,
 };
-use tidewater_control::{CallId, ConnectionId, ControlEvent};
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, JobId, SaveMode, TableManifest, TableState};
 
 use crate::client::{READER, plan};
@@ -475,28 +473,14 @@ fn a_table_is_not_replaced_by_what_was_computed_before_an_insert() {
     assert_eq!(state_of_totals(&mut cluster).files, 1);
 }
 
-#[test]
-fn a_job_without_a_condition_does_not_replace_its_input_after_an_insert() {
-    for mut cluster in [TestCluster::new(3), TestCluster::unfinalized(3)] {
-        cluster.put("totals", 2);
-        let (version, _) = cluster.open("totals").unwrap();
-        let mut submission = cluster.submission(plan(2, 10_000, Some("totals")));
-        submission.reads = vec![None, Some(version)];
-        assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
-        assert_eq!(upload_in_mode(&mut cluster, SaveMode::Append { version: version.0 }), ClientReply::Done);
-        check_fails_with(&mut cluster, submission.id, "had rows inserted");
-        assert_eq!(state_of_totals(&mut cluster), TableState { version: version.0, files: 3 });
-    }
-}
-
 fn publish_request(cluster: &mut TestCluster, mode: SaveMode) -> ClientRequest {
     let (id, manifest) = cluster.upload(1);
     ClientRequest::Publish { id, name: Some("totals".into()), manifest, mode }
 }
 
 #[test]
-fn an_upload_and_an_insert_of_the_same_instant_do_not_both_succeed_before_finalization() {
-    let mut cluster = TestCluster::unfinalized(3);
+fn an_upload_and_an_insert_of_the_same_instant_do_not_both_succeed() {
+    let mut cluster = TestCluster::new(3);
     cluster.put("totals", 2);
     let read = state_of_totals(&mut cluster);
     let insert = publish_request(&mut cluster, SaveMode::Append { version: read.version });
@@ -517,14 +501,14 @@ fn an_upload_and_an_insert_of_the_same_instant_do_not_both_succeed_before_finali
 }
 
 #[test]
-fn a_job_and_an_insert_of_the_same_instant_do_not_both_succeed_before_finalization() {
-    let mut cluster = TestCluster::unfinalized(3);
+fn a_job_and_an_insert_of_the_same_instant_do_not_both_succeed() {
+    let mut cluster = TestCluster::new(3);
     for delay in 0..150 {
         cluster.put("totals", 2);
-        let (version, _) = cluster.open("totals").unwrap();
-        let insert = publish_request(&mut cluster, SaveMode::Append { version: version.0 });
+        let read = state_of_totals(&mut cluster);
+        let insert = publish_request(&mut cluster, SaveMode::Append { version: read.version });
         let mut submission = cluster.submission(plan(2, 10, Some("totals")));
-        submission.reads = vec![None, Some(version)];
+        submission.plan.destination.mode = SaveMode::ReplaceUnchanged(read);
         assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
         cluster.run_for(delay * MS);
         let is_inserted = cluster.request(insert) == ClientReply::Done;
@@ -535,34 +519,9 @@ fn a_job_and_an_insert_of_the_same_instant_do_not_both_succeed_before_finalizati
 }
 
 #[test]
-fn a_leader_that_restores_a_job_from_a_snapshot_of_version_10_still_keeps_an_insert() {
-    for inserts in [false, true] {
-        let mut cluster = TestCluster::unfinalized(3);
-        cluster.put("totals", 2);
-        let (version, _) = cluster.open("totals").unwrap();
-        let mut submission = cluster.submission(plan(1, 20_000, Some("totals")));
-        submission.plan.inputs[0].files = Default::default();
-        submission.reads = vec![Some(version)];
-        assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
-        if inserts {
-            assert_eq!(
-                upload_in_mode(&mut cluster, SaveMode::Append { version: version.0 }),
-                ClientReply::Done
-            );
-        }
-        (0..40).for_each(|_| _ = cluster.put("other", 1));
-        (0..3).for_each(|index| cluster.restart(index));
-        match inserts {
-            true => check_fails_with(&mut cluster, submission.id, "had rows inserted"),
-            false => _ = cluster.finish(submission.id),
-        }
-    }
-}
-
-#[test]
-fn a_leader_that_restores_a_job_from_a_snapshot_of_version_10_notices_that_its_table_was_replaced() {
+fn a_leader_that_restores_a_job_from_a_snapshot_notices_that_its_table_was_replaced() {
     for has_condition in [true, false] {
-        let mut cluster = TestCluster::unfinalized(3);
+        let mut cluster = TestCluster::new(3);
         cluster.put("totals", 2);
         let read = state_of_totals(&mut cluster);
         let mode = if has_condition { SaveMode::ReplaceUnchanged(read) } else { SaveMode::Replace };
@@ -580,15 +539,12 @@ fn a_leader_that_restores_a_job_from_a_snapshot_of_version_10_notices_that_its_t
 }
 
 #[test]
-fn a_job_from_a_snapshot_of_version_10_notices_a_drop_and_outlasts_finalization() {
-    for (is_dropped, has_condition) in [(true, true), (false, true), (true, false), (false, false)] {
-        let mut cluster = TestCluster::unfinalized(3);
+fn a_job_from_a_snapshot_notices_a_drop_or_a_replacement() {
+    for is_dropped in [true, false] {
+        let mut cluster = TestCluster::new(3);
         cluster.put("totals", 2);
         let read = state_of_totals(&mut cluster);
-        let job = match has_condition {
-            true => submit_in_mode(&mut cluster, 20_000, SaveMode::ReplaceUnchanged(read)),
-            false => submit_scan_of_destination(&mut cluster, read),
-        };
+        let job = submit_in_mode(&mut cluster, 20_000, SaveMode::ReplaceUnchanged(read));
         if is_dropped {
             let drop = cluster.drop_request("totals");
             assert_eq!(cluster.request(drop), ClientReply::Done);
@@ -597,69 +553,8 @@ fn a_job_from_a_snapshot_of_version_10_notices_a_drop_and_outlasts_finalization(
         }
         (0..40).for_each(|_| _ = cluster.put("other", 1));
         (0..3).for_each(|index| cluster.restart(index));
-        if !is_dropped {
-            cluster.run_for(5 * SECOND);
-            cluster.wait_until_up(3);
-            assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::V11)), ClientReply::Done);
-        }
         check_fails_with(&mut cluster, job, "after this statement read it");
         assert_eq!(cluster.open("totals").map(|(_, table)| table.files.len()), (!is_dropped).then_some(1));
-    }
-}
-
-fn submit_scan_of_destination(cluster: &mut TestCluster, read: TableState) -> JobId {
-    let mut submission = cluster.submission(plan(1, 20_000, Some("totals")));
-    submission.plan.inputs[0].files = Default::default();
-    submission.reads = vec![Some(CatalogVersion(read.version))];
-    assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
-    submission.id
-}
-
-#[test]
-fn workers_of_version_10_cannot_run_a_job_that_replaces_a_table_which_it_read() {
-    let mut cluster = TestCluster::unfinalized(3);
-    cluster.put("totals", 2);
-    let read = state_of_totals(&mut cluster);
-    for (mode, version) in
-        [(SaveMode::ReplaceUnchanged(read), FormatVersion::V11), (SaveMode::Replace, FormatVersion::FIRST)]
-    {
-        let mut plan = plan(2, 10, Some("totals"));
-        plan.destination.mode = mode;
-        plan.physical_plan = vec![FormatVersion::FIRST.0, 42].into();
-        let job = cluster.submit(plan);
-        cluster.finish(job);
-        assert_eq!(cluster.latest_physical_plan, [version.0, 42]);
-    }
-}
-
-fn old_client_request(cluster: &mut TestCluster, connection: u64, request: ClientRequest) -> ClientReply {
-    let call_id = CallId(cluster.next_id());
-    let event = ControlEvent::OldClientRequest { call_id, connection: ConnectionId(connection), request };
-    cluster.inject(cluster.leader().unwrap(), event);
-    cluster.reply(call_id)
-}
-
-#[test]
-fn an_old_client_does_not_replace_a_table_that_it_opened_before_an_insert() {
-    for mut cluster in [TestCluster::new(3), TestCluster::unfinalized(3)] {
-        cluster.put("totals", 2);
-        let version = state_of_totals(&mut cluster).version;
-        let open = ClientRequest::Open { what: ReadTarget::Table("totals".into()), reader: ReaderId(77) };
-        old_client_request(&mut cluster, 1, open);
-        // This is the last job of a statement whose earlier job read the table.
-        let last_job = cluster.submission(plan(2, 10_000, Some("totals")));
-        assert_eq!(
-            old_client_request(&mut cluster, 1, ClientRequest::Submit(last_job.clone())),
-            ClientReply::Done
-        );
-        assert_eq!(upload_in_mode(&mut cluster, SaveMode::Append { version }), ClientReply::Done);
-        let replace = publish_request(&mut cluster, SaveMode::Replace);
-        assert!(matches!(old_client_request(&mut cluster, 1, replace), ClientReply::Refused(_)));
-        check_fails_with(&mut cluster, last_job.id, "had rows inserted");
-
-        // Another client has not read the table.
-        let replace = publish_request(&mut cluster, SaveMode::Replace);
-        assert_eq!(old_client_request(&mut cluster, 2, replace), ClientReply::Done);
     }
 }
 
@@ -683,22 +578,21 @@ fn a_worker_that_returns_is_filled_even_if_no_file_suits_its_copysets() {
 
 #[test]
 fn a_save_that_overfills_the_catalog_is_refused_and_tables_can_still_be_read() {
-    for mut cluster in [TestCluster::new(3), TestCluster::unfinalized(3)] {
-        cluster.put("scans", 2);
-        // The budget is 2.7 MiB.
-        let mut save = |name, schema_kib: usize| {
-            let (id, manifest) = cluster.upload(1);
-            cluster.publish(id, name, TableManifest { schema: vec![0; schema_kib << 10].into(), ..manifest })
-        };
-        assert_eq!(["a", "b", "c"].map(|name| save(name, 900)), [const { ClientReply::Done }; 3]);
-        assert!(matches!(save("d", 900), ClientReply::Refused(_)));
-        // Its reader keeps the version that this replaces, so the catalog stays over its budget.
-        cluster.open("a");
-        let mut replacement = plan(1, 10, Some("a"));
-        replacement.result_schema = vec![0; 900 << 10].into();
-        let job = cluster.submit(replacement);
-        cluster.finish(job);
-        let job = cluster.scan("scans", 10);
-        cluster.finish(job);
-    }
+    let mut cluster = TestCluster::new(3);
+    cluster.put("scans", 2);
+    // The budget is 2.7 MiB.
+    let mut save = |name, schema_kib: usize| {
+        let (id, manifest) = cluster.upload(1);
+        cluster.publish(id, name, TableManifest { schema: vec![0; schema_kib << 10].into(), ..manifest })
+    };
+    assert_eq!(["a", "b", "c"].map(|name| save(name, 900)), [const { ClientReply::Done }; 3]);
+    assert!(matches!(save("d", 900), ClientReply::Refused(_)));
+    // Its reader keeps the version that this replaces, so the catalog stays over its budget.
+    cluster.open("a");
+    let mut replacement = plan(1, 10, Some("a"));
+    replacement.result_schema = vec![0; 900 << 10].into();
+    let job = cluster.submit(replacement);
+    cluster.finish(job);
+    let job = cluster.scan("scans", 10);
+    cluster.finish(job);
 }

@@ -59,7 +59,7 @@ fn a_job_of_over_an_hour_survives_a_rolling_upgrade() {
 #[test]
 fn a_job_does_not_mix_two_builds_of_one_release() {
     for rebuilt in 1..=4 {
-        for mut cluster in [TestCluster::new(5), TestCluster::unfinalized(5)] {
+        for mut cluster in [TestCluster::new(5), TestCluster::upgraded(5)] {
             let job = cluster.submit(plan(1000, 100, Some("totals")));
             for index in 0..rebuilt {
                 cluster.machines[index].disk.source_hash = 1;
@@ -127,7 +127,7 @@ fn a_plan_that_is_newer_than_the_cluster_version_is_refused() {
 
 #[test]
 fn a_cluster_of_the_first_version_keeps_its_jobs_and_tables_when_it_is_finalized() {
-    let mut cluster = TestCluster::unfinalized(3);
+    let mut cluster = TestCluster::upgraded(3);
     let table = cluster.put("scans", 2);
     let job = cluster.submit(plan(100, 100, Some("totals")));
     assert_eq!(cluster.request(ClientRequest::Finalize(FormatVersion::NEWEST)), ClientReply::Done);

@@ -36,7 +36,7 @@ fn the_golden_data_folders_are_read() {
         write_folder(&golden(FormatVersion::NEWEST));
     }
     eprintln!("A failure here means that a format has changed. See docs/formats.md.");
-    for version in VersionRange::CURRENT.iter() {
+    for version in VersionRange::READABLE.iter() {
         let mut machines = Machines::start(&["a"]);
         machines.kill(0);
         fs::remove_dir_all(machines.data(0)).unwrap();

@@ -103,7 +103,6 @@ pub struct JobRequest {
     pub workers: Vec<Member>,
     pub io_limits: IoLimits,
     pub is_encrypted: bool,
-    pub has_old_workers: bool,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,
 }

@@ -294,10 +294,7 @@ impl PlannerSession {
         position: usize,
         request: &JobRequest,
     ) -> Result<PlannedJob, Failure> {
-        let mut query = phase.jobs[position].query.clone();
-        if request.has_old_workers {
-            query.rows.assume_no_failures();
-        }
+        let query = phase.jobs[position].query.clone();
         let mut unchecked = query.clone();
         unchecked.rows.drop_key_checks();
         let has_checks = unchecked != query;

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::JobScheduler;
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, Exchange, Failure, FailureKind, JobId, JobSplits};
 
 use super::running::{RunningJob, RunningJobs};
@@ -55,17 +54,9 @@ pub(super) struct Admission {
     ages_logged_at: CatalogVersion,
     /// The position of the latest [`CatalogCommand::RecordStarts`].
     starts_logged_at: CatalogVersion,
-    /// When this leader took over, if earlier leaders may have been unable to log starts. Time in the queue then
-    /// counts from here, because an older job may have been running until then.
-    queue_timed_from: Option<Duration>,
 }
 
 impl Admission {
-    pub fn new(cx: &ControlContext) -> Self {
-        let queue_timed_from = (cx.consensus.cluster_version() < FormatVersion::V11).then_some(cx.now);
-        Self { queue_timed_from, ..Self::default() }
-    }
-
     /// Disk space may have been freed since the workers last measured it. So a request that does not fit is
     /// refused only when every measurement is newer than its first try. Until then this returns false, and
     /// the client retries.
@@ -112,7 +103,8 @@ impl Admission {
         sessions: &Sessions,
         running: &RunningJobs,
     ) -> Vec<&'a OpenJob> {
-        let mut open: Vec<&OpenJob> = cx.catalog.jobs.all_open().collect();
+        let mut open: Vec<&OpenJob> =
+            cx.catalog.jobs.all_open().filter(|open| !open.is_from_old_release()).collect();
         if open.len() == running.len() {
             return Vec::new();
         }
@@ -182,7 +174,7 @@ impl Admission {
 
     /// Logs which jobs have started, so that a later leader does not take their age for time in the queue.
     pub fn log_starts(&mut self, cx: &mut ControlContext, running: &RunningJobs) {
-        if cx.consensus.cluster_version() < FormatVersion::V11 || cx.catalog.version < self.starts_logged_at {
+        if cx.catalog.version < self.starts_logged_at {
             return;
         }
         let is_due = |id: JobId| {
@@ -199,11 +191,15 @@ impl Admission {
     /// Returns a failure if the job has been open for too long. The scheduler's own limit restarts with each
     /// leader, and this one does not.
     pub fn overdue(&self, cx: &ControlContext, running: &RunningJobs, open: &OpenJob) -> Option<Failure> {
+        if open.is_from_old_release() {
+            let message = "the job had not ended when the cluster was upgraded from release 0.2. Nothing was saved: run \
+                           the statement again, with a new request id if it had one";
+            return Some(Failure::new(FailureKind::Faults, message));
+        }
         let age = cx.age(open.job.id);
         let Some(bound) = running.get(&open.job.id).map(max_age).or(open.max_age) else {
-            let queued = self.queue_timed_from.map_or(age, |since| age.min(cx.now - since));
             let message = || {
-                let seconds = queued.as_secs();
+                let seconds = age.as_secs();
                 if self.waiting_for_disk.contains(&open.job.id) {
                     format!("the job waited {seconds} s for {} of free disk", open.job.disk)
                 } else {
@@ -213,7 +209,7 @@ impl Admission {
                     )
                 }
             };
-            return (queued > QUEUE_TIMEOUT).then(|| refusal(message()));
+            return (age > QUEUE_TIMEOUT).then(|| refusal(message()));
         };
         let message = || {
             let seconds = bound.as_secs();

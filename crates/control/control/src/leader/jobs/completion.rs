@@ -82,26 +82,16 @@ pub(super) fn build(
     JobCompletion { result, progress, seconds, output, report }
 }
 
-/// Whether [`check_save`] would pass now, but may fail once the entries that have been proposed are applied.
-pub(super) fn awaits_table_change(cx: &ControlContext, id: JobId) -> bool {
-    cx.catalog.table_to_watch(id).is_some_and(|(table, _)| cx.has_pending_change(table))
-        && cx.catalog.check_replaced_input(id).is_ok()
-}
-
-/// Makes the checks of a save that the catalog does not make, or not for a log or a client of format version 10.
+/// Makes the checks of a save that the catalog does not make.
 pub(super) fn check_save(
     cx: &ControlContext,
     id: JobId,
     finished: CompletedJob,
 ) -> Result<CompletedJob, Failure> {
-    cx.catalog.check_replaced_input(id)?;
     let destination = cx.catalog.jobs.open(id).map(|open| &open.job.destination);
     let Some(OutputDestination { table: Some(name), mode, .. }) = destination else { return Ok(finished) };
     let TableManifest { schema, files } = &finished.manifest;
     let as_failure = |refusal: Failure| Failure::data(refusal.message);
-    if cx.consensus.cluster_version() < FormatVersion::V11 {
-        cx.catalog.tables.check_length(Some(name), *mode, schema, files.iter()).map_err(as_failure)?;
-    }
     cx.catalog.check_room_for_save(name, *mode, schema, files.len()).map_err(as_failure)?;
     Ok(finished)
 }

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_types::WorkerId;
-use tidewater_types::format::FormatVersion;
 
 use crate::context::ControlContext;
 use crate::event::LINK_CHECK_TIMEOUT;
@@ -30,9 +29,9 @@ pub(in crate::leader) struct LinkCheck {
 }
 
 impl LinkCheck {
-    /// Begins a round, unless one is in progress or some workers may not know the command.
+    /// Begins a round, unless one is in progress.
     pub fn start(&mut self, cx: &ControlContext, sessions: &mut Sessions) {
-        if self.deadline.is_some() || cx.consensus.cluster_version() < FormatVersion::V11 {
+        if self.deadline.is_some() {
             return;
         }
         let is_up =

@@ -72,10 +72,6 @@ pub(super) struct JobManager {
 }
 
 impl JobManager {
-    pub fn new(cx: &ControlContext) -> Self {
-        Self { admission: Admission::new(cx), ..Self::default() }
-    }
-
     pub fn mark_queue_dirty(&mut self) {
         self.queue_has_changed = true;
     }
@@ -467,9 +463,7 @@ impl JobManager {
         let done: Vec<_> =
             undecided.filter_map(|(&id, job)| Some((id, job.outcome(cx, sessions, id)?))).collect();
         for (id, outcome) in done {
-            if outcome.is_err() || !completion::awaits_table_change(cx, id) {
-                self.end(cx, sessions, id, outcome);
-            }
+            self.end(cx, sessions, id, outcome);
         }
     }
 

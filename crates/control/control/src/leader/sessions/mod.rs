@@ -440,7 +440,7 @@ impl Sessions {
         let silent: Arc<[_]> = silent.chain(unheard).collect();
         // A death has been announced already, and needs no second broadcast.
         let announced = self.silent.iter().filter(|&&worker| self.liveness.down_since(worker).is_none());
-        if !announced.eq(silent.iter()) && cx.consensus.cluster_version() >= FormatVersion::V11 {
+        if !announced.eq(silent.iter()) {
             self.silent = silent;
             for (&worker, session) in &mut self.sessions {
                 session.channel.push(WorkerCommand::Silent(self.silent.clone()));
