@@ -17,7 +17,7 @@ needed. Each command prints one line of JSON. Times of day are Unix seconds.
     on a client        night.py table --name small --cluster A,B,C --rows 100000
                        night.py small beside --cluster A,B,C --rate 5
 
-Every command passes its environment on. Beyond loopback, export one of these on every machine:
+Every command passes its environment on. Export one of these on every machine:
 
     TIDEWATER_CREDENTIALS=DIR   with a copy of the folder from `tidewater credentials new`, to encrypt
     TIDEWATER_OPEN=true         to run without encryption
@@ -170,7 +170,7 @@ def pin(args):
 
 
 def workers_up(args):
-    workers = json.loads(tidewater(args, "cluster", "status", "--json", "--patience", "120s"))["workers"]
+    workers = json.loads(tidewater(args, "cluster", "status", "--json", "--leader-timeout", "120s"))["workers"]
     return [worker for worker in workers if worker["state"] == "up"]
 
 

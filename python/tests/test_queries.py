@@ -106,7 +106,7 @@ def test_a_plan_is_that_of_the_last_result_and_is_whole(cluster, trips, tmp_path
 
 
 def test_a_cluster_saves_a_table_once_for_each_request(cluster, trips):
-    connection = tw.connect(cluster.addresses())
+    connection = tw.connect(cluster.addresses(), credentials=cluster.folder / "local-keys")
     first, second = (connection.sql(FARES, trips, save="totals", request_id="totals-1") for _ in range(2))
     assert first.report["id"] == second.report["id"]
     connection.sql("INSERT INTO totals VALUES ('Molde', 1)")

@@ -204,7 +204,7 @@ class Cluster(Client):
             "die-with": os.getpid(),
             **self.flags.get(worker, {}),
         }
-        command = [self.program, "node", *(f"--{flag}={value}" for flag, value in flags.items())]
+        command = [self.program, "node", "--open", *(f"--{flag}={value}" for flag, value in flags.items())]
         with open(self.folder / f"{worker}.log", "a") as log:
             self.processes[worker] = subprocess.Popen(command, stderr=log, start_new_session=True)
 

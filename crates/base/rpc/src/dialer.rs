@@ -55,7 +55,7 @@ impl Dialer {
         Self::with_credentials(me, rate, None)
     }
 
-    /// With credentials, every outbound and inbound connection is authenticated and encrypted.
+    /// With credentials, every outbound and inbound connection is authenticated.
     pub fn with_credentials(
         me: PeerIdentity,
         rate: Option<ByteCount>,

@@ -32,8 +32,14 @@ pub enum NetErrorKind {
         "it speaks {theirs} of the protocol, and this program speaks {ours}: upgrade the older of the two"
     )]
     VersionMismatch { theirs: VersionRange, ours: VersionRange },
-    #[error("it uses credentials, and this program has none: give it the cluster's with --credentials")]
+    #[error("it uses certificates, and this program has none: give it the cluster's with --credentials")]
     CredentialsRequired,
+    #[error(
+        "it requires a local cluster's key: give that cluster's folder with --cluster, or the `local-keys` in it with --credentials"
+    )]
+    LocalKeyRequired,
+    #[error("it does not have this local cluster's key")]
+    WrongLocalKey,
     #[error("it has no credentials, and this program requires them")]
     PeerHasNoCredentials,
     #[error("the two ends do not trust each other's credentials, which must be of one set ({0})")]
@@ -84,6 +90,8 @@ impl NetErrorKind {
             self,
             Self::VersionMismatch { .. }
                 | Self::CredentialsRequired
+                | Self::LocalKeyRequired
+                | Self::WrongLocalKey
                 | Self::PeerHasNoCredentials
                 | Self::Untrusted(_)
                 | Self::Forbidden

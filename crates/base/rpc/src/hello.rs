@@ -5,8 +5,9 @@
 //! connecting end can report why it was refused. Each end also sends its range of format versions, and the
 //! connection uses the newest that they share. The layout of a hello must stay the same in all future versions.
 //!
-//! With credentials, only a *preface* is sent in clear text. It holds the magic bytes, the versions, and a flag that
-//! announces TLS. The hellos follow the TLS handshake. Neither end ever falls back to clear text.
+//! With credentials, a connection starts with only a *preface*. It holds the magic bytes, the versions, and the method
+//! of authentication, which is TLS or a local key. The hellos follow the authentication. Neither end ever falls back to
+//! another method.
 
 use std::io;
 
@@ -18,17 +19,21 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 
 use crate::contention::grace_expired_under_contention;
+use crate::credentials::Certificates;
+use crate::credentials::local_key::{LocalKey, Nonce, Proof, random};
 use crate::socket::{Side, Transport};
 use crate::tls::StandardSession;
 use crate::{Credentials, NO_WORKER, NetErrorKind, PeerIdentity, Service};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
 /// A preface is the magic bytes, the newest and the oldest format version of its sender, and a kind. The kind is a
-/// [`Service`] if the rest of a hello follows, and otherwise one of the two constants below.
+/// [`Service`] if the rest of a hello follows, and otherwise one of the constants below.
 const PREFACE_BYTES: usize = 9;
 const SECURED: u8 = 0x80;
 /// The response to a client that has requested a service that is only for workers.
 const FORBIDDEN: u8 = 0x81;
+/// A nonce follows, and in the listener's answer a proof too.
+const LOCAL_KEY: u8 = 0x82;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hello {
@@ -74,11 +79,11 @@ impl Hello {
     /// Reads what follows a preface of this kind.
     async fn read(stream: &mut (impl AsyncRead + Unpin), kind: u8) -> Result<Self, NetErrorKind> {
         let service = match kind {
-            SECURED => return Err(NetErrorKind::CredentialsRequired),
+            SECURED | LOCAL_KEY => return Err(other_method(kind)),
             FORBIDDEN => return Err(NetErrorKind::Forbidden),
             _ => *Service::ALL.get(usize::from(kind)).ok_or(NetErrorKind::BadProtocol)?,
         };
-        let mut rest = &read_exactly::<24>(stream, |_| Ok(())).await?[..];
+        let mut rest = &read_array::<24>(stream).await?[..];
         let from =
             PeerIdentity { cluster: ClusterId(rest.get_u64_le()), worker: WorkerId(rest.get_u64_le()) };
         Ok(Self { service, from, to: WorkerId(rest.get_u64_le()) })
@@ -91,19 +96,23 @@ impl Hello {
         credentials: Option<&Credentials>,
     ) -> Result<Established, NetErrorKind> {
         tcp.set_nodelay(true)?;
-        let transport = if let Some(credentials) = credentials {
-            send(&mut tcp, &preface(SECURED)).await?;
-            if read_preface(&mut tcp).await?.0 != SECURED {
-                return Err(NetErrorKind::PeerHasNoCredentials);
+        let mut message = self.encode();
+        let transport = match credentials {
+            Some(Credentials::Tls(certificates)) => {
+                send(&mut tcp, &preface(SECURED)).await?;
+                expect_preface(&mut tcp, SECURED).await?;
+                Transport::Tls(
+                    Box::pin(StandardSession::connect(tcp, certificates, self.service.is_data())).await?,
+                )
             }
-            Transport::Tls(
-                Box::pin(StandardSession::connect(tcp, credentials, self.service.is_data())).await?,
-            )
-        } else {
-            Transport::Plain(tcp)
+            Some(Credentials::Local(key)) => {
+                message = [&Box::pin(challenge_listener(&mut tcp, key)).await?[..], &message].concat();
+                Transport::Plain(tcp)
+            }
+            None => Transport::Plain(tcp),
         };
         let mut transport = transport.configure(self.service, Side::Dialer, credentials)?;
-        send(&mut transport, &self.encode()).await?;
+        send(&mut transport, &message).await?;
         let (kind, version) = read_preface(&mut transport).await?;
         let hello = Self::read(&mut transport, kind).await?;
         self.check(hello.from).map(|()| Established { transport, hello, version })
@@ -111,14 +120,29 @@ impl Hello {
 
     /// Performs the listener's half of the exchange. A TLS handshake holds one of `handshake_permits`.
     pub async fn accept(
-        mut tcp: TcpStream,
+        tcp: TcpStream,
         me: impl Fn() -> PeerIdentity,
         credentials: Option<&Credentials>,
         handshake_permits: &Semaphore,
     ) -> Result<Established, NetErrorKind> {
         tcp.set_nodelay(true)?;
+        let Established { transport, hello, version } =
+            Self::authenticate(tcp, &me, credentials, handshake_permits).await?;
+        let mut transport = transport.configure(hello.service, Side::Listener, credentials)?;
+        let me = me();
+        send(&mut transport, &Self::of_listener(me).encode()).await?;
+        hello.check(me).map(|()| Established { transport, hello, version })
+    }
+
+    /// Reads the hello of a dialer that has proved itself. The hello is not answered yet.
+    async fn authenticate(
+        mut tcp: TcpStream,
+        me: impl Fn() -> PeerIdentity,
+        credentials: Option<&Credentials>,
+        handshake_permits: &Semaphore,
+    ) -> Result<Established, NetErrorKind> {
         let refusal = match (read_preface(&mut tcp).await, credentials) {
-            (Ok((SECURED, _)), Some(credentials)) => {
+            (Ok((SECURED, _)), Some(Credentials::Tls(certificates))) => {
                 send(&mut tcp, &preface(SECURED)).await?;
                 tcp.peek(&mut [0]).await?;
                 let _permit = handshake_permits.acquire().await.map_err(io::Error::other)?;
@@ -126,33 +150,39 @@ impl Hello {
                 return tokio::select! {
                     biased;
                     // The future is boxed, so that a peer that has sent nothing yet takes little memory.
-                    accepted = Box::pin(Self::accept_tls(tcp, me, credentials)) => accepted,
+                    accepted = Box::pin(Self::accept_tls(tcp, certificates)) => accepted,
                     () = grace_expired_under_contention(&contended) => Err(NetErrorKind::TooSlow),
                 };
             }
-            (Ok((SECURED, _)), None) => NetErrorKind::CredentialsRequired,
-            (Ok(_), Some(_)) => NetErrorKind::PeerHasNoCredentials,
-            (Ok((kind, version)), None) => {
-                let hello = Self::read(&mut tcp, kind).await?;
-                return hello.answer(Transport::Plain(tcp), version, me(), None).await;
+            (Ok((LOCAL_KEY, _)), Some(Credentials::Local(key))) => {
+                challenge_dialer(&mut tcp, key).await?;
+                let preface = read_preface(&mut tcp).await?;
+                return Self::accept_plain(tcp, preface).await;
             }
+            (Ok((kind @ (SECURED | LOCAL_KEY), _)), None) | (Ok((kind, _)), Some(_)) => other_method(kind),
+            (Ok(preface), None) => return Self::accept_plain(tcp, preface).await,
             (Err(mismatch @ NetErrorKind::VersionMismatch { .. }), _) => mismatch,
             (Err(error), _) => return Err(error),
         };
-        // The reply shows the peer this worker's versions, and whether it uses credentials.
+        // The reply shows the peer this worker's versions, and how it authenticates.
         match credentials {
-            Some(_) => send(&mut tcp, &preface(SECURED)).await?,
+            Some(Credentials::Tls(_)) => send(&mut tcp, &preface(SECURED)).await?,
+            Some(Credentials::Local(_)) => send(&mut tcp, &preface(LOCAL_KEY)).await?,
             None => send(&mut tcp, &Self::of_listener(me()).encode()).await?,
         }
         Err(refusal)
     }
 
-    async fn accept_tls(
-        tcp: TcpStream,
-        me: impl Fn() -> PeerIdentity,
-        credentials: &Credentials,
+    async fn accept_plain(
+        mut tcp: TcpStream,
+        (kind, version): (u8, FormatVersion),
     ) -> Result<Established, NetErrorKind> {
-        let mut tls = StandardSession::accept(tcp, credentials).await?;
+        let hello = Self::read(&mut tcp, kind).await?;
+        Ok(Established { transport: Transport::Plain(tcp), hello, version })
+    }
+
+    async fn accept_tls(tcp: TcpStream, certificates: &Certificates) -> Result<Established, NetErrorKind> {
+        let mut tls = StandardSession::accept(tcp, certificates).await?;
         let (kind, version) = read_preface(&mut tls.stream).await?;
         let hello = Self::read(&mut tls.stream, kind).await?;
         let is_for_clients = matches!(hello.service, Service::Client | Service::Store | Service::Export)
@@ -161,24 +191,45 @@ impl Hello {
             send(&mut tls.stream, &preface(FORBIDDEN)).await?;
             return Err(NetErrorKind::Forbidden);
         }
-        hello.answer(Transport::Tls(tls), version, me(), Some(credentials)).await
-    }
-
-    async fn answer(
-        self,
-        transport: Transport,
-        version: FormatVersion,
-        me: PeerIdentity,
-        credentials: Option<&Credentials>,
-    ) -> Result<Established, NetErrorKind> {
-        let mut transport = transport.configure(self.service, Side::Listener, credentials)?;
-        send(&mut transport, &Self::of_listener(me).encode()).await?;
-        self.check(me).map(|()| Established { transport, hello: self, version })
+        Ok(Established { transport: Transport::Tls(tls), hello, version })
     }
 
     /// Only the identity matters in a listener's hello.
     fn of_listener(me: PeerIdentity) -> Self {
         Self { service: Service::Client, from: me, to: NO_WORKER }
+    }
+}
+
+/// Checks that the listener has the key, and returns this end's proof.
+async fn challenge_listener(tcp: &mut TcpStream, key: &LocalKey) -> Result<Proof, NetErrorKind> {
+    let nonce: Nonce = random()?;
+    send(tcp, &[&preface(LOCAL_KEY)[..], &nonce].concat()).await?;
+    expect_preface(tcp, LOCAL_KEY).await?;
+    let nonces = [nonce, read_array(tcp).await?];
+    let proofs = key.proofs(tcp, Side::Dialer, nonces)?;
+    proofs.verify(read_array(tcp).await?).map(|()| proofs.ours)
+}
+
+/// Proves that this end has the key, and checks that the dialer has it. The dialer's preface has been read.
+async fn challenge_dialer(tcp: &mut TcpStream, key: &LocalKey) -> Result<(), NetErrorKind> {
+    let nonce: Nonce = random()?;
+    let nonces = [read_array(tcp).await?, nonce];
+    let proofs = key.proofs(tcp, Side::Listener, nonces)?;
+    send(tcp, &[&preface(LOCAL_KEY)[..], &nonce, &proofs.ours].concat()).await?;
+    proofs.verify(read_array(tcp).await?)
+}
+
+async fn expect_preface(tcp: &mut TcpStream, method: u8) -> Result<(), NetErrorKind> {
+    let (kind, _) = read_preface(tcp).await?;
+    if kind == method { Ok(()) } else { Err(other_method(kind)) }
+}
+
+/// Returns the error for a peer whose first preface shows that it does not authenticate as this end does.
+fn other_method(kind: u8) -> NetErrorKind {
+    match kind {
+        SECURED => NetErrorKind::CredentialsRequired,
+        LOCAL_KEY => NetErrorKind::LocalKeyRequired,
+        _ => NetErrorKind::PeerHasNoCredentials,
     }
 }
 
@@ -209,6 +260,12 @@ fn negotiate(prefix: &[u8]) -> Result<FormatVersion, NetErrorKind> {
     let theirs = VersionRange { oldest: FormatVersion(oldest), newest: FormatVersion(newest) };
     let ours = VersionRange::CURRENT;
     ours.negotiate(theirs).ok_or(NetErrorKind::VersionMismatch { theirs, ours })
+}
+
+async fn read_array<const BYTES: usize>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<[u8; BYTES], NetErrorKind> {
+    read_exactly(stream, |_| Ok(())).await
 }
 
 /// Reads `BYTES` bytes, and calls `validate` with the bytes received so far after each read.

@@ -8,8 +8,8 @@
 //! - A frame's length is checked before any memory is allocated for it.
 //! - An unencrypted connection has no large buffers. Data moves directly between the caller's buffer and the
 //!   kernel.
-//! - With [`Credentials`], both ends prove their role and all traffic is encrypted. A client may use only
-//!   [`Service::Client`], [`Service::Store`] and [`Service::Export`].
+//! - With [`Credentials`], both ends authenticate. If those are certificates, all traffic is encrypted, and a client may
+//!   use only [`Service::Client`], [`Service::Store`] and [`Service::Export`].
 //!   The code above the hello sees the same byte stream either way.
 
 mod connection;

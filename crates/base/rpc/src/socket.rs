@@ -75,11 +75,11 @@ impl Transport {
         } else {
             UNSENT_OTHER_BYTES
         })?;
-        let (mut tls, credentials) = match (self, credentials) {
-            (Self::Tls(tls), Some(credentials)) => (tls, credentials),
+        let (mut tls, certificates) = match (self, credentials) {
+            (Self::Tls(tls), Some(Credentials::Tls(certificates))) => (tls, certificates),
             (plain, _) => return Ok(plain),
         };
-        tls.permit = credentials.standard_sessions.clone().try_acquire_owned().ok();
+        tls.permit = certificates.standard_sessions.clone().try_acquire_owned().ok();
         if tls.permit.is_some() {
             return Ok(Self::Tls(tls));
         }

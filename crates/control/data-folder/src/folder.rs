@@ -18,6 +18,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use crate::format::other_version;
+use tidewater_sys::make_private_folder;
 use tidewater_types::ClusterId;
 
 /// The file that every data folder has.
@@ -162,7 +163,19 @@ impl DataFolder {
         let folder = Self { layout, _lock: lock };
         // In a new folder, this also makes the ownership marker durable.
         create_dir_durably(&folder.files()).map_err(unusable)?;
+        folder.make_private().map_err(unusable)?;
         Ok(folder)
+    }
+
+    /// The root of a volume often belongs to another user, so the subfolders do not rely on its mode.
+    fn make_private(&self) -> io::Result<()> {
+        let is_root_private = make_private_folder(&self.layout.root)?;
+        for folder in [self.files(), self.runs(), self.layout.log_folder(), self.layout.quarantine()] {
+            if folder.is_dir() && !make_private_folder(&folder)? && !is_root_private {
+                tracing::warn!(folder = %folder.display(), "other users have rights to a folder whose mode this worker cannot change");
+            }
+        }
+        Ok(())
     }
 
     pub fn files(&self) -> PathBuf {

@@ -197,13 +197,14 @@ fn create_new(folder: &File, name: &str) -> io::Result<File> {
     Ok(rustix::fs::openat(folder, name, flags, Mode::from(0o666))?.into())
 }
 
-/// Lets those read a file who may read its staging folder. The client's umask shaped that, and the worker's may be narrower.
+/// Lets those read a file who may read its staging folder. The client's umask shaped that, and the worker's is 077.
 fn share_like(file: &File, folder: &File) -> io::Result<()> {
     const READ_BITS: u32 = 0o444;
+    const GROUP_WRITE_BIT: u32 = 0o020;
     const OWNER_READ_BIT: u32 = 0o400;
     let folder = folder.metadata()?;
     let _ = fchown(file, None, Some(folder.gid()));
-    let mode = file.metadata()?.mode() | folder.mode() & READ_BITS;
+    let mode = file.metadata()?.mode() | folder.mode() & (READ_BITS | GROUP_WRITE_BIT);
     file.set_permissions(Permissions::from_mode(mode))?;
     // Only the client's own user and root can write in a private folder, and root can give the file away.
     if mode & READ_BITS == OWNER_READ_BIT { fchown(file, Some(folder.uid()), None) } else { Ok(()) }

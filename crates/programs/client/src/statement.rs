@@ -152,7 +152,7 @@ impl PlanningTarget {
         if workers.is_empty() {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
-        let is_encrypted = client.leader.dialer.credentials().is_some();
+        let is_encrypted = client.leader.dialer.credentials().is_some_and(|it| it.encrypts());
         Ok(Self { workers, io_limits, is_encrypted, as_of: cluster.as_of })
     }
 }

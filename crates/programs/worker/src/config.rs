@@ -68,6 +68,10 @@ pub enum WorkerError {
 }
 
 impl WorkerConfig {
+    pub(crate) fn is_encrypted(&self) -> bool {
+        self.credentials.as_ref().is_some_and(Credentials::encrypts)
+    }
+
     /// Returns this worker's member record, without an id. `bound` is the address on which it actually listens.
     pub(crate) fn member(&self, bound: SocketAddr) -> Result<Member, WorkerError> {
         if self.advertise.is_none() && bound.ip().is_unspecified() {

@@ -84,6 +84,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_millis(400);
 /// If the cluster has removed this worker's id, the worker executes the program again, and joins under a new id.
 pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     WorkerBudget::check_cap(config.memory)?;
+    tidewater_sys::set_private_umask();
     process::limit_fault_around();
     let memory = WorkerBudget::new(config.memory, config.cores);
     process::configure_allocator(memory.slots.div_ceil(SLOTS_PER_DATA_THREAD), RETAINED_HEAP_BYTES);
@@ -93,7 +94,7 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     let bind_error = |source| WorkerError::Listen { address: config.listen, source };
     let listener = retry_while_in_use(|| RpcListener::bind(config.listen).map_err(bind_error))?;
     let me = config.member(listener.address()?)?;
-    let tls = config.credentials.is_some();
+    let tls = config.is_encrypted();
     tracing::info!(address = me.address, tls, failure_domain = me.failure_domain, memory = %me.memory, slots = memory.slots, "starting");
     tidewater_sys::check_io_uring();
 
@@ -154,7 +155,7 @@ async fn serve(
     data: &Handle,
 ) -> Result<ExitReason, WorkerError> {
     let memory = WorkerBudget::new(me.memory, me.cores)
-        .reserve_for_tls(config.credentials.is_some())
+        .reserve_for_tls(config.is_encrypted())
         .reserve_for_relocations(process::relocated_bytes());
     let max_sessions = memory.tls_buffers.as_usize() / MAX_STANDARD_SESSION_BYTES;
     let credentials = config.credentials.clone().map(|it| it.with_max_standard_sessions(max_sessions));

@@ -2,7 +2,7 @@
 //!
 //! tokio-rustls performs every handshake, and normally carries the session too. Such a *standard* session keeps
 //! buffers, and a small worker in a large cluster has thousands of connections. So a worker has a
-//! [limit](Credentials::with_max_standard_sessions) on them, and moves each further session to the [`compact`] record
+//! [limit](crate::Credentials::with_max_standard_sessions) on them, and moves each further session to the [`compact`] record
 //! layer after the handshake. The two ends of a connection decide independently. `journal/standard-tls.md` has the
 //! measurements.
 
@@ -18,7 +18,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use self::compact::CompactSession;
-use crate::credentials::{Credentials, is_worker, worker_name};
+use crate::credentials::{Certificates, is_worker, worker_name};
 
 /// An upper bound on the memory of a standard session: its state, an inbound record before and after decryption, and
 /// the send buffer.
@@ -34,13 +34,17 @@ pub(crate) struct StandardSession {
 }
 
 impl StandardSession {
-    pub async fn connect(tcp: TcpStream, credentials: &Credentials, is_data: bool) -> io::Result<Box<Self>> {
-        let connector = TlsConnector::from(credentials.client_config(is_data));
+    pub async fn connect(
+        tcp: TcpStream,
+        certificates: &Certificates,
+        is_data: bool,
+    ) -> io::Result<Box<Self>> {
+        let connector = TlsConnector::from(certificates.client_config(is_data));
         Ok(Self::authenticated(connector.connect(worker_name(), LimitedSocket::new(tcp)).await?.into()))
     }
 
-    pub async fn accept(tcp: TcpStream, credentials: &Credentials) -> io::Result<Box<Self>> {
-        let acceptor = TlsAcceptor::from(credentials.server_config());
+    pub async fn accept(tcp: TcpStream, certificates: &Certificates) -> io::Result<Box<Self>> {
+        let acceptor = TlsAcceptor::from(certificates.server_config());
         Ok(Self::authenticated(acceptor.accept(LimitedSocket::new(tcp)).await?.into()))
     }
 

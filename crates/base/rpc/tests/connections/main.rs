@@ -1,5 +1,6 @@
 //! Tests of connections over loopback, with both correct and misbehaving peers.
 
+mod local_key;
 mod secured;
 
 use std::net::SocketAddr;

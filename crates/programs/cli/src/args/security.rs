@@ -1,7 +1,7 @@
 //! The options that decide who may connect and what they may read.
 //!
-//! On loopback, no credentials are required. On any other address, a listener needs credentials or an
-//! explicit `--open`, and a worker reads only the paths that `--allow-path` lists.
+//! A worker needs credentials or an explicit `--open`. Traffic that can leave the machine must be encrypted too, and a
+//! worker that listens for such traffic reads only the paths that `--allow-path` lists.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -10,6 +10,7 @@ use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
 use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::Credentials;
+use tidewater_rpc::credentials::{GATEWAY_FILE, NODE_FILE};
 use tidewater_types::Failure;
 
 /// These name the file that proves a pod's role to S3.
@@ -31,7 +32,8 @@ pub enum CredentialsCommand {
 
 #[derive(Clone, Debug, Default, Args)]
 pub struct CredentialArgs {
-    /// The folder from `tidewater credentials new`. With it, all traffic is authenticated and encrypted
+    /// The folder from `tidewater credentials new`, with which all traffic is authenticated and encrypted. A local
+    /// cluster needs none, because it makes its own key
     #[arg(long, value_name = "DIR", env = "TIDEWATER_CREDENTIALS")]
     pub credentials: Option<PathBuf>,
 }
@@ -51,7 +53,7 @@ pub struct AccessArgs {
 pub struct ListenerArgs {
     #[command(flatten)]
     pub access: AccessArgs,
-    /// Listen beyond loopback without credentials. Traffic is then neither encrypted nor authenticated
+    /// Listen without credentials. Traffic is then not encrypted, and a worker obeys anyone who can reach it
     #[arg(long, env = "TIDEWATER_OPEN", value_parser = BoolishValueParser::new())]
     pub open: bool,
 }
@@ -80,13 +82,28 @@ impl AccessArgs {
 }
 
 impl ListenerArgs {
-    /// Checks that `address` may be listened on without TLS. `needed` is the file that TLS would require.
-    pub fn check_plaintext(&self, address: SocketAddr, needed: &str) -> Result<(), Failure> {
+    /// Returns the credentials of a worker that listens on `address`. Only with `--open` may it have none.
+    pub fn worker_credentials(&self, address: SocketAddr) -> Result<Option<Credentials>, Failure> {
+        match self.access.keys.of_worker()? {
+            None if !self.open => Err(Failure::invalid(format!(
+                "a worker takes --credentials, with {NODE_FILE} from `tidewater credentials new`. If you trust \
+                 everyone who can reach {address}, this machine's other users too, --open disables this check"
+            ))),
+            Some(Credentials::Local(_)) if !is_loopback(address) => Err(Failure::invalid(format!(
+                "a local cluster's key encrypts nothing, and {address} is not a loopback address: give \
+                 --credentials a folder with {NODE_FILE} from `tidewater credentials new`"
+            ))),
+            credentials => Ok(credentials),
+        }
+    }
+
+    /// Checks that a gateway may listen on `address` without TLS.
+    pub fn check_plaintext(&self, address: SocketAddr) -> Result<(), Failure> {
         if is_loopback(address) || self.open {
             return Ok(());
         }
         Err(Failure::invalid(format!(
-            "{address} is not a loopback address, so listening there takes --credentials, with {needed} \
+            "{address} is not a loopback address, so listening there takes --credentials, with {GATEWAY_FILE} \
              from `tidewater credentials new`. On a network that you trust, --open disables this check"
         )))
     }

@@ -42,7 +42,7 @@ pub async fn demo(DemoArgs { rows, size }: DemoArgs) -> Result<()> {
     let cluster = interrupts.guard(temporary.start(size)).await?;
     let workers = count(cluster.workers().len() as u64, "worker");
     note(format!("Started {workers} of {} each, on this machine. Running:\n\n{ROLLUP}", cluster.memory()));
-    let client = Client::new(cluster.addresses(), LEADER_TIMEOUT, None);
+    let client = cluster.connect(None, &Default::default(), LEADER_TIMEOUT)?;
     let tables = vec![("scans".into(), scans.to_string_lossy().into())];
     let rollup = run_query(&client, ROLLUP.into(), tables, Some("totals"), &interrupts).await?;
     print(describe(rollup.report()))?;

@@ -1,6 +1,5 @@
 //! `tidewater node`: one worker.
 
-use tidewater_rpc::credentials::NODE_FILE;
 use tidewater_types::{Failure, FailureKind};
 use tidewater_worker::WorkerConfig;
 
@@ -17,10 +16,7 @@ pub fn serve(node: NodeArgs) -> Result<()> {
     let _held =
         node.lock_file.map(|lock| local::lock_exclusive(&lock).map_err(invalid_path(&lock))).transpose()?;
     node.logging.start();
-    let credentials = node.listener.access.keys.of_worker()?;
-    if credentials.is_none() {
-        node.listener.check_plaintext(node.listen, NODE_FILE)?;
-    }
+    let credentials = node.listener.worker_credentials(node.listen)?;
     let config = WorkerConfig {
         source_hash: u64::from_str_radix(env!("TIDEWATER_SOURCE_HASH"), 16)
             .expect("the build script wrote it"),

@@ -224,7 +224,7 @@ impl QueryRun<'_> {
             return interrupts.guard(self.deliver_rows(rows)).await;
         }
         let cluster = interrupts.guard(self.temporary.insert(TemporaryCluster::new()?).start(size)).await?;
-        let client = Client::new(cluster.addresses(), self.args.leader_timeout.leader_timeout, None);
+        let client = cluster.connect(None, &Default::default(), self.args.leader_timeout.leader_timeout)?;
         self.run_query(&client, query, interrupts).await
     }
 

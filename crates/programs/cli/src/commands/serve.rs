@@ -13,7 +13,6 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::ClusterLocation;
 use crate::args::ServeArgs;
-use crate::args::security::is_loopback;
 use crate::error::Result;
 use crate::terminal::print;
 use crate::terminal::report::describe_within;
@@ -71,10 +70,7 @@ fn read_token(args: &ServeArgs) -> Result<BearerToken, Failure> {
     let path = args.token_file.clone().or(usual);
     let path = path.ok_or_else(|| Failure::invalid("give --token-file, or --credentials with a token"))?;
     let token = BearerToken::read(&path)?;
-    if !is_loopback(args.flight) || !is_loopback(args.http) {
-        credentials::read_secret(&path)?;
-    }
-    Ok(token)
+    credentials::read_secret(&path).map(|_| token)
 }
 
 /// Binds an address, with TLS if the credentials include the gateway's certificate.
@@ -85,7 +81,7 @@ async fn listen(args: &ServeArgs, address: SocketAddr) -> Result<GatewayListener
         .map(credentials::gateway_config)
         .transpose()?;
     if tls.is_none() {
-        args.listener.check_plaintext(address, GATEWAY_FILE)?;
+        args.listener.check_plaintext(address)?;
     }
     GatewayListener::bind(address, tls).await
 }

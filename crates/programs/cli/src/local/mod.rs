@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! DIR/cluster.json   the workers' addresses, their memory cap, and the path of their credentials
+//! DIR/local-keys/    the key of the workers and their clients, unless `cluster up` was given credentials
 //! DIR/workers/3/     the data folder of the third worker
 //! DIR/logs/3.log
 //! DIR/locks/3        locked for as long as that worker's process lives
@@ -13,6 +14,7 @@
 //! and no other cluster answers there. A worker that was drained or removed is not started again until the
 //! cluster is asked to grow.
 
+mod access;
 mod process;
 mod start;
 mod supervisor;
@@ -22,7 +24,6 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
@@ -32,7 +33,6 @@ use tidewater_client::Client;
 use tidewater_data_folder::{
     DEFAULT_RUNTIME_DIR, DataFolderLayout, departure_marker, mark_departure, remove_restart_markers,
 };
-use tidewater_datasource::AllowedPaths;
 use tidewater_sys::available_memory;
 use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind, Member, WorkerId};
 
@@ -47,7 +47,8 @@ use crate::error::{Result, invalid_path};
 
 const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);
 const CONFIG_FILE: &str = "cluster.json";
-const SUBFOLDERS: [&str; 3] = ["workers", "logs", "locks"];
+const KEYS_FOLDER: &str = "local-keys";
+const SUBFOLDERS: [&str; 4] = ["workers", "logs", "locks", KEYS_FOLDER];
 /// These ports are below the kernel's ephemeral range.
 const PORTS: std::ops::Range<u16> = 20_000..32_000;
 /// A killed process exits at once, unless it is blocked in the disk's driver.
@@ -143,30 +144,8 @@ impl LocalCluster {
             fs::remove_file(departure_marker(&worker.data)).map_err(invalid_path(&worker.data))?;
         }
         cluster.save().map_err(invalid_path(folder))?;
+        cluster.ensure_key()?;
         Ok(cluster)
-    }
-
-    /// Updates the credentials and allowed paths that were given. All workers must agree on them, so they can
-    /// change only while the cluster is stopped.
-    fn update_access(&mut self, AccessArgs { keys, allow_paths }: &AccessArgs) -> Result<()> {
-        keys.of_worker()?;
-        AllowedPaths::only(allow_paths)?;
-        let absolute = |prefix: &String| match prefix.contains("://") {
-            true => Ok(prefix.clone()),
-            false => path::absolute(prefix).map(|folder| folder.to_string_lossy().into_owned()),
-        };
-        let credentials = keys.credentials.as_deref().map(path::absolute).transpose()?;
-        let credentials = credentials.or(self.config.credentials.clone());
-        let given = if allow_paths.is_empty() { &self.config.allow_paths } else { allow_paths };
-        let allow_paths: Vec<_> = given.iter().map(absolute).collect::<Result<_, _>>()?;
-        if (&credentials, &allow_paths) != (&self.config.credentials, &self.config.allow_paths)
-            && !self.is_stopped()
-        {
-            let advice = "--credentials and --allow-path cannot change while workers run: see `cluster down`";
-            return Err(Failure::invalid(advice).into());
-        }
-        (self.config.credentials, self.config.allow_paths) = (credentials, allow_paths);
-        Ok(())
     }
 
     /// Returns the id of the cluster that most of the data folders belong to. The id is not stored anywhere
@@ -183,34 +162,27 @@ impl LocalCluster {
     }
 
     /// Creates a client that is pinned to this cluster's id, unless another id is given.
-    ///
-    /// It uses the cluster's own credentials unless others are given, and none if the cluster has none.
     pub fn connect(
         &self,
         pinned: Option<ClusterId>,
         given: &CredentialArgs,
         leader_timeout: Duration,
     ) -> Result<Client> {
-        let credentials = self.config.credentials.clone().map(|own| given.credentials.clone().unwrap_or(own));
         Ok(Client::pinned(
             self.addresses(),
             pinned.or_else(|| self.id()),
             leader_timeout,
-            CredentialArgs { credentials }.of_client()?,
+            Some(self.client_credentials(given)?),
         ))
     }
 
     fn save(&self) -> std::io::Result<()> {
-        // The umask narrows these permissions, as for any new file.
-        let permissions = fs::Permissions::from_mode(0o666);
-        let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(&self.folder)?;
+        let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
         draft.write_all(&serde_json::to_vec_pretty(&self.config)?)?;
         draft.as_file().sync_all()?;
         draft.persist(self.folder.join(CONFIG_FILE))?;
         // The configuration is written first, because it marks these folders as belonging to the cluster.
-        for name in SUBFOLDERS {
-            fs::create_dir_all(self.folder.join(name))?;
-        }
+        self.make_private_folders()?;
         tidewater_sys::sync_folder(&self.folder)
     }
 

@@ -50,6 +50,7 @@ struct Supervisor {
 /// reason.
 pub fn supervise(folder: &Path, numbers: &[usize], die_with: Option<i32>) -> Result<()> {
     die_with.map(process::die_with).transpose()?;
+    tidewater_sys::set_private_umask();
     let cluster = LocalCluster::open(folder)?;
     let _held = process::lock_shared(&cluster.supervisors_lock())?;
     let program = std::env::current_exe()?;
@@ -134,9 +135,7 @@ impl Supervisor {
             .env_remove("TIDEWATER_RUNTIME_DIR")
             .env_remove("TIDEWATER_CLUSTER_ID");
         command.env_remove("TIDEWATER_CREDENTIALS").env_remove("TIDEWATER_ALLOW_PATH");
-        if let Some(folder) = &config.credentials {
-            command.arg("--credentials").arg(folder);
-        }
+        command.arg("--credentials").arg(self.cluster.credentials_folder());
         command.args(config.allow_paths.iter().flat_map(|prefix| ["--allow-path", prefix]));
         command.args(["--die-with", &std::process::id().to_string()]);
         command.args(["--peers", &self.peers(local).join(",")]);

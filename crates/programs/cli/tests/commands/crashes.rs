@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tidewater_audit::testbed::Cgroup;
 use tidewater_client::Client;
+use tidewater_rpc::Credentials;
 
 use crate::common::{
     BINARY, Cluster, Running, Signal, Worker, eventually, own_network, scratch, signal, tidewater,
@@ -30,9 +31,9 @@ fn report(cluster: &str, job: &str) -> Value {
 }
 
 /// Returns the address of a worker that has been running an attempt for a while.
-fn busy_address(addresses: Vec<String>) -> String {
+fn busy_address(addresses: Vec<String>, credentials: Option<Credentials>) -> String {
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let client = runtime.block_on(async { Client::new(addresses, Duration::from_secs(60), None) });
+    let client = runtime.block_on(async { Client::new(addresses, Duration::from_secs(60), credentials) });
     let busy = || {
         let workers = runtime.block_on(client.cluster()).unwrap().workers.into_iter();
         let busy = workers.filter(|worker| worker.attempts > 0 && !worker.suspected);
@@ -47,7 +48,8 @@ fn busy_address(addresses: Vec<String>) -> String {
 
 fn busy_worker(cluster: &Cluster) -> Worker {
     let workers = cluster.workers();
-    let address = busy_address(workers.iter().map(|worker| worker.address.clone()).collect());
+    let address =
+        busy_address(workers.iter().map(|worker| worker.address.clone()).collect(), cluster.credentials());
     cluster.workers().into_iter().find(|worker| worker.address == address).unwrap()
 }
 
@@ -122,12 +124,22 @@ fn a_task_whose_worker_is_twice_killed_for_lack_of_memory_fails_its_job() {
     let folder = scratch();
     let data = folder.path().join("data");
     let address = format!("{}1:20001", own_network());
-    let node = [BINARY, "node", "--data", data.to_str().unwrap(), "--listen", &address, "--memory", "64MiB"];
+    let node = [
+        BINARY,
+        "node",
+        "--open",
+        "--data",
+        data.to_str().unwrap(),
+        "--listen",
+        &address,
+        "--memory",
+        "64MiB",
+    ];
 
     let mut worker = in_cgroup(&node);
     let job = submit_one_long_task(&address, &endless(folder.path()));
     for _ in 0..2 {
-        busy_address(vec![address.clone()]);
+        busy_address(vec![address.clone()], None);
         // The worker is stopped so that it cannot react if the kernel kills one of its children first.
         signal(worker.pid(), Signal::STOP);
         fs::write(format!("/proc/{}/oom_score_adj", worker.pid()), "1000").unwrap();

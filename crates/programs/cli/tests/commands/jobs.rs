@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::common::{Cluster, Running, Signal, command, eventually, signal, tidewater};
+use crate::common::{Cluster, Running, Signal, eventually, signal};
 use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
 fn jobs(cluster: &Cluster) -> Vec<Value> {
@@ -76,7 +76,7 @@ fn a_client_that_knew_only_the_leader_follows_its_job_when_that_freezes() {
     let cluster = Cluster::start(3);
     let leader = cluster.leader();
     let arguments = ["run", ENDLESS, "--table", &endless(cluster.path("")), "--cluster", &leader.address];
-    let client = Running::start(&mut command(&arguments));
+    let client = Running::start(&mut cluster.command_with_key(&arguments));
     let id = running_job(&cluster);
     leader.signal(Signal::STOP);
     cluster.run(&["job", "cancel", &id]).succeeded();
@@ -92,7 +92,10 @@ fn frozen_workers_at_the_head_of_the_list_hold_nothing_up() {
     let addresses = workers[..3].iter().map(|worker| worker.address.as_str()).collect::<Vec<_>>().join(",");
     let arguments =
         ["run", TOTALS, "--table", &trips(cluster.path("")), "--format", "csv", "--cluster", &addresses];
-    assert_eq!(tidewater(&arguments).succeeded().stdout, TOTALS_CSV);
+    assert_eq!(
+        Running::start(&mut cluster.command_with_key(&arguments)).wait().succeeded().stdout,
+        TOTALS_CSV
+    );
 }
 
 #[test]

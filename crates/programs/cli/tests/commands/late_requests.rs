@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_client::{Client, Error};
 
-use crate::common::{Cluster, Running, command, eventually};
+use crate::common::{Cluster, Machines, Running, command, eventually};
 use crate::{TOTALS, trips};
 
 struct HeldRequest {
@@ -54,9 +54,10 @@ fn hold_first(marker: &'static str, worker: String) -> (String, Receiver<HeldReq
 
 #[test]
 fn a_refused_retry_leaves_the_outcome_unknown_while_the_first_try_can_still_arrive() {
-    let cluster = Cluster::start(1);
-    let table = trips(cluster.folder());
-    let worker = cluster.leader().address;
+    // The worker is open, because no proxy can carry a connection that a local key authenticates.
+    let cluster = Machines::start(&["a"]);
+    let table = trips(cluster.path(""));
+    let worker = cluster.addresses[0].clone();
     let (proxy, held) = hold_first("AS fares", worker.clone());
     let create = format!("CREATE TABLE totals AS {TOTALS}");
     let flags = ["--table", &table, "--cluster", &proxy, "--leader-timeout", "120s"];
@@ -72,11 +73,11 @@ fn a_refused_retry_leaves_the_outcome_unknown_while_the_first_try_can_still_arri
     late.write_all(&[first_try.hello, first_try.frame].concat()).unwrap();
 
     let job = eventually("the late job", || {
-        let jobs = cluster.run_json(&["job", "list"]);
+        let jobs = cluster.run(&["job", "list", "--json"]).json();
         jobs.as_array()?.iter().find(|job| job["state"] == "succeeded").cloned()
     });
     outcome.ended_with(4, &format!("The outcome of job {} is unknown", job["id"].as_str().unwrap()));
-    assert_eq!(cluster.run_json(&["table", "list"]).as_array().unwrap().len(), 1);
+    assert_eq!(cluster.run(&["table", "list", "--json"]).json().as_array().unwrap().len(), 1);
 }
 
 #[test]
@@ -84,7 +85,7 @@ fn a_refusal_is_final_if_no_earlier_try_left_the_client() {
     let cluster = Cluster::start(1);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _entered = runtime.enter();
-    let client = Client::new(vec![cluster.leader().address], Duration::from_secs(120), None);
+    let client = Client::new(vec![cluster.leader().address], Duration::from_secs(120), cluster.credentials());
     let worker = runtime.block_on(client.cluster()).unwrap().leader;
     // The restart closes the client's idle connection.
     cluster.run(&["cluster", "down"]).succeeded();

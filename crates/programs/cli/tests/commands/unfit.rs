@@ -35,7 +35,8 @@ fn restart_minority(cluster: &Cluster, prefix: &[&str], options: &[&str]) -> Vec
             "--failure-domain",
             &label,
         ];
-        let line = [prefix, &node, &["--cores", "1"], options].concat();
+        let keys = cluster.keys();
+        let line = [prefix, &node, &["--cores", "1", "--credentials", &keys], options].concat();
         let process = Running::start(Command::new(line[0]).args(&line[1..]));
         eventually("its return", || (status_of(cluster, worker)["state"] == "up").then_some(()));
         (worker.clone(), process)
@@ -45,7 +46,16 @@ fn restart_minority(cluster: &Cluster, prefix: &[&str], options: &[&str]) -> Vec
 
 /// This connects by address, because a local cluster's folder lists a worker that it did not start as down.
 fn status_of(cluster: &Cluster, worker: &Worker) -> Value {
-    let status = tidewater(&["cluster", "status", "--json", "--cluster", &cluster.leader().address]).json();
+    let status = tidewater(&[
+        "cluster",
+        "status",
+        "--json",
+        "--cluster",
+        &cluster.leader().address,
+        "--credentials",
+        &cluster.keys(),
+    ])
+    .json();
     status["workers"].as_array().unwrap().iter().find(|it| it["id"] == worker.id).unwrap().clone()
 }
 

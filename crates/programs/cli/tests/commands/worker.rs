@@ -5,7 +5,10 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use crate::cluster::{check_trips, save_trips};
-use crate::common::{Cluster, Running, Signal, Worker, command, duckdb, eventually, is_alive, tidewater};
+use crate::common::{
+    Cluster, Machines, Running, Signal, Worker, duckdb, eventually, is_alive, peak_kib, tidewater,
+    watch_memory,
+};
 use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
 #[test]
@@ -13,7 +16,7 @@ fn a_folder_or_a_port_that_is_in_use_is_refused() {
     let cluster = Cluster::start(1);
     let first = cluster.leader();
     let node = |data: &str, listen: &str| {
-        tidewater(&["node", "--data", data, "--listen", listen, "--memory", "64MiB"])
+        tidewater(&["node", "--open", "--data", data, "--listen", listen, "--memory", "64MiB"])
     };
     node(first.data_dir.to_str().unwrap(), "127.0.0.1:0").ended_with(1, "another worker is using");
     node(&cluster.path("second"), &first.address).ended_with(1, "could not listen");
@@ -77,7 +80,7 @@ fn workers_that_share_a_label_refuse_to_save() {
         let (data, peers) = (cluster.path(name), &first.address);
         let node =
             ["node", "--data", &data, "--listen", "127.0.0.1:0", "--memory", "64MiB", "--peers", peers];
-        let node = Running::start(command(&node).args(["--failure-domain", label]));
+        let node = Running::start(cluster.command_with_key(&node).args(["--failure-domain", label]));
         let workers = || cluster.run_json(&["cluster", "status"])["workers"].as_array().unwrap().clone();
         eventually("a worker to join", || {
             (workers().iter().filter(|worker| worker["state"] == "up").count() == count).then_some(())
@@ -113,28 +116,29 @@ fn connect_with_handshake(address: &str, service: u8) -> TcpStream {
 
 #[test]
 fn garbage_and_stalled_frames_neither_stop_a_worker_nor_breach_its_cap() {
-    let cluster = Cluster::start(1);
-    let worker = cluster.leader();
+    let machines = Machines::start(&["a"]);
+    watch_memory(machines.pid(0));
     let mut noise = (1..).map(|n: u64| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8);
     let mut stalled = Vec::new();
     for service in 0..4 {
         for length in (0..200).chain([u32::MAX]) {
             let frame: Vec<u8> = length.to_le_bytes().into_iter().chain(noise.by_ref().take(200)).collect();
-            let _ = connect_with_handshake(&worker.address, service).write_all(&frame);
+            let _ = connect_with_handshake(&machines.addresses[0], service).write_all(&frame);
         }
         // Together these would far exceed the cap, if the worker allocated each frame's declared length.
         for _ in 0..150 {
-            let mut stream = connect_with_handshake(&worker.address, service);
+            let mut stream = connect_with_handshake(&machines.addresses[0], service);
             stream.set_nonblocking(true).unwrap();
             let _ = stream.write_all(&[&(1u32 << 20).to_le_bytes()[..], &[0; 900 << 10]].concat());
             stalled.push(stream);
         }
     }
-    assert_eq!(cluster.leader().pid, worker.pid);
+    machines.run(&["cluster", "status"]).succeeded();
     drop(stalled);
-    save_trips(&cluster);
-    check_trips(&cluster);
-    assert!(worker.peak_kib() <= 64 << 10, "{} KiB", worker.peak_kib());
+    machines.put("t", 3);
+    machines.check_rows("t", 3);
+    let peak_kib = peak_kib(machines.pid(0));
+    assert!(peak_kib <= 64 << 10, "{peak_kib} KiB");
 }
 
 #[test]
@@ -174,7 +178,9 @@ fn a_reboot_while_another_of_three_is_down_says_what_to_do() {
         let (data, address) = (workers[1].data_dir.to_str().unwrap(), &workers[1].address);
         let node =
             ["node", "--data", data, "--listen", address, "--memory", "64MiB", "--failure-domain", "second"];
-        Running::start(command(&node).arg("--runtime-dir").arg(empty_memory.path()).args(more))
+        Running::start(
+            cluster.command_with_key(&node).arg("--runtime-dir").arg(empty_memory.path()).args(more),
+        )
     };
     let unproven = restart(&[]);
     eventually("the advice", || {

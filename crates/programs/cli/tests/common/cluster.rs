@@ -6,6 +6,7 @@ use std::thread;
 
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewater_rpc::{Credentials, Dialer, PeerIdentity};
 
 use super::{
     BINARY, Outcome, Running, Signal, command, eventually, is_alive, peak_kib, python_path, scratch, signal,
@@ -96,6 +97,24 @@ impl Cluster {
 
     pub fn folder(&self) -> String {
         self.path("cluster")
+    }
+
+    /// Returns the value of `--credentials` for a client that names addresses, and for a worker that is started by hand.
+    pub fn keys(&self) -> String {
+        self.path("cluster/local-keys")
+    }
+
+    pub fn credentials(&self) -> Option<Credentials> {
+        Some(Credentials::for_client(self.keys().as_ref()).unwrap())
+    }
+
+    pub fn dialer(&self) -> Dialer {
+        Dialer::with_credentials(PeerIdentity::UNKNOWN, None, self.credentials())
+    }
+
+    /// Returns a command that runs the binary with these arguments and the cluster's key, but without `--cluster`.
+    pub fn command_with_key(&self, arguments: &[&str]) -> Command {
+        command(&[arguments, &["--credentials", &self.keys()]].concat())
     }
 
     /// Returns a command that runs the binary with these arguments and `--cluster`.

@@ -1,11 +1,20 @@
 //! Runs `tidewater serve` in front of a test's cluster.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
 
 use super::{Cluster, Signal, eventually, signal};
 
 pub const TOKEN: &str = "a-token-for-the-tests";
+
+/// Writes [`TOKEN`] to a private file beside the cluster's folder, and returns its path.
+pub fn write_token(cluster: &Cluster) -> String {
+    let path = cluster.path("token");
+    std::fs::write(&path, format!("{TOKEN}\n")).unwrap();
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+    path
+}
 
 /// A gateway that listens on ephemeral ports, and is killed when this is dropped.
 pub struct Gateway {
@@ -19,8 +28,8 @@ pub struct Gateway {
 impl Gateway {
     #[track_caller]
     pub fn start(cluster: &Cluster, arguments: &[&str]) -> Self {
-        let (token, log) = (cluster.path("token"), cluster.path("gateway.log"));
-        std::fs::write(&token, format!("{TOKEN}\n")).unwrap();
+        let token = write_token(cluster);
+        let log = cluster.path("gateway.log");
         let serve = ["serve", "--flight", "127.0.0.1:0", "--http", "127.0.0.1:0", "--token-file", &token];
         let mut command = cluster.command(&[&serve, arguments].concat());
         let child =

@@ -79,7 +79,7 @@ impl Machines {
 
     pub fn node(&self, worker: usize, peers: &[String]) -> Command {
         let mut node = Command::new(&self.binaries[worker]);
-        node.args(["node", "--memory", self.memory_cap, "--cores", "1"]);
+        node.args(["node", "--open", "--memory", self.memory_cap, "--cores", "1"]);
         node.args(["--listen", &self.addresses[worker], "--failure-domain", &self.labels[worker]]);
         node.args(["--health", &self.health_address(worker)]);
         node.arg("--data").arg(self.data(worker)).arg("--runtime-dir").arg(self.runtime_dir(worker));
@@ -109,8 +109,12 @@ impl Machines {
         self.processes[worker] = Some(Running::start(node.env("LD_PRELOAD", self.path("slow.so"))));
     }
 
+    pub fn pid(&self, worker: usize) -> u32 {
+        self.processes[worker].as_ref().expect("a running worker").pid()
+    }
+
     pub fn signal(&self, worker: usize, sent: Signal) {
-        signal(self.processes[worker].as_ref().expect("a running worker").pid(), sent);
+        signal(self.pid(worker), sent);
     }
 
     /// Asks the worker to stop, and returns what it logged.

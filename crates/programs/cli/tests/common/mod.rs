@@ -17,7 +17,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Worker, check_workers};
-pub use gateway::{Gateway, TOKEN};
+pub use gateway::{Gateway, TOKEN, write_token};
 pub use machines::Machines;
 use parking_lot::Mutex;
 use rustix::process::Pid;

@@ -21,7 +21,7 @@ fn check_refused(folder: &Path, file: &str, arguments: &[&str], code: i32, words
 #[test]
 fn a_worker_refuses_a_folder_that_is_not_its_own() {
     for file in ["runs/experiment", "files/letter.draft", "log/log", "lock", "left", "notes.txt"] {
-        let node = ["node", "--listen", "127.0.0.1:0", "--memory", "64MiB", "--data"];
+        let node = ["node", "--open", "--listen", "127.0.0.1:0", "--memory", "64MiB", "--data"];
         check_refused(scratch().path(), file, &node, 1, "not a Tidewater data folder");
     }
 }

@@ -110,7 +110,7 @@ fn a_write_whose_job_is_forgotten_is_not_reported_as_failed() {
     }
     let address = cluster.leader().address;
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(vec![address], HANG_TIMEOUT, None);
+        let client = Client::new(vec![address], HANG_TIMEOUT, cluster.credentials());
         let fail = async |_| assert!(client.drop_table("absent").await.is_err());
         futures::stream::iter(0..REMEMBERED_OUTCOMES).for_each_concurrent(8, fail).await;
     });

@@ -24,7 +24,8 @@ fn a_worker_is_ready_only_while_it_can_vote_for_a_leader() {
     let host = own_network() + "2";
     let (folder, health) = (scratch(), format!("{host}:20010"));
     let found = |port: u16, arguments: &[&str]| {
-        let mut node = command(&["node", "--memory", "64MiB", "--listen", &format!("{host}:{port}")]);
+        let mut node =
+            command(&["node", "--open", "--memory", "64MiB", "--listen", &format!("{host}:{port}")]);
         node.args(["--peers", &format!("{host}:20001,{host}:20002")]).args(arguments);
         Running::start(node.arg("--data").arg(folder.path().join(port.to_string())))
     };

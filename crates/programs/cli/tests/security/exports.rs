@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 
 use tidewater_client::{Client, ReadTarget, TableSnapshot};
 use tidewater_export::{ExportOutcome, ExportTask, Rewrite, StagingArea};
-use tidewater_rpc::{Dialer, PeerIdentity, Service};
+use tidewater_rpc::Service;
 use tidewater_types::format;
 use tidewater_types::{FileLocation, InputFile};
 
@@ -31,7 +31,7 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
     let address = cluster.leader().address;
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _entered = runtime.enter();
-    let client = Client::new(vec![address.clone()], HANG_TIMEOUT, None);
+    let client = Client::new(vec![address.clone()], HANG_TIMEOUT, cluster.credentials());
     let snapshot = runtime.block_on(TableSnapshot::open(&client, ReadTarget::Table("t".into()))).unwrap();
     let stored = &snapshot.manifest().files[0];
     let file =
@@ -46,7 +46,7 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
     };
     let send = |bytes: &[u8]| -> ExportOutcome {
         runtime.block_on(async {
-            let dialer = Dialer::new(PeerIdentity::UNKNOWN, None);
+            let dialer = cluster.dialer();
             let mut connection = dialer.connect_to(&address, Service::Export).await.unwrap();
             connection.send(&[bytes]).await.unwrap();
             connection.receive_message(usize::MAX).await.unwrap()

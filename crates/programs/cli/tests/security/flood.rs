@@ -177,7 +177,7 @@ fn many_clients_that_open_a_long_table_at_once_leave_the_leader_within_its_cap()
     let leader = cluster.leader();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let connect = async || {
-            let dialer = Dialer::new(PeerIdentity::UNKNOWN, None);
+            let dialer = cluster.dialer();
             dialer.connect_to(&leader.address, Service::Client).await.unwrap()
         };
         publish_long_table(&mut connect().await).await;

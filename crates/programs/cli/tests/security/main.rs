@@ -9,6 +9,7 @@ mod flood;
 mod gateway;
 mod paths;
 mod plans;
+mod privacy;
 
 use std::fs;
 use std::path::Path;
@@ -18,7 +19,7 @@ use tempfile::TempDir;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
 use tidewater_datasource::{PathOpener, resolve_table};
 use tidewater_planner::PlanOverrides;
-use tidewater_rpc::{Connection, Dialer, NetError, PeerIdentity, Service};
+use tidewater_rpc::{Connection, NetError, Service};
 use tidewater_types::{Failure, JobId, JobPlan, OutputDestination};
 
 use crate::common::{Cluster, HANG_TIMEOUT, scratch, tidewater};
@@ -84,7 +85,7 @@ struct RawClient {
 impl RawClient {
     fn new(cluster: &Cluster) -> Self {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let (dialer, leader) = (Dialer::new(PeerIdentity::UNKNOWN, None), cluster.leader().address);
+        let (dialer, leader) = (cluster.dialer(), cluster.leader().address);
         let mut connection = runtime.block_on(dialer.connect_to(&leader, Service::Client)).unwrap();
         connection.set_timeout(HANG_TIMEOUT);
         Self { runtime, connection }
