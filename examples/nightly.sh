@@ -36,6 +36,17 @@ rollup() {
         --file "$sql" --table "scans=$scans" --save "totals_${day//-/_}" "${@:2}"
 }
 
+# Exchanges two folders in one step. From coreutils 9.5 on, `mv --exchange -T` does the same.
+exchange() {
+    python3 - "$@" <<'END'
+import ctypes, os, sys
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
+one, other = map(os.fsencode, sys.argv[1:])
+if ctypes.CDLL(None, use_errno=True).renameat2(AT_FDCWD, one, AT_FDCWD, other, RENAME_EXCHANGE):
+    sys.exit(f"cannot replace {sys.argv[2]}: {os.strerror(ctypes.get_errno())}")
+END
+}
+
 try=0
 state=none
 while true; do
@@ -67,10 +78,9 @@ if [[ $totals == s3://* ]]; then
     exit
 fi
 
-# The new totals are exported beside the old, and then take their place. Readers skip both hidden folders, and
+# The new totals are exported beside the old, and then take their place. Readers skip the hidden folder, and
 # the marker that says which try the totals are from.
 staged=$totals_root/.day=$day-try-$try
-replaced=$totals_root/.day=$day-replaced
 marker=_$(request_id "$try")
 if $is_new; then
     # These would be left from a try of the same number that the cluster has forgotten.
@@ -85,15 +95,15 @@ if [[ -e $totals/$marker || -e $staged ]]; then
 else
     rollup "$try" --output "$staged"
 fi
-if [[ -e $staged ]]; then
+if [[ ! -e $totals/$marker ]]; then
     touch "$staged/$marker"
     sync "$staged/$marker" "$staged"
     if [[ -e $totals ]]; then
-        rm -rf "$replaced"
-        mv "$totals" "$replaced"
+        exchange "$staged" "$totals"
+    else
+        mv "$staged" "$totals"
     fi
-    mv "$staged" "$totals"
 fi
-# The renames must survive a power cut, even if they are those of an earlier run that was killed here.
+# The rename must survive a power cut, even if it is that of an earlier run that was killed here.
 sync "$totals_root"
-rm -rf "$replaced"
+rm -rf "$totals_root/.day=$day"-*

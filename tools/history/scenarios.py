@@ -312,14 +312,14 @@ def retry_below_input(nemesis, client):
     lab = nemesis.lab
     lake = lab.folder / "out" / client.name
     fields, words = client.new(["days-23"], needs_fix=True)
-    output = ["--output", lake / "region=north", "--partition-by", "day", "--replace-partitions"]
-    if client.call(fields, "run", *words, *output)["exit"] != 0:
+    output = ["--output", lake / "region=north", "--partition-by", "day"]
+    if client.call(fields, "run", *words, "--output", lake / "region=south", "--partition-by", "day")["exit"] != 0:
         return
     sql = "SELECT tag + 1 AS tag, day, k, max(n) AS n FROM lake GROUP BY tag, day, k"
     for _ in range(2):
-        before = nemesis.reference.digest_folder(lake)
+        before = nemesis.reference.digest_folder(lake / "region=north")
         result = client.call({"needs_fix": True}, "run", sql, f"--table=lake={lake}", *output, "--request-id", client.name)
-        after = nemesis.reference.digest_folder(lake)
+        after = nemesis.reference.digest_folder(lake / "region=north")
         lab.record("rerun", tag=fields["tag"] + 1, query="days-23", **result, is_first=True, before=before, after=after)
 
 

@@ -38,15 +38,15 @@ mod text;
 pub use allowed_paths::AllowedPaths;
 pub use deletes::{EqualityDeletes, RowDeletes};
 pub use listing::{
-    STARTED_MARKER, SUCCESS_MARKER, is_catalog_data_file, is_exported_file_name, is_exported_path,
-    table_format_at,
+    INTENT_RECORD, RECEIPT_PREFIX, STARTED_MARKER, SUCCESS_MARKER, is_catalog_data_file,
+    is_exported_file_name, is_exported_path, recorded_paths, table_format_above, table_format_at,
 };
 pub use open::{PathOpener, modified_ns};
 pub use parallel::parallel_map_with;
 pub use partition_columns::{HIVE_NULL, encode_partition_values, parse_partition_folder};
 pub use prefetch::prefetch_files;
 pub use read_files::have_same_written_types;
-pub use resolve::{open_files, resolve_table};
+pub use resolve::{columns_of_files, open_files, resolve_table};
 pub use sample::{InputSample, columns_fit_in_memory, sample};
 pub use scan::{SplitScan, scan, scan_file};
 pub use schema::{decode_schema, encode_schema, without_null_types};
@@ -57,7 +57,7 @@ pub use table::{DeferredChecks, FileStatistics, InputTable, build_input, is_utc}
 pub use text::parse_value;
 pub use tidewater_fileio::{FileOpener, PruningFn, ReadAt, RowFilter, ScanOutput};
 pub use tidewater_parquet::{
-    ResultWriter, WRITER_BYTES_PER_COLUMN, ambiguous_name, cast_to_schema, max_value_len,
+    ResultWriter, StoredAs, WRITER_BYTES_PER_COLUMN, ambiguous_name, cast_to_schema, max_value_len,
 };
 
 #[test]

@@ -37,9 +37,7 @@ pub fn have_same_written_types(files: &[InputFile], open: &dyn FileOpener) -> Re
     let types = |file: &InputFile, (pool, budget): &mut (ReadPool, ScanMemory)| {
         let footer = Footer::read(&mut OpenFile::new(file, open, pool)?, budget);
         let footer = footer.map_err(|error| error.in_file(&file.name()))?;
-        Ok::<_, TaskError>(Vec::from_iter(
-            footer.columns.iter().map(|it| (it.written.clone(), it.is_marked_text)),
-        ))
+        Ok::<_, TaskError>(Vec::from_iter(footer.columns.iter().map(|it| (it.written.clone(), it.stored_as))))
     };
     let expected = types(first, &mut state())?;
     let agree = parallel_map_with(others, state, |file, state| types(file, state).map(|it| it == expected))?;

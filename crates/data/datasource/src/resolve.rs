@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
-use tidewater_parquet::{Footer, ambiguous_name};
+use tidewater_parquet::{Footer, StoredAs, ambiguous_name};
 use tidewater_types::{ColumnMapping, Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
 use crate::listing::{self, Listing};
@@ -106,6 +106,24 @@ pub fn open_files(
     table.checks = Arc::new(inferred.checks);
     inferred.spark_types.iter().for_each(|(name, declared)| table.declare_type(name, declared));
     Ok(table)
+}
+
+/// Returns the columns of a table of these Parquet files, but for those whose types conflict, which get the null type.
+/// A file that cannot be read has none, so that an export can replace it.
+pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
+    let mut stored_types = StoredTypes::default();
+    let mut merger = SchemaMerger::new();
+    for batch in files.chunks(FILES_PER_BATCH) {
+        for columns in read_each(batch, &PathOpener, footer_columns, |it| Ok(it.ok()))?.iter().flatten() {
+            merger.add("", &columns.types);
+            stored_types.add(columns);
+        }
+    }
+    let field = |column: MergedColumn<DataType>| {
+        let data_type = if column.conflict.is_some() { DataType::Null } else { column.column_type };
+        stored_types.mark(Field::new(column.name, data_type, true))
+    };
+    Ok(merger.finish().0.into_iter().map(field).collect())
 }
 
 /// Ignores case as [`ReadOptions::find_column`] does, also beyond ASCII.
@@ -235,6 +253,7 @@ fn merge_footers(
     let mut inferred = InferredSchema::default();
     let mut merger = SchemaMerger::new();
     let mut previous: Option<FooterColumns> = None;
+    let mut stored_types = StoredTypes::default();
     let mut schema_changes = 0;
     let mut dotted_names = DottedNames::default();
     for batch in files.chunks(FILES_PER_BATCH) {
@@ -252,6 +271,7 @@ fn merge_footers(
                 Ok(columns) => {
                     merger.check_related(&file.name(), &columns.types)?;
                     merger.add(&file.name(), &columns.types);
+                    stored_types.add(&columns);
                     dotted_names.add(&file.name(), &columns);
                     schema_changes += usize::from(previous.replace(columns).is_some());
                 }
@@ -269,10 +289,32 @@ fn merge_footers(
     inferred.options = name_matching(&columns, ignores_case);
     columns.into_iter().for_each(|column| inferred.add(column));
     inferred.checks.has_identical_files = schema_changes == 0;
+    inferred.fields = inferred.fields.into_iter().map(|field| stored_types.mark(field)).collect();
     Ok(inferred)
 }
 
+/// For each name in lower case, how all the files that have values for it store them.
+#[derive(Default)]
+struct StoredTypes(HashMap<String, Option<StoredAs>>);
+
+impl StoredTypes {
+    fn add(&mut self, columns: &FooterColumns) {
+        for ((name, _), &own) in
+            columns.types.iter().zip(&columns.stored_as).filter(|(it, _)| !it.1.is_null())
+        {
+            let common = self.0.entry(name.to_lowercase()).or_insert(own);
+            common.take_if(|common| Some(*common) != own);
+        }
+    }
+
+    fn mark(&self, field: Field) -> Field {
+        let stored_as = self.0.get(&field.name().to_lowercase()).copied().flatten();
+        StoredAs::mark(field, stored_as)
+    }
+}
+
 struct FooterColumns {
+    stored_as: Vec<Option<StoredAs>>,
     types: Vec<(String, DataType)>,
     /// For each column, whether it is a field of a struct.
     is_field: Vec<bool>,
@@ -281,7 +323,7 @@ struct FooterColumns {
 
 impl FooterColumns {
     fn is_like(&self, other: &Self) -> bool {
-        self.types == other.types && self.is_field == other.is_field
+        self.types == other.types && self.is_field == other.is_field && self.stored_as == other.stored_as
     }
 }
 
@@ -316,10 +358,11 @@ fn footer_columns(mut file: OpenFile, budget: &ScanMemory) -> Result<FooterColum
         let message = format!("it has two columns named \"{}\": rename one of them", repeated.name);
         return Err(ScanError::WrongFormat(message));
     }
+    let stored_as = footer.columns.iter().map(|column| column.stored_as).collect();
     let is_field = footer.columns.iter().map(|column| column.is_field).collect();
     let may_have_chars =
         footer.may_be_from_spark() && footer.columns.iter().any(|it| it.logical == DataType::Utf8);
-    Ok(FooterColumns { types: footer.into_column_types(budget)?, is_field, may_have_chars })
+    Ok(FooterColumns { stored_as, types: footer.into_column_types(budget)?, is_field, may_have_chars })
 }
 
 /// A record that cannot be parsed is ignored, as it is by Spark.

@@ -32,9 +32,8 @@ use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ens
 
 pub use crate::local_time::with_time_zone;
 pub use crate::partition::{PartitionValues, check_partition_columns, with_offset_in_names};
-pub use crate::rewrite::is_float_to_decimal;
 use crate::staging::Stager;
-pub use crate::staging::{ATTEMPT_PREFIX, CHECKSUMMED_SUFFIX, STAGING_PREFIX, StagedData, StagingArea};
+pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea};
 
 /// The limit on an encoded [`ExportTask`], which a worker must hold while the task waits for a slot.
 pub const MAX_TASK_BYTES: usize = 256 << 10;
@@ -118,7 +117,7 @@ impl ExportTask {
         ensure_valid(self.files.len() == 1, "a copy has one file")?;
         let size = self.files[0].size.0;
         let source = context.opener.open(&self.files[0])?;
-        let mut writer = stager.create(self.file_name())?;
+        let mut writer = stager.create(self.file_name(), self.size())?;
         let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&(0..size.min(COPY_BUFFER_BYTES))));
         for start in (0..size).step_by(COPY_BUFFER_BYTES as usize) {
             let filled = source.read(start..size.min(start + COPY_BUFFER_BYTES), &mut buffer)?;

@@ -127,9 +127,9 @@ fn cast_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef, String> {
     Ok(converted)
 }
 
-/// Such a column is converted as CAST does it. Arrow's cast, which release 0.2.0 uses, scales in floating point, and
+/// Such a column is converted as CAST does it. Arrow's cast scales in floating point, and
 /// so invents digits that the cast back does not reveal.
-pub fn is_float_to_decimal(from: &DataType, to: &DataType) -> bool {
+fn is_float_to_decimal(from: &DataType, to: &DataType) -> bool {
     matches!((from, to), (DataType::Float32 | DataType::Float64, DataType::Decimal128(..)))
 }
 
@@ -176,7 +176,7 @@ impl PartitionedWriter<'_> {
                 path += &folder_name(batch.schema_ref().field(key), value.as_deref())?;
                 path.push('/');
             }
-            let file = self.stager.create(path + &self.task.file_name())?;
+            let file = self.stager.create(path + &self.task.file_name(), self.task.size())?;
             let writer = ResultWriter::new(file, rows.schema(), self.memory)?;
             self.open = Some(OpenPart { partition, writer, rows: 0 });
         }

@@ -21,9 +21,6 @@ use crate::{ExportContext, PartitionValues, StagedFile};
 
 /// The start of the name of a staging folder.
 pub const STAGING_PREFIX: &str = ".tidewater-staged-";
-/// The end of the name of a staging folder whose client verifies checksums. Each finished file then gets an empty one
-/// beside it, whose name has its checksum.
-pub const CHECKSUMMED_SUFFIX: &str = "-checksummed";
 /// The start of the name of a file in a staging folder.
 pub const ATTEMPT_PREFIX: &str = "attempt-";
 /// Dirty pages count against a worker's cgroup, so a file is flushed each time they reach its memory divided by this.
@@ -40,7 +37,7 @@ pub enum StagingArea {
 /// Where the bytes of a staged file are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StagedData {
-    /// An fsynced file in the staging folder.
+    /// An fsynced file in the staging folder. The name of an empty one beside it has its checksum.
     File { attempt: u64 },
     /// A multipart upload that has all its parts, with their ETags.
     Upload { id: String, parts: Vec<String> },
@@ -64,7 +61,7 @@ impl StagedData {
 
 /// A staging area that this process may write to.
 pub(crate) enum Stager {
-    Folder { folder: Arc<File>, max_dirty_bytes: u64, has_checksums: bool },
+    Folder { folder: Arc<File>, max_dirty_bytes: u64 },
     S3(S3Url),
 }
 
@@ -79,8 +76,7 @@ impl Stager {
                 let (folder, real_path) = context.allowed.open_folder(path).ok_or_else(unusable)?;
                 let name = real_path.file_name().unwrap_or_default().to_string_lossy();
                 let max_dirty_bytes = context.memory.0 / MEMORY_PER_DIRTY_BYTE;
-                let has_checksums = name.ends_with(CHECKSUMMED_SUFFIX);
-                let stager = Self::Folder { folder: Arc::new(folder), max_dirty_bytes, has_checksums };
+                let stager = Self::Folder { folder: Arc::new(folder), max_dirty_bytes };
                 name.starts_with(STAGING_PREFIX).then_some(stager).ok_or_else(unusable)
             }
             StagingArea::S3(url) => {
@@ -95,9 +91,9 @@ impl Stager {
     }
 
     /// Starts the file that is to be published at `path` within the output.
-    pub fn create(&self, path: String) -> Result<StagedWriter, TaskError> {
+    pub fn create(&self, path: String, expected: ByteCount) -> Result<StagedWriter, TaskError> {
         let sink = match self {
-            Self::Folder { folder, max_dirty_bytes, has_checksums } => {
+            Self::Folder { folder, max_dirty_bytes } => {
                 let attempt = rand::random();
                 let file = create_new(folder, &StagedData::file_name(attempt)).map_err(write_error)?;
                 // Not every file system has owners and modes.
@@ -106,12 +102,12 @@ impl Stager {
                     folder: folder.clone(),
                     file,
                     attempt,
-                    hasher: has_checksums.then(Box::default),
+                    hasher: Box::default(),
                     dirty_bytes: 0,
                     max_dirty_bytes: *max_dirty_bytes,
                 })
             }
-            Self::S3(folder) => Sink::Upload(folder.join_path(&path)?.start_upload()?),
+            Self::S3(folder) => Sink::Upload(folder.join_path(&path)?.start_upload()?.expecting(expected.0)),
         };
         Ok(StagedWriter { path, size: 0, sink })
     }
@@ -132,16 +128,14 @@ struct StagingFile {
     folder: Arc<File>,
     file: File,
     attempt: u64,
-    hasher: Option<Box<Xxh3>>,
+    hasher: Box<Xxh3>,
     dirty_bytes: u64,
     max_dirty_bytes: u64,
 }
 
 impl StagingFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if let Some(hasher) = &mut self.hasher {
-            hasher.update(bytes);
-        }
+        self.hasher.update(bytes);
         self.file.write_all(bytes)?;
         self.dirty_bytes += bytes.len() as u64;
         if self.dirty_bytes >= self.max_dirty_bytes {
@@ -154,9 +148,7 @@ impl StagingFile {
 
     fn finish(self) -> io::Result<StagedData> {
         self.file.sync_all()?;
-        if let Some(hasher) = self.hasher {
-            create_new(&self.folder, &StagedData::checksum_name(self.attempt, hasher.digest()))?;
-        }
+        create_new(&self.folder, &StagedData::checksum_name(self.attempt, self.hasher.digest()))?;
         Ok(StagedData::File { attempt: self.attempt })
     }
 }

@@ -12,11 +12,13 @@
 //! intervals, decimals of over 38 digits, encrypted columns or LZO. A file may have them if the query does not use them.
 
 mod reader;
+mod stored_as;
 mod types;
 mod widening;
 mod writer;
 
 pub use reader::{FileColumn, Footer, MAGIC, ParquetSlice};
+pub use stored_as::StoredAs;
 pub use types::{ambiguous_name, cast_to_schema, max_value_len};
 pub use widening::common_type;
 pub use writer::{ResultWriter, WRITER_BYTES_PER_COLUMN};

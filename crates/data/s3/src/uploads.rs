@@ -21,7 +21,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PAGES: usize = 1000;
 
 impl S3Url {
-    /// Returns the object and the id of each open upload below this folder. A store that does not allow the listing
+    /// Returns the object and the id of each open upload below this folder. A store that has no such call
     /// gives none.
     pub fn list_uploads(&self) -> Result<Vec<(S3Url, String)>> {
         let prefix = if self.key().is_empty() { String::new() } else { format!("{}/", self.key()) };
@@ -72,7 +72,8 @@ impl S3Url {
             Some((408 | 429 | 500 | 502.., _)) | None => {
                 Err(S3Error::new(S3ErrorKind::Unavailable, self, "its uploads cannot be listed"))
             }
-            Some(_) => Ok(String::new()),
+            Some((501, _)) => Ok(String::new()),
+            Some((status, _)) => Err(S3Error::new(S3ErrorKind::Rejected, self, &format!("status {status}"))),
         }
     }
 }

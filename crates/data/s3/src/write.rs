@@ -5,12 +5,13 @@ use object_store::multipart::{MultipartStore, PartId};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 
 use crate::bucket::TransferDirection;
-use crate::error::{Result, S3ErrorKind};
+use crate::error::{Result, S3Error, S3ErrorKind};
 use crate::read::retry_unavailable;
 use crate::url::S3Url;
 
-/// The smallest part that S3 allows. An upload has at most 10,000 parts, so an object can have about 50 GB.
+/// The smallest part that S3 allows.
 const PART_BYTES: usize = 5 << 20;
+const MAX_PARTS: usize = 10_000;
 /// The library does not repeat a request to create an object, if it may have arrived.
 const CREATE_ATTEMPTS: usize = 3;
 
@@ -71,7 +72,13 @@ impl S3Url {
         let id = retry_unavailable(CREATE_ATTEMPTS, || {
             self.call(TransferDirection::Upload, async |store| store.create_multipart(&self.key).await)
         })?;
-        Ok(MultipartWriter { url: self.clone(), id: Some(id), parts: Vec::new(), buffer: Vec::new() })
+        Ok(MultipartWriter {
+            url: self.clone(),
+            id: Some(id),
+            parts: Vec::new(),
+            part_bytes: PART_BYTES,
+            buffer: Vec::new(),
+        })
     }
 
     /// Makes an upload's object appear. The arguments come from [`MultipartWriter::finish`].
@@ -122,18 +129,26 @@ pub struct MultipartWriter {
     url: S3Url,
     id: Option<String>,
     parts: Vec<String>,
+    /// Some stores want all parts but the last to have one size.
+    part_bytes: usize,
     buffer: Vec<u8>,
 }
 
 impl MultipartWriter {
+    /// Makes the parts large enough for an object of twice this size. Call it before [`Self::append`].
+    pub fn expecting(mut self, bytes: u64) -> Self {
+        self.part_bytes = part_bytes_for(bytes);
+        self
+    }
+
     pub fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
-            if self.buffer.len() == PART_BYTES {
+            if self.buffer.len() == self.part_bytes {
                 self.send_part()?;
             }
-            let (now, later) = bytes.split_at(bytes.len().min(PART_BYTES - self.buffer.len()));
+            let (now, later) = bytes.split_at(bytes.len().min(self.part_bytes - self.buffer.len()));
             // Growing by doubling would overshoot. Pages that are never written take no memory.
-            self.buffer.reserve_exact(PART_BYTES - self.buffer.len());
+            self.buffer.reserve_exact(self.part_bytes - self.buffer.len());
             self.buffer.extend_from_slice(now);
             bytes = later;
         }
@@ -147,6 +162,10 @@ impl MultipartWriter {
     }
 
     fn send_part(&mut self) -> Result<()> {
+        if self.parts.len() == MAX_PARTS {
+            let detail = format!("it needs over {MAX_PARTS} parts of {} bytes", self.part_bytes);
+            return Err(S3Error::new(S3ErrorKind::Rejected, &self.url, &detail));
+        }
         let id = self.id.as_ref().expect("it is not finished");
         let body = std::mem::take(&mut self.buffer).into();
         let put = async |store: AmazonS3| store.put_part(&self.url.key, id, self.parts.len(), body).await;
@@ -162,4 +181,14 @@ impl Drop for MultipartWriter {
             self.url.abort_upload(id);
         }
     }
+}
+
+fn part_bytes_for(expected_bytes: u64) -> usize {
+    PART_BYTES.max(2 * (expected_bytes as usize).div_ceil(MAX_PARTS))
+}
+
+#[test]
+fn parts_grow_only_for_an_object_that_needs_it() {
+    assert_eq!(part_bytes_for(20 << 30), PART_BYTES);
+    assert!(part_bytes_for(60 << 30) * MAX_PARTS >= 120 << 30);
 }

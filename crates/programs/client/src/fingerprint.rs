@@ -9,7 +9,7 @@ use std::path::{self, Path, PathBuf};
 
 use arrow::datatypes::FieldRef;
 use tidewater_control::protocol::{CatalogVersion, InputDetails, InputFingerprint, RequestFingerprint};
-use tidewater_datasource::TableSpec;
+use tidewater_datasource::{RECEIPT_PREFIX, TableSpec};
 use tidewater_planner::PlanOverrides;
 use tidewater_s3::S3Url;
 use tidewater_types::format::encode_oldest;
@@ -17,7 +17,6 @@ use tidewater_types::{InputFile, ReadOptions, TableState};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::JobOptions;
-use crate::output::RECEIPT_PREFIX;
 
 const WILDCARDS: [char; 3] = ['*', '?', '['];
 const NO_FILES: InputFingerprint = InputFingerprint::Files { listed: 0, read: 0 };

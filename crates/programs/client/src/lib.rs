@@ -32,6 +32,7 @@ mod table_files;
 mod table_names;
 mod target;
 mod upload;
+mod written_types;
 
 pub use client::Client;
 pub use environment::{QueryEnvironment, UTC, time_zone_of};

@@ -40,6 +40,7 @@ use crate::query::PreparedJob;
 use crate::table_names::{find, find_path};
 use crate::target::TargetTable;
 use crate::upload::upload_rows;
+use crate::written_types::would_flatten;
 use crate::{Client, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
 
 /// How long the inputs of a request that could not be planned are looked at, to see whether they are gone. A mount may hang.
@@ -282,6 +283,14 @@ impl CheckedQuery {
         Ok(decode_schema(&self.bound().result_schema)?)
     }
 
+    /// Refuses a result whose columns would have another shape once they are written. An INSERT takes that of its table.
+    pub fn check_writable(&self) -> Result<()> {
+        match (&self.bound().flattened_field, self.kind()) {
+            (None, _) | (_, StatementKind::Insert { .. }) => Ok(()),
+            (Some(field), _) => Err(would_flatten(field).into()),
+        }
+    }
+
     /// Where its rows go: to the table that it names, or else where the options say.
     pub fn destination(&self, options: &JobOptions) -> OutputDestination {
         let mut destination = options.destination.clone();
@@ -405,6 +414,9 @@ impl CheckedQuery {
             && let Some(outcome) = target.apply_without_rows(self.kind(), client).await?
         {
             return Ok(QueryStep::Done(outcome));
+        }
+        if self.destination(options).table.is_some() {
+            self.check_writable()?;
         }
         let target = if self.has_jobs() { PlanningTarget::of(client).await? } else { Default::default() };
         let as_of = target.as_of;

@@ -3,7 +3,7 @@
 //! The input is divided into splits, and each becomes one file of the table. Every row is decoded before
 //! anything is published, so a table that exists is readable. A split that is one whole local Parquet file is
 //! stored byte for byte. Any other split (CSV, part of a huge file, many tiny files) is rewritten. So is a
-//! file whose columns are not exactly the table's, as if it has a struct, and a file in S3, to download it only once.
+//! file whose columns are not exactly the table's, and a file in S3, to download it only once.
 
 use std::env::temp_dir;
 use std::fs::{File, Permissions};
@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
@@ -28,6 +28,7 @@ use tidewater_types::{
 };
 
 use crate::open_upload::OpenUpload;
+use crate::written_types::would_flatten;
 use crate::{Client, Error, Result, run_blocking};
 
 /// Files of this size spread well and are quick to repair, and a terabyte of them still fits in a manifest.
@@ -110,11 +111,14 @@ async fn upload_declared(
     let (input, schema, copies_files, char_columns) = run_blocking(move || {
         let mut table =
             tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
-        // A struct is stored as its fields, which the schema lists after it.
-        let fields = table.schema.fields().iter().filter(|it| !matches!(it.data_type(), DataType::Struct(_)));
-        let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
-        // An insert writes a field as a column with a dot in its name, and the files of one table must agree.
-        let copies_files = table.has_self_contained_files() && schema.fields() == table.schema.fields();
+        let schema = table.schema.clone();
+        // The schema lists a struct's fields after it.
+        let is_struct = |field: &&FieldRef| matches!(field.data_type(), DataType::Struct(_));
+        if let Some(field) = schema.fields().iter().skip_while(|it| !is_struct(it)).find(|it| !is_struct(it))
+        {
+            return Err(would_flatten(field.name()).into());
+        }
+        let copies_files = table.has_self_contained_files();
         table.refuse_other_columns();
         table.check_columns(&schema, &PathOpener)?;
         Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copies_files, table.char_columns))

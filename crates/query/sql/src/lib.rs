@@ -23,6 +23,7 @@ mod local;
 mod lower;
 mod names;
 mod operators;
+mod origins;
 mod parse;
 mod precedence;
 mod pushdown;
@@ -44,6 +45,7 @@ use tidewater_expr::AggregateQuery;
 use tidewater_types::{ByteCount, Failure};
 
 pub use self::local::{Batches, InputId, LocalInputs, LocalPlan, LocalRows};
+pub use self::origins::ColumnOrigins;
 pub use self::parse::{CATALOG, SCHEMA};
 pub use self::pushdown::WorkerQuery;
 pub use self::query_plan::{QueryPhase, QueryPlan};
@@ -51,7 +53,7 @@ pub use self::statement::{
     DeclaredTimestamp, ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
 pub use self::text::{Placeholders, split_script};
-pub use self::wildcards::tables_read_whole;
+pub use self::wildcards::{flattened_field, tables_read_whole};
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;

@@ -14,6 +14,7 @@ use tidewater_types::Failure;
 use crate::context::Context;
 use crate::local::{LocalPlan, LocalRows, Resolver};
 use crate::lower::typed_literal;
+use crate::origins::{self, ColumnOrigins};
 use crate::parse::{ParsedStatement, parse};
 use crate::pushdown::{WorkerQuery, push_down};
 use crate::statement::{PlanningCatalog, StatementKind};
@@ -24,6 +25,7 @@ pub struct QueryPlan {
     /// The untyped plan, with the subqueries that have been evaluated replaced by their values.
     plan: LogicalPlan,
     result_names: Vec<String>,
+    inserted_into: Option<SchemaRef>,
     phases: Vec<QueryPhase>,
 }
 
@@ -52,12 +54,13 @@ impl QueryPlan {
             };
             let mut names = bind::bind(&context, &mut query)?;
             let mut plan = sorts::drop_unneeded(&context, deferred::expand(context.plan_query(query)?)?)?;
+            let mut inserted_into = None;
             if let StatementKind::Insert { name, columns } = &summary.kind {
-                let table = &context.table(name)?.schema;
+                let table = &*inserted_into.insert(context.table(name)?.schema.clone());
                 plan = insert::conform(plan, table, columns)?;
                 names = table.fields().iter().map(|field| field.name().clone()).collect();
             }
-            let planned = Self::of_logical_plan(context, plan, names)?;
+            let planned = Self { inserted_into, ..Self::of_logical_plan(context, plan, names)? };
             if summary.kind != StatementKind::Describe {
                 return Ok(planned);
             }
@@ -85,7 +88,7 @@ impl QueryPlan {
     }
 
     fn of_logical_plan(context: Context, plan: LogicalPlan, result_names: Vec<String>) -> Result<Self> {
-        let mut planned = Self { context, plan, result_names, phases: Vec::new() };
+        let mut planned = Self { context, plan, result_names, inserted_into: None, phases: Vec::new() };
         planned.plan_phases()?;
         Ok(planned)
     }
@@ -101,6 +104,14 @@ impl QueryPlan {
         last.local
             .as_ref()
             .map_or_else(|| last.jobs[last.jobs.len() - 1].query.result_schema(), LocalPlan::schema)
+    }
+
+    /// The values of an INSERT count as those of the columns that they go to.
+    pub fn result_origins(&self) -> Vec<ColumnOrigins> {
+        match &self.inserted_into {
+            Some(table) => table.fields().iter().map(|column| Some(vec![column.clone()])).collect(),
+            None => origins::of_plan(&self.context, &self.plan),
+        }
     }
 
     /// Completes the first phase, which must not be the last, with the rows of its local plan.

@@ -11,14 +11,19 @@ mod folder;
 mod local;
 mod names;
 mod objects;
+mod replacements;
 mod table_format;
 mod wildcards;
+
+use std::path::Path;
 
 use arrow::datatypes::Field;
 use tidewater_s3::S3Url;
 use tidewater_types::{Failure, InputFile, InputFormat};
 
 pub use self::names::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
+pub use self::objects::table_format_above;
+pub use self::replacements::{INTENT_RECORD, RECEIPT_PREFIX, recorded_paths};
 pub use self::table_format::{is_catalog_data_file, table_format_at};
 use crate::spec::TableSpec;
 use crate::{AllowedPaths, partition_columns};
@@ -51,7 +56,8 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
     let stated = spec.take_parsed("format", "parquet, csv or json", names::parse_format)?;
     let mut found = match S3Url::parse(&spec.path)? {
         Some(url) => objects::list(&url, spec.path.ends_with('/'), stated)?,
-        None => local::list(&spec.path, stated, allowed)?,
+        None if Path::new(&spec.path).is_file() => local::list(&spec.path, stated, allowed)?,
+        None => replacements::between_replacements(|| local::list(&spec.path, stated, allowed))?,
     };
     found.sort_by_cached_key(|found| found.file.name());
     let format = found.first().map_or(stated.unwrap_or(InputFormat::Parquet), |found| found.format);

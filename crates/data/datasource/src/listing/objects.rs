@@ -215,3 +215,16 @@ fn check_not_table_format(
         None => table_format::check_data_file(&location),
     }
 }
+
+/// Finds the root and the format of a table that this folder is, or lies in.
+pub fn table_format_above(folder: &S3Url) -> Result<Option<(String, &'static str)>, Failure> {
+    let location = folder.to_string();
+    let bucket = location.strip_suffix(folder.key()).expect("a location ends in its key");
+    for root in folders_of(format!("{}/", folder.key()).trim_start_matches('/')) {
+        let all_children = children_of(folder, root)?.filter(|children| children.is_complete);
+        if let Some(marker) = find_marker(folder, root, all_children.as_ref())? {
+            return Ok(Some((format!("{bucket}{root}").trim_end_matches('/').into(), marker.format)));
+        }
+    }
+    Ok(None)
+}

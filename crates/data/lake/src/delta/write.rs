@@ -30,7 +30,7 @@ use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation}
 use delta_kernel::{KernelError, KernelResult};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tidewater_datasource::AllowedPaths;
-use tidewater_datasource::{DECLARED_TYPE, StringLength};
+use tidewater_datasource::{DECLARED_TYPE, StoredAs, StringLength};
 use tidewater_types::{Failure, FailureKind};
 
 use super::committer::CountingCommitter;
@@ -216,6 +216,16 @@ impl DeltaWriter {
     }
 
     fn layout_of_new_table(&self, result: &Schema, partition_by: &[String]) -> Result<DeltaLayout, Failure> {
+        for field in result.fields() {
+            if let Some(stored_as @ (StoredAs::Uuid | StoredAs::Json | StoredAs::Bson)) = StoredAs::of(field)
+            {
+                let plain = if stored_as == StoredAs::Json { "STRING" } else { "BINARY" };
+                let (name, lacking) = (field.name(), stored_as.name());
+                return Err(
+                    self.refuse(&format!("has no type for the {lacking} \"{name}\". Cast it to {plain}"))
+                );
+            }
+        }
         let field = |field: &FieldRef| Field::new(field.name(), delta_type(field.data_type()), true);
         let schema = Schema::new(result.fields().iter().map(field).collect::<Vec<_>>());
         let spelled = |name: &String| find_column(&schema, name).map_or(name, |column| column.name()).clone();

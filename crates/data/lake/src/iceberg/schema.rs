@@ -13,7 +13,7 @@ use iceberg::spec::{
     Datum, MappedField, NameMapping, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
     StructType, TableMetadata, Transform, Type,
 };
-use tidewater_datasource::{FileOpener, InputTable, SplitScan, parse_value, scan_file};
+use tidewater_datasource::{FileOpener, InputTable, SplitScan, StoredAs, parse_value, scan_file};
 use tidewater_types::{ColumnMapping, Failure, InputFormat, TaskError};
 
 use super::deletes::SCAN_BYTES;
@@ -267,7 +267,12 @@ fn arrow_field(field: &NestedField) -> Field {
         // A variant is presented as a list, so that a query which uses the column is refused.
         Type::Variant(_) => DataType::List(Field::new("variant", DataType::Null, true).into()),
     };
-    Field::new(&field.name, data_type, true)
+    let stored_as = match field.field_type.as_primitive_type() {
+        Some(PrimitiveType::Uuid) => Some(StoredAs::Uuid),
+        Some(&PrimitiveType::Fixed(length)) => length.try_into().ok().map(StoredAs::FixedBinary),
+        _ => None,
+    };
+    StoredAs::mark(Field::new(&field.name, data_type, true), stored_as)
 }
 
 fn arrow_type(primitive: &PrimitiveType) -> DataType {

@@ -13,6 +13,7 @@ use tidewater_fileio::{RangeReader, Result, corrupt};
 
 use super::calendar::Rebase;
 use super::thrift::ThriftReader;
+use crate::StoredAs;
 
 /// What Spark calls the root of every schema.
 pub(super) const SPARK_SCHEMA_ROOT: &str = "spark_schema";
@@ -39,8 +40,7 @@ pub struct FileColumn {
     pub logical: DataType,
     /// The type that other Arrow readers give the column, such as Float16 where `logical` is Float32.
     pub written: DataType,
-    /// Whether it is marked as JSON, BSON or an enum, which other readers may check or give another type.
-    pub is_marked_text: bool,
+    pub stored_as: Option<StoredAs>,
     /// The id by which table formats identify the column. Only leaves have one here.
     pub(super) field_id: Option<i32>,
     /// `None` for lists, maps and structs.
@@ -127,12 +127,7 @@ impl Flattener<'_> {
                 field_id: info.filter(|info| info.has_id()).map(|info| info.id()),
                 logical: leaf.map_or(data_type.clone(), |(_, leaf)| logical_type(data_type, leaf, self.root)),
                 written: data_type.clone(),
-                is_marked_text: info.is_some_and(|info| {
-                    matches!(
-                        info.converted_type(),
-                        ConvertedType::JSON | ConvertedType::BSON | ConvertedType::ENUM
-                    )
-                }),
+                stored_as: info.and_then(|info| StoredAs::in_file(info, data_type)),
                 leaf: leaf.map(|&(index, leaf)| LeafColumn::new(index, leaf, data_type)),
             });
             if let DataType::Struct(children) = data_type {

@@ -23,11 +23,13 @@ use parquet::arrow::{ArrowSchemaConverter, add_encoded_arrow_schema_to_metadata}
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::{Type, TypePtr};
 use tidewater_memory::WriterBudget;
 use tidewater_types::{Failure, TaskError};
 
 use self::buffer::{ColumnBuffer, value_bytes};
 use self::encoder::{ColumnEncoder, Encoders, idle_bytes};
+use crate::StoredAs;
 use crate::types::{cast_to_schema, max_value_len, stored_type};
 
 /// What a writer needs for each column beyond its `memory`, not counting the column's name: the schema in
@@ -71,9 +73,13 @@ impl RowGroup {
 
 impl<W: Write + Send> ResultWriter<W> {
     pub fn new(out: W, schema: SchemaRef, memory: usize) -> Result<Self, TaskError> {
-        let store = |field: &Arc<Field>| Field::new(field.name(), stored_type(field.data_type()), true);
+        let store = |field: &Arc<Field>| {
+            let data_type =
+                StoredAs::of(field).map_or_else(|| stored_type(field.data_type()), StoredAs::array_type);
+            Field::new(field.name(), data_type, true)
+        };
         let stored = Arc::new(Schema::new(schema.fields().iter().map(store).collect::<Vec<_>>()));
-        let root = ArrowSchemaConverter::new().convert(&stored).map_err(failed)?.root_schema_ptr();
+        let root = parquet_schema(&schema, &stored).map_err(failed)?;
         let mut properties = WriterProperties::builder().set_offset_index_disabled(true).build();
         add_encoded_arrow_schema_to_metadata(&stored, &mut properties);
         let file = SerializedFileWriter::new(out, root.clone(), properties.into()).map_err(failed)?;
@@ -172,6 +178,18 @@ impl<W: Write + Send> ResultWriter<W> {
         self.end_row_group().map_err(failed)?;
         self.file.into_inner().map_err(failed)
     }
+}
+
+/// `stored` has the columns of `schema`, with the types of the arrays that are encoded.
+fn parquet_schema(schema: &Schema, stored: &Schema) -> ParquetResult<TypePtr> {
+    let root = ArrowSchemaConverter::new().convert(stored)?.root_schema_ptr();
+    let columns = root.get_fields().iter().zip(schema.fields());
+    let columns = columns
+        .map(|(column, field)| StoredAs::of(field).map_or(Ok(column.clone()), |it| it.annotate(column)));
+    Ok(Type::group_type_builder(root.name())
+        .with_fields(columns.collect::<ParquetResult<_>>()?)
+        .build()?
+        .into())
 }
 
 /// An I/O error is local to this machine. Any other error would recur on every machine.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use serde::de::IgnoredAny;
 use tidewater_client::InputFingerprint::Files;
 use tidewater_client::{
     CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputOptions, OutputRequest,
@@ -73,6 +74,7 @@ impl JobMonitor {
             intermediate_report: None,
             has_listed_input: false,
         };
+        monitor.delivery.report.as_deref().map_or(Ok(()), check_report_path)?;
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
         monitor.write_report()?;
         Ok(monitor)
@@ -162,29 +164,9 @@ impl JobMonitor {
             .is_some_and(|it| output.bind_to_own_reader(it)))
     }
 
-    /// See [`OutputLocation::is_half_rewritten`].
-    pub fn has_half_rewritten_output(&self) -> bool {
-        self.output.as_ref().is_some_and(OutputLocation::is_half_rewritten)
-    }
-
     /// See [`OutputLocation::is_partly_written`].
     pub fn has_partly_written_output(&self) -> bool {
         self.output.as_ref().is_some_and(OutputLocation::is_partly_written)
-    }
-
-    /// Returns whether the output was half rewritten, and has been finished from what the earlier attempt had staged.
-    pub async fn finish_rewrite(&self) -> Result<bool> {
-        let Some(output) = self.output.as_ref().filter(|it| it.is_half_rewritten()) else { return Ok(false) };
-        note("An earlier attempt has left the output half rewritten, so its staged files replace the rest.");
-        match output.finish_rewrite().await {
-            Ok(()) => Ok(true),
-            // Nothing has changed, and a cluster may still have the result.
-            Err(tidewater_client::Error::Failed(cause)) => {
-                note(format!("warning: {cause}"));
-                Ok(false)
-            }
-            Err(unknown) => Err(unknown.into()),
-        }
     }
 
     /// If the query replaces partitions of an output that its script reads, keeps it from erasing what others write meanwhile.
@@ -195,7 +177,7 @@ impl JobMonitor {
             && (query.fingerprint_without(&given.path, options).await?.is_some()
                 || query.follows_reader_of(&given.path).await?)
         {
-            output.expect_unchanged_partitions();
+            output.expect_unchanged_partitions()?;
         }
         Ok(())
     }
@@ -502,6 +484,34 @@ impl JobMonitor {
         let write = |path: &Path| overwrite(path, &(serde_json::to_string_pretty(&self.report)? + "\n"));
         Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(invalid_path(path)))?)
     }
+}
+
+/// Refuses to overwrite a file that has anything but an earlier report, such as the query or its input.
+fn check_report_path(path: &Path) -> Result<()> {
+    /// Every release has written these keys.
+    #[derive(serde::Deserialize)]
+    #[expect(dead_code, reason = "only their presence matters")]
+    struct Report {
+        id: String,
+        state: String,
+        redone: IgnoredAny,
+        shuffle: IgnoredAny,
+    }
+    // A pipe or a device loses nothing.
+    if !path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
+        return Ok(());
+    }
+    // A client that was killed may have left the end of a longer report after its own.
+    let text = io::BufReader::new(File::open(path).map_err(invalid_path(path))?);
+    let mut values = serde_json::Deserializer::from_reader(text).into_iter::<Report>();
+    if matches!((values.next(), values.next()), (Some(Ok(_)), None | Some(Err(_)))) {
+        return Ok(());
+    }
+    let path = path.display();
+    Err(Failure::invalid(format!(
+        "--report would overwrite {path}, which is not a report: name another file"
+    ))
+    .into())
 }
 
 /// Overwrites a file in place. Truncating it first would wait for the file system's journal, which is busy

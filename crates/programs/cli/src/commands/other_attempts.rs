@@ -40,13 +40,10 @@ impl OtherAttempts<'_> {
             && self.monitor.has_partly_written_output()
         {
             let message = format!(
-                "{failure}.\nAn earlier attempt with this id has replaced some partitions, so the output is half rewritten. If \
-                 its query reads them, do not use a new request id, which would apply it twice there"
+                "{failure}.\nAn earlier attempt with this id has replaced some partitions, so the output is half replaced"
             );
-            let is_same_request =
-                self.monitor.request().is_some() || self.monitor.has_half_rewritten_output();
             return match failure.kind {
-                FailureKind::Invalid if !is_same_request => Failure::invalid(message).into(),
+                FailureKind::Invalid if self.monitor.request().is_none() => Failure::invalid(message).into(),
                 _ => Error::Unknown(message),
             };
         }

@@ -213,9 +213,7 @@ impl QueryRun<'_> {
             self.check_delivery(&query)?;
             interrupts.guard(self.monitor.protect_own_input(&query, &options)).await?;
             if self.name.repeatable {
-                if interrupts.guard(self.monitor.has_written_own_input(&query, &options)).await?
-                    || interrupts.guard(self.monitor.finish_rewrite()).await?
-                {
+                if interrupts.guard(self.monitor.has_written_own_input(&query, &options)).await? {
                     return self.skip_published_request();
                 }
                 self.monitor.bind_to_request(OutputRequest::Local(query.fingerprint(&options)))?;
@@ -307,22 +305,6 @@ impl QueryRun<'_> {
             if interrupts.guard(self.monitor.has_written_own_input(query, &options)).await? {
                 return self.skip_published_request();
             }
-            // The swaps have changed the input, so only the staged files and the accepted job have the other partitions.
-            let can_follow_job = self.monitor.has_half_rewritten_output()
-                && interrupts.guard(client.job_fingerprint(self.name.id)).await?.is_some();
-            let prints_job = can_follow_job && self.monitor.format().is_some();
-            if !prints_job && interrupts.guard(self.monitor.finish_rewrite()).await? {
-                return self.skip_published_request();
-            }
-            if can_follow_job {
-                self.is_retry = true;
-                interrupts.guard(self.monitor.bind_to_accepted_job(client, None)).await?;
-                note(
-                    "An earlier attempt has left the output half rewritten, so its job's result replaces the rest. \
-                     If that fails, do not use a new request id, which would apply the query twice to some partitions.",
-                );
-                return self.run_final_job(client, None, is_analyzing, interrupts).await;
-            }
             let fingerprint = query.fingerprint(&options);
             self.is_retry = interrupts.guard(client.recognize(self.name.id, fingerprint)).await?;
             match self.is_retry {
@@ -403,6 +385,9 @@ impl QueryRun<'_> {
     }
 
     fn check_delivery(&mut self, query: &CheckedQuery) -> Result<()> {
+        if self.monitor.has_output() {
+            query.check_writable()?;
+        }
         self.monitor.check_schema(&*query.result_schema()?)?;
         if query.kind().target().is_some() {
             self.refuse_destination()?;

@@ -170,7 +170,8 @@ fn a_table_that_came_from_structs_can_be_read_from_its_files_after_an_insert() {
     let write = "import pyarrow as pa, pyarrow.parquet as pq\n\
         pq.write_table(pa.table({'s': [{'x': 1}]}), 'structs.parquet')";
     Running::start(&mut cluster.python("commands", write)).wait().succeeded();
-    cluster.run(&["table", "put", "t", &cluster.path("structs.parquet")]).succeeded();
+    let input = format!("input={}", cluster.path("structs.parquet"));
+    cluster.run(&["run", "SELECT s.x AS \"s.x\" FROM input", "--table", &input, "--save", "t"]).succeeded();
     cluster.run(&["run", "INSERT INTO t VALUES (2)"]).succeeded();
     cluster.run(&["table", "get", "t", &cluster.path("files")]).succeeded();
     cluster.run(&["table", "put", "u", &cluster.path("files")]).succeeded();

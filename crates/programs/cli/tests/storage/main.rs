@@ -15,6 +15,7 @@ mod refusals;
 mod server;
 mod spark;
 mod temp_files;
+mod written_types;
 
 use common::{Cluster, duckdb, read_json};
 use serde_json::Value;

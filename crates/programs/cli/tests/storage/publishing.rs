@@ -5,11 +5,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::common::{
-    Cluster, HANG_TIMEOUT, Outcome, Running, Signal, command, duckdb, eventually, names_in, python, scratch,
-    signal,
+    Cluster, Outcome, Running, Signal, command, duckdb, eventually, names_in, python, scratch, signal,
 };
 use crate::proxy::Fault;
 use crate::server::Server;
@@ -119,23 +118,38 @@ fn replace_days_later(cluster: &Cluster, output: &str, id: &str) -> Outcome {
 fn job_wait_replaces_its_own_input_only_if_that_is_unchanged() {
     let writer = Writer::new();
     let cluster = Cluster::start(1);
-    for (format, glob) in [("delta", ""), ("parquet", ""), ("parquet", "/*/*.parquet")] {
-        let name = |what: &str| format!("{what}-{format}-{}", glob.len());
-        let [output, other] = ["out", "other"].map(|it| cluster.path(&name(it)));
-        for path in [&output, &other] {
-            writer.write(TOTALS, path, &format!("--partition-by day --output-format {format}")).succeeded();
-        }
-        merge_detached(&cluster, &format!("{output}{glob}"), &name("first"), "1,100");
-        merge_detached(&cluster, &format!("{output}{glob}"), &name("second"), "1,1");
-        for _ in 0..2 {
-            replace_days_later(&cluster, &output, &name("first")).succeeded();
-            let outdated = replace_days_later(&cluster, &output, &name("second"));
-            assert_eq!(writer.totals(&output), ["1,110"]);
-            outdated.ended_with(1, "could erase");
-        }
-        replace_days_later(&cluster, &other, &name("second")).succeeded();
-        assert_eq!(writer.totals(&other), ["1,11"]);
+    let [output, other] = ["out", "other"].map(|it| cluster.path(it));
+    for path in [&output, &other] {
+        writer.write(TOTALS, path, "--partition-by day --output-format delta").succeeded();
     }
+    merge_detached(&cluster, &output, "first", "1,100");
+    merge_detached(&cluster, &output, "second", "1,1");
+    for _ in 0..2 {
+        replace_days_later(&cluster, &output, "first").succeeded();
+        let outdated = replace_days_later(&cluster, &output, "second");
+        assert_eq!(writer.totals(&output), ["1,110"]);
+        outdated.ended_with(1, "could erase");
+    }
+    replace_days_later(&cluster, &other, "second").succeeded();
+    assert_eq!(writer.totals(&other), ["1,11"]);
+}
+
+#[test]
+fn neither_job_wait_nor_a_script_replaces_partitions_of_a_plain_folder_that_was_read() {
+    let writer = Writer::new();
+    let cluster = Cluster::start(1);
+    let output = cluster.path("out");
+    writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+    for (id, glob) in [("folder", ""), ("glob", "/*/*.parquet")] {
+        merge_detached(&cluster, &format!("{output}{glob}"), id, "1,100");
+        replace_days_later(&cluster, &output, id).ended_with(1, "Use a Delta table");
+    }
+    let script = "CREATE TABLE copy AS SELECT day, n FROM t; SELECT day, n + 1 AS n FROM copy";
+    let run = ["run", script, "--table", &format!("t={output}"), "--output", &output];
+    cluster
+        .run(&[&run[..], &Vec::from_iter(REPLACE_DAYS.split(' '))].concat())
+        .ended_with(2, "Use a Delta table");
+    assert_eq!(writer.totals(&output), ["1,10"]);
 }
 
 #[test]
@@ -143,7 +157,7 @@ fn job_wait_recognizes_its_input_behind_a_link() {
     let writer = Writer::new();
     let cluster = Cluster::start(1);
     let [output, link] = ["out", "link"].map(|name| cluster.path(name));
-    writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
+    writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
     std::os::unix::fs::symlink(&output, &link).unwrap();
     for (id, read, written) in [("read", &link, &output), ("written", &output, &link)] {
         let outdated = format!("{id}-outdated");
@@ -153,68 +167,6 @@ fn job_wait_recognizes_its_input_behind_a_link() {
         replace_days_later(&cluster, written, &outdated).ended_with(1, "could erase");
     }
     assert_eq!(writer.totals(&output), ["1,210"]);
-}
-
-#[test]
-fn job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed() {
-    let writer = Writer::new();
-    let cluster = Cluster::start(1);
-    for (id, day, totals) in [("swapped", 1, ["1,16", "2,22"]), ("unswapped", 2, ["1,11", "2,25"])] {
-        let [output, whole, late] = ["out", "whole", "late"].map(|it| cluster.path(&format!("{it}-{id}")));
-        writer.write(TOTALS, &output, REPLACE_DAYS).succeeded();
-        writer.write(&one_row("2", 20), &output, REPLACE_DAYS).succeeded();
-        writer.write(&one_row("1", 5), &late, REPLACE_DAYS).succeeded();
-        merge_detached(&cluster, &output, id, "1,1\n2,2");
-        replace_days_later(&cluster, &whole, id).succeeded();
-
-        // This is what a client leaves that is killed after its first swap.
-        let [root, whole, late] = [&output, &whole, &late].map(Path::new);
-        let receipt = names_in(whole).into_iter().find(|name| name.starts_with(".tidewater")).unwrap();
-        let intended = root.join(format!("{}.3.pending/intended", receipt.strip_suffix(".1").unwrap()));
-        for day in ["day=1", "day=2"] {
-            fs::create_dir_all(intended.join(day).join(&names_in(whole.join(day))[0])).unwrap();
-        }
-        let [staged, table] = [&whole.join("day=1"), root].map(|it| it.metadata().unwrap());
-        let checked = format!("checked/{}.{}.{}", staged.ctime(), staged.ctime_nsec(), table.ino());
-        fs::create_dir_all(intended.with_file_name(checked)).unwrap();
-        fs::remove_dir_all(root.join("day=1")).unwrap();
-        fs::rename(whole.join("day=1"), root.join("day=1")).unwrap();
-
-        let file = late.join("day=1").join(&names_in(late.join("day=1"))[0]);
-        fs::rename(file, root.join(format!("day={day}/late.parquet"))).unwrap();
-        let outcome = replace_days_later(&cluster, &output, id);
-        assert_eq!(writer.totals(&output), totals);
-        _ = if day == 1 {
-            outcome.succeeded()
-        } else {
-            outcome.ended_with(4, "has changed since the query read it")
-        };
-    }
-}
-
-#[test]
-fn a_file_that_is_added_during_the_swaps_of_a_rewrite_is_kept() {
-    let writer = Writer::new();
-    let [output, late, days] = ["out", "late", "days.csv"].map(|name| writer.server.path(name));
-    fs::write(
-        &days,
-        String::from_iter(["day,n\n".into()].into_iter().chain((100..300).map(|day| format!("{day},1\n")))),
-    )
-    .unwrap();
-    let flags = ["--output", &output, "--partition-by=day", "--replace-partitions"];
-    writer.start_over(&format!("t={days}"), TOTALS, &flags).wait().succeeded();
-    writer.write(&one_row("299", 5), &late, "--partition-by day").succeeded();
-    let [root, late] = [Path::new(&output).into(), Path::new(&late).join("day=299")];
-
-    let client = writer.start_over(&format!("t={output}"), TOTALS, &flags);
-    // The job's receipt appears after the partitions have been checked, and before the first is swapped.
-    let deadline = Instant::now() + HANG_TIMEOUT;
-    while !names_in(&root).iter().any(|name| name.ends_with(".2.pending") || name.ends_with(".2")) {
-        assert!(Instant::now() < deadline);
-    }
-    fs::rename(late.join(&names_in(&late)[0]), root.join("day=299/late.parquet")).unwrap();
-    client.wait().succeeded();
-    assert_eq!(writer.totals(&output).last().unwrap(), "299,6");
 }
 
 #[test]
@@ -315,6 +267,94 @@ fn the_partitions_of_a_table_format_are_not_replaced() {
         writer.write(TOTALS, &output, REPLACE_DAYS).ended_with(code, "its metadata lists");
         assert_eq!(names_in(format!("{output}/day=1")), before);
     }
+}
+
+#[test]
+fn a_plain_output_inside_a_lake_table_is_refused() {
+    let writer = Writer::new();
+    for table in [&*writer.server.path("t"), "s3://lake/t"] {
+        writer.write("SELECT day, n FROM t", table, "--partition-by day --output-format delta").succeeded();
+        for inside in ["day=2", "a/b"] {
+            writer
+                .write("SELECT 1 AS n", &format!("{table}/{inside}"), "")
+                .ended_with(2, "is a Delta Lake table");
+        }
+        writer.write("SELECT 1 AS n", &format!("{table}2"), "").succeeded();
+    }
+}
+
+#[test]
+fn a_replacement_needs_the_folders_columns_and_gets_its_types() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write = |columns: &str| writer.write(&format!("SELECT {columns}"), &output, REPLACE_DAYS);
+    write("1 AS day, CAST(10 AS INT) AS n, 'a' AS depot").succeeded();
+    write("1 AS day, 10 AS total, 'a' AS depot").ended_with(2, "has no column \"total\"");
+    write("2 AS day, 20 AS n").ended_with(2, "which the result lacks");
+    write("2 AS day, '20' AS n, 'a' AS depot").ended_with(2, "has \"n\" as Int32");
+    write("2 AS day, 20.5 AS n, 'a' AS depot").ended_with(1, "would be rounded");
+    write("2 AS day, 'b' AS depot, CAST(20 AS BIGINT) AS N").succeeded();
+    let types =
+        format!("SELECT DISTINCT name, type FROM parquet_schema('{output}/*/*') WHERE name ILIKE 'n'");
+    assert_eq!(duckdb(&types), ["n,INT32"]);
+    assert_eq!(writer.totals(&output), ["1,10", "2,20"]);
+    fs::write(format!("{output}/day=1/more.csv"), "n\n1\n").unwrap();
+    write("2 AS day, 20 AS n, 'a' AS depot").ended_with(2, "is not Parquet");
+}
+
+#[test]
+fn a_query_sees_all_partitions_of_a_replacement_or_none() {
+    let writer = Writer::new();
+    let [output, days] = ["out", "days.csv"].map(|name| writer.server.path(name));
+    fs::write(&days, format!("day\n{}", String::from_iter((0..200).map(|day| format!("{day}\n"))))).unwrap();
+    let write = |n: u32| {
+        let flags = ["--output", &output, "--partition-by=day", "--replace-partitions"];
+        writer
+            .start_over(&format!("t={days}"), &format!("SELECT day, {n} AS n FROM t"), &flags)
+            .wait()
+            .succeeded();
+    };
+    let read = || writer.start_over(&format!("t={output}"), "SELECT n FROM t", &["--format", "csv"]).wait();
+    let check = |outcome: Outcome| {
+        let values = Vec::from_iter(outcome.stdout.lines().skip(1));
+        assert_eq!(values, [values[0]; 200]);
+    };
+    write(0);
+    std::thread::scope(|scope| {
+        let writing = scope.spawn(|| (1..8).for_each(write));
+        while !writing.is_finished() {
+            Some(read()).into_iter().filter(|it| it.code == Some(0)).for_each(check);
+        }
+    });
+    check(read().succeeded());
+}
+
+#[test]
+fn a_folder_that_the_last_release_left_half_replaced_is_refused_until_it_is_replaced() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write =
+        |day: u32| writer.write(&format!("SELECT {day} AS day, 7 AS n"), &output, REPLACE_DAYS).succeeded();
+    write(1);
+    let intended = format!("{output}/{RECEIPTS}job-1.2.pending/intended");
+    let swapped = &names_in(format!("{output}/day=1"))[0];
+    fs::create_dir_all(format!("{intended}/day=1/{swapped}")).unwrap();
+    fs::create_dir_all(format!("{intended}/day=2/{swapped}")).unwrap();
+    write(3);
+    writer.read(&output).ended_with(2, "half replaced");
+    write(2);
+    assert_eq!(writer.totals(&output), ["1,7", "2,7", "3,7"]);
+}
+
+#[test]
+fn a_report_overwrites_only_a_report() {
+    let writer = Writer::new();
+    let run = |name: &str| {
+        writer.start_over(&writer.table, "SELECT n FROM t", &["--report", &writer.server.path(name)]).wait()
+    };
+    run("t.csv").ended_with(2, "is not a report");
+    run("report.json").succeeded();
+    run("report.json").succeeded();
 }
 
 #[test]
@@ -486,9 +526,9 @@ fn an_attempt_that_was_overtaken_changes_nothing_in_s3() {
 fn the_retry_of_a_write_to_a_table_that_the_query_reads_succeeds() {
     let writer = Writer::new();
     let cluster = Cluster::start(1);
-    for (name, flag) in [("delta", "--output-format=delta"), ("folder", "--replace-partitions")] {
+    for (name, flag) in [("delta", "--output-format=delta"), ("replaced", "--replace-partitions")] {
         let output = cluster.path(name);
-        writer.write(TOTALS, &output, &format!("--partition-by day {flag}")).succeeded();
+        writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
         let run = |sql: &str| {
             let run = ["run", sql, "--table", &format!("t={output}"), "--request-id", name];
             cluster.run(&[&run[..], &["--output", &output, "--partition-by", "day", flag]].concat())
@@ -541,21 +581,6 @@ fn rewriting_a_delta_partition_keeps_what_was_appended_meanwhile() {
     });
 }
 
-#[test]
-fn rewriting_a_folders_partition_keeps_what_was_added_meanwhile() {
-    let writer = Writer::new();
-    let [output, other] = ["folder", "other"].map(|name| writer.server.path(name));
-    writer.write(TOTALS, &output, "--partition-by day").succeeded();
-    check_rewrite_of_own_input(&writer, &output, |day, n| {
-        writer.write(&one_row(day, n), &other, "--partition-by day").succeeded();
-        let [from, to] = [&other, &output].map(|root| Path::new(root).join(format!("day={day}")));
-        fs::create_dir_all(&to).unwrap();
-        let added = to.join(format!("added-{}.parquet", names_in(&to).len()));
-        fs::rename(from.join(&names_in(&from)[0]), added).unwrap();
-        fs::remove_dir_all(&other).unwrap();
-    });
-}
-
 /// Adds 1 to the Delta table `s3://lake/t`, and calls `meanwhile` during the first request that `is_held`.
 fn increment_in_s3(writer: &Writer, is_held: fn(&str) -> bool, meanwhile: impl FnOnce()) -> Outcome {
     let sql = "SELECT day, sum(n) + 1 AS n FROM t GROUP BY day";
@@ -578,25 +603,6 @@ fn rewriting_a_delta_table_keeps_another_that_has_taken_its_place() {
         create(50);
     });
     assert_eq!(writer.totals("s3://lake/t"), ["1,50"]);
-    outcome.ended_with(1, "another writer has changed");
-}
-
-#[test]
-fn rewriting_a_folder_keeps_another_that_has_been_moved_to_its_place() {
-    let writer = Writer::new();
-    writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
-    let [output, newer, old] = ["folder", "newer", "old"].map(|name| writer.server.path(name));
-    writer.write(TOTALS, &output, "--partition-by day").succeeded();
-    writer.write(&one_row("1", 100), &newer, "--partition-by day").succeeded();
-    // The query reads this file only after the move.
-    let [from, to] = [&output, &newer].map(|root| Path::new(root).join("day=1"));
-    let name = &names_in(&from)[0];
-    fs::hard_link(from.join(name), to.join(name)).unwrap();
-    let outcome = increment(&writer, &output, true, || {
-        fs::rename(&output, &old).unwrap();
-        fs::rename(&newer, &output).unwrap();
-    });
-    assert_eq!(writer.totals(&output), ["1,110"]);
     outcome.ended_with(1, "another writer has changed");
 }
 
@@ -644,32 +650,29 @@ fn a_script_erases_no_commit_to_an_output_that_an_earlier_statement_has_read() {
     let writer = Writer::new();
     let cluster = Cluster::start(1);
     writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
-    for format in ["delta", "parquet"] {
-        let [output, report] = [format, "report.json"].map(|name| cluster.path(name));
-        writer.write(TOTALS, &output, &format!("--partition-by day --output-format {format}")).succeeded();
-        let script = "CREATE OR REPLACE TABLE copy AS SELECT day, n FROM t; SELECT n FROM u LIMIT 1; \
+    let [output, report] = ["delta", "report.json"].map(|name| cluster.path(name));
+    writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
+    let script = "CREATE OR REPLACE TABLE copy AS SELECT day, n FROM t; SELECT n FROM u LIMIT 1; \
                       SELECT day, sum(n) + 1 AS n FROM copy GROUP BY day";
-        let export = ["--output", &output, "--partition-by=day", "--replace-partitions"];
-        let table = format!("t={output}");
-        let run = ["run", script, "--table", &table, "--table", "u=s3://lake/one", "--report", &report];
-        let start = || {
-            Running::start(cluster.command(&[&run[..], &export].concat()).envs(writer.server.environment()))
-        };
-        let (client, release) = writer.hold(|head| head.contains("/lake/one/part-"), start);
-        signal(client.pid(), Signal::STOP);
-        writer.write(&one_row("1", 100), &output, REPLACE_DAYS).succeeded();
-        signal(client.pid(), Signal::CONT);
-        release.wait();
-        let outcome = client.wait();
-        assert_eq!(writer.totals(&output), ["1,100"]);
-        outcome.ended_with(1, "another writer has changed");
+    let export = ["--output", &output, "--partition-by=day", "--replace-partitions"];
+    let table = format!("t={output}");
+    let run = ["run", script, "--table", &table, "--table", "u=s3://lake/one", "--report", &report];
+    let start =
+        || Running::start(cluster.command(&[&run[..], &export].concat()).envs(writer.server.environment()));
+    let (client, release) = writer.hold(|head| head.contains("/lake/one/part-"), start);
+    signal(client.pid(), Signal::STOP);
+    writer.write(&one_row("1", 100), &output, REPLACE_DAYS).succeeded();
+    signal(client.pid(), Signal::CONT);
+    release.wait();
+    let outcome = client.wait();
+    assert_eq!(writer.totals(&output), ["1,100"]);
+    outcome.ended_with(1, "another writer has changed");
 
-        let report: serde_json::Value = serde_json::from_slice(&fs::read(&report).unwrap()).unwrap();
-        let wait = ["job", "wait", report["id"].as_str().unwrap()];
-        cluster.run(&[&wait[..], &export].concat()).ended_with(1, "could erase");
-        start().wait().succeeded();
-        assert_eq!(writer.totals(&output), ["1,101"]);
-    }
+    let report: serde_json::Value = serde_json::from_slice(&fs::read(&report).unwrap()).unwrap();
+    let wait = ["job", "wait", report["id"].as_str().unwrap()];
+    cluster.run(&[&wait[..], &export].concat()).ended_with(1, "could erase");
+    start().wait().succeeded();
+    assert_eq!(writer.totals(&output), ["1,101"]);
 }
 
 #[test]

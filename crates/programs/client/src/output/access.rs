@@ -44,7 +44,7 @@ fn closed_to_readers(mode: u32) -> u32 {
 }
 
 /// Copies the group, the ACLs and the narrowed mode of `old`, if that exists. The owner of `new` keeps all rights.
-fn copy_rights(old: &Path, new: &Path, narrow: fn(u32) -> u32) -> io::Result<()> {
+pub(super) fn copy_rights(old: &Path, new: &Path, narrow: fn(u32) -> u32) -> io::Result<()> {
     let Some(wanted) = folder_metadata(old)? else { return Ok(()) };
     let mut mode = narrow(wanted.mode()) & MODE_BITS | OWNER_BITS;
     if new.metadata()?.gid() != wanted.gid() && chown(new, None, Some(wanted.gid())).is_err() {

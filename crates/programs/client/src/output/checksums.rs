@@ -13,18 +13,16 @@ use tidewater_types::Failure;
 use super::s3::for_each_concurrently;
 use crate::{Error, Result};
 
-pub(super) const READ_BUFFER_BYTES: usize = 256 << 10;
+const READ_BUFFER_BYTES: usize = 256 << 10;
 
-/// Fails if a file in the staging folder does not have the checksum that its writer recorded. A worker of release 0.2.0
-/// records none.
+/// Fails if a file in the staging folder does not have the checksum that its writer recorded.
 pub(super) fn verify(staging: &Path, files: &[StagedFile]) -> Result<()> {
     let failed = |error| Error::local(staging, error);
     let recorded = recorded(staging).map_err(failed)?;
     for_each_concurrently(files, |file| {
         let StagedData::File { attempt } = file.data else { return Ok(()) };
-        let Some(&expected) = recorded.get(&attempt) else { return Ok(()) };
-        match checksum(&staging.join(StagedData::file_name(attempt))) {
-            Ok(found) if found == expected => Ok(()),
+        match of_file(&staging.join(StagedData::file_name(attempt))) {
+            Ok(found) if recorded.get(&attempt) == Some(&found) => Ok(()),
             Ok(_) => Err(Failure::data(format!("{} was damaged in {}", file.path, staging.display())).into()),
             // The file belongs to the workers' user, who need not let the client read it.
             Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
@@ -42,7 +40,7 @@ pub(super) fn recorded(staging: &Path) -> io::Result<HashMap<u64, u64>> {
     Ok(recorded)
 }
 
-fn checksum(path: &Path) -> io::Result<u64> {
+pub(super) fn of_file(path: &Path) -> io::Result<u64> {
     let file = File::open(path)?;
     // Readers will get the storage's bytes, and not those that the writer left in the page cache.
     let _ = fadvise(&file, 0, None, Advice::DontNeed);

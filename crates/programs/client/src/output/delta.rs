@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use arrow::datatypes::Schema;
 use tidewater_control::protocol::RequestFingerprint;
+use tidewater_datasource::RECEIPT_PREFIX;
 use tidewater_export::{STAGING_PREFIX, StagedFile, check_partition_columns};
 use tidewater_lake::delta::{
     CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaLayout, DeltaWriter, LOG_FOLDER,
@@ -69,7 +70,7 @@ impl DeltaTable {
         let writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
         // An earlier attempt to create the table may have left its own folders, and an emptied folder keeps its receipts.
         let is_ours = |name: &String| {
-            [LOG_FOLDER, DATA_FOLDER_PREFIX, STAGING_PREFIX, receipts::PREFIX]
+            [LOG_FOLDER, DATA_FOLDER_PREFIX, STAGING_PREFIX, RECEIPT_PREFIX]
                 .iter()
                 .any(|it| name.starts_with(it))
         };

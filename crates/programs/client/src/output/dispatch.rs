@@ -23,7 +23,6 @@ use tidewater_datasource::{AllowedPaths, FileOpener, prefetch_files};
 use tidewater_export::{ExportContext, ExportOutcome, ExportTask, MAX_OUTCOME_BYTES, StagedFile};
 use tidewater_rpc::{Dialer, NetError, Service};
 use tidewater_sys::CancellationToken;
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileLocation, TaskError, WorkerId};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
@@ -76,8 +75,6 @@ pub(super) struct ExportDispatcher<'a> {
 struct ExportWorkers {
     /// The number of further attempts that each can run at once.
     free_slots: BTreeMap<WorkerId, u32>,
-    /// Those of release 0.2.0.
-    old: Vec<WorkerId>,
     failures: usize,
     has_succeeded: bool,
     slowest_success: Duration,
@@ -150,8 +147,6 @@ impl<'a> ExportDispatcher<'a> {
         let mut dispatcher = Self { snapshot: Some(snapshot), ..Self::local(snapshot.client.file_opener()) };
         if snapshot.manifest().size() > MAX_LOCAL_RESULT {
             let workers = snapshot.client.cluster().await?.workers;
-            let old = workers.iter().filter(|it| it.build.formats.newest < FormatVersion::V11);
-            dispatcher.workers.get_mut().old = old.map(|it| it.member.id).collect();
             let usable = workers
                 .into_iter()
                 .filter(|it| it.state != WorkerLiveness::Down && !it.draining && it.slowness.is_none());
@@ -159,11 +154,6 @@ impl<'a> ExportDispatcher<'a> {
                 usable.map(|it| (it.member.id, tidewater_memory::slots(&it.member))).collect();
         }
         Ok(dispatcher)
-    }
-
-    pub fn exclude_old_workers(&self) {
-        let ExportWorkers { free_slots, old, .. } = &mut *self.workers.lock();
-        free_slots.retain(|worker, _| !old.contains(worker));
     }
 
     pub fn into_summary(self) -> ExportSummary {

@@ -12,8 +12,6 @@
 //! superseded HASH      an earlier result. A slow attempt may still be deleting its files, so it can never come back
 //! upload ID PATH       an upload of the current result
 //! ```
-//!
-//! Release 0.2.0 reads only the first two lines.
 
 use std::collections::BTreeSet;
 

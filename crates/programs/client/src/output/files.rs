@@ -2,15 +2,17 @@
 
 use std::path::Path;
 
+use tidewater_datasource::table_format_above;
 use tidewater_export::{StagedFile, StagingArea};
 use tidewater_s3::S3Url;
 use tidewater_types::ByteCount;
 
 use super::dispatch::ExportDispatcher;
-use super::folder::{LocalFolder, StagingFolder};
+use super::folder::LocalFolder;
 use super::owner::Owner;
 use super::receipts::Receipts;
 use super::s3::S3Folder;
+use super::staging::StagingFolder;
 use super::tasks::{ExportSources, OutputLayout};
 use super::{checksums, partitions};
 use crate::{Error, PublicationRecord, Result, run_blocking};
@@ -23,22 +25,22 @@ pub(super) enum FileOutput {
 
 /// An export that has begun, and has published nothing.
 enum Staging {
-    Folder(StagingFolder),
+    Folder(LocalFolder, StagingFolder),
     S3(S3Folder),
 }
 
 impl FileOutput {
     /// See [`LocalFolder::check`]. This blocks.
-    pub fn check(path: &Path, owner: Owner, replaced_levels: Option<usize>) -> Result<Self> {
+    pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self> {
         match S3Url::parse(&path.to_string_lossy())? {
-            Some(url) if replaced_levels.is_some() => {
+            Some(url) if replaces_partitions => {
                 Err(partitions::not_atomic(&url, "S3 cannot rename a folder").into())
             }
             Some(url) => S3Folder::check(url, owner).map(Self::S3),
-            None => LocalFolder::check(path, owner.clone(), replaced_levels).map(Self::Folder).map_err(
+            None => LocalFolder::check(path, owner.clone(), replaces_partitions).map(Self::Folder).map_err(
                 |failure| {
                     let has_swapped = |it: Receipts| it.is_partly_written(&owner) || it.is_complete(&owner);
-                    if replaced_levels.is_some() && Receipts::list(path).is_ok_and(has_swapped) {
+                    if replaces_partitions && Receipts::list(path).is_ok_and(has_swapped) {
                         Error::OutputUnknown(format!(
                             "an earlier attempt with this id has replaced partitions, and {failure}"
                         ))
@@ -48,6 +50,24 @@ impl FileOutput {
                 },
             ),
         }
+    }
+
+    /// Makes the checks from which the data folder of a Delta commit is exempt, since it is in a table and its name is
+    /// never used again. This blocks.
+    pub fn checked_as_plain_folder(mut self) -> Result<Self> {
+        match &mut self {
+            Self::Folder(folder) if !folder.is_complete() => {
+                partitions::check_not_table_format([folder.path()])?
+            }
+            Self::S3(folder) if !folder.is_complete => {
+                if let Some((root, format)) = table_format_above(folder.url())? {
+                    return Err(partitions::belongs_to_table(&root, format).into());
+                }
+                folder.expect_earlier_owners()?
+            }
+            _ => {}
+        }
+        Ok(self)
     }
 
     /// Stages the result and publishes it. Returns its files.
@@ -60,25 +80,25 @@ impl FileOutput {
         record: PublicationRecord,
     ) -> Result<Vec<StagedFile>> {
         let staging = run_blocking(move || match self {
-            Self::Folder(folder) => folder.stage().map(Staging::Folder),
+            Self::Folder(folder) => folder.stage().map(|staging| Staging::Folder(folder, staging)),
             Self::S3(folder) => folder.claim().map(|()| Staging::S3(folder)),
         });
         let staging = staging.await?;
         let area = match &staging {
-            Staging::Folder(folder) => StagingArea::Folder(folder.path().into()),
+            Staging::Folder(_, staging) => StagingArea::Folder(staging.path().into()),
             Staging::S3(folder) => StagingArea::S3(folder.url().to_string()),
         };
-        let columns = layout.partition_fields();
         let (files, outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
         if let (StagingArea::Folder(folder), Ok(())) = (area, &outcome) {
             let files = files.clone();
             run_blocking(move || checksums::verify(&folder, &files)).await?;
         }
+        let layout = layout.clone();
         run_blocking(move || {
             match staging {
                 // A staging folder is removed when it is dropped.
-                Staging::Folder(folder) => {
-                    outcome.and_then(|()| record.publish(|| folder.commit(&files, &columns)))?
+                Staging::Folder(folder, staging) => {
+                    outcome.and_then(|()| record.publish(|| folder.commit(staging, &files, &layout)))?
                 }
                 Staging::S3(folder) => {
                     outcome.inspect_err(|_| folder.abort(&files))?;

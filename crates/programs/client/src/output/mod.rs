@@ -1,26 +1,28 @@
 //! Exports a table or a result as Parquet files. Readers see all of the files or none.
 //!
 //! This is the client's side of the protocol in [`tidewater_export`]. It creates a staging area, has the tasks run
-//! (`dispatch`), and publishes their files in the way that the storage allows (`folder`, `partitions` and `s3`).
+//! (`dispatch`), and publishes their files in the way that the storage allows (`folder`, `replace` and `s3`).
 //! For a Delta table, a commit follows (`delta`).
 
 mod access;
-mod change_time;
 mod checksums;
+mod columns;
 mod delta;
 mod dispatch;
 mod fence;
 mod files;
 mod folder;
-mod late_files;
+mod intent;
 mod owner;
 mod partition_key;
 mod partitions;
 mod receipts;
+mod replace;
 mod s3;
-mod staged_result;
+mod staging;
 mod tasks;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -28,7 +30,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{PathOpener, is_utc};
-use tidewater_export::{check_partition_columns, is_float_to_decimal, with_offset_in_names, with_time_zone};
+use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use self::delta::DeltaTable;
@@ -37,7 +39,6 @@ pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
 pub use self::owner::OutputRequest;
 use self::owner::Owner;
-pub(crate) use self::receipts::PREFIX as RECEIPT_PREFIX;
 use self::tasks::{ExportSources, OutputLayout};
 use crate::environment::UTC;
 use crate::{Error, PublicationRecord, Result, TableSnapshot, provenance, run_blocking};
@@ -71,14 +72,13 @@ enum Storage {
 }
 
 impl OutputLocation {
-    /// Checks that the place is available, and changes nothing that a reader sees. `owner` describes what will be
+    /// Checks that the place is available, and publishes nothing new. `owner` describes what will be
     /// written, such as "job 7". The same owner may return to the place, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
         let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
         let owner = Owner::new(owner);
         run_blocking(move || {
-            let files =
-                FileOutput::check(&path, owner.clone(), replace_partitions.then_some(partition_by.len()));
+            let files = FileOutput::check(&path, owner.clone(), replace_partitions);
             // A place that is free for a new folder is empty, so it cannot be a table.
             let may_be_table = replace_partitions
                 || files
@@ -92,7 +92,7 @@ impl OutputLocation {
                 )
                 .into());
             } else {
-                Storage::Files(files?)
+                Storage::Files(files?.checked_as_plain_folder()?)
             };
             Ok(Self { storage, partition_by, time_zone: Some(UTC.into()), record })
         })
@@ -101,7 +101,10 @@ impl OutputLocation {
 
     /// Like [`Self::check`], for a new folder. It refuses a Delta table, as it does any folder that is not empty.
     pub async fn check_new_folder(path: PathBuf, owner: String, record: PublicationRecord) -> Result<Self> {
-        let files = run_blocking(move || FileOutput::check(&path, Owner::new(owner), None)).await?;
+        let files = run_blocking(move || {
+            FileOutput::check(&path, Owner::new(owner), false)?.checked_as_plain_folder()
+        })
+        .await?;
         Ok(Self { storage: Storage::Files(files), partition_by: Vec::new(), time_zone: None, record })
     }
 
@@ -135,41 +138,25 @@ impl OutputLocation {
         }
     }
 
-    /// After [`Self::bind_to_own_reader`], returns whether an attempt at the request was interrupted during its swaps.
-    pub fn is_half_rewritten(&self) -> bool {
-        matches!(&self.storage, Storage::Files(FileOutput::Folder(folder)) if folder.is_half_rewritten())
-    }
-
     /// Returns whether an attempt under the owner's name, for whichever request, was interrupted during its swaps.
     pub fn is_partly_written(&self) -> bool {
         matches!(&self.storage, Storage::Files(FileOutput::Folder(folder)) if folder.is_partly_written())
     }
 
-    /// If [`Self::is_half_rewritten`], replaces the other partitions with the files that the interrupted attempt has staged.
-    pub async fn finish_rewrite(&self) -> Result<()> {
-        let Storage::Files(FileOutput::Folder(folder)) = self.storage.clone() else {
-            return Err(Failure::internal("only a plain folder can be half rewritten").into());
-        };
-        let record = self.record.clone();
-        run_blocking(move || folder.finish_rewrite(&record)).await
-    }
-
-    /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. The
-    /// write then fails if one of those partitions has changed, because the result may lack that change.
-    pub fn expect_unchanged_partitions(&mut self) {
+    /// Call this if the result replaces partitions of this output, and the query has read it since it was checked. A plain
+    /// folder is refused. A Delta commit fails if one of those partitions has changed, because the result may lack that change.
+    pub fn expect_unchanged_partitions(&mut self) -> Result<()> {
         match &mut self.storage {
-            Storage::Files(FileOutput::Folder(folder)) => folder.replaces_own_input = true,
+            Storage::Files(FileOutput::Folder(folder)) => return folder.refuse_rewrite(),
             Storage::Files(FileOutput::S3(_)) => {}
             Storage::Delta(table) => table.replaces_own_input = true,
         }
+        Ok(())
     }
 
     /// Counts changes from the moment of an earlier check of the same place, `path`.
     pub fn backdate_to(&mut self, earlier: Self, path: &Path) -> Result<()> {
         match (&mut self.storage, earlier.storage) {
-            (Storage::Files(FileOutput::Folder(folder)), Storage::Files(FileOutput::Folder(earlier))) => {
-                folder.checked = earlier.checked
-            }
             (Storage::Delta(table), Storage::Delta(earlier)) => table.writer = earlier.writer,
             _ => return Err(changed_meanwhile(path).into()),
         }
@@ -184,16 +171,8 @@ impl OutputLocation {
         let protecting = run_blocking(move || {
             let inputs = provenance::inputs_in(&path, &schema);
             if !inputs.is_empty() {
-                output.expect_unchanged_partitions();
-                if let Err(changed) = provenance::check_unchanged(&path, &inputs) {
-                    let has_resumed = match &mut output.storage {
-                        Storage::Files(FileOutput::Folder(folder)) => folder.resume_swaps()?,
-                        _ => false,
-                    };
-                    if !has_resumed {
-                        return Err(changed.into());
-                    }
-                }
+                output.expect_unchanged_partitions()?;
+                provenance::check_unchanged(&path, &inputs)?;
             }
             Ok(output)
         });
@@ -233,12 +212,6 @@ impl OutputLocation {
         }
         let layout = self.layout(&result.schema)?;
         let task_layout = self.with_time_zones(&layout, &result.schema)?;
-        let mut columns = result.schema.fields().iter().zip(layout.schema.fields());
-        if task_layout.has_column_options()
-            || columns.any(|(from, to)| is_float_to_decimal(from.data_type(), to.data_type()))
-        {
-            dispatcher.exclude_old_workers();
-        }
         let record = self.record.clone();
         match self.storage.clone() {
             Storage::Files(output) => {
@@ -247,9 +220,10 @@ impl OutputLocation {
             Storage::Delta(table) => {
                 let folder = table.new_data_folder();
                 let path = folder.clone();
-                let output =
-                    run_blocking(move || FileOutput::check(&path, Owner::new("a Delta commit".into()), None))
-                        .await?;
+                let output = run_blocking(move || {
+                    FileOutput::check(&path, Owner::new("a Delta commit".into()), false)
+                })
+                .await?;
                 // No reader sees the data folder before the commit, so writing it publishes nothing.
                 let written =
                     output.write(result, &task_layout, dispatcher, progress, PublicationRecord::default());
@@ -274,7 +248,7 @@ impl OutputLocation {
                     self.time_zone.as_deref().ok_or_else(|| {
                         Failure::invalid(format!(
                             "the output has \"{}\" as an instant, and the cluster does not know the time zone of the \
-                             job's local times, since the job is old or is from a client of 0.2.0: repeat the \
+                             job's local times, since the job is old: repeat the \
                              original command",
                             to.name()
                         ))
@@ -294,15 +268,16 @@ impl OutputLocation {
             return table.layout(schema, &self.partition_by);
         }
         let partition_columns = check_partition_columns(schema, &self.partition_by)?;
-        let layout = OutputLayout { schema: schema.clone(), partition_columns };
+        let mut layout = OutputLayout { schema: schema.clone(), partition_columns };
         // A folder keeps the spelling that it has, so that its readers treat all of its partitions alike.
-        let without_offsets = match &self.storage {
-            Storage::Files(FileOutput::Folder(folder)) => {
-                folder.check_partitioning(&layout.partition_fields())?
-            }
-            _ => Default::default(),
-        };
-        let mut fields = Vec::from_iter(schema.fields().iter().map(|field| field.as_ref().clone()));
+        let mut without_offsets = BTreeSet::new();
+        if let Storage::Files(FileOutput::Folder(folder)) = &self.storage
+            && let Some(existing) = folder.existing_partitions(&layout)?
+        {
+            without_offsets = existing.levels_without_offsets();
+            layout = existing.conform(layout)?;
+        }
+        let mut fields = Vec::from_iter(layout.schema.fields().iter().map(|field| field.as_ref().clone()));
         for (level, &column) in layout.partition_columns.iter().enumerate() {
             if matches!(fields[column].data_type(), DataType::Timestamp(_, Some(_)))
                 && !without_offsets.contains(&level)

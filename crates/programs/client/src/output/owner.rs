@@ -112,14 +112,6 @@ impl Owner {
         Some([self.lasting_digest.or(marked).unwrap_or(first), second])
     }
 
-    /// Takes the place of an earlier attempt at the same request, which recorded these digests.
-    pub fn resume(&mut self, recorded: Digests) {
-        self.digests = vec![recorded];
-        self.insert_mark = None;
-        self.mismatch = Mismatch::DifferentRequest;
-        self.accepts_no_digests = false;
-    }
-
     pub fn set_lasting_digest(&mut self, without_output: RequestFingerprint) {
         let without_output = beside_empty_tables(without_output).unwrap_or(without_output);
         self.lasting_digest =

@@ -2,11 +2,7 @@
 //!
 //! ```text
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER/           empty: the job's export has finished
-//! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.pending/   the job's [`SwapProgress`], until then
-//!     intended/PARTITION/FILE/
-//!     finished/PARTITION/FILE/
-//!     checked/FOLDER/STATE/                                      if the query reads the folder: its [`FolderState`]
-//!     staged/STAGING/DIGEST/                                     and if it has a request id: see [`super::staged_result`]
+//! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.pending/   release 0.2.1 was interrupted in the job's swaps
 //! .tidewater-written-by-job-ID[.DIGEST-DIGEST].NUMBER.emptied/   the job's rows were deleted with all others
 //! .tidewater-written-by-job-ID.NUMBER.delta/                     the job has committed to a Delta table here
 //! PARTITION/.tidewater-rerun-NUMBER/                             such a job has written this partition again
@@ -15,42 +11,35 @@
 //! They hold no files, because Polars and DuckDB's globs take even a hidden file for Parquet. In S3 only a Delta table has
 //! receipts. They are objects with the same names, in the folder [`S3_FOLDER`] of its root.
 //!
-//! A client records the swaps that it intends before it makes any. If it is killed, the next client to lock the folder
-//! finds out which of them were made, before it can replace their files. So a partition counts as finished exactly if
-//! its swap has happened.
+//! While a job replaces partitions, its pending receipt is in the [intent record](super::intent).
 //!
 //! Jobs are numbered in the order of their first writes, and **a job keeps its number for as long as the folder exists**.
 //! A job that writes again after the folder was emptied is a *rerun*. It replaces a partition only if the partition
 //! itself says that a rerun with no higher number wrote it. Any other partition is newer than the emptying, and so than
 //! the job.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, DirEntry, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::RenameFlags;
+use tidewater_datasource::{INTENT_RECORD, RECEIPT_PREFIX, recorded_paths};
 use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_sys::sync_folder;
 
-use super::change_time::FolderState;
 use super::owner::{Digests, Owner, format_digests, parse_digests};
-use super::partitions::rename;
-use super::staged_result::StagedResult;
-use crate::{Error, Result};
+use super::staging::StagingFolder;
+use crate::Result;
 
-pub(crate) const PREFIX: &str = ".tidewater-written-by-";
 /// One folder holds them all, so that the first page of a listing of the root still has the log.
 const S3_FOLDER: &str = ".tidewater-written-by-jobs";
 const PENDING_SUFFIX: &str = ".pending";
 const EMPTIED_SUFFIX: &str = ".emptied";
 const DELTA_SUFFIX: &str = ".delta";
 const RERUN_PREFIX: &str = ".tidewater-rerun-";
+/// In a pending receipt of release 0.2.1, this folder names a file of each new partition.
 const INTENDED: &str = "intended";
-const FINISHED: &str = "finished";
-const CHECKED: &str = "checked";
-const STAGED: &str = "staged";
 const FIRST_NUMBER: u64 = 1;
 /// The number of a Delta commit whose receipt was added later, when other jobs may have followed it.
 const UNKNOWN_NUMBER: u64 = 0;
@@ -79,7 +68,7 @@ struct Receipt {
     state: State,
 }
 
-/// A job that wrote to the folder before it was emptied, and has not finished writing there again.
+/// A job that writes to the folder again: after it was emptied, or after others have followed its unfinished attempt.
 pub(super) struct Rerun {
     number: u64,
     /// It is false if another request has reused the job's id.
@@ -101,21 +90,18 @@ pub(super) enum PartitionAge {
 pub(super) struct Receipts {
     folder: PathBuf,
     receipts: Vec<Receipt>,
+    /// Those in the intent record.
+    intended: Vec<Receipt>,
     /// Whether it had a pending receipt, or anything but receipts.
     pub has_contents: bool,
     /// Whether it had anything that readers do not skip. Otherwise the rows that its receipts describe are gone.
     pub has_data: bool,
 }
 
-/// The first two maps go from a partition's folder, relative to the table, to the name of one of the job's files in it.
-#[derive(Default)]
-pub(super) struct SwapProgress {
-    finished: BTreeMap<PathBuf, PathBuf>,
-    intended: BTreeMap<PathBuf, PathBuf>,
-    /// See [`FolderState::describe`].
-    checked: BTreeMap<PathBuf, PathBuf>,
-    /// The name of the staging folder that has the intended partitions, and the digest of its list of files.
-    staged: BTreeMap<PathBuf, PathBuf>,
+/// Only the holder of a folder's lock changes its receipts or its partitions, or puts another folder in its place.
+pub(super) struct TableLock {
+    table: PathBuf,
+    _folder: File,
 }
 
 impl Receipt {
@@ -124,7 +110,7 @@ impl Receipt {
     }
 
     fn parse(name: &str) -> Option<Self> {
-        let name = name.strip_prefix(PREFIX)?;
+        let name = name.strip_prefix(RECEIPT_PREFIX)?;
         let suffixes = [
             (PENDING_SUFFIX, State::Pending),
             (EMPTIED_SUFFIX, State::Emptied),
@@ -151,7 +137,7 @@ impl Receipt {
             State::Emptied => EMPTIED_SUFFIX,
             State::Delta => DELTA_SUFFIX,
         };
-        format!("{PREFIX}{owner}{}.{}{suffix}", digests.unwrap_or_default(), self.number)
+        format!("{RECEIPT_PREFIX}{owner}{}.{}{suffix}", digests.unwrap_or_default(), self.number)
     }
 
     fn emptied(&self) -> Self {
@@ -183,14 +169,28 @@ pub(super) fn record_delta_commit_in_s3(table: &S3Url, owner: &Owner, is_late: b
     ignore_refusal(table.join(S3_FOLDER).join(&receipt.name()).create(&owner.name)).map(drop)
 }
 
-/// Locks the folder that has this path. Only the holder of the lock changes its receipts, or puts another in its place.
-pub(super) fn lock(folder: &Path) -> io::Result<File> {
-    loop {
-        let lock = File::open(folder)?;
-        lock.lock()?;
-        if lock.metadata()?.ino() == folder.metadata()?.ino() {
-            return Ok(lock);
+impl TableLock {
+    pub fn acquire(table: &Path) -> io::Result<Self> {
+        Self::with(table, File::lock)
+    }
+
+    /// Fails instead of waiting.
+    pub fn try_acquire(table: &Path) -> io::Result<Self> {
+        Self::with(table, |folder| Ok(folder.try_lock()?))
+    }
+
+    fn with(table: &Path, lock: impl Fn(&File) -> io::Result<()>) -> io::Result<Self> {
+        loop {
+            let folder = File::open(table)?;
+            lock(&folder)?;
+            if folder.metadata()?.ino() == table.metadata()?.ino() {
+                return Ok(Self { table: table.into(), _folder: folder });
+            }
         }
+    }
+
+    pub fn table(&self) -> &Path {
+        &self.table
     }
 }
 
@@ -202,6 +202,9 @@ impl Rerun {
     }
 
     pub fn age_of(&self, partition: &Path) -> io::Result<PartitionAge> {
+        if !partition.try_exists()? {
+            return Ok(PartitionAge::NotNewer);
+        }
         let number =
             |entry: &DirEntry| entry.file_name().to_str()?.strip_prefix(RERUN_PREFIX)?.parse::<u64>().ok();
         Ok(match entries_of(partition)?.iter().find_map(number) {
@@ -217,6 +220,9 @@ impl Receipts {
     /// A missing folder has none.
     pub fn list(folder: &Path) -> io::Result<Self> {
         let mut found = Self { folder: folder.into(), ..Self::default() };
+        // A receipt moves from the record to the root, so a reader without the lock misses none in this order.
+        let intended = entries_of(&folder.join(INTENT_RECORD))?;
+        found.intended.extend(intended.iter().filter_map(|it| Receipt::parse(it.file_name().to_str()?)));
         for entry in entries_of(folder)? {
             let name = entry.file_name().to_string_lossy().into_owned();
             let receipt = Receipt::parse(&name);
@@ -243,13 +249,17 @@ impl Receipts {
         self.folder.join(receipt.name())
     }
 
+    fn all(&self) -> impl Iterator<Item = &Receipt> {
+        self.receipts.iter().chain(&self.intended)
+    }
+
     fn of<'a>(&'a self, owner: &'a Owner) -> impl Iterator<Item = &'a Receipt> {
-        self.receipts.iter().filter(|receipt| receipt.owner == owner.name)
+        self.all().filter(|receipt| receipt.owner == owner.name)
     }
 
     /// The owner's number, which is the next one if it has not written here.
     fn number(&self, owner: &Owner) -> u64 {
-        let next = || self.receipts.iter().map(|it| it.number + 1).max().unwrap_or(FIRST_NUMBER);
+        let next = || self.all().map(|it| it.number + 1).max().unwrap_or(FIRST_NUMBER);
         self.of(owner).next().map_or_else(next, |receipt| receipt.number)
     }
 
@@ -284,40 +294,12 @@ impl Receipts {
             return Ok(());
         }
         let mut current = self.of(owner).filter(|receipt| receipt.state.is_current());
-        let outcome = current.try_for_each(|receipt| owner.check(&place, receipt.digests));
-        if outcome.is_err() && self.is_half_rewritten(owner) {
-            return Err(Error::OutputUnknown(format!(
-                "{place} may be half rewritten: an earlier attempt at this request was interrupted after it had \
-                 replaced some or all of its partitions, and the query reads them. Do not repeat it with a new request \
-                 id, which would apply it twice there. If a cluster still has the job's result, `job wait --request-id` \
-                 with the same output options replaces the rest. Otherwise restore the folder, or rewrite only the \
-                 rest: {} names a file for each partition, and those that have their file were replaced",
-                self.pending_path(owner).display()
-            )));
-        }
-        outcome
+        current.try_for_each(|receipt| owner.check(&place, receipt.digests))
     }
 
-    /// Whether the owner's request reads this folder, and an attempt at it has made a swap without finishing.
-    pub fn is_half_rewritten(&self, owner: &Owner) -> bool {
-        self.half_rewritten_with(owner).is_some()
-    }
-
-    /// If [`Self::is_half_rewritten`], returns the digests that the attempt has recorded.
-    pub fn half_rewritten_with(&self, owner: &Owner) -> Option<Digests> {
-        let found = self.of(owner).find(|receipt| {
-            receipt.state == State::Pending
-                && owner.has_lasting_digest(receipt.digests, u64::MAX)
-                && SwapProgress::read(&self.path(receipt)).is_ok_and(|it| it.has_begun(&self.folder))
-        });
-        found?.digests
-    }
-
-    /// Whether an attempt under the owner's name, for whichever request, has made a swap without finishing.
+    /// Whether an attempt under the owner's name, for whichever request, may have made a swap without finishing.
     pub fn is_partly_written(&self, owner: &Owner) -> bool {
-        !self.has_finished(owner)
-            && self.has_data
-            && SwapProgress::read(&self.pending_path(owner)).is_ok_and(|it| it.has_begun(&self.folder))
+        self.has_data && !self.has_finished(owner) && self.of(owner).any(|it| it.state == State::Pending)
     }
 
     /// See [`Owner::has_lasting_digest`].
@@ -328,24 +310,26 @@ impl Receipts {
     }
 
     pub fn rerun(&self, owner: &Owner) -> Option<Rerun> {
-        let receipt = self.of(owner).find(|receipt| !receipt.state.is_current())?;
+        let is_overtaken =
+            |own: &Receipt| self.receipts.iter().any(|it| it.number > own.number && it.state.is_current());
+        let mut own = self.receipts.iter().filter(|it| it.owner == owner.name);
+        let receipt = own.find(|it| !it.state.is_current() || is_overtaken(it))?;
         let is_same_request = owner.check(&self.folder.display(), receipt.digests).is_ok();
         Some(Rerun { number: receipt.number, is_same_request })
     }
 
     /// If the folder's partitions have all been deleted, lets each job write its own again. The caller holds the
     /// folder's lock.
-    pub fn record_if_emptied(&mut self, scratch: &Path) -> io::Result<()> {
+    pub fn record_if_emptied(self, scratch: &StagingFolder) -> io::Result<()> {
         if self.has_data {
             return Ok(());
         }
-        let stale = Vec::from_iter(self.receipts.iter().filter(|it| it.state.is_current()));
+        let stale = Vec::from_iter(self.all().filter(|it| it.state.is_current()));
         // The folder must never be empty, or another client could rename a new one over it, and get past the lock.
         stale.iter().try_for_each(|it| fs::create_dir_all(self.path(&it.emptied())))?;
         sync_folder(&self.folder)?;
-        stale.iter().try_for_each(|it| discard(&self.path(it), scratch))?;
-        *self = Self::list(&self.folder)?;
-        Ok(())
+        stale.iter().try_for_each(|it| scratch.discard(&self.path(it)))?;
+        scratch.discard(&self.folder.join(INTENT_RECORD))
     }
 
     /// Durably copies the receipts of an emptied folder to the owner's new folder, which has these partitions and is to
@@ -373,168 +357,41 @@ impl Receipts {
         self.receipts.iter().try_for_each(|receipt| ignore_missing(fs::remove_dir(self.path(receipt))))
     }
 
-    /// Records which of the intended swaps of any job have happened. The caller holds the folder's lock, so their
-    /// clients have ended. `scratch` is a folder on the same file system.
-    pub fn settle(&self, scratch: &Path) -> Result<()> {
-        let settle = |path: &Path| {
-            let mut progress = SwapProgress::read(path)?;
-            if progress.intended.is_empty() {
-                return Ok(());
-            }
-            for (partition, file) in std::mem::take(&mut progress.intended) {
-                if self.folder.join(&partition).join(&file).try_exists()? {
-                    partition.ancestors().skip(1).try_for_each(|it| sync_folder(&self.folder.join(it)))?;
-                    progress.finished.insert(partition, file);
-                }
-            }
-            if progress.has_begun(&self.folder) {
-                progress.write(path, scratch)
-            } else {
-                discard(path, scratch)
-            }
-        };
-        let pending = self.receipts.iter().filter(|receipt| receipt.state == State::Pending);
-        let mut paths = pending.map(|receipt| self.path(receipt));
-        paths.try_for_each(|path| settle(&path).map_err(|error| Error::local(&path, error)))
+    /// Names the receipts for the owner's intent record. They include those of the record that it supersedes.
+    pub fn pending_with(&self, owner: &Owner) -> Vec<String> {
+        let own = Receipt::new(owner, self.number(owner), State::Pending);
+        self.intended.iter().filter(|it| it.owner != owner.name).chain([&own]).map(Receipt::name).collect()
     }
 
-    /// The folder that has the owner's [`SwapProgress`]. It need not exist.
-    pub fn pending_path(&self, owner: &Owner) -> PathBuf {
-        match self.of(owner).find(|receipt| receipt.state == State::Pending) {
-            Some(receipt) => self.path(receipt),
-            None => self.path(&Receipt::new(owner, self.number(owner), State::Pending)),
+    /// Records that the intent record's swaps, of the partitions that `is_replaced` selects, are durable.
+    pub fn finish(&self, is_replaced: impl Fn(&Path) -> bool, scratch: &StagingFolder) -> io::Result<()> {
+        for receipt in &self.intended {
+            fs::create_dir_all(self.path(&Receipt { state: State::Finished, ..receipt.clone() }))?;
         }
-    }
-
-    /// Records that all of the owner's swaps are durable.
-    pub fn finish(&self, owner: &Owner, scratch: &Path) -> io::Result<()> {
-        fs::create_dir(self.path(&Receipt::new(owner, self.number(owner), State::Finished)))?;
         sync_folder(&self.folder)?;
-        discard(&self.pending_path(owner), scratch)?;
-        self.of(owner).try_for_each(|receipt| discard(&self.path(receipt), scratch))
-    }
-}
-
-impl SwapProgress {
-    pub fn read(path: &Path) -> io::Result<Self> {
-        // Swaps only ever move from the first list to the second, so a reader without the lock misses none.
-        let intended = read_swaps(&path.join(INTENDED))?;
-        let finished = read_swaps(&path.join(FINISHED))?;
-        Ok(Self {
-            intended,
-            finished,
-            checked: read_swaps(&path.join(CHECKED))?,
-            staged: read_swaps(&path.join(STAGED))?,
-        })
-    }
-
-    /// Replaces the folder atomically and durably.
-    pub fn write(&self, path: &Path, scratch: &Path) -> io::Result<()> {
-        let temporary = unused_path(scratch);
-        let mut folders = BTreeSet::from([temporary.clone()]);
-        for (name, swaps) in [
-            (FINISHED, &self.finished),
-            (INTENDED, &self.intended),
-            (CHECKED, &self.checked),
-            (STAGED, &self.staged),
-        ] {
-            for (partition, file) in swaps {
-                let swap = temporary.join(name).join(partition).join(file);
-                folders.extend(swap.ancestors().take_while(|it| *it != temporary).map(PathBuf::from));
+        for earlier in self.receipts.iter().filter(|it| it.state != State::Finished) {
+            if self.intended.iter().any(|it| it.owner == earlier.owner) {
+                scratch.discard(&self.path(earlier))?;
+            } else if earlier.state == State::Pending {
+                strike_partitions(&self.path(earlier).join(INTENDED), &is_replaced)?;
             }
         }
-        // A folder sorts before those in it.
-        folders.iter().try_for_each(fs::create_dir)?;
-        folders.iter().try_for_each(|folder| sync_folder(folder))?;
-        let flags = if path.try_exists()? { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE };
-        rename(&temporary, path, flags)?;
-        sync_folder(path.parent().expect("it is in the table"))
-    }
-
-    /// Returns whether the job has published this partition, and something else has replaced or deleted it since.
-    pub fn is_superseded(&self, table: &Path, partition: &Path) -> io::Result<bool> {
-        let Some(file) = self.finished.get(partition) else { return Ok(false) };
-        Ok(!table.join(partition).join(file).try_exists()?)
-    }
-
-    /// Whether the job has made a swap, or may have.
-    pub fn has_begun(&self, table: &Path) -> bool {
-        if self
-            .finished
-            .keys()
-            .chain(self.intended.keys())
-            .any(|partition| self.has_swapped(table, partition))
-        {
-            return true;
-        }
-        // Another program may have replaced every partition that it swapped.
-        match StagedResult::of(table, self) {
-            Ok(result) => result.lacks_a_file(),
-            Err(error) => error.kind() == ErrorKind::PermissionDenied,
-        }
-    }
-
-    pub fn has_swapped(&self, table: &Path, partition: &Path) -> bool {
-        self.has_published(partition)
-            || self.intended.get(partition).is_some_and(|file| table.join(partition).join(file).exists())
-    }
-
-    pub fn staging(&self) -> Option<(&Path, &Path)> {
-        self.staged.first_key_value().map(|(name, digest)| (name.as_path(), digest.as_path()))
-    }
-
-    pub fn set_staging(&mut self, name_and_digest: Option<(PathBuf, PathBuf)>) {
-        self.staged = name_and_digest.into_iter().collect();
-    }
-
-    /// Records that the intended partitions were read in this state.
-    pub fn set_checked(&mut self, table: &Path, state: &FolderState) {
-        for folder in self.intended.keys().flat_map(|partition| partition.ancestors().take(2)) {
-            self.checked.insert(folder.into(), state.describe(&table.join(folder)).into());
-        }
-    }
-
-    pub fn checked(&self, table: &Path) -> Option<FolderState> {
-        FolderState::restore(table, &self.checked)
-    }
-
-    pub fn has_published(&self, partition: &Path) -> bool {
-        self.finished.contains_key(partition)
-    }
-
-    pub fn intend(&mut self, partition: &Path, file: &Path) {
-        self.intended.insert(partition.into(), file.into());
+        Ok(())
     }
 }
 
-/// Reads the folders `PARTITION/FILE` below `root`.
-fn read_swaps(root: &Path) -> io::Result<BTreeMap<PathBuf, PathBuf>> {
-    let mut swaps = BTreeMap::new();
-    let mut unvisited = vec![PathBuf::new()];
-    while let Some(folder) = unvisited.pop() {
-        let entries = entries_of(&root.join(&folder))?;
-        if entries.is_empty()
-            && let (Some(partition), Some(file)) = (folder.parent(), folder.file_name())
-        {
-            swaps.insert(partition.into(), file.into());
-        }
-        unvisited.extend(entries.iter().map(|entry| folder.join(entry.file_name())));
+/// Takes partitions off the list of an interrupted export of release 0.2.1, so that readers no longer miss its files there.
+fn strike_partitions(list: &Path, is_replaced: impl Fn(&Path) -> bool) -> io::Result<()> {
+    for file in recorded_paths(list)?.iter().filter(|file| file.parent().is_some_and(&is_replaced)) {
+        // This ends at the first folder that has other entries.
+        let _ = file.ancestors().try_for_each(|folder| fs::remove_dir(list.join(folder)));
     }
-    Ok(swaps)
+    Ok(())
 }
 
 /// A missing folder has none.
-fn entries_of(folder: &Path) -> io::Result<Vec<DirEntry>> {
+pub(super) fn entries_of(folder: &Path) -> io::Result<Vec<DirEntry>> {
     ignore_missing(fs::read_dir(folder).and_then(Iterator::collect))
-}
-
-/// Removes a receipt in one step, by moving it to `scratch`.
-fn discard(path: &Path, scratch: &Path) -> io::Result<()> {
-    ignore_missing(fs::rename(path, unused_path(scratch)))
-}
-
-fn unused_path(scratch: &Path) -> PathBuf {
-    scratch.join(format!(".{:016x}", rand::random::<u64>()))
 }
 
 fn ignore_missing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {

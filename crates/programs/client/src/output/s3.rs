@@ -35,12 +35,14 @@ pub(super) struct S3Folder {
     pub is_complete: bool,
     /// What `_STARTED` held when the folder was checked.
     started: Option<String>,
+    /// Whether an export may have had this folder before, and may still be running although the folder was removed.
+    may_be_reused: bool,
 }
 
 impl S3Folder {
     /// Checks the folder without writing to it, so that a job that fails leaves nothing.
     pub fn check(folder: S3Url, owner: Owner) -> Result<Self> {
-        let mut this = Self { folder, owner, is_complete: false, started: None };
+        let mut this = Self { folder, owner, is_complete: false, started: None, may_be_reused: false };
         let existing = this.list().map_err(S3Error::into_client_failure)?;
         this.is_complete = existing.contains(SUCCESS_MARKER);
         if existing.contains(STARTED_MARKER) {
@@ -71,10 +73,32 @@ impl S3Folder {
         self.is_complete && self.owner.has_lasting_digest(digests, u64::MAX)
     }
 
+    /// Fails if the uploads of an earlier owner could not be found, so that it could still add files.
+    pub fn expect_earlier_owners(&mut self) -> Result<()> {
+        self.may_be_reused = true;
+        self.list_uploads().map(drop)
+    }
+
+    fn list_uploads(&self) -> Result<Vec<(S3Url, String)>> {
+        self.folder.list_uploads().map_err(|error| self.unfenced(error))
+    }
+
+    fn unfenced(&self, error: S3Error) -> Error {
+        if error.kind != S3ErrorKind::Rejected {
+            return error.into();
+        }
+        Failure::invalid(format!(
+            "an export to {} must be able to stop the uploads of an earlier one: allow s3:ListBucketMultipartUploads \
+             and s3:AbortMultipartUpload, or write a Delta table with --output-format delta. {error}",
+            self.folder
+        ))
+        .into()
+    }
+
     /// Makes the owner the folder's only writer.
     pub fn claim(&self) -> Result<()> {
         // The first check was before the job ran, and another program may have written here since.
-        if self.check_again()?.started.is_none() {
+        if self.check_again()?.started.is_none() && self.may_be_reused {
             self.end_orphaned_uploads()?;
         }
         let marker = self.folder.join(STARTED_MARKER);
@@ -96,17 +120,13 @@ impl S3Folder {
 
     /// Ends the uploads of an export whose folder was removed. Its client may have stalled while it completed one.
     fn end_orphaned_uploads(&self) -> Result<()> {
-        let mut uploads = self.folder.list_uploads()?;
+        let mut uploads = self.list_uploads()?;
         uploads.retain(|(url, _)| is_exported_file_name(url.name()) || url.name() == SUCCESS_MARKER);
         // An upload starts only after `_STARTED` exists, so if that is missing now, none of these has an owner.
         if uploads.is_empty() || self.check_again()?.started.is_some() {
             return Ok(());
         }
-        for_each_concurrently(&uploads, |(url, id)| match url.end_upload(id) {
-            // Without the permission to abort, leftover uploads would block the folder for good.
-            Err(error) if error.kind == S3ErrorKind::Rejected => Ok(()),
-            ended => Ok(ended?),
-        })?;
+        for_each_concurrently(&uploads, |(url, id)| url.end_upload(id).map_err(|it| self.unfenced(it)))?;
         self.check_again().map(drop)
     }
 

@@ -7,7 +7,7 @@ use std::env::temp_dir;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use tempfile::NamedTempFile;
-use tidewater_datasource::{ResultWriter, encode_schema, have_same_written_types};
+use tidewater_datasource::{ResultWriter, StoredAs, encode_schema, have_same_written_types};
 use tidewater_export::{ExportTask, Rewrite, StagingArea};
 use tidewater_sys::HashingWriter;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError};
@@ -22,18 +22,28 @@ const MAX_FILES_PER_TASK: usize = 256;
 const SPOOL_WRITER_MEMORY: usize = 64 << 20;
 
 /// The columns of the output, in the order of the result's.
+#[derive(Clone)]
 pub(super) struct OutputLayout {
     pub schema: Schema,
     pub partition_columns: Vec<usize>,
 }
 
 impl OutputLayout {
-    /// Whether a column's metadata asks something of the writer. Release 0.2.0 would ignore that.
-    pub fn has_column_options(&self) -> bool {
-        self.schema
-            .fields()
-            .iter()
-            .any(|field| field.metadata().keys().any(|key| key.starts_with("tidewater.")))
+    /// Whether a column's metadata asks for its values to be converted or checked.
+    fn has_column_options(&self) -> bool {
+        let mut unmarked =
+            self.schema.fields().iter().map(|field| StoredAs::mark(field.as_ref().clone(), None));
+        unmarked.any(|field| field.metadata().keys().any(|key| key.starts_with("tidewater.")))
+    }
+
+    /// Whether rows with these columns need no conversion.
+    pub fn has_same_columns(&self, rows: &Schema) -> bool {
+        let is_unchanged = |(from, to): (&FieldRef, &FieldRef)| {
+            (from.name(), from.data_type()) == (to.name(), to.data_type())
+                && StoredAs::of(from) == StoredAs::of(to)
+                && (to.is_nullable() || !from.is_nullable())
+        };
+        rows.fields().iter().zip(self.schema.fields()).all(is_unchanged)
     }
 
     pub fn partition_fields(&self) -> Vec<Field> {
@@ -91,14 +101,9 @@ impl ExportSources {
     }
 
     pub fn into_tasks(self, layout: &OutputLayout, staging: &StagingArea) -> Vec<ExportTask> {
-        let is_unchanged = |(from, to): (&FieldRef, &FieldRef)| {
-            (from.name(), from.data_type()) == (to.name(), to.data_type())
-                && (to.is_nullable() || !from.is_nullable())
-        };
-        let has_same_columns = self.schema.fields().iter().zip(layout.schema.fields()).all(is_unchanged);
         // Only a rewrite can make the one empty file of a result that has none.
         let is_copy = layout.partition_columns.is_empty()
-            && has_same_columns
+            && layout.has_same_columns(&self.schema)
             && !self.has_mixed_types
             && !layout.has_column_options()
             && !self.files.is_empty();

@@ -81,6 +81,8 @@ pub struct StoredTable {
 #[derive(Serialize, Deserialize)]
 pub struct BoundStatement {
     pub result_schema: Bytes,
+    /// See [`tidewater_sql::flattened_field`].
+    pub flattened_field: Option<String>,
     /// One for each table. Those of cluster tables are not used.
     pub fingerprints: Vec<InputFingerprint>,
     /// A digest of what the explicit lists among the tables declare, or zero if there are none.

@@ -30,7 +30,7 @@ use crate::environment::job_text;
 use crate::fingerprint::{digest_columns, digest_files, fingerprint_outside};
 use crate::open_upload::MAX_REPLICAS;
 use crate::provenance::PathInput;
-use crate::snapshot;
+use crate::{snapshot, written_types};
 
 /// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
 /// DataFusion does not count.
@@ -61,6 +61,7 @@ struct PhaseInputs {
 pub struct PlannerSession {
     job_text: String,
     plan: QueryPlan,
+    catalog: PlanningCatalog,
     inputs: PhaseInputs,
     path_inputs: Vec<PathInput>,
     stored_files: Arc<dyn FileOpener>,
@@ -106,13 +107,14 @@ impl PlannerSession {
         let plan = QueryPlan::new(&sql, catalog.clone())?;
         let job_text = job_text(&sql, catalog.time_zone.as_deref(), &plan.result_schema());
         let sampled = (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
-        for table in tidewater_sql::tables_read_whole(&sql, catalog, sampled)? {
+        for table in tidewater_sql::tables_read_whole(&sql, catalog.clone(), sampled)? {
             inputs[table].table.refuse_other_columns();
         }
         let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new() };
         let session = Self {
             job_text,
             plan,
+            catalog,
             inputs,
             path_inputs,
             stored_files,
@@ -121,11 +123,11 @@ impl PlannerSession {
             rows: None,
             unsent_rows: Vec::new(),
         };
-        let bound = session.describe()?;
+        let bound = session.describe(&sql)?;
         Ok((session, bound))
     }
 
-    fn describe(&self) -> Result<BoundStatement, Failure> {
+    fn describe(&self, sql: &str) -> Result<BoundStatement, Failure> {
         let phases = self.plan.phases();
         let local_plans = || phases.iter().filter_map(|phase| phase.local.as_ref());
         // A plan that DataFusion cannot run is refused now, before any job has run.
@@ -137,7 +139,8 @@ impl PlannerSession {
             .flat_map(WorkerQuery::tables)
             .filter_map(|position| Some(&self.inputs.tables.get(position)?.table));
         Ok(BoundStatement {
-            result_schema: encode_schema(&self.plan.result_schema()),
+            result_schema: self.result_schema(),
+            flattened_field: tidewater_sql::flattened_field(sql, &self.catalog, &self.plan.result_schema()),
             fingerprints: (0..self.inputs.tables.len()).map(|table| self.fingerprint(table)).collect(),
             declarations: self
                 .inputs
@@ -151,6 +154,10 @@ impl PlannerSession {
             csv_size: total_size(read_by_jobs.filter(|table| table.format == InputFormat::Csv)),
             local_scan_size: total_size(local_plans().flat_map(|local| &local.tables).map(table)),
         })
+    }
+
+    fn result_schema(&self) -> Bytes {
+        encode_schema(&written_types::result_schema(&self.plan, &self.catalog))
     }
 
     /// All columns count for a table that the client scans itself.
@@ -239,10 +246,13 @@ impl PlannerSession {
             let position = self.inputs.results.len();
             if let Some(job) = phase.jobs.get(position) {
                 let is_final = phase.is_final(position);
-                let planned = self
+                let mut planned = self
                     .planned
                     .remove(&position)
                     .map_or_else(|| self.plan_job(phase, position, request), Ok)?;
+                if is_final {
+                    planned.plan.result_schema = self.result_schema();
+                }
                 // The parent numbers the results of all phases together.
                 let renumber =
                     |table| table + if table < self.inputs.tables.len() { 0 } else { self.earlier_results };
@@ -255,7 +265,7 @@ impl PlannerSession {
             limit_memory(memory, Some(&rows));
             if self.plan.phases().len() == 1 {
                 self.rows = Some(rows);
-                return Ok(PlannerProgress::Rows { schema: encode_schema(&local.schema()) });
+                return Ok(PlannerProgress::Rows { schema: self.result_schema() });
             }
             self.plan.complete_subquery(rows)?;
             self.earlier_results += self.inputs.results.drain(..).len();

@@ -1,7 +1,7 @@
 //! Writes a task's part of the result as Parquet files, each of which is saved with its replicas.
 
 use arrow::array::RecordBatch;
-use tidewater_datasource::ResultWriter;
+use tidewater_datasource::{ResultWriter, decode_schema};
 use tidewater_types::TaskError;
 
 use super::context::ReduceContext;
@@ -33,7 +33,9 @@ impl<'a> ResultSink<'a> {
             Some(file) => file,
             None => {
                 let file = attempt.services.create_result_file(budget.result_output_buffer())?;
-                let writer = ResultWriter::new(file, rows.schema(), budget.result_writer())?;
+                // Unlike that of the rows, this schema says how each column is stored.
+                let schema = decode_schema(&attempt.job.plan.result_schema)?;
+                let writer = ResultWriter::new(file, schema, budget.result_writer())?;
                 self.open.insert(OpenResultFile { writer, rows: 0, bytes: 0 })
             }
         };

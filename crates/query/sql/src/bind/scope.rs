@@ -136,7 +136,9 @@ impl Scope {
     pub fn unknown_column(&self, name: &str) -> datafusion_common::DataFusionError {
         let names = Vec::from_iter(self.visible(None).map(|(_, column)| column.name.as_str()));
         match names.is_empty() {
-            true => plan_datafusion_err!("unknown column \"{name}\"; the query has no FROM"),
+            true => plan_datafusion_err!(
+                "unknown column \"{name}\"; the query has no FROM, or its table is empty and has no columns"
+            ),
             false => plan_datafusion_err!("unknown column \"{name}\"; the columns are {}", names.join(", ")),
         }
     }

@@ -1,0 +1,169 @@
+//! Keeps a listing from showing a folder in which an export has replaced only some of its partitions.
+//!
+//! Such an export creates [`INTENT_RECORD`] in the folder's root, swaps the partitions, adds a receipt, and removes the
+//! record. So the receipts work like the counter of a seqlock: a listing is whole if the root had the same receipts before
+//! and after it, and no record after it. A reader holds no lock meanwhile, so one that pauses delays no writer.
+
+use std::collections::{BTreeSet, HashSet};
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use tidewater_types::{Failure, FailureKind};
+
+use super::folder::unreadable;
+use super::names::ListedFile;
+
+/// The hidden folder that says which partitions are being replaced.
+pub const INTENT_RECORD: &str = ".tidewater-replacing";
+/// The start of the name of the hidden folder that says that a job has written to a folder.
+pub const RECEIPT_PREFIX: &str = ".tidewater-written-by-";
+
+const MAX_WAIT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_LISTINGS: usize = 20;
+
+/// Repeats a listing of local files until no replacement has overlapped it. Only a folder with receipts is listed twice.
+pub(super) fn between_replacements(
+    list: impl Fn() -> Result<Vec<ListedFile>, Failure>,
+) -> Result<Vec<ListedFile>, Failure> {
+    let mut before = BTreeSet::new();
+    for _ in 0..MAX_LISTINGS {
+        let found = list()?;
+        let mut after = BTreeSet::new();
+        for root in possible_roots(&found) {
+            wait_until_whole(&root)?;
+            after.extend(receipts_in(&root)?);
+        }
+        if after == before {
+            after.iter().try_for_each(|receipt| check_old_receipt(receipt))?;
+            return Ok(found);
+        }
+        before = after;
+    }
+    Err(Failure::new(
+        FailureKind::Faults,
+        "the input's partitions are replaced faster than they can be listed",
+    ))
+}
+
+/// The folders that hold a partition which one of the files is in.
+fn possible_roots(found: &[ListedFile]) -> BTreeSet<PathBuf> {
+    let folders = HashSet::<_>::from_iter(found.iter().filter_map(|it| Path::new(&it.path).parent()));
+    let mut roots = BTreeSet::new();
+    for folder in folders.iter().map(|folder| Path::new(".").join(folder)) {
+        // A link may lead into a table, or out of one.
+        for path in [std::path::absolute(&folder), folder.canonicalize()].into_iter().flatten() {
+            let is_partition =
+                |it: &&Path| it.file_name().is_some_and(|it| it.to_string_lossy().contains('='));
+            roots.extend(path.ancestors().filter(is_partition).filter_map(Path::parent).map(PathBuf::from));
+        }
+    }
+    roots
+}
+
+/// A writer locks the root for as long as its record exists, so a record without a lock is that of one that has ended.
+fn wait_until_whole(root: &Path) -> Result<(), Failure> {
+    let record = root.join(INTENT_RECORD);
+    let has_record = || record.try_exists().map_err(|error| unreadable(&record, &error));
+    let started = Instant::now();
+    while has_record()? {
+        let folder = File::open(root).map_err(|error| unreadable(root, &error))?;
+        if !matches!(folder.try_lock_shared(), Err(TryLockError::WouldBlock)) && has_record()? {
+            return Err(half_replaced(root, "Run that export again to finish it"));
+        } else if started.elapsed() > MAX_WAIT {
+            let message = format!("an export is still replacing partitions of {}", root.display());
+            return Err(Failure::new(FailureKind::Faults, message));
+        }
+        drop(folder);
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+fn half_replaced(root: &Path, advice: &str) -> Failure {
+    Failure::invalid(format!(
+        "{} is half replaced, because an export was interrupted while it swapped partitions. {advice}",
+        root.display()
+    ))
+}
+
+fn receipts_in(root: &Path) -> Result<Vec<PathBuf>, Failure> {
+    let entries: Vec<_> = match fs::read_dir(root).and_then(Iterator::collect) {
+        // A user may have been given only one partition.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Vec::new(),
+        entries => entries.map_err(|error| unreadable(root, &error))?,
+    };
+    let receipts = entries.iter().filter(|it| it.file_name().to_string_lossy().starts_with(RECEIPT_PREFIX));
+    Ok(receipts.map(fs::DirEntry::path).collect())
+}
+
+/// Release 0.2.1 recorded a file of each new partition in `RECEIPT.pending/intended`, and left that if it was killed.
+fn check_old_receipt(receipt: &Path) -> Result<(), Failure> {
+    if receipt.extension().is_none_or(|it| it != "pending") || receipt.with_extension("").exists() {
+        return Ok(());
+    }
+    let root = receipt.parent().expect("it is in a root");
+    let intended = recorded_paths(&receipt.join("intended")).map_err(|error| unreadable(receipt, &error))?;
+    let swapped = intended.iter().filter(|file| root.join(file).exists()).count();
+    if swapped == 0 || swapped == intended.len() {
+        return Ok(());
+    }
+    let advice =
+        format!("Run that export again, or remove {} to read the folder as it is", receipt.display());
+    Err(half_replaced(root, &advice))
+}
+
+/// Reads a list of relative paths that is stored as a tree of empty folders. A missing tree has none.
+pub fn recorded_paths(tree: &Path) -> std::io::Result<Vec<PathBuf>> {
+    let mut leaves = Vec::new();
+    let mut unvisited = vec![PathBuf::new()];
+    while let Some(folder) = unvisited.pop() {
+        let entries: Vec<_> = match fs::read_dir(tree.join(&folder)).and_then(Iterator::collect) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            entries => entries?,
+        };
+        unvisited.extend(entries.iter().map(|entry| folder.join(entry.file_name())));
+        if entries.is_empty() && folder.parent().is_some() {
+            leaves.push(folder);
+        }
+    }
+    Ok(leaves)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::AllowedPaths;
+
+    #[test]
+    fn a_listing_that_a_replacement_has_overlapped_is_repeated() {
+        let root = tempfile::tempdir().unwrap();
+        let write = |version: usize| {
+            for day in ["day=1", "day=2"].map(|day| root.path().join(day)) {
+                let _ = fs::remove_dir_all(&day);
+                fs::create_dir(&day).unwrap();
+                fs::write(day.join(format!("{version}.parquet")), "PAR1").unwrap();
+            }
+            fs::create_dir(root.path().join(format!("{RECEIPT_PREFIX}job.{version}"))).unwrap();
+        };
+        let list = |day| {
+            let path = format!("{}/day={day}", root.path().display());
+            super::super::local::list(&path, None, &AllowedPaths::unrestricted())
+        };
+        write(0);
+        let listings = Cell::new(0);
+        let found = between_replacements(|| {
+            let first = list(1)?;
+            listings.set(listings.get() + 1);
+            if listings.get() <= 3 {
+                write(listings.get());
+            }
+            Ok(first.into_iter().chain(list(2)?).collect())
+        });
+        assert_eq!(found.unwrap().iter().filter(|it| it.path.ends_with("/3.parquet")).count(), 2);
+    }
+}

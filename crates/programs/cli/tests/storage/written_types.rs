@@ -1,0 +1,73 @@
+//! A write keeps the type and the shape of a column that it only passes on, or is refused.
+
+use crate::common::{Cluster, duckdb};
+
+const ID: &str = "1571effb-facd-42a3-90e9-0af522e9b6c2";
+
+#[test]
+fn a_uuid_and_json_are_written_as_they_were_read() {
+    let cluster = Cluster::start(1);
+    let input = cluster.path("in.parquet");
+    duckdb(&format!("COPY (SELECT '{ID}'::UUID AS id, '[1]'::JSON AS doc, 1 AS day) TO '{input}'"));
+    let table = format!("t={input}");
+    let run = |sql: &str, flags: &[&str]| cluster.run(&[&["run", sql, "--table", &table], flags].concat());
+    let check = |folder: &str| {
+        let files = format!("read_parquet('{folder}/**/*.parquet', union_by_name = true)");
+        let found = duckdb(&format!("SELECT DISTINCT typeof(id), id, typeof(doc) FROM {files}"));
+        assert_eq!(found, [format!("UUID,{ID},JSON")], "{folder}");
+    };
+    let queries = [
+        "SELECT * FROM t",
+        "SELECT id, max(doc) AS doc, day FROM t GROUP BY id, day",
+        "SELECT id, doc, day FROM t GROUP BY GROUPING SETS ((id, doc, day), (id, doc))",
+        "WITH u AS (SELECT id AS k, doc, day FROM t) SELECT k AS id, doc, day FROM u UNION ALL SELECT * FROM t",
+        "SELECT id, first_value(a.doc) OVER (ORDER BY a.day) AS doc, b.day FROM t a FULL JOIN t b USING (id)",
+    ];
+    for (number, sql) in queries.into_iter().enumerate() {
+        let [flat, days, got] = ["flat", "days", "got"].map(|name| cluster.path(&format!("{name}{number}")));
+        run(sql, &["--output", &flat]).succeeded();
+        for _ in 0..2 {
+            run(sql, &["--output", &days, "--partition-by=day", "--replace-partitions"]).succeeded();
+        }
+        run(sql, &["--save", "saved"]).succeeded();
+        run(&format!("INSERT INTO saved {sql}"), &[]).succeeded();
+        cluster.run(&["table", "get", "saved", &got]).succeeded();
+        [flat, days, got].iter().for_each(|folder| check(folder));
+    }
+    let [put, delta] = ["put", "delta"].map(|name| cluster.path(name));
+    cluster.run(&["table", "put", "put", &cluster.path("days0")]).succeeded();
+    run("SELECT * FROM put", &["--output", &put]).succeeded();
+    check(&put);
+
+    let to_delta = ["--output", &delta, "--output-format=delta"];
+    run("SELECT * FROM t", &to_delta).ended_with(2, "has no type for the UUID");
+    run("SELECT CAST(id AS BINARY) AS id, CAST(doc AS STRING) AS doc FROM t", &to_delta).succeeded();
+}
+
+#[test]
+fn a_struct_is_flattened_only_by_a_query_that_names_its_fields() {
+    let cluster = Cluster::start(1);
+    let [input, output] = ["in", "out"].map(|name| cluster.path(name));
+    duckdb(&format!(
+        "COPY (SELECT {{'city': 'Oslo'}} AS address, 1 AS day) TO '{input}' (FORMAT parquet, PARTITION_BY day)"
+    ));
+    let table = format!("t={input}");
+    let run = |sql: &str, flags: &[&str]| cluster.run(&[&["run", sql, "--table", &table], flags].concat());
+    let named = "SELECT address.city AS \"address.city\", day FROM t";
+    for outcome in [
+        run("SELECT * FROM t", &["--output", &output]),
+        run("SELECT DISTINCT * FROM t", &["--output", &output, "--output-format=delta"]),
+        run("SELECT * FROM (SELECT * FROM t)", &["--save", "saved"]),
+        run("CREATE TABLE saved AS SELECT t.* FROM t", &[]),
+        cluster.run(&["table", "put", "saved", &input]),
+        run(
+            "SELECT 'Bodo' AS address, 2 AS day",
+            &["--output", &input, "--partition-by=day", "--replace-partitions"],
+        ),
+    ] {
+        outcome.ended_with(2, "Tidewater cannot write");
+    }
+    run("SELECT * FROM t", &[]).succeeded();
+    run(named, &["--save", "saved"]).succeeded();
+    run("SELECT * FROM saved", &["--output", &output]).succeeded();
+}

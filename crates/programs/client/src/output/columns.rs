@@ -1,0 +1,113 @@
+//! Fits a result to the columns of the folder whose partitions it replaces, as it would be fitted to a Delta table.
+//!
+//! Readers take a column that a file lacks for NULL, so a partition with other columns would give wrong totals.
+
+use std::path::{Path, PathBuf};
+
+use arrow::datatypes::{DataType, Field, Schema};
+use tidewater_datasource::{columns_of_files, modified_ns};
+use tidewater_types::{ByteCount, Failure, FileLocation, InputFile};
+
+use super::partitions::visible_children;
+use super::tasks::OutputLayout;
+
+/// The columns come from an even sample of at most this many partitions, and of as many of their files.
+const MAX_SAMPLED: usize = 1000;
+
+/// Gives the stored columns of `result` the names and the types that they have in the `partitions` of `table`.
+pub(super) fn conform(
+    table: &Path,
+    partitions: Vec<&PathBuf>,
+    result: OutputLayout,
+) -> Result<OutputLayout, Failure> {
+    let refuse = |why: String| {
+        Failure::invalid(format!(
+            "the output folder {} {why}. A partition needs the folder's columns and types: change the query, or \
+             write a new folder",
+            table.display()
+        ))
+    };
+    let mut columns = columns_of_files(&sample_files(partitions)?)?;
+    // Some writers store the partition columns in the files too.
+    let partition_fields = result.partition_fields();
+    columns.retain(|column| !partition_fields.iter().any(|it| has_same_name(it, column)));
+    if columns.is_empty() {
+        return Ok(result);
+    }
+    if let Some(nested) = columns.iter().find(|it| it.data_type().is_nested()) {
+        return Err(refuse(format!(
+            "has the nested column \"{}\", which Tidewater cannot write",
+            nested.name()
+        )));
+    }
+    let mut fields = result.schema.fields().to_vec();
+    for (_, field) in fields.iter_mut().enumerate().filter(|(at, _)| !result.partition_columns.contains(at)) {
+        let position = columns
+            .iter()
+            .position(|it| it.name() == field.name())
+            .or_else(|| columns.iter().position(|it| has_same_name(it, field)))
+            .ok_or_else(|| refuse(format!("has no column \"{}\"", field.name())))?;
+        let column = columns.remove(position);
+        *field = match (field.data_type(), column.data_type()) {
+            (found, DataType::Null) => column.with_data_type(found.clone()).into(),
+            (found, wanted) if is_convertible(found, wanted) => column.into(),
+            (found, wanted) => {
+                return Err(refuse(format!(
+                    "has \"{}\" as {wanted}, and the result has {found}",
+                    column.name()
+                )));
+            }
+        };
+    }
+    match columns.first() {
+        Some(column) => Err(refuse(format!("has the column \"{}\", which the result lacks", column.name()))),
+        None => Ok(OutputLayout { schema: Schema::new(fields), ..result }),
+    }
+}
+
+fn has_same_name(one: &Field, other: &Field) -> bool {
+    one.name().to_lowercase() == other.name().to_lowercase()
+}
+
+/// Whether the two types hold the same kind of value. Each value is checked when it is converted.
+fn is_convertible(from: &DataType, to: &DataType) -> bool {
+    use DataType::{Null, Time32, Time64, Timestamp};
+    from == to
+        || from.is_numeric() && to.is_numeric()
+        || matches!(
+            (from, to),
+            (Null, _) | (Timestamp(..), Timestamp(..)) | (Time32(_) | Time64(_), Time32(_) | Time64(_))
+        )
+}
+
+fn sample_files(partitions: Vec<&PathBuf>) -> Result<Vec<InputFile>, Failure> {
+    let mut paths = Vec::new();
+    for partition in even_sample(&partitions) {
+        // A partition may be private to another user.
+        paths.extend(visible_children(partition).unwrap_or_default());
+    }
+    let is_text = |name: &str| {
+        let name = name.to_lowercase();
+        let inner = name.trim_end_matches(".gz").trim_end_matches(".zst");
+        [".csv", ".tsv", ".json", ".jsonl", ".ndjson"].iter().any(|suffix| inner.ends_with(suffix))
+    };
+    if let Some((_, path)) = paths.iter().find(|(name, _)| is_text(name)) {
+        let path = path.display();
+        return Err(Failure::invalid(format!(
+            "{path} is not Parquet, so its folder's partitions cannot be replaced"
+        )));
+    }
+    let file = |(_, path): &(String, PathBuf)| {
+        let metadata = path.metadata().ok().filter(|it| it.is_file())?;
+        let location =
+            FileLocation::Path { path: path.to_str()?.into(), modified_ns: modified_ns(&metadata) };
+        Some(InputFile::new(location, ByteCount(metadata.len())))
+    };
+    Ok(even_sample(&paths).filter_map(file).collect())
+}
+
+/// The sample has the first item and the last.
+fn even_sample<T>(items: &[T]) -> impl Iterator<Item = &T> {
+    let count = items.len().min(MAX_SAMPLED);
+    (0..count).map(move |index| &items[index * (items.len() - 1) / (count - 1).max(1)])
+}

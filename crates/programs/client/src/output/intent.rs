@@ -1,0 +1,186 @@
+//! The record that commits a replacement of partitions. Once it exists, the replacement only ever moves forward.
+//!
+//! ```text
+//! PARENT/TABLE/.tidewater-replacing/RECEIPT.pending/                   the receipt to leave at the end
+//! PARENT/TABLE/.tidewater-replacing/STAGING/PARTITION/FILE.CHECKSUM/   each new file
+//! PARENT/STAGING/replacing/TABLE/PARTITION/FILE                        the new partition, and after its swap the old one
+//! ```
+//!
+//! The record has only empty folders, because Polars and DuckDB's globs take even a hidden file for Parquet. It says what
+//! each partition must hold, and not which steps have been taken, so finishing it twice is harmless. Whoever locks the
+//! table finishes it before doing anything else, and Tidewater does not read the table meanwhile.
+//!
+//! Each partition is swapped by one `renameat2(RENAME_EXCHANGE)`, so other programs never find it missing or mixed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::RenameFlags;
+use tidewater_datasource::{INTENT_RECORD, recorded_paths};
+use tidewater_export::STAGING_PREFIX;
+use tidewater_sys::sync_folder;
+
+use super::checksums;
+use super::partitions::{rename, visible_children};
+use super::receipts::{Receipts, TableLock, entries_of};
+use super::staging::{REPLACING, StagingFolder};
+
+/// The checksums of a partition's files, by their names.
+pub(super) type PartitionFiles = BTreeMap<String, u64>;
+
+pub(super) struct Intent {
+    pub table: PathBuf,
+    /// The name of the staging folder.
+    pub staging: OsString,
+    /// The new partitions, by their folders relative to the table.
+    pub partitions: BTreeMap<PathBuf, PartitionFiles>,
+}
+
+/// Finishes the table's replacement, if one was interrupted. Returns the partitions whose new files are lost or damaged.
+/// If there are any, the record stays until another replacement has them all.
+pub(super) fn roll_forward(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Vec<PathBuf>> {
+    Receipts::list(lock.table())?.record_if_emptied(scratch)?;
+    let Some(intent) = Intent::read(lock.table())? else { return Ok(Vec::new()) };
+    // Anyone who may write next to the table could create a folder with the name of one that has been removed.
+    let owner_of = |path: PathBuf| path.symlink_metadata().map(|it| it.uid()).ok();
+    let has_staging =
+        owner_of(intent.table.with_file_name(&intent.staging)) == owner_of(intent.table.join(INTENT_RECORD));
+    let mut lost = Vec::new();
+    for (partition, files) in &intent.partitions {
+        if has_staging && holds_exactly(&intent.staged().join(partition), files)? {
+            intent.swap(partition)?;
+        } else if !has_names(&intent.table.join(partition), files)? {
+            lost.push(partition.clone());
+        }
+    }
+    intent.sync_swaps()?;
+    if lost.is_empty() {
+        intent.finish(scratch)?;
+    }
+    Ok(lost)
+}
+
+impl Intent {
+    fn read(table: &Path) -> io::Result<Option<Self>> {
+        let record = table.join(INTENT_RECORD);
+        if !record.try_exists()? {
+            return Ok(None);
+        }
+        let damaged =
+            || io::Error::other(format!("{} is damaged: remove it, and repeat its export", record.display()));
+        let mut names = entries_of(&record)?.into_iter().map(|entry| entry.file_name());
+        let staging =
+            names.find(|it| it.to_string_lossy().starts_with(STAGING_PREFIX)).ok_or_else(damaged)?;
+        let mut partitions = BTreeMap::<PathBuf, PartitionFiles>::new();
+        for path in recorded_paths(&record.join(&staging))? {
+            let mut add = || {
+                let (name, checksum) = path.file_name()?.to_str()?.rsplit_once('.')?;
+                let files = partitions.entry(path.parent()?.into()).or_default();
+                Some(files.insert(name.into(), u64::from_str_radix(checksum, 16).ok()?))
+            };
+            add().ok_or_else(damaged)?;
+        }
+        Ok(Some(Self { table: table.into(), staging, partitions }))
+    }
+
+    /// The folder that has the new partitions, at the paths that they get in the table.
+    pub fn staged(&self) -> PathBuf {
+        self.table
+            .with_file_name(&self.staging)
+            .join(REPLACING)
+            .join(self.table.file_name().unwrap_or_default())
+    }
+
+    /// Makes the staged partitions durable, and writes the record beside them. Returns its path, for [`Self::commit`].
+    pub fn prepare(&self, receipts: &[String], staging: &StagingFolder) -> io::Result<PathBuf> {
+        let draft = staging.unused_path();
+        let mut leaves = Vec::from_iter(receipts.iter().map(|name| draft.join(name)));
+        for (partition, files) in &self.partitions {
+            let folder = draft.join(&self.staging).join(partition);
+            leaves
+                .extend(files.iter().map(|(name, checksum)| folder.join(format!("{name}.{checksum:016x}"))));
+        }
+        leaves.iter().try_for_each(fs::create_dir_all)?;
+        // Whoever may write to the table may have to remove the record.
+        super::access::copy_rights(&self.table, &draft, |mode| mode)?;
+        leaves.extend(self.partitions.keys().map(|partition| self.staged().join(partition)));
+        sync_parents(leaves, self.table.parent().unwrap_or(&self.table))?;
+        Ok(draft)
+    }
+
+    /// Moves the record into the table, in the place of any that it supersedes.
+    pub fn commit(&self, draft: &Path) -> io::Result<()> {
+        move_or_exchange(draft, &self.table.join(INTENT_RECORD))
+    }
+
+    /// Carries out a record that has just been committed.
+    pub fn apply(&self, scratch: &StagingFolder) -> io::Result<()> {
+        sync_folder(&self.table)?;
+        self.partitions.keys().try_for_each(|partition| self.swap(partition))?;
+        self.sync_swaps()?;
+        self.finish(scratch)
+    }
+
+    fn swap(&self, partition: &Path) -> io::Result<()> {
+        let target = self.table.join(partition);
+        fs::create_dir_all(target.parent().expect("it is in the table"))?;
+        move_or_exchange(&self.staged().join(partition), &target)
+    }
+
+    fn sync_swaps(&self) -> io::Result<()> {
+        let partitions = self.partitions.keys().map(|partition| self.table.join(partition));
+        sync_parents(partitions.filter(|it| it.exists()).collect(), &self.table)
+    }
+
+    /// Readers rely on the receipts being there before the record has gone.
+    fn finish(&self, scratch: &StagingFolder) -> io::Result<()> {
+        Receipts::list(&self.table)?.finish(|partition| self.partitions.contains_key(partition), scratch)?;
+        scratch.discard(&self.table.join(INTENT_RECORD))?;
+        sync_folder(&self.table)
+    }
+}
+
+fn move_or_exchange(from: &Path, to: &Path) -> io::Result<()> {
+    rename(
+        from,
+        to,
+        if to.symlink_metadata().is_ok() { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE },
+    )
+}
+
+/// Syncs the folders above these paths, up to `root`.
+fn sync_parents(paths: Vec<PathBuf>, root: &Path) -> io::Result<()> {
+    let parents =
+        paths.iter().flat_map(|path| path.ancestors().skip(1).take_while(|it| it.starts_with(root)));
+    BTreeSet::from_iter(parents).into_iter().try_for_each(sync_folder)
+}
+
+/// A file's name determines its rows. Another program may have added more files since the swap.
+fn has_names(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
+    Ok(visible_children(partition)?.iter().filter(|(name, _)| files.contains_key(name)).count()
+        == files.len())
+}
+
+fn holds_exactly(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
+    if partition.is_symlink() || entries_of(partition)?.len() != files.len() || !has_names(partition, files)?
+    {
+        return Ok(false);
+    }
+    for (name, &checksum) in files {
+        let path = partition.join(name);
+        let is_intact = path.symlink_metadata()?.is_file()
+            && match checksums::of_file(&path) {
+                // The file belongs to the workers' user, who need not let the client read it.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => true,
+                found => found? == checksum,
+            };
+        if !is_intact {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,27 @@
+//! Keeps a write from changing the type or the shape of a column that the statement only passes on.
+
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use tidewater_datasource::StoredAs;
+use tidewater_sql::{ColumnOrigins, PlanningCatalog, QueryPlan};
+use tidewater_types::Failure;
+
+/// The result's columns, each of which is to be stored as its values were in the tables.
+pub(crate) fn result_schema(plan: &QueryPlan, catalog: &PlanningCatalog) -> SchemaRef {
+    let schema = plan.result_schema();
+    if catalog.tables.iter().flat_map(|table| table.schema.fields()).all(|it| StoredAs::of(it).is_none()) {
+        return schema;
+    }
+    let mark = |(field, origins): (&FieldRef, ColumnOrigins)| {
+        let stored = origins.iter().flatten().map(|origin| StoredAs::of(origin));
+        let common = stored.reduce(|one, other| one.filter(|_| one == other)).flatten();
+        StoredAs::mark(field.as_ref().clone(), common)
+    };
+    Schema::new(Vec::from_iter(schema.fields().iter().zip(plan.result_origins()).map(mark))).into()
+}
+
+pub(crate) fn would_flatten(field: &str) -> Failure {
+    Failure::invalid(format!(
+        "Tidewater cannot write a struct, and would make its field {field} a column of its own. If you want that, \
+         write a query without * that names each field, as in SELECT {field} AS \"{field}\""
+    ))
+}
