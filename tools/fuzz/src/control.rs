@@ -157,6 +157,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
         is_splittable: false,
     };
     let plan = JobPlan {
+        stages: StagePlan::chain(1, 2),
         sql: "SELECT".into(),
         inputs: vec![JobInput::new(InputFormat::Csv, files.into_iter().collect(), ByteCount(1000))],
         side_inputs: Vec::new(),

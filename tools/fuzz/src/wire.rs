@@ -16,7 +16,7 @@ use tidewater_rpc::{
 use tidewater_shuffle::{RunStore, StoredRun};
 use tidewater_storage::{DiskReserve, ReplicaStore, ReplicaStoreConfig};
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{ByteCount, Coverage, FileId, StageId};
+use tidewater_types::{ByteCount, Coverage, FileId, RunTag, StageId};
 use tokio::runtime::Runtime;
 
 use crate::run::{ATTEMPT, BUCKETS, JOB};
@@ -43,7 +43,11 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     let dialer = Dialer::new(PeerIdentity::UNKNOWN, None);
     let runs = RunStore::new(1 << 20);
     let run = run::write(Path::new(""), 1 << 20, 40);
-    runs.insert(JOB, ATTEMPT, StoredRun { run, stage: StageId(0), coverage: Coverage::one(0) });
+    runs.insert(
+        JOB,
+        ATTEMPT,
+        StoredRun { run, tag: RunTag::InputOf(StageId(1)), coverage: Coverage::one(0) },
+    );
     let store = ReplicaStore::new(ReplicaStoreConfig {
         folder: folder.path().join("files"),
         memory: ByteCount::mib(1),
@@ -116,7 +120,7 @@ pub fn call(input: &[u8]) {
 
 pub fn calls() -> Vec<Vec<u8>> {
     let frame = |message: Vec<u8>| [&(message.len() as u32).to_le_bytes(), &message[..]].concat();
-    let selection = (JOB, StageId(0), vec![(ATTEMPT, 1u32)], 0..BUCKETS);
+    let selection = (JOB, RunTag::InputOf(StageId(1)), vec![(ATTEMPT, 1u32)], 0..BUCKETS);
     let describe = encode(&(0u8, &selection));
     let transfer = encode(&(1u8, &selection, 0u8, 10..900u64));
     // The digest is the CRC-32 of the body.

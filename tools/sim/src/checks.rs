@@ -181,7 +181,7 @@ impl Checker<'_> {
 
     /// Whether the job replaces a table that it has read, and another change to that table may have come between
     /// that read and the job's failure.
-    fn may_have_lost_a_race(&self, id: JobId, failed: Duration) -> bool {
+    pub fn may_have_lost_a_race(&self, id: JobId, failed: Duration) -> bool {
         let own = self.history.changes.iter().filter(|change| change.owner == id);
         own.filter_map(|change| change.replaced_input).any(|read| {
             let read = &self.history.changes[read.0];

@@ -139,6 +139,9 @@ impl Client {
             if manifest.is_none() {
                 workload::lengthen(&mut plan, world.scenario.input_factor.into());
             }
+            if manifest.is_none() && world.scenario.has_graphs {
+                workload::make_graph(&mut world.random, world.scenario.workers as u32, &mut plan);
+            }
             if world.scenario.merges_on_reducers {
                 let workers = world.scenario.workers as u32;
                 plan.exchanges.fill_with(|| workload::reduce_side_merge(&mut world.random, workers));
@@ -184,7 +187,13 @@ impl Client {
         let reply = self.request(ClientRequest::Submit(submission)).await;
         if let ClientReply::Refused(failure) = &reply {
             let has_lapsed = input.as_ref().is_some_and(|opened| self.sim.now() >= opened.safe_until);
-            self.refused(change, failure, is_large || has_lapsed);
+            let now = self.sim.now();
+            let has_lost_race = failure.message.contains("after this statement read it")
+                && self.sim.world().checker().may_have_lost_a_race(id, now);
+            if has_lost_race {
+                self.sim.world().history.lost_races.push((id, now));
+            }
+            self.refused(change, failure, is_large || has_lapsed || has_lost_race);
             if self.deliveries > 1 {
                 self.sim.world().history.jobs.entry(id).or_default().may_run_unobserved = true;
             }

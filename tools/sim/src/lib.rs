@@ -37,6 +37,7 @@ mod marker;
 mod meters;
 mod network;
 mod poison;
+mod random_stages;
 mod recorder;
 mod scenario;
 mod slow;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewater_consensus::{Consensus, LogWrite, PersistentState, WriteId};
 use tidewater_control::{CallId, ControlPlane, CrashCause};
 use tidewater_types::{
-    AttemptId, Coverage, FileId, HashRanges, JobId, Member, Resource, RunRedirect, WorkerId,
+    AttemptId, Coverage, FileId, HashRanges, JobId, Member, Resource, RunRedirect, RunTag, WorkerId,
 };
 
 use crate::event::{Call, Pid, SimEvent};
@@ -184,6 +184,7 @@ pub struct Activity {
 }
 
 pub struct Run {
+    pub tag: RunTag,
     pub ranges: HashRanges,
     pub coverage: Coverage,
     pub content: Content,

@@ -26,12 +26,12 @@ pub fn maybe_poison(world: &mut World, job: JobId) {
 pub fn victims_of(world: &mut World, at: usize, plan: &JobPlan, task: &TaskDescription) -> Vec<usize> {
     let is_poisoned = world.history.jobs.get(&task.job).is_some_and(|job| job.is_poisoned);
     let is_first = task.key().position == 0 && task.coverage.iter().next() == Some(0);
-    let poisoned_stage = task.job.0 as usize % plan.stages().count();
+    let poisoned_stage = task.job.0 as usize % plan.stage_kinds().count();
     let poison = world.scenario.poison;
     match poison {
         Some(Poison::FaultyMachine) if at == 1 && !world.faults.may_end && world.chance(0.5) => vec![at],
         Some(Poison::AbortEverywhere) if is_poisoned && task.stage.0 == 0 => vec![at],
-        Some(Poison::AbortPeers) if is_poisoned && is_first && plan.is_last(plan.stage(task.stage)) => {
+        Some(Poison::AbortPeers) if is_poisoned && is_first && task.consumer.is_none() => {
             let holders = task.sources.iter().map(|source| world.machine_of[&source.holder]);
             holders.filter(|&holder| holder != at).chain([at]).collect()
         }

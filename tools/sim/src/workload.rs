@@ -9,10 +9,13 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tidewater_types::format::encode_oldest;
 use tidewater_types::{
-    ByteCount, Exchange, FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, JobPlan,
-    MergeLevel, OutputDestination, Partitioning, TableManifest, TaskDescription,
+    ByteCount, Exchange, FileLocation, FileSlice, InputFile, InputFormat, JobInput, JobPlan, JobSplits,
+    MergeLevel, OutputDestination, Partitioning, Split, StagePlan, StageSink, StageSource, TableManifest,
+    TaskDescription,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::random_stages::random_stages;
 
 pub const FILE_SIZE: ByteCount = ByteCount::mib(8);
 pub const SMALL_JOB_DISK: ByteCount = ByteCount::mib(100);
@@ -46,6 +49,11 @@ impl Content {
         Self { sum: xxh3_64_with_seed(&range.to_le_bytes(), self.sum), rows }
     }
 
+    /// Returns a task's output once it has also read a broadcast.
+    pub fn join(self, broadcast: Self) -> Self {
+        Self { sum: xxh3_64_with_seed(&broadcast.sum.to_le_bytes(), self.sum), ..self }
+    }
+
     /// The part of a reduced range that lies in some buckets. Parts add up to the whole only if they have each
     /// bucket of one partitioning once.
     pub fn in_buckets(self, partitioning: Partitioning, buckets: &Range<u32>) -> Self {
@@ -64,9 +72,9 @@ impl Content {
 }
 
 /// Returns the output of a map task. It depends on the result's schema, which differs for every submission.
-pub fn map(plan: &JobPlan, slices: &[FileSlice]) -> Content {
+pub fn map(plan: &JobPlan, (input, slices): &(usize, Split)) -> Content {
     let read = |slice: &FileSlice| {
-        let place = u64::from(slice.file) << 40 | slice.bytes.start;
+        let place = (*input as u64) << 56 | u64::from(slice.file) << 40 | slice.bytes.start;
         let sum = xxh3_64_with_seed(&place.to_le_bytes(), xxh3_64(&plan.result_schema));
         Content { sum, rows: sum % 1000 }
     };
@@ -75,12 +83,48 @@ pub fn map(plan: &JobPlan, slices: &[FileSlice]) -> Content {
 
 /// The contents of the result's files, in order.
 pub fn reference(plan: &JobPlan) -> Vec<Content> {
-    let splits = InputSplits::new(&plan.inputs[0]);
-    let mapped = (0..splits.count()).map(|split| map(plan, &splits.get(&plan.inputs[0], split))).collect();
-    plan.exchanges.iter().fold(mapped, |pieces: Vec<Content>, exchange| {
-        let all: Content = pieces.into_iter().sum();
-        (0..exchange.ranges).map(|range| all.reduce(range, exchange.ranges)).collect()
-    })
+    outputs_of(plan, plan.stages.len() - 1)
+}
+
+/// Returns the output of each task of one of the plan's stages.
+fn outputs_of(plan: &JobPlan, position: usize) -> Vec<Content> {
+    let stage = &plan.stages[position];
+    let total = |other| outputs_of(plan, other).into_iter().sum::<Content>();
+    let outputs = match stage.source.clone() {
+        StageSource::Inputs(own) => {
+            let splits = JobSplits::new(&plan.inputs);
+            splits.of_inputs(own).map(|split| map(plan, &splits.get(&plan.inputs, split))).collect()
+        }
+        StageSource::Exchange(own) => {
+            let producers =
+                (0..position).filter(|&other| plan.stages[other].sink == StageSink::Exchange(own));
+            let all: Content = producers.map(total).sum();
+            let ranges = plan.exchanges[own].ranges;
+            (0..ranges).map(|range| all.reduce(range, ranges)).collect()
+        }
+        StageSource::Materialized(other) => outputs_of(plan, other),
+        StageSource::Generated { tasks } => (0..tasks).map(|task| generate(plan, task)).collect(),
+    };
+    let broadcasts: Vec<_> = stage.broadcasts.iter().copied().map(total).collect();
+    outputs.into_iter().map(|output| broadcasts.iter().copied().fold(output, Content::join)).collect()
+}
+
+pub fn generate(plan: &JobPlan, task: u32) -> Content {
+    Content { sum: xxh3_64_with_seed(&plan.result_schema, task.into()), rows: 1 }
+}
+
+/// Gives a job over shared files a random graph of stages.
+pub fn make_graph(random: &mut SmallRng, workers: u32, plan: &mut JobPlan) {
+    let input = plan.inputs.remove(0);
+    plan.exchanges.clear();
+    plan.stages = random_stages(random);
+    for stage in &plan.stages {
+        match &stage.source {
+            StageSource::Inputs(own) => plan.inputs.resize(own.end, input.clone()),
+            StageSource::Exchange(_) => plan.exchanges.push(exchange(random, workers)),
+            StageSource::Materialized(_) | StageSource::Generated { .. } => {}
+        }
+    }
 }
 
 /// Makes the input of a job over shared files this many times as long.
@@ -93,11 +137,13 @@ pub fn lengthen(plan: &mut JobPlan, times: u64) {
 /// parts that can be unequal, and batches large enough that speeds are known before the first.
 pub fn allow_splitting(random: &mut SmallRng, plan: &mut JobPlan) {
     plan.exchanges.iter_mut().for_each(|exchange| exchange.is_splittable = true);
-    let first = &mut plan.exchanges[0];
-    if first.is_reduce_side_merge && random.random_bool(0.5) {
+    if let Some(first) = plan.exchanges.first_mut()
+        && first.is_reduce_side_merge
+        && random.random_bool(0.5)
+    {
         first.ranges = first.merges[0].parts * Exchange::BUCKETS_PER_UNEQUAL_PART;
         first.merges[0].batch_pieces *= 3;
-        if plan.inputs[0].files.iter().all(|file| file.holders().is_empty()) {
+        if plan.inputs.first().is_some_and(|input| input.files.iter().all(|file| file.holders().is_empty())) {
             lengthen(plan, 3);
         }
     }
@@ -138,11 +184,13 @@ pub fn plan(
         }
     };
     let files = files.into_iter().map(|(location, size)| InputFile::new(location, size));
+    let exchanges: Vec<_> = (0..random.random_range(1..=2)).map(|_| exchange(random, size)).collect();
     JobPlan {
+        stages: StagePlan::chain(1, exchanges.len()),
         sql: "SELECT 1".into(),
         inputs: vec![JobInput::new(InputFormat::Parquet, files.collect(), ByteCount(FILE_SIZE.0 / 2))],
         side_inputs: Vec::new(),
-        exchanges: (0..random.random_range(1..=2)).map(|_| exchange(random, size)).collect(),
+        exchanges,
         extension: None,
         physical_plan: encode_oldest(&random.random_range(2..60u8)).into(),
         result_schema: Bytes::new(),

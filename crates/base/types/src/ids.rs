@@ -82,7 +82,7 @@ hex_id!(
     "a file"
 );
 
-/// A stage's position in [`crate::JobPlan::stages`].
+/// A stage's position among [`crate::StageNode::all`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StageId(pub u8);
 

@@ -1,5 +1,7 @@
 //! One numbering for the splits of all of a job's inputs.
 
+use std::ops::Range;
+
 use crate::input::{InputFile, InputSplits, JobInput, Split};
 
 /// The splits of each input in turn. Every method must be given the inputs that [`JobSplits::new`] was given.
@@ -26,9 +28,20 @@ impl JobSplits {
         self.count
     }
 
-    /// Yields the first split and the first file of each group of files.
-    pub fn starts(&self, inputs: &[JobInput]) -> impl Iterator<Item = (u32, Option<InputFile>)> {
-        self.inputs.iter().zip(inputs).flat_map(|((first, splits), input)| {
+    /// Returns the splits of some consecutive inputs.
+    pub fn of_inputs(&self, own: Range<usize>) -> Range<u32> {
+        let first_of = |input: usize| self.inputs.get(input).map_or(self.count, |&(first, _)| first);
+        first_of(own.start)..first_of(own.end)
+    }
+
+    /// Yields the first split and the first file of each group of files, for the inputs that make up the splits `own`.
+    pub fn starts(
+        &self,
+        inputs: &[JobInput],
+        own: Range<u32>,
+    ) -> impl Iterator<Item = (u32, Option<InputFile>)> {
+        let inputs = self.inputs.iter().zip(inputs).filter(move |((first, _), _)| own.contains(first));
+        inputs.flat_map(|((first, splits), input)| {
             splits.starts(input).map(|(split, file)| (first.saturating_add(split), file))
         })
     }

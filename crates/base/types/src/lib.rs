@@ -24,6 +24,7 @@ mod quorum;
 mod read_options;
 mod report;
 mod run_set;
+mod stages;
 mod table;
 mod task;
 mod units;
@@ -43,9 +44,7 @@ pub use io_limits::IoLimits;
 pub use job_splits::JobSplits;
 pub use load::{LoadMetric, Resource, ResourceProbe, Slowdown, Utilization, WorkerLoad};
 pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
-pub use plan::{
-    Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, StageKind, TableState,
-};
+pub use plan::{Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, TableState};
 pub use quorum::QuorumRisk;
 pub use read_options::{AllowedColumns, ColumnMapping, CsvOptions, ReadOptions};
 pub use report::{
@@ -54,6 +53,10 @@ pub use report::{
     StageReport, TaskReport, WorkerReport,
 };
 pub use run_set::RunSet;
+pub use stages::{StageKind, StageNode, StagePlan, StageSink, StageSource};
 pub use table::{StoredFile, TableManifest};
-pub use task::{RunRedirect, RunSource, SourceList, TaskDescription, TaskKey, TaskOutput, TaskStats};
+pub use task::{
+    MaterializedInput, RunConsumer, RunRedirect, RunSource, RunTag, SourceList, TaskDescription, TaskKey,
+    TaskOutput, TaskStats,
+};
 pub use units::{ByteCount, HashRanges};

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, HotKeyTracker, JobInput, StageId};
+use crate::{ByteCount, HotKeyTracker, JobInput, StagePlan};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobPlan {
@@ -12,12 +12,13 @@ pub struct JobPlan {
     /// The name of the executor's extension that runs the tasks, if the job is not a query. `physical_plan` then holds
     /// that extension's own parameters.
     pub extension: Option<String>,
-    /// The inputs that the map tasks read, one after another as in `UNION ALL`.
+    /// Each stage comes after those that it reads, and the last writes the result.
+    pub stages: Vec<StagePlan>,
+    /// The inputs that the stages scan, in the order of those stages.
     pub inputs: Vec<JobInput>,
     /// The inputs that any task may read whole: the dimension tables of joins.
     pub side_inputs: Vec<JobInput>,
-    /// There is at least one exchange. The reduce tasks of each feed the next, and those of the last write the
-    /// result.
+    /// The exchanges, in the order of the stages that reduce them.
     pub exchanges: Vec<Exchange>,
     /// The serialized physical plan, which only the executors decode.
     pub physical_plan: Bytes,
@@ -98,7 +99,7 @@ impl TableState {
     }
 }
 
-/// A repartitioning that brings each range of a hash space from all tasks of the previous stage to one reduce task.
+/// A repartitioning that brings each range of a hash space from all tasks of its producers to one reduce task.
 ///
 /// - Without merge levels, it is a direct shuffle.
 /// - With one range, it is an aggregation tree.
@@ -129,20 +130,25 @@ pub struct MergeLevel {
     pub batch_pieces: u32,
 }
 
+impl MergeLevel {
+    /// Returns about how many tasks it has, if its exchange's input consists of this many pieces.
+    pub fn task_count(&self, pieces: u32) -> u64 {
+        u64::from(pieces.div_ceil(self.batch_pieces.max(1))) * u64::from(self.parts)
+    }
+}
+
 impl Exchange {
     /// The leader can make the parts of a reduce-side merge unequal, in steps of this fraction of an equal part.
     pub const BUCKETS_PER_UNEQUAL_PART: u32 = 4;
 
-    /// Returns the number of tasks in a job with these exchanges and this many splits.
+    /// Returns the number of tasks in a [chain](StagePlan::chain) with these exchanges and this many splits.
     pub fn count_tasks<'a>(exchanges: impl IntoIterator<Item = &'a Self>, splits: u32) -> u64 {
         let mut tasks = u64::from(splits);
-        let mut pieces = u64::from(splits);
+        let mut pieces = splits;
         for exchange in exchanges {
-            let merges = |level: &MergeLevel| {
-                pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts)
-            };
-            tasks += exchange.merges.iter().map(merges).sum::<u64>() + u64::from(exchange.ranges);
-            pieces = exchange.ranges.into();
+            tasks += exchange.merges.iter().map(|level| level.task_count(pieces)).sum::<u64>();
+            tasks += u64::from(exchange.ranges);
+            pieces = exchange.ranges;
         }
         tasks
     }
@@ -161,14 +167,6 @@ impl Exchange {
     }
 }
 
-/// The role of a stage in its plan. Each stage reads the runs of the previous one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum StageKind {
-    Map,
-    Merge { exchange: usize, level: usize },
-    Reduce { exchange: usize },
-}
-
 impl JobPlan {
     /// The inputs, followed by the side inputs.
     pub fn all_inputs(&self) -> impl Iterator<Item = &JobInput> {
@@ -182,32 +180,5 @@ impl JobPlan {
     /// The total size of the inputs that the map tasks read.
     pub fn input_size(&self) -> ByteCount {
         self.inputs.iter().map(JobInput::size).sum()
-    }
-
-    pub fn stages(&self) -> impl Iterator<Item = StageKind> + '_ {
-        let later = self.exchanges.iter().enumerate().flat_map(|(exchange, shape)| {
-            let merges = (0..shape.merges.len()).map(move |level| StageKind::Merge { exchange, level });
-            merges.chain([StageKind::Reduce { exchange }])
-        });
-        [StageKind::Map].into_iter().chain(later)
-    }
-
-    pub fn stage(&self, id: StageId) -> StageKind {
-        self.stages().nth(id.0.into()).expect("a stage of this plan")
-    }
-
-    pub fn stage_name(&self, stage: StageKind) -> String {
-        match stage {
-            StageKind::Map => "map".into(),
-            StageKind::Merge { exchange, level } => {
-                format!("{} merge {}", self.exchanges[exchange].name, level + 1)
-            }
-            StageKind::Reduce { exchange } => self.exchanges[exchange].name.clone(),
-        }
-    }
-
-    /// Whether this stage's tasks write the result, and not a run.
-    pub fn is_last(&self, stage: StageKind) -> bool {
-        stage == StageKind::Reduce { exchange: self.exchanges.len() - 1 }
     }
 }

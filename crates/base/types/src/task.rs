@@ -17,9 +17,11 @@ use crate::{
 ///
 /// | Stage  | `ranges`              | `coverage`  | Coverage of the run that it writes |
 /// |--------|-----------------------|-------------|------------------------------------|
-/// | map    | all                   | one split   | that split                         |
+/// | map    | all                   | its number  | that number, as one piece          |
 /// | merge  | one part of its level | its batch   | its batch, in that part only       |
 /// | reduce | one                   | every piece | its range, as one piece            |
+///
+/// A piece is numbered from [`RunConsumer::first_piece`], because several stages may write to one exchange.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskDescription {
     pub job: JobId,
@@ -35,32 +37,68 @@ pub struct TaskDescription {
     pub input_bytes: ByteCount,
     /// If the sources hold more than this, the attempt ends with [`crate::TaskError::InputTooLarge`].
     pub max_input_bytes: Option<ByteCount>,
-    /// In the last stage, the other workers that must each fsync a replica of the result's files.
+    pub materialized: MaterializedInput,
+    /// Who reads the runs of the task's stage. It is `None` if the stage writes files.
+    pub consumer: Option<RunConsumer>,
+    /// If the task writes files, the other workers that must each fsync a replica of them.
     pub replica_targets: Vec<WorkerId>,
 }
 
+/// The files of earlier stages that a task reads. Another attempt may get other files, which have the same rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MaterializedInput {
+    /// The task's share of [`crate::StageSource::Materialized`].
+    pub scanned: Box<[StoredFile]>,
+    /// All the files of each of [`crate::StagePlan::broadcasts`].
+    pub broadcasts: Box<[Vec<StoredFile>]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunConsumer {
+    pub stage: StageId,
+    /// See [`crate::StageNode::first_piece`].
+    pub first_piece: u32,
+}
+
+/// Says which tasks may read a run. Runs with the same tag divide the hash space alike, whichever stage wrote them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RunTag {
+    InputOf(StageId),
+    /// A [`Fragment::Repartition`] of this stage wrote it.
+    Repartitioned(StageId),
+}
+
 impl TaskDescription {
-    /// Returns the stage that wrote the task's sources. It must not be called for a map task.
-    pub fn input_stage(&self) -> StageId {
+    /// Returns the tag of the runs that the task reads.
+    pub fn input_tag(&self) -> RunTag {
         match self.fragment {
-            Some(Fragment::Reduce(..)) => self.stage,
-            _ => StageId(self.stage.0 - 1),
+            Some(Fragment::Reduce(..)) => RunTag::Repartitioned(self.stage),
+            _ => RunTag::InputOf(self.stage),
+        }
+    }
+
+    /// Returns the tag of the run that the task writes, or `None` if it writes files.
+    pub fn output_tag(&self) -> Option<RunTag> {
+        match self.fragment {
+            Some(Fragment::Repartition(_)) => Some(RunTag::Repartitioned(self.stage)),
+            _ => self.consumer.map(|consumer| RunTag::InputOf(consumer.stage)),
         }
     }
 
     /// Returns the coverage of the task's run, given the `coverage` of what it read and the `kind` of its stage.
     pub fn output_coverage(&self, kind: StageKind, coverage: &Coverage) -> Coverage {
+        let piece = |number: u32| self.consumer.map_or(0, |consumer| consumer.first_piece) + number;
         match (&self.fragment, kind) {
             (Some(Fragment::Reduce(partitioning, buckets)), _) => {
-                Coverage::partial(self.ranges.start, *partitioning, buckets.clone())
+                Coverage::partial(piece(self.ranges.start), *partitioning, buckets.clone())
             }
-            (None, StageKind::Reduce { .. }) => Coverage::span(self.ranges.iter()),
+            (None, StageKind::Map | StageKind::Reduce { .. }) => Coverage::one(piece(self.key().position)),
             _ => coverage.clone(),
         }
     }
 
     pub fn key(&self) -> TaskKey {
-        let split = self.coverage.iter().next().filter(|_| self.stage == StageId(0));
+        let split = self.coverage.iter().next().filter(|_| self.sources.is_empty());
         TaskKey { stage: self.stage, position: split.unwrap_or(self.ranges.start) }
     }
 }
@@ -153,7 +191,7 @@ pub struct TaskOutput {
     pub fragment: Option<Fragment>,
     /// The coverage of what was actually read. It comes from the source runs, and is not copied from the task.
     pub coverage: Coverage,
-    /// The result's files. Only the last stage has any, and a task that produced no rows may have none.
+    /// The files that it wrote, if its stage writes files. A task that produced no rows may have none.
     pub files: Vec<StoredFile>,
     pub stats: TaskStats,
 }

@@ -24,6 +24,7 @@ pub const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct CallId(pub u64);
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "an event is handled at once, and never stored")]
 pub enum ControlEvent {
     /// The time that [`crate::ControlPlane::poll_timeout`] returned has come.
     Timeout,

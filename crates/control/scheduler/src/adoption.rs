@@ -32,7 +32,7 @@ struct ReportedRun {
 
 /// What to do with reported output that belongs to no running attempt.
 pub enum AdoptionDecision {
-    /// The output is known already, or is part of the result, whose files the scheduler never deletes.
+    /// The output is known already, or consists of files, which the scheduler never deletes.
     Ignore,
     /// The output is a merged run, and is kept as a candidate until the scheduler starts.
     Candidate,
@@ -77,7 +77,9 @@ impl Adoption {
         }
         match task.filter(|&task| is_usable && graph.awaits_output(task)) {
             Some(task) => AdoptionDecision::Accept(task),
-            None if graph.is_last(stage) => AdoptionDecision::Ignore,
+            None if graph.stages().get(stage).is_some_and(|it| it.node().consumer.is_none()) => {
+                AdoptionDecision::Ignore
+            }
             None => AdoptionDecision::Drop,
         }
     }
@@ -124,8 +126,8 @@ fn keep_batch(
     let batch = inputs.map(|inputs| {
         let group = batching::nearest_group(execution, runs[0].holder, stage, part);
         let graph = &mut execution.graph;
-        let first_input = inputs.first().expect("a batch has an input").index as usize;
-        let source_set = graph[stage].shape().source_set_of(graph[stage - 1].records()[first_input].holder);
+        let first_input = *inputs.first().expect("a batch has an input");
+        let source_set = graph[stage].shape().source_set_of(graph.record(first_input).holder);
         let batch = graph[stage].add_batch(part, group as u32, source_set);
         for input in inputs {
             graph[input.stage].metrics.mark_started(input.index);
@@ -155,7 +157,7 @@ fn identify(graph: &TaskGraph, output: &TaskOutput) -> Option<TaskId> {
     let number = usize::from(output.stage.0);
     let stage = graph.stages().get(number)?;
     let part = stage.shape().part_with_ranges(output.ranges)?;
-    let piece = output.coverage.iter().next().filter(|&piece| piece < stage.shape().pieces)?;
+    let piece = output.coverage.iter().next().filter(|&piece| piece < stage.node().pieces)?;
     let task = match stage.is_map() {
         true => TaskId::whole(number, piece),
         false if stage.is_merge() => task_with_piece(graph, number, part, piece)?,
@@ -165,28 +167,32 @@ fn identify(graph: &TaskGraph, output: &TaskOutput) -> Option<TaskId> {
     (is_fixed && graph.coverage(task) == output.coverage).then_some(task)
 }
 
-/// The task of a stage whose run holds one part of a piece, if the piece has been batched that far.
+/// The task of a merge stage whose run holds one part of a piece, if the piece has been batched that far.
 fn task_with_piece(graph: &TaskGraph, stage: usize, part: u32, piece: u32) -> Option<TaskId> {
-    if !graph[stage].is_merge() {
-        return graph[stage].tasks().contains(&piece).then_some(TaskId::whole(stage, piece));
-    }
     let width = graph[stage].shape().width;
-    let input = task_with_piece(graph, stage - 1, part / width, piece)?;
-    let batch = graph[stage - 1].reader_of(input.index)?;
+    let input = input_with_piece(graph, stage, part / width, piece)?;
+    let batch = graph[input.stage].reader_of(input.index)?;
     Some(TaskId::whole(stage, batch * width + part % width))
 }
 
-/// The tasks of the previous stage that make up exactly this coverage, if none is in a batch yet.
+/// The task from whose run a stage reads one part of a piece.
+fn input_with_piece(graph: &TaskGraph, stage: usize, part: u32, piece: u32) -> Option<TaskId> {
+    match graph.level_before(stage) {
+        Some(level) => task_with_piece(graph, level, part, piece),
+        None => (piece < graph[stage].node().pieces).then(|| graph.input_task(stage, piece)),
+    }
+}
+
+/// The tasks of a stage's producers that make up exactly this coverage, if none is in a batch yet.
 fn unbatched_inputs(
     graph: &TaskGraph,
     stage: usize,
     part: u32,
     coverage: &Coverage,
 ) -> Option<BTreeSet<TaskId>> {
-    let producers = &graph[stage - 1];
     let inputs: BTreeSet<_> =
-        coverage.iter().map(|piece| task_with_piece(graph, stage - 1, part, piece)).collect::<Option<_>>()?;
-    let pieces: u32 = inputs.iter().map(|input| producers.pieces_of(input.index)).sum();
-    let are_unbatched = inputs.iter().all(|input| producers.reader_of(input.index).is_none());
+        coverage.iter().map(|piece| input_with_piece(graph, stage, part, piece)).collect::<Option<_>>()?;
+    let pieces: u32 = inputs.iter().map(|input| graph[input.stage].pieces_of(input.index)).sum();
+    let are_unbatched = inputs.iter().all(|input| graph[input.stage].reader_of(input.index).is_none());
     (are_unbatched && pieces > 0 && pieces == coverage.count()).then_some(inputs)
 }

@@ -54,9 +54,13 @@ impl LoadBalancer {
         }
         let workers = &execution.workers;
         // Every owner of a reduce-side merge waits for the last map task, so that comes before its own merges.
-        let can_postpone_merges = |worker| {
-            reduce_side::stays_with_owners(&execution.graph, 1) && execution.backlog(worker, 0) == 0.0
+        let graph = &execution.graph;
+        let feeds_owners = |&stage: &usize| {
+            graph[stage].is_map() && reduce_side::stays_with_owners(graph, graph.consumer(stage))
         };
+        let maps: Vec<_> = graph.stages_with_runs().filter(feeds_owners).collect();
+        let can_postpone_merges =
+            |worker| !maps.is_empty() && maps.iter().all(|&map| execution.backlog(worker, map) == 0.0);
         let is_free = |&worker: &WorkerIdx| {
             (workers[worker].is_idle() || can_postpone_merges(worker))
                 && workers[worker].remote_group().is_none()
@@ -83,7 +87,8 @@ impl LoadBalancer {
         let &OverloadedGroup { stage, group, is_open } = overloaded;
         let target = &execution.graph[stage].groups[group];
         // Its members must serve whatever is read, so more remote workers would gain nothing.
-        let is_full = stage > 0 && !is_open && target.remote_slots() >= target.slots();
+        let is_map = execution.graph[stage].is_map();
+        let is_full = !is_map && !is_open && target.remote_slots() >= target.slots();
         if is_full
             || target.ready() <= target.remote_slots()
             || !needs_remote_workers(execution, stage, group, now)
@@ -92,7 +97,7 @@ impl LoadBalancer {
         }
         let is_eligible = |worker| {
             !execution.workers[worker].is_in(stage, group)
-                && (stage == 0 || execution.workers[worker].is_idle())
+                && (is_map || execution.workers[worker].is_idle())
                 && (is_open || has_finished_stage(execution, worker, stage))
         };
         let Some(at) = free.iter().position(|&worker| is_eligible(worker)) else { return false };
@@ -125,7 +130,7 @@ impl LoadBalancer {
 /// Takes a task from the group that a remote worker has been assigned to.
 ///
 /// A worker that is helping a column already has connections to it, so it stays until that column has no
-/// tasks left. In the map stage, and around a reduce-side merge, every remote task has its own cost, so the
+/// tasks left. In a map stage, and around a reduce-side merge, every remote task has its own cost, so the
 /// need for help is checked again for each task.
 pub fn take_remote_task(
     execution: &mut Execution,
@@ -136,8 +141,7 @@ pub fn take_remote_task(
     let (stage, group) = execution.workers[worker].remote_group()?;
     execution.clear_remote_group(worker);
     let stays = match stage {
-        0 => needs_remote_workers(execution, stage, group, now),
-        _ if reduce_side::stays_with_owners(&execution.graph, stage) => {
+        _ if execution.graph[stage].is_map() || reduce_side::stays_with_owners(&execution.graph, stage) => {
             stage < open_stages && needs_remote_workers(execution, stage, group, now)
         }
         _ => stage < open_stages && !is_throttled(execution, stage, group),
@@ -151,12 +155,17 @@ pub fn take_remote_task(
 /// recomputing a map task. A worker serves its readers before it runs its own task, so the readers could
 /// otherwise starve a task that another column is waiting for.
 pub fn is_throttled(execution: &Execution, stage: usize, group: usize) -> bool {
-    let stage = &execution.graph[stage];
-    let column = &stage.groups[group];
-    !(stage.is_map() || stage.is_merge())
-        && execution.attempts.iter().next().is_some_and(|(task, ..)| task.stage == 0)
+    let tasks = &execution.graph[stage];
+    let column = &tasks.groups[group];
+    let is_recomputed_map = |task: TaskId| {
+        let stage = &execution.graph[task.stage];
+        stage.is_map() && stage.reader_of(task.index).is_some()
+    };
+    !(tasks.is_map() || tasks.is_merge())
+        && (0..stage)
+            .any(|other| execution.graph[other].is_map() && execution.attempts.is_stage_running(other))
         && 3 * column.running() > column.slots()
-        && column.workers().any(|worker| execution.attempts.runs_stage(worker, 0))
+        && column.workers().any(|worker| execution.attempts.tasks_on(worker).any(is_recomputed_map))
 }
 
 fn most_overloaded(graph: &TaskGraph, groups: &[OverloadedGroup]) -> Option<usize> {
@@ -191,7 +200,7 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
     }
     let is_behind = |worker| {
         !execution.workers[worker].is_usable()
-            || execution.backlog(worker, 0) * map_slowdown(execution, worker, now)
+            || execution.backlog(worker, stage) * map_slowdown(execution, stage, worker, now)
                 > MIN_BACKLOG_FOR_REMOTE_MAP
     };
     let is_overloaded = match tasks.is_map() {
@@ -212,11 +221,13 @@ fn has_lost_most_members(execution: &Execution, group: &LocalityGroup) -> bool {
 
 /// How many times longer than usual a worker's current map task has taken so far, and at least one. A worker
 /// serves its readers before it runs its own task, so one that has many readers maps slowly.
-fn map_slowdown(execution: &Execution, worker: WorkerIdx, now: Duration) -> f64 {
-    let usual = execution.graph[0].metrics.mean_task_time().filter(|usual| !usual.is_zero());
+fn map_slowdown(execution: &Execution, stage: usize, worker: WorkerIdx, now: Duration) -> f64 {
+    let usual = execution.graph[stage].metrics.mean_task_time().filter(|usual| !usual.is_zero());
     let tasks = execution.attempts.tasks_on(worker);
-    let started =
-        tasks.filter(|task| task.stage == 0).map(|task| execution.attempts.get(task, worker).started).min();
+    let started = tasks
+        .filter(|task| task.stage == stage)
+        .map(|task| execution.attempts.get(task, worker).started)
+        .min();
     let ratio = |(usual, started)| now.saturating_sub(started).div_duration_f64(usual);
     usual.zip(started).map_or(1.0, ratio).max(1.0)
 }

@@ -1,6 +1,6 @@
-//! Grouping accepted runs into the next stage's batches, and queueing the tasks of each batch that is complete.
+//! Grouping accepted runs into their consumer's batches, and queueing the tasks of each batch that is complete.
 //!
-//! A merge stage starts while the previous stage is still running. Its batch closes when it is full, when the
+//! A merge stage starts while its producers are still running. Its batch closes when it is full, when the
 //! exchange's whole input is in some batch, or when its row expects no more input.
 
 use std::time::Duration;
@@ -8,24 +8,27 @@ use std::time::Duration;
 use crate::execution::Execution;
 use crate::graph::{TaskRecord, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::reduce_side;
+use crate::{materialized, reduce_side};
 
-/// Lets the next stage read the run of a task that has just been accepted.
+/// Lets later stages read the output of a task that has just been accepted.
 pub fn publish_run(execution: &mut Execution, task: TaskId, run_bytes: u64, now: Duration) {
     if task.is_fragment() {
         return publish_fragment(execution, task, now);
     }
-    if execution.graph.is_last(task.stage) {
+    let Some(consumer) = execution.graph[task.stage].node().consumer else {
+        if execution.graph[task.stage].is_complete() {
+            materialized::release_readers(execution, task.stage, now);
+        }
         return;
-    }
+    };
     let Some(batch) = execution.graph[task.stage].reader_of(task.index) else {
         return add_to_open_batch(execution, task, run_bytes, now);
     };
-    execution.graph[task.stage + 1].mark_input_restored(batch);
-    if execution.graph[task.stage + 1].batch(batch).missing == 0 {
-        execution.resume_batch(task.stage + 1, batch, now);
+    execution.graph[consumer].mark_input_restored(batch);
+    if execution.graph[consumer].batch(batch).missing == 0 {
+        execution.resume_batch(consumer, batch, now);
     }
-    release_batch(execution, task.stage + 1, batch, now);
+    release_batch(execution, consumer, batch, now);
 }
 
 /// Call this when a fragment is done. It may complete a step, or the task.
@@ -46,7 +49,7 @@ fn publish_fragment(execution: &mut Execution, fragment: TaskId, now: Duration) 
 }
 
 fn add_to_open_batch(execution: &mut Execution, task: TaskId, run_bytes: u64, now: Duration) {
-    let next = task.stage + 1;
+    let next = execution.graph.consumer(task.stage);
     let group = reading_group(execution, task);
     let holder = execution.graph.record(task).holder;
     let stage = &mut execution.graph[next];
@@ -74,7 +77,7 @@ fn reading_group(execution: &Execution, task: TaskId) -> usize {
         let group = &stage.groups[stage.group_of(task.index)];
         return group.next_group((task.index % stage.shape().width) as usize);
     }
-    nearest_group(execution, execution.graph.record(task).holder, task.stage + 1, 0)
+    nearest_group(execution, execution.graph.record(task).holder, execution.graph.consumer(task.stage), 0)
 }
 
 /// Returns the worker's own group for one part of the previous level, or else any group for that part.
@@ -87,34 +90,35 @@ pub fn nearest_group(execution: &Execution, worker: WorkerIdx, stage: usize, par
     })
 }
 
-/// Whether no worker in one source set of a first-level row is running a task of the previous stage, or
-/// has one left to run.
+/// Whether no worker in one source set of a first-level row is running a task of a producer, or has one left to run.
 fn expects_no_input(execution: &Execution, stage: usize, row: usize, set: usize) -> bool {
-    let producers = &execution.graph[stage - 1];
-    let has_tasks_left = |group: u32| match producers.batches().get(group as usize) {
-        Some(column) => column.wanted > producers.groups[group as usize].running(),
-        None => producers.groups[group as usize].ready() > 0,
-    };
-    let is_producing = |worker: WorkerIdx| {
-        let is_running = execution.attempts.runs_stage(worker, stage - 1);
-        let worker = &execution.workers[worker];
-        is_running
-            || (worker.is_usable() && worker.memberships_in(stage - 1).any(|it| has_tasks_left(it.group)))
-    };
     let readers = &execution.graph[stage];
+    let is_producing =
+        |worker| readers.node().producers.iter().any(|&producer| has_work_in(execution, worker, producer));
     let mut sources =
         readers.groups[row].workers().filter(|&worker| readers.shape().source_set_of(worker) == set);
-    let is_first_level = readers.is_merge() && !producers.is_merge();
+    let is_first_level = readers.is_merge() && execution.graph.level_before(stage).is_none();
     execution.has_started
         && is_first_level
         && !sources.any(is_producing)
         && !reduce_side::keeps_batches_open(&execution.graph, stage)
 }
 
+fn has_work_in(execution: &Execution, worker: WorkerIdx, stage: usize) -> bool {
+    let tasks = &execution.graph[stage];
+    let has_tasks_left = |group: u32| match tasks.batches().get(group as usize) {
+        Some(column) => column.wanted > tasks.groups[group as usize].running(),
+        None => tasks.groups[group as usize].ready() > 0,
+    };
+    let is_running = execution.attempts.runs_stage(worker, stage);
+    let worker = &execution.workers[worker];
+    is_running || (worker.is_usable() && worker.memberships_in(stage).any(|it| has_tasks_left(it.group)))
+}
+
 /// Closes the batches that expect no more input. Accepting a run does not catch every case, because other
 /// workers may take the last tasks of a row's members.
 pub fn close_idle_batches(execution: &mut Execution, now: Duration) {
-    for stage in 1..execution.graph.stage_count() {
+    for stage in 0..execution.graph.stage_count() {
         for (row, set) in execution.graph[stage].open_batches().collect::<Vec<_>>() {
             if expects_no_input(execution, stage, row, set) {
                 close_batch(execution, stage, row, set, now);
@@ -149,7 +153,7 @@ fn release_batch(execution: &mut Execution, stage: usize, number: u32, now: Dura
 /// Batches the adopted runs that are in no batch yet, and queues every task that can run. The locality
 /// groups must have been formed.
 pub fn start(execution: &mut Execution, now: Duration) {
-    for stage in execution.graph.stages_with_runs() {
+    for stage in Vec::from_iter(execution.graph.stages_with_runs()) {
         for index in execution.graph[stage].tasks() {
             let tasks = &execution.graph[stage];
             if tasks.state(index) == TaskState::Done && tasks.reader_of(index).is_none() {

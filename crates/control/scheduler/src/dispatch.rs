@@ -84,8 +84,10 @@ impl Dispatcher<'_> {
 
     /// Whether the worker has been assigned to map other workers' splits, and has none of its own left.
     fn helps_map(&self) -> bool {
-        self.execution.workers[self.worker].remote_group().is_some_and(|(stage, _)| stage == 0)
-            && self.execution.backlog(self.worker, 0) == 0.0
+        let Self { execution, worker, .. } = self;
+        let is_map_without_backlog =
+            |stage| execution.graph[stage].is_map() && execution.backlog(*worker, stage) == 0.0;
+        execution.workers[*worker].remote_group().is_some_and(|(stage, _)| is_map_without_backlog(stage))
     }
 
     /// Takes a task to queue behind a running one, which hides the round trip to the leader.
@@ -155,7 +157,13 @@ impl Dispatcher<'_> {
     /// later.
     fn take_merge(&mut self, stage: usize, can_wait: bool) -> Option<TaskId> {
         let execution = &*self.execution;
-        let has_producers_left = || execution.backlog(self.worker, stage - 1) > 0.0;
+        let has_producers_left = || {
+            execution.graph[stage]
+                .node()
+                .producers
+                .iter()
+                .any(|&producer| execution.backlog(self.worker, producer) > 0.0)
+        };
         if !execution.graph[stage].is_merge()
             || (can_wait && reduce_side::awaits_last_wave(&execution.graph, stage) && has_producers_left())
         {
@@ -224,7 +232,8 @@ impl Dispatcher<'_> {
         let running =
             self.execution.attempts.tasks_on(self.worker).filter(|task| task.stage == stage).count() as u64;
         let share = u64::from(group.ready() + group.running()) * u64::from(worker.slots());
-        stage > 0 && running >= share.div_ceil(u64::from(group.slots().max(1))).max(1)
+        self.execution.graph[stage].node().first_split.is_none()
+            && running >= share.div_ceil(u64::from(group.slots().max(1))).max(1)
     }
 
     fn steal_merge(&mut self, stage: usize) -> Option<TaskId> {

@@ -79,6 +79,11 @@ impl FaultTracker {
         &self.crashes
     }
 
+    /// Records that a file which a task could not read is computed again. That failure no longer counts against the task.
+    pub fn input_replaced(&mut self, task: TaskId) {
+        self.retries.forget_unreadable_input(task);
+    }
+
     /// Explains as far as possible why the job has reached its time bound.
     pub fn describe_delay(&self, execution: &Execution, now: Duration) -> String {
         let name = |task, worker: WorkerIdx| {

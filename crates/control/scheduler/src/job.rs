@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, JobId, JobPlan, JobSplits};
+use tidewater_types::{ByteCount, JobId, JobInput, JobPlan, JobSplits, Split};
 
 use crate::graph::TaskGraph;
 use crate::ids::TaskId;
@@ -31,18 +31,26 @@ impl JobInfo {
         Self { id, splits: JobSplits::new(&plan.inputs), plan, input_size, created: now, timeout }
     }
 
-    pub fn split_bytes(&self, split: u32) -> u64 {
-        let (input, slices) = self.splits.get(&self.plan.inputs, split);
-        self.plan.inputs[input].size_of(&slices)
+    /// Returns about how much a map task reads, and zero for any other.
+    pub fn split_bytes(&self, graph: &TaskGraph, task: TaskId) -> u64 {
+        match graph[task.stage].node().scanned {
+            Some(stage) => graph[stage].metrics.mean_run_bytes(),
+            None => self.split(graph, task).map_or(0, |(input, slices)| input.size_of(&slices)),
+        }
+    }
+
+    fn split(&self, graph: &TaskGraph, task: TaskId) -> Option<(&JobInput, Split)> {
+        let (input, slices) =
+            self.splits.get(&self.plan.inputs, graph[task.stage].node().first_split? + task.index);
+        Some((&self.plan.inputs[input], slices))
     }
 
     /// Returns the name by which messages refer to a task.
     pub fn describe(&self, graph: &TaskGraph, task: TaskId) -> String {
         let stage = &graph[task.stage];
-        let split = stage.is_map().then(|| self.splits.get(&self.plan.inputs, task.index));
-        let file = split.and_then(|(input, slices)| self.plan.inputs[input].first_file(&slices));
+        let file = self.split(graph, task).and_then(|(input, slices)| input.first_file(&slices));
         let subject = file.map_or_else(|| stage.ranges_of(task.index).to_string(), |file| file.name());
-        format!("the {} task for {subject}", self.plan.stage_name(stage.shape().kind))
+        format!("the {} task for {subject}", stage.node().name)
     }
 }
 

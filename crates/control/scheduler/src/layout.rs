@@ -1,4 +1,4 @@
-//! Forming the locality groups. The map stage's groups follow the replicas of the input, and the later
+//! Forming the locality groups. A map stage's groups follow the replicas of its input, and the other
 //! stages' groups are the rows and columns of a grid.
 //!
 //! An exchange starts with one *subgrid* that has all the workers. Each level divides every subgrid into rows
@@ -11,12 +11,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_types::{FileId, FileLocation, HashRanges, InputFile, JobPlan, WorkerId};
+use tidewater_types::{
+    FileId, FileLocation, HashRanges, InputFile, JobPlan, StageNode, StageSource, WorkerId,
+};
 
 use crate::adoption::Adoption;
 use crate::containers::splitmix64;
 use crate::execution::Execution;
-use crate::graph::{LocalityGroup, StageState};
+use crate::graph::{LocalityGroup, StageState, TaskGraph};
 use crate::ids::{GroupMembership, WorkerIdx};
 use crate::job::JobInfo;
 use crate::reduce_side;
@@ -29,11 +31,11 @@ const MAX_HOLDERS: usize = 4;
 
 #[derive(Debug, Default)]
 pub struct GridLayout {
-    /// The map stage's group for each set of replica holders. With no holders, every worker is a member.
-    map_groups: BTreeMap<Vec<WorkerIdx>, u32>,
+    /// Each map stage's group for each set of replica holders. With no holders, every worker is a member.
+    map_groups: BTreeMap<(usize, Vec<WorkerIdx>), u32>,
     max_map_groups: usize,
-    /// Each file's span of splits, sorted. It is built when a file first moves, which is rare.
-    spans: Vec<(FileId, u32)>,
+    /// Each file with a stage that scans it and its span of splits there, sorted. It is built when a file first moves, which is rare.
+    spans: Vec<(FileId, u8, u32)>,
     /// The files that moved before the groups were formed, with their new holders.
     early_moves: BTreeMap<FileId, Vec<WorkerId>>,
 }
@@ -41,8 +43,8 @@ pub struct GridLayout {
 #[derive(Clone, Copy)]
 struct SubgridMember {
     worker: Option<WorkerIdx>,
-    /// The group of the previous stage, and the slice that this member owns there.
-    from: Option<(usize, usize)>,
+    /// The level before, the member's group there, and the slice that it owns.
+    from: Option<(usize, usize, usize)>,
 }
 
 impl GridLayout {
@@ -55,13 +57,17 @@ impl GridLayout {
         now: Duration,
     ) {
         self.max_map_groups = max_map_groups(execution.workers.members().count());
-        let mut spans = Vec::new();
-        for (split, file) in job.splits.starts(&job.plan.inputs) {
-            let group = self.map_group(execution, file.as_ref().map_or(&[], InputFile::holders), now);
-            spans.push((split, group));
+        let (maps, others): (Vec<_>, Vec<_>) =
+            (0..execution.graph.stage_count()).partition(|&stage| execution.graph[stage].is_map());
+        for stage in maps {
+            let mut spans = Vec::new();
+            for (task, file) in spans_of(job, execution.graph[stage].node()) {
+                let holders = file.as_ref().map_or(&[][..], InputFile::holders);
+                spans.push((task, self.map_group(execution, stage, holders, now)));
+            }
+            execution.graph[stage].split_groups.set_spans(spans);
+            execution.graph[stage].groups.shrink_to_fit();
         }
-        execution.graph[0].split_groups.set_spans(spans);
-        execution.graph[0].groups.shrink_to_fit();
 
         let mut order: Vec<WorkerIdx> = execution.workers.usable().collect();
         // Without this, small jobs and the roots of trees would all go to the same few workers.
@@ -70,8 +76,8 @@ impl GridLayout {
         let everyone: Vec<_> =
             order.iter().map(|&worker| SubgridMember { worker: Some(worker), from: None }).collect();
         let mut subgrids = Vec::new();
-        for stage in 1..execution.graph.stage_count() {
-            if !execution.graph[stage - 1].is_merge() {
+        for stage in others {
+            if execution.graph.level_before(stage).is_none() {
                 subgrids = vec![everyone.clone()];
             }
             execution.part_sizer.restore_parts(
@@ -111,56 +117,78 @@ impl GridLayout {
         holders: &[WorkerId],
         now: Duration,
     ) {
-        let Some(span) = self.span_of(job, file) else { return };
-        let group = self.map_group(execution, holders, now);
-        execution.graph[0].move_splits(span, group);
-    }
-
-    fn span_of(&mut self, job: &JobInfo, file: FileId) -> Option<usize> {
         if self.spans.is_empty() {
-            let starts = (0..).zip(job.splits.starts(&job.plan.inputs));
-            let stored = starts.filter_map(|(span, (_, file))| match file?.location {
-                FileLocation::Stored { id, .. } => Some((id, span)),
-                FileLocation::Path { .. } | FileLocation::Object { .. } => None,
-            });
-            self.spans = stored.collect();
-            self.spans.sort_unstable();
+            self.spans = stored_spans(job, &execution.graph);
         }
-        let found = self.spans.binary_search_by_key(&file, |&(id, _)| id).ok()?;
-        Some(self.spans[found].1 as usize)
+        let first = self.spans.partition_point(|&(other, ..)| other < file);
+        for at in first..self.spans.partition_point(|&(other, ..)| other <= file) {
+            let (_, stage, span) = self.spans[at];
+            let group = self.map_group(execution, stage.into(), holders, now);
+            execution.graph[stage.into()].move_splits(span as usize, group);
+        }
     }
 
     /// Once there are too many groups, the splits of any further set of holders may run on every worker.
-    fn map_group(&mut self, execution: &mut Execution, holders: &[WorkerId], now: Duration) -> u32 {
+    fn map_group(
+        &mut self,
+        execution: &mut Execution,
+        stage: usize,
+        holders: &[WorkerId],
+        now: Duration,
+    ) -> u32 {
         let is_full = self.map_groups.len() >= self.max_map_groups;
         let workers = &mut execution.workers;
         let index = |&id| if is_full { workers.find(id) } else { workers.find_or_add(id, now) };
         let mut holders: Vec<WorkerIdx> = holders.iter().take(MAX_HOLDERS).filter_map(index).collect();
         holders.sort_unstable();
         holders.dedup();
-        if is_full && !self.map_groups.contains_key(&holders) {
+        if is_full && !self.map_groups.contains_key(&(stage, holders.clone())) {
             holders.clear();
         }
-        if let Some(&group) = self.map_groups.get(&holders) {
+        if let Some(&group) = self.map_groups.get(&(stage, holders.clone())) {
             return group;
         }
-        let group = execution.graph[0].groups.len();
-        execution.graph[0].groups.push(LocalityGroup::default());
+        let group = execution.graph[stage].groups.len();
+        execution.graph[stage].groups.push(LocalityGroup::default());
         let members = if holders.is_empty() { execution.workers.usable().collect() } else { holders.clone() };
-        members.into_iter().for_each(|worker| join_group(execution, worker, 0, group));
+        members.into_iter().for_each(|worker| join_group(execution, worker, stage, group));
         if holders.is_empty() {
-            execution.graph[0].split_groups.external = Some(group);
+            execution.graph[stage].split_groups.external = Some(group);
         }
-        self.map_groups.insert(holders, group as u32);
+        self.map_groups.insert((stage, holders), group as u32);
         group as u32
     }
+}
+
+/// Yields the first task and the first file of each span of a map stage. One that scans no input is a single span.
+fn spans_of<'a>(
+    job: &'a JobInfo,
+    node: &StageNode,
+) -> impl Iterator<Item = (u32, Option<InputFile>)> + use<'a> {
+    let splits = node.first_split.map_or(0..0, |first| first..first + node.pieces);
+    let whole = splits.is_empty().then_some((0, None));
+    let starts = job.splits.starts(&job.plan.inputs, splits.clone());
+    starts.map(move |(split, file)| (split - splits.start, file)).chain(whole)
+}
+
+fn stored_spans(job: &JobInfo, graph: &TaskGraph) -> Vec<(FileId, u8, u32)> {
+    let mut spans = Vec::new();
+    for (number, stage) in graph.stages().iter().enumerate() {
+        for (span, (_, file)) in (0..).zip(spans_of(job, stage.node())) {
+            if let Some(FileLocation::Stored { id, .. }) = file.map(|file| file.location) {
+                spans.push((id, number as u8, span));
+            }
+        }
+    }
+    spans.sort_unstable();
+    spans
 }
 
 fn max_map_groups(members: usize) -> usize {
     MIN_MAP_GROUP_LIMIT.max(MAP_GROUPS_PER_MEMBER * members)
 }
 
-/// Returns about how many groups a plan's map stage gets. A holder that is not a member gets a worker's record, and
+/// Returns about how many groups a plan's map stages get. A holder that is not a member gets a worker's record, and
 /// counts as two groups.
 pub fn count_map_groups(plan: &JobPlan, members: usize) -> usize {
     let mut sets = BTreeSet::new();
@@ -171,17 +199,22 @@ pub fn count_map_groups(plan: &JobPlan, members: usize) -> usize {
         }
     }
     let holders = BTreeSet::from_iter(sets.iter().flatten());
-    sets.len() + 2 * holders.len().saturating_sub(members)
+    let maps = plan.stages.iter().filter(|stage| matches!(stage.source, StageSource::Inputs(_))).count();
+    (maps * sets.len()).min(max_map_groups(members)) + 2 * holders.len().saturating_sub(members)
 }
 
 /// Puts a worker into the smallest row and column of each exchange in which it has none yet.
 pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
-    if let Some(external) = execution.graph[0].split_groups.external {
-        join_group(execution, worker, 0, external);
-    }
-    for stage in 1..execution.graph.stage_count() {
-        let is_inner_level = execution.graph[stage].is_merge() && execution.graph[stage - 1].is_merge();
-        if !is_inner_level && execution.workers[worker].memberships_in(stage).next().is_none() {
+    for stage in 0..execution.graph.stage_count() {
+        if let Some(external) = execution.graph[stage].split_groups.external {
+            join_group(execution, worker, stage, external);
+        }
+        let graph = &execution.graph;
+        let is_inner_level = graph[stage].is_merge() && graph.level_before(stage).is_some();
+        if !graph[stage].is_map()
+            && !is_inner_level
+            && execution.workers[worker].memberships_in(stage).next().is_none()
+        {
             let groups = &execution.graph[stage].groups;
             let smallest = (0..groups.len()).min_by_key(|&group| groups[group].slots());
             smallest.into_iter().for_each(|group| join_group(execution, worker, stage, group));
@@ -193,8 +226,12 @@ pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
 /// through one file.
 pub fn distribute_splits(job: &JobInfo, execution: &mut Execution) {
     let Execution { graph, workers, .. } = execution;
-    for (number, group) in graph[0].groups.iter_mut().enumerate() {
-        group.distribute(splitmix64(job.id.0 ^ number as u64), |worker| workers[worker].is_usable());
+    for stage in 0..graph.stage_count() {
+        if graph[stage].is_map() {
+            for (number, group) in graph[stage].groups.iter_mut().enumerate() {
+                group.distribute(splitmix64(job.id.0 ^ number as u64), |worker| workers[worker].is_usable());
+            }
+        }
     }
 }
 
@@ -218,8 +255,8 @@ fn form_stage_groups(
             execution.graph[stage].groups.push(LocalityGroup::new(part as u32, open_batches));
             for member in &subgrid[row * subgrid.len() / rows..(row + 1) * subgrid.len() / rows] {
                 member.worker.into_iter().for_each(|worker| join_group(execution, worker, stage, group));
-                if let Some((previous, slice)) = member.from {
-                    execution.graph[stage - 1].groups[previous].set_next_group(slice, group);
+                if let Some((level, previous, slice)) = member.from {
+                    execution.graph[level].groups[previous].set_next_group(slice, group);
                 }
             }
             let owners =
@@ -229,7 +266,7 @@ fn form_stage_groups(
             for (slice, &owner) in formed.owners().iter().enumerate() {
                 let worker = formed.members().get(owner as usize).map(|member| member.worker);
                 next_subgrids[part * width + slice]
-                    .push(SubgridMember { worker, from: Some((group, slice)) });
+                    .push(SubgridMember { worker, from: Some((stage, group, slice)) });
             }
         }
     }

@@ -7,7 +7,7 @@
 //! and sharing slots between jobs are left to the caller.
 //!
 //! - One attempt at each task is accepted, and only if it covers exactly what was asked for.
-//! - An accepted run joins one *run batch* of the next stage and never leaves it, so no row is counted twice.
+//! - An accepted run joins one *run batch* of its consumer and never leaves it, so no row is counted twice.
 //! - A lost run is recomputed only while something needs it, from the same inputs, and before other tasks.
 //! - Retries have a limit, every attempt has a timeout, and the job has a [`JobScheduler::time_bound`].
 //! - A job succeeds only when each range covers all its input once, the rows add up, and the result has its
@@ -24,6 +24,7 @@
 //! | | `reduce_side` | Every rule in which a reduce-side merge differs from a grid |
 //! | | `execution` | The graph, the workers, and the running attempts that connect them |
 //! | Data flow | `batching` | Which batch an accepted run joins, and when its readers can start |
+//! | | `materialized` | When the readers of a stage's files can start |
 //! | | `preemption` | Which attempt gives up its slot |
 //! | | `lineage` | What is recomputed after a loss |
 //! | | `adoption` | Which runs from earlier leaders are kept |
@@ -35,7 +36,7 @@
 //! | | `slow` | Excluding slow workers, and whether to fetch or recompute their runs |
 //! | | `balance`, `dispatch` | Which workers help other groups, and which task a worker gets next |
 //! | | `splitting` | When a task is split into fragments |
-//! | | `placement`, `result` | The result's files and their replicas |
+//! | | `placement`, `result` | The files that stages write, and their replicas |
 //! | | `metrics` | The counts for the coverage check, the report and the progress bar |
 //! | Entry | `scheduler` | [`JobScheduler`], which passes events to the other modules |
 
@@ -58,6 +59,7 @@ mod job;
 mod layout;
 mod lineage;
 mod lost_runs;
+mod materialized;
 mod metrics;
 mod placement;
 mod preemption;

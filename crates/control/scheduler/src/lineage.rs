@@ -12,7 +12,7 @@ use tidewater_types::AttemptId;
 use crate::execution::Execution;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::preemption;
+use crate::{materialized, preemption};
 
 /// Cancels a worker's attempts and those that write replicas to it, recomputes the runs that it held, and
 /// returns those runs.
@@ -43,12 +43,16 @@ pub fn invalidate_inputs(execution: &mut Execution, reader: TaskId, now: Duratio
 pub fn invalidate(execution: &mut Execution, task: TaskId, now: Duration) {
     let whole = task.parent();
     let was_done = execution.graph.state(whole) == TaskState::Done;
+    let was_readable = execution.graph.writes_files(task) && execution.graph[task.stage].is_complete();
     let Some(run) = execution.mark_lost(task) else { return };
+    if was_readable {
+        materialized::block_readers(execution, task.stage, now);
+    }
     if execution.graph.fragments().is_repartition(task) {
         return execution.update_fragments(whole, now);
     }
     if let Some(number) = execution.graph[task.stage].reader_of(task.index) {
-        let stage = task.stage + 1;
+        let stage = execution.graph.consumer(task.stage);
         if was_done {
             execution.graph[stage].mark_input_missing(number);
         }

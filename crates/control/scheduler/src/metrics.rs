@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidewater_types::{
     ByteCount, CoverageReport, ExchangeCoverageReport, Failure, HotKeyTracker, InputReport, JobInput,
-    JobReport, OutputReport, PrunedReport, RedoneReport, ShuffleReport, StageKind, StageReport, TaskReport,
-    TaskStats, WorkerReport,
+    JobReport, OutputReport, PrunedReport, RedoneReport, ShuffleReport, StageKind, StageReport, StageSource,
+    TaskReport, TaskStats, WorkerReport,
 };
 
 use crate::connections::ConnectionSet;
@@ -70,7 +70,11 @@ impl JobMetrics {
     /// Counts the start of an attempt. Call this before the attempt changes its task's state.
     pub fn count_start(&mut self, job: &JobInfo, graph: &mut TaskGraph, task: TaskId, now: Duration) {
         let is_speculative = graph.state(task) == TaskState::Running;
-        let bytes = ByteCount(if task.stage == 0 { job.split_bytes(task.index) } else { 0 });
+        let bytes = ByteCount(if graph[task.stage].node().first_split.is_some() {
+            job.split_bytes(graph, task)
+        } else {
+            0
+        });
         self.input_bytes_started += bytes;
         let is_repeat = is_speculative || graph.was_started(task);
         graph[task.stage].metrics.record_start(is_repeat && !is_speculative, now);
@@ -119,25 +123,37 @@ impl JobMetrics {
     pub fn update_progress(&mut self, job: &JobInfo, graph: &TaskGraph) {
         let mut done = 0.0;
         let mut all = 0.0;
-        let mut bytes = job.input_size.0.max(1) as f64;
-        let mut cost_per_byte = DEFAULT_SECONDS_PER_BYTE;
-        for (number, stage) in graph.stages().iter().enumerate() {
+        // The size of each stage's output, and its cost for each byte of its input.
+        let mut estimates: Vec<(f64, f64)> = Vec::new();
+        for stage in graph.stages() {
+            let node = stage.node();
+            let inputs = || node.producers.iter().chain(&node.scanned).map(|&input| estimates[input]);
+            let bytes = match &job.plan.stages[node.position].source {
+                StageSource::Inputs(own) => {
+                    job.plan.inputs[own.clone()].iter().map(|it| it.size().0 as f64).sum()
+                }
+                _ => inputs().map(|(bytes, _)| bytes).sum::<f64>(),
+            };
+            let bytes = bytes.max(1.0);
+            let cost_before = inputs().next().map_or(DEFAULT_SECONDS_PER_BYTE, |(_, cost)| cost);
+            let follows_map = node.producers.first().is_some_and(|&producer| graph[producer].is_map());
             let metrics = &stage.metrics;
             let fraction = stage.fraction_done();
-            cost_per_byte = match metrics.mean_task_time().filter(|time| !time.is_zero()) {
+            let cost_per_byte = match metrics.mean_task_time().filter(|time| !time.is_zero()) {
                 Some(time) if fraction > 0.0 => {
                     time.as_secs_f64() * f64::from(metrics.accepted()) / fraction / bytes
                 }
-                _ if number == 1 => cost_per_byte * DEFAULT_COST_RATIO_AFTER_MAP,
-                _ => cost_per_byte * DEFAULT_COST_RATIO,
+                _ if follows_map => cost_before * DEFAULT_COST_RATIO_AFTER_MAP,
+                _ => cost_before * DEFAULT_COST_RATIO,
             };
             done += cost_per_byte * bytes * fraction;
             all += cost_per_byte * bytes;
-            bytes = match fraction > 0.0 {
+            let output_bytes = match fraction > 0.0 {
                 true => (metrics.run_bytes() as f64 / fraction).max(1.0),
                 false if stage.is_map() || stage.is_merge() => bytes,
                 false => bytes * DEFAULT_REDUCTION,
             };
+            estimates.push((output_bytes, cost_per_byte));
         }
         self.progress = self.progress.max(MAX_UNFINISHED_PROGRESS * done / all);
     }
@@ -149,16 +165,14 @@ impl JobMetrics {
     pub fn receipt(&self, job: &JobInfo, graph: &TaskGraph) -> Option<Result<CoverageReport, Failure>> {
         let last = graph.stages().last()?;
         let mut fixed = graph.stages().iter().filter(|stage| !stage.is_merge());
-        if last.done() < last.shape().ranges
-            || fixed.any(|stage| stage.metrics.accepted() < stage.tasks().end)
-        {
+        if !last.is_complete() || fixed.any(|stage| stage.metrics.accepted() < stage.tasks().end) {
             return None;
         }
-        let exchanges = graph.stages().iter().filter_map(|stage| match stage.shape().kind {
+        let exchanges = graph.stages().iter().filter_map(|stage| match stage.node().kind {
             StageKind::Reduce { exchange } => Some(ExchangeCoverageReport {
                 name: job.plan.exchanges[exchange].name.clone(),
                 ranges: stage.metrics.accepted(),
-                pieces: stage.shape().pieces,
+                pieces: stage.node().pieces,
             }),
             _ => None,
         });
@@ -243,7 +257,7 @@ fn stage_report(job: &JobInfo, Execution { graph, workers, .. }: &Execution, num
         seconds: elapsed.as_secs_f64(),
     };
     StageReport {
-        name: job.plan.stage_name(stage.shape().kind),
+        name: stage.node().name.clone(),
         tasks: stage.expected_tasks(),
         running: stage.groups.iter().map(|group| group.running()).sum(),
         split: split_tasks().count() as u32,

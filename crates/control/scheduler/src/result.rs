@@ -1,10 +1,15 @@
-//! The result's files: where their replicas go, and whether enough of those are still alive.
+//! The files of the result and of materialized edges: where their replicas go, and whether enough of those are alive.
+//!
+//! Both kinds get the same number of replicas. The result needs two to survive, and a materialized file needs one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_types::{Failure, FailureKind, OutputDestination, StoredFile, WorkerId};
+use tidewater_types::{
+    Failure, FailureKind, FileId, MaterializedInput, OutputDestination, StageNode, StoredFile, WorkerId,
+};
 
 use crate::exclusion::ExclusionTracker;
 use crate::ids::{TaskId, WorkerIdx};
@@ -17,6 +22,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub struct ResultTracker {
     files: BTreeMap<TaskId, Vec<StoredFile>>,
+    /// The stage that writes the result.
+    last_stage: usize,
     replicas_wanted: usize,
     /// This is rebuilt on first use after a worker's failure domain has changed.
     placement: Option<ReplicaPlacement>,
@@ -33,8 +40,9 @@ pub struct ResultTracker {
 
 impl ResultTracker {
     /// A table always gets at least two replicas, whatever the plan says.
-    pub fn new(destination: &OutputDestination) -> Self {
+    pub fn new(destination: &OutputDestination, last_stage: usize) -> Self {
         Self {
+            last_stage,
             files: BTreeMap::new(),
             replicas_wanted: usize::from(destination.replicas)
                 .max(1 + usize::from(destination.table.is_some())),
@@ -47,8 +55,34 @@ impl ResultTracker {
         }
     }
 
+    /// The files of the result.
     pub fn iter(&self) -> impl Iterator<Item = &StoredFile> {
-        self.files.values().flatten()
+        self.files_of(self.last_stage, 0..u32::MAX)
+    }
+
+    fn files_of(&self, stage: usize, tasks: Range<u32>) -> impl Iterator<Item = &StoredFile> {
+        let tasks = TaskId::whole(stage, tasks.start)..TaskId::whole(stage, tasks.end);
+        self.files.range(tasks).flat_map(|(_, files)| files)
+    }
+
+    /// Returns the files that the task with this index reads.
+    pub fn input_of(&self, stage: &StageNode, index: u32) -> MaterializedInput {
+        let scanned = stage.scanned.into_iter().flat_map(|stage| self.files_of(stage, index..index + 1));
+        let whole = |&stage: &usize| self.files_of(stage, 0..u32::MAX).cloned().collect();
+        MaterializedInput {
+            scanned: scanned.cloned().collect(),
+            broadcasts: stage.broadcasts.iter().map(whole).collect(),
+        }
+    }
+
+    pub fn is_holder(&self, worker: WorkerId) -> bool {
+        self.files.values().flatten().any(|file| file.holders.contains(&worker))
+    }
+
+    /// Removes a file together with the others of its task, and returns that task. It is `None` if no task wrote it.
+    pub fn remove(&mut self, file: FileId) -> Option<TaskId> {
+        let mut found = self.files.extract_if(.., |_, files| files.iter().any(|it| it.id == file));
+        found.next().map(|(task, _)| task)
     }
 
     /// Whether a task of the last stage could make enough replicas now.
@@ -75,13 +109,19 @@ impl ResultTracker {
         self.has_two_domains = workers.span_failure_domains(|_| true);
         self.has_two_live_domains = workers.span_failure_domains(is_alive);
         let needs_two = self.needs_two_replicas();
-        let lost = self.files.extract_if(.., |_, files| !retain_live_replicas(workers, files, needs_two));
+        let lost = self.files.extract_if(.., |task, files| {
+            !retain_live_replicas(workers, files, needs_two && task.stage == self.last_stage)
+        });
         lost.map(|(task, _)| task).collect()
     }
 
     /// Keeps a task's files if each has enough live replicas, and returns whether it did.
     pub fn add(&mut self, workers: &Workers, task: TaskId, mut files: Vec<StoredFile>) -> bool {
-        let has_enough = retain_live_replicas(workers, &mut files, self.needs_two_replicas());
+        let has_enough = retain_live_replicas(
+            workers,
+            &mut files,
+            self.needs_two_replicas() && task.stage == self.last_stage,
+        );
         if has_enough && !files.is_empty() {
             files.shrink_to_fit();
             self.files.insert(task, files);

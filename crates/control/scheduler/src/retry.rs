@@ -75,6 +75,18 @@ impl RetryTracker {
         self.failures.get(&task).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether another worker has failed to read the task's input too, or there is none that could try.
+    pub fn confirms_unreadable_input(&self, workers: &Workers, task: TaskId, reader: WorkerIdx) -> bool {
+        let agrees = |it: &TaskFailure| it.cause == FailureCause::InputUnavailable && it.worker != reader;
+        self.failures(task).iter().any(agrees) || workers.usable().all(|worker| worker == reader)
+    }
+
+    pub fn forget_unreadable_input(&mut self, task: TaskId) {
+        self.failures
+            .entry(task)
+            .and_modify(|all| all.retain(|it| it.cause != FailureCause::InputUnavailable));
+    }
+
     pub fn timeouts(&self, task: TaskId) -> usize {
         self.failures(task).iter().filter(|failure| failure.cause == FailureCause::TimedOut).count()
     }

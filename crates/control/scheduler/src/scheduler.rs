@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidewater_types::{
     AttemptId, ByteCount, CoverageReport, ExcludedWorkerReport, Failure, FailureKind, FileId, JobId, JobPlan,
-    JobReport, JobSplits, Member, RedoneReport, Slowdown, StageId, TableManifest, TaskDescription, TaskError,
-    TaskKey, TaskOutput, TaskStats, WorkerId,
+    JobReport, JobSplits, Member, RedoneReport, RunConsumer, Slowdown, StageId, TableManifest,
+    TaskDescription, TaskError, TaskKey, TaskOutput, TaskStats, WorkerId,
 };
 
 use crate::action::SchedulerAction;
@@ -64,16 +64,18 @@ impl JobScheduler {
     ) -> Self {
         let members: Vec<_> = members.into_iter().collect();
         let job = Arc::new(JobInfo::new(id, plan, members.len(), now));
-        let shapes = StageShape::from_plan(&job.plan, job.splits.count(), &members);
+        let shapes = StageShape::from_plan(&job.plan, &job.splits, &members);
         let outcome = shapes.as_ref().err().cloned().map(Err);
+        let graph = TaskGraph::new(shapes.unwrap_or_default(), term);
+        let last_stage = graph.stage_count().saturating_sub(1);
         let mut scheduler = Self {
-            execution: Execution::new(&job.plan, TaskGraph::new(shapes.unwrap_or_default(), term), term),
+            execution: Execution::new(&job.plan, graph, term),
             layout: GridLayout::default(),
             adoption: Adoption::default(),
             balancer: LoadBalancer::default(),
             faults: FaultTracker::new(job.clone()),
             slow: SlowExclusions::default(),
-            result: ResultTracker::new(&job.plan.destination),
+            result: ResultTracker::new(&job.plan.destination, last_stage),
             metrics: JobMetrics::new(&job.plan.inputs),
             extension: Duration::ZERO,
             job,
@@ -89,17 +91,24 @@ impl JobScheduler {
         plan: &JobPlan,
         members: impl IntoIterator<Item = &'a Member>,
     ) -> Result<(), Failure> {
-        let splits = JobSplits::new(&plan.inputs).count();
-        StageShape::from_plan(plan, splits, &Vec::from_iter(members)).map(drop)
+        let splits = JobSplits::new(&plan.inputs);
+        StageShape::from_plan(plan, &splits, &Vec::from_iter(members)).map(drop)
     }
 
-    /// Estimates the memory that a job's scheduler takes, with its decoded plan. It is zero if the job would fail at once.
-    pub fn estimate_memory<'a>(plan: &JobPlan, members: impl IntoIterator<Item = &'a Member>) -> ByteCount {
+    /// Estimates the memory that a job's scheduler takes, with its decoded plan, and the number of its tasks. Both are zero
+    /// if the job would fail at once.
+    pub fn estimate_size<'a>(
+        plan: &JobPlan,
+        members: impl IntoIterator<Item = &'a Member>,
+    ) -> (ByteCount, u64) {
         let members = Vec::from_iter(members);
-        let splits = JobSplits::new(&plan.inputs).count();
-        let Ok(shapes) = StageShape::from_plan(plan, splits, &members) else { return ByteCount(0) };
+        let splits = JobSplits::new(&plan.inputs);
+        let Ok(shapes) = StageShape::from_plan(plan, &splits, &members) else { return (ByteCount(0), 0) };
         let map_groups = layout::count_map_groups(plan, members.len());
-        StageShape::estimate_memory(plan, &shapes, members.len(), map_groups)
+        (
+            StageShape::estimate_memory(plan, &shapes, members.len(), map_groups),
+            StageShape::task_count(plan, &shapes),
+        )
     }
 
     /// Returns the time after which the scheduler fails the job: 15 minutes, plus one second for each MiB of
@@ -168,6 +177,14 @@ impl JobScheduler {
             && splitting::max_input_bytes(&self.execution, task).is_some()
         {
             return self.split_oversize_task(task, worker, bytes_by_holder, *received, now);
+        }
+        if let TaskError::FileUnreadable { file, .. } = error
+            && self.faults.retries().confirms_unreadable_input(&self.execution.workers, task, worker)
+            && let Some(writer) = self.result.remove(file)
+        {
+            self.faults.input_replaced(task);
+            lineage::invalidate(&mut self.execution, writer, now);
+            return self.execution.requeue_if_stopped(task, now);
         }
         let failed = FailedAttempt { task, worker, started };
         if let Err(failure) = self.faults.attempt_failed(&mut self.execution, attempt, &failed, error, now) {
@@ -285,7 +302,7 @@ impl JobScheduler {
     /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still
     /// need. After a success it still needs the result's holders, since no table lists them until the commit.
     pub fn needs_worker(&self, id: WorkerId) -> bool {
-        let holds_result = || self.result.iter().any(|file| file.holders.contains(&id));
+        let holds_result = || self.result.is_holder(id);
         let Some(worker) = self.find_if_running(id) else {
             return matches!(self.outcome, Some(Ok(_))) && holds_result();
         };
@@ -467,13 +484,18 @@ impl JobScheduler {
     ) -> TaskDescription {
         let execution = &mut self.execution;
         let mut replicas = Vec::new();
-        if execution.graph.writes_result(task) {
+        if execution.graph.writes_files(task) {
             replicas = self.result.choose_replicas(&execution.workers, self.faults.exclusions(), worker);
         }
         let inputs = execution.inputs_of(task);
         self.metrics.connections.add(worker, &inputs.holders);
         self.metrics.count_start(&self.job, &mut execution.graph, task, now);
+        let node = execution.graph[task.stage].node();
         TaskDescription {
+            materialized: self.result.input_of(node, task.index),
+            consumer: node
+                .consumer
+                .map(|stage| RunConsumer { stage: StageId(stage as u8), first_piece: node.first_piece }),
             job: self.job.id,
             attempt: execution.start_attempt(task, worker, replicas.clone(), is_queued, now),
             stage: StageId(task.stage as u8),
@@ -553,10 +575,14 @@ impl JobScheduler {
     }
 
     /// Accepts an attempt's output, unless it is part of the result and has already lost too many replicas.
-    fn accept(&mut self, task: TaskId, worker: WorkerIdx, output: TaskOutput, now: Duration) {
+    fn accept(&mut self, task: TaskId, worker: WorkerIdx, mut output: TaskOutput, now: Duration) {
         let execution = &mut self.execution;
         let Some(age) = execution.graph.age_of(output.attempt) else { return };
-        if execution.graph.writes_result(task) && !self.result.add(&execution.workers, task, output.files) {
+        // Later stages are sized from materialized files just as from runs.
+        if task.stage + 1 < execution.graph.stage_count() {
+            output.stats.run_bytes += output.files.iter().map(|file| file.size).sum();
+        }
+        if execution.graph.writes_files(task) && !self.result.add(&execution.workers, task, output.files) {
             return;
         }
         let is_recomputation = execution.graph[task.stage].metrics.was_accepted(task.index);

@@ -109,7 +109,7 @@ impl RecomputeCosts {
                     f64::from(graph.state(task.parent()) == TaskState::Split)
                 }
                 Some(batch) => {
-                    let readers = &graph[stage + 1];
+                    let readers = &graph[graph.consumer(stage)];
                     f64::from(readers.batch(batch).wanted) / readers.shape().tasks_of(batch).len() as f64
                 }
                 None => 1.0,

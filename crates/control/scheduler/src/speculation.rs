@@ -136,5 +136,5 @@ fn timeout(job: &JobInfo, graph: &TaskGraph, retries: &RetryTracker, task: TaskI
 
 fn max_input_bytes(job: &JobInfo, graph: &TaskGraph, task: TaskId) -> u64 {
     let batch = graph[task.stage].batch_of(task.index);
-    batch.map_or_else(|| job.split_bytes(task.index), |batch| batch.bytes)
+    batch.map_or_else(|| job.split_bytes(graph, task), |batch| batch.bytes)
 }

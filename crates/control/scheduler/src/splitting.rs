@@ -80,7 +80,7 @@ pub fn split_oversize(
 ) {
     let graph = &execution.graph;
     let inputs = ordered_inputs(graph, task);
-    let sizes = input_sizes(execution, task, &inputs, bytes_by_holder);
+    let sizes = input_sizes(execution, &inputs, bytes_by_holder);
     let fragment_bytes = (bytes_per_slot(execution) / FRAGMENTS_PER_SHARE).max(MIN_FRAGMENT_BYTES.0 as f64);
     let slots = execution.usable_slots();
     let max_fragments = slots.saturating_mul(MAX_FRAGMENTS_PER_SLOT).min(MAX_FRAGMENTS);
@@ -148,7 +148,8 @@ fn bytes_per_slot(execution: &Execution) -> f64 {
 }
 
 fn mean_range_bytes(graph: &TaskGraph, stage: usize) -> f64 {
-    graph[stage - 1].projected_run_bytes() / f64::from(graph[stage].shape().ranges)
+    graph.producers(stage).map(|producer| producer.projected_run_bytes()).sum::<f64>()
+        / f64::from(graph[stage].shape().ranges)
 }
 
 fn partitioning(graph: &TaskGraph, task: TaskId, fragments: u32, spreads_values: bool) -> Partitioning {
@@ -163,20 +164,17 @@ fn ordered_inputs(graph: &TaskGraph, task: TaskId) -> Arc<[InputRun]> {
     graph.shared_inputs(task).unwrap_or_else(|| {
         let mut inputs: Vec<TaskId> = graph.input_runs(task).collect();
         inputs.sort_by_key(|&input| (graph.record(input).holder, splitmix64(input.index.into())));
-        inputs.iter().map(|input| (input.index, input.fragment)).collect()
+        inputs.into_iter().map(InputRun::of).collect()
     })
 }
 
 /// Divides each holder's bytes evenly among its runs.
 fn input_sizes(
     execution: &Execution,
-    task: TaskId,
     inputs: &[InputRun],
     bytes_by_holder: &[(WorkerId, ByteCount)],
 ) -> Vec<f64> {
-    let holder_of = |&(index, fragment): &InputRun| {
-        execution.graph.record(TaskId { stage: task.stage - 1, index, fragment }).holder
-    };
+    let holder_of = |input: &InputRun| execution.graph.record(input.task()).holder;
     let mut holders = BTreeMap::<WorkerIdx, (ByteCount, u32)>::new();
     inputs.iter().for_each(|input| holders.entry(holder_of(input)).or_default().1 += 1);
     for &(id, bytes) in bytes_by_holder {

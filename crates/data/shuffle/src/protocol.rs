@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{AttemptId, Coverage, JobId, RunSet, StageId, TaskError, WorkerId};
+use tidewater_types::{AttemptId, Coverage, JobId, RunSet, RunTag, TaskError, WorkerId};
 
 /// The limit on the size of any message. The longest ones list some thousands of runs or buckets.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -63,11 +63,11 @@ impl TransferHeader {
     }
 }
 
-/// Some buckets of some runs that `stage` produced.
+/// Some buckets of some runs that all have this tag.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunSelection {
     pub job: JobId,
-    pub stage: StageId,
+    pub tag: RunTag,
     pub runs: RunSet,
     pub buckets: Range<u32>,
 }

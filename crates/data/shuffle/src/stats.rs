@@ -69,7 +69,7 @@ impl SourceSizes {
 
     /// Returns whether these sizes answer a request for `buckets` from `sources`.
     pub fn include(&self, target: FetchTarget, sources: &SourceList, buckets: &Range<u32>) -> bool {
-        (self.target.job, self.target.stage, &self.sources) == (target.job, target.stage, sources)
+        (self.target.job, self.target.tag, &self.sources) == (target.job, target.tag, sources)
             && self.buckets.start <= buckets.start
             && buckets.end <= self.buckets.end
     }

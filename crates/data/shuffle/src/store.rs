@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidewater_rpc::IO_TIMEOUT;
 use tidewater_run::{Run, RunSlice};
 use tidewater_sys::{ALIGN, DiskStats, PageBuffer, Slab};
-use tidewater_types::{AttemptId, Coverage, JobId, StageId};
+use tidewater_types::{AttemptId, Coverage, JobId, RunTag};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -26,7 +26,7 @@ const TARGET_CHUNK_COUNT: usize = 32;
 #[derive(Debug)]
 pub struct StoredRun {
     pub run: Run,
-    pub stage: StageId,
+    pub tag: RunTag,
     pub coverage: Coverage,
 }
 
@@ -162,7 +162,7 @@ impl RunStore {
                 return Err(ServeError::new(attempt, "the request names some runs more than once"));
             }
             let has = &stored.run.buckets.span;
-            if stored.stage != selection.stage
+            if stored.tag != selection.tag
                 || wanted.is_empty()
                 || wanted.start < has.start
                 || has.end < wanted.end

@@ -2,25 +2,25 @@
 
 use std::ops::Range;
 
-use tidewater_types::{Coverage, Failure, HashRanges, JobId, RunSource, StageId, TaskDescription, TaskError};
+use tidewater_types::{Coverage, Failure, HashRanges, JobId, RunSource, RunTag, TaskDescription, TaskError};
 
 use crate::protocol::RunSelection;
 
-/// Identifies the runs of one stage, and one task's ranges in them.
+/// Identifies the runs that one stage reads, and one task's ranges in them.
 #[derive(Clone, Copy)]
 pub(crate) struct FetchTarget {
     pub job: JobId,
-    pub stage: StageId,
+    pub tag: RunTag,
     pub ranges: HashRanges,
 }
 
 impl FetchTarget {
     pub fn new(task: &TaskDescription) -> Self {
-        Self { job: task.job, stage: task.input_stage(), ranges: task.ranges }
+        Self { job: task.job, tag: task.input_tag(), ranges: task.ranges }
     }
 
     pub fn select(self, source: &RunSource, buckets: Range<u32>) -> RunSelection {
-        RunSelection { job: self.job, stage: self.stage, runs: source.runs.clone(), buckets }
+        RunSelection { job: self.job, tag: self.tag, runs: source.runs.clone(), buckets }
     }
 
     /// Joins what some runs say that they cover. No piece may be in two of them.

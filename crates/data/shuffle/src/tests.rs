@@ -10,7 +10,7 @@ use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, SpillSink, Spi
 use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::{
     AttemptId, ByteCount, ClusterId, Coverage, FailureKind, HashRanges, JobId, Partitioning, RunRedirect,
-    RunSource, SourceList, StageId, TaskDescription, TaskError, TaskStats, WorkerId,
+    RunSource, RunTag, SourceList, StageId, TaskDescription, TaskError, TaskStats, WorkerId,
 };
 use tokio::runtime::Runtime;
 
@@ -83,7 +83,7 @@ impl Cluster {
         }
         let bucket_ends = (1..=BUCKETS).map(|count| count * bucket_bytes as u32).collect();
         run.finish_spill(SpillSummary { file_offset: None, bucket_ends, rows: 1, packed_bytes: 1 }).unwrap();
-        let stored = StoredRun { run: run.finish(), stage: StageId(0), coverage };
+        let stored = StoredRun { run: run.finish(), tag: RunTag::InputOf(StageId(1)), coverage };
         self.workers[holder as usize - 1].runs().insert(JOB, attempt, stored);
         match self.sources.iter_mut().find(|source| source.holder == WorkerId(holder)) {
             Some(source) => source.runs = source.runs.iter().chain([attempt]).collect(),
@@ -99,6 +99,8 @@ impl Cluster {
             job: JOB,
             attempt: AttemptId { term: 2, serial: 1 },
             stage: StageId(1),
+            materialized: Default::default(),
+            consumer: None,
             fragment: None,
             max_input_bytes: None,
             ranges: HashRanges { start: 0, end: 1 },
@@ -198,8 +200,12 @@ fn a_run_that_is_gone_is_named() {
 fn readers_that_stall_do_not_starve_a_healthy_one() {
     let mut cluster = Cluster::start(2);
     let run = cluster.add_run(2, 0, 8 << 20);
-    let selection =
-        RunSelection { job: JOB, stage: StageId(0), runs: [run].into_iter().collect(), buckets: 0..BUCKETS };
+    let selection = RunSelection {
+        job: JOB,
+        tag: RunTag::InputOf(StageId(1)),
+        runs: [run].into_iter().collect(),
+        buckets: 0..BUCKETS,
+    };
     let request = ShuffleRequest::Transfer(selection, TransferExtent::Bytes(0..32 << 20));
     let stall =
         |_| cluster.runtime.block_on(cluster.dialers[0].call(WorkerId(2), Service::Shuffle, &request));
@@ -213,7 +219,7 @@ fn a_request_that_repeats_runs_is_refused() {
     let mut cluster = Cluster::start(1);
     let run = cluster.add_run(1, 0, 10);
     let runs = std::iter::repeat_n(run, 1000).collect();
-    let selection = RunSelection { job: JOB, stage: StageId(0), runs, buckets: 0..BUCKETS };
+    let selection = RunSelection { job: JOB, tag: RunTag::InputOf(StageId(1)), runs, buckets: 0..BUCKETS };
     assert!(cluster.runtime.block_on(cluster.workers[0].runs().clone().describe(selection)).is_err());
 }
 

@@ -8,7 +8,7 @@ use tidewater_datagen::DatasetSpec;
 use tidewater_executor::{Extension, WorkerServices};
 use tidewater_types::format;
 use tidewater_types::{
-    ByteCount, Exchange, Failure, InputFormat, JobInput, JobPlan, OutputDestination, TaskDescription,
+    ByteCount, Failure, JobPlan, OutputDestination, StagePlan, StageSink, StageSource, TaskDescription,
     TaskError, TaskStats, ensure_valid,
 };
 
@@ -28,15 +28,10 @@ pub fn plan(dataset: DatasetSpec, destination: OutputDestination) -> Result<JobP
     Ok(JobPlan {
         extension: Some(EXTENSION.name.into()),
         sql: format!("-- {} sample scans, from seed {}", dataset.rows, dataset.seed),
-        inputs: vec![JobInput::new(InputFormat::Parquet, Default::default(), ByteCount(1))],
+        stages: stages(&dataset),
+        inputs: Vec::new(),
         side_inputs: Vec::new(),
-        exchanges: vec![Exchange {
-            name: "generate".into(),
-            ranges: dataset.files() as u32,
-            merges: Vec::new(),
-            is_reduce_side_merge: false,
-            is_splittable: false,
-        }],
+        exchanges: Vec::new(),
         physical_plan: format::encode_oldest(&dataset).into(),
         result_schema: tidewater_datasource::encode_schema(&DatasetSpec::schema()),
         work_factor: 0,
@@ -47,29 +42,31 @@ pub fn plan(dataset: DatasetSpec, destination: OutputDestination) -> Result<JobP
     })
 }
 
-/// The map task has nothing to read. Each reduce task writes the file that has its range's number.
+fn stages(dataset: &DatasetSpec) -> Vec<StagePlan> {
+    let source = StageSource::Generated { tasks: dataset.files().try_into().unwrap_or(0) };
+    vec![StagePlan { source, broadcasts: Vec::new(), sink: StageSink::Files }]
+}
+
+/// Each task writes the file that has its number.
 fn run(
     plan: &JobPlan,
     task: &TaskDescription,
     services: &dyn WorkerServices,
 ) -> Result<TaskStats, TaskError> {
     let dataset = decode(plan)?;
-    if !task.sources.is_empty() {
-        let file = task.ranges.start.into();
-        let rows = dataset.rows_of(file);
-        let written = dataset.write_file(file, services.create_result_file(WRITER_BYTES)?);
-        let written =
-            written.map_err(|error| TaskError::Local(format!("could not write sample scans: {error}")))?;
-        written.save(rows.end - rows.start)?;
-    }
+    let file = task.key().position.into();
+    let rows = dataset.rows_of(file);
+    let written = dataset.write_file(file, services.create_result_file(WRITER_BYTES)?);
+    let written =
+        written.map_err(|error| TaskError::Local(format!("could not write sample scans: {error}")))?;
+    written.save(rows.end - rows.start)?;
     Ok(TaskStats::default())
 }
 
 fn decode(plan: &JobPlan) -> Result<DatasetSpec, Failure> {
     let dataset: DatasetSpec = format::decode(&plan.physical_plan)
         .map_err(|_| Failure::invalid("the plan is malformed, or from another version of Tidewater"))?;
-    let is_direct = matches!(&plan.exchanges[..], [only] if only.merges.is_empty() && !only.is_splittable);
-    let has_files = dataset.rows_per_file > 0 && dataset.files() == u64::from(plan.exchanges[0].ranges);
-    ensure_valid(is_direct && has_files, "its number of tasks differs from its number of files")?;
+    let has_files = dataset.rows_per_file > 0 && plan.stages == stages(&dataset);
+    ensure_valid(has_files, "its number of tasks differs from its number of files")?;
     Ok(dataset)
 }

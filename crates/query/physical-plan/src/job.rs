@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_expr::{AggregateQuery, RowPlan};
 use tidewater_memory::TaskBudget;
 use tidewater_types::format::{self, decode_untrusted};
-use tidewater_types::{ByteCount, Exchange, Failure, JobPlan, ensure_valid};
+use tidewater_types::{ByteCount, Exchange, Failure, JobPlan, StagePlan, ensure_valid};
 
 use crate::aggregation::AggregationPlan;
 use crate::overhead::QueryOverhead;
@@ -61,6 +61,10 @@ impl PhysicalPlan {
         )?;
         let exchanges: usize = self.aggregations.iter().map(|aggregation| aggregation.exchanges.len()).sum();
         ensure_valid(exchanges == plan.exchanges.len(), "its exchanges do not fit its query")?;
+        ensure_valid(
+            plan.stages == StagePlan::chain(plan.inputs.len(), exchanges),
+            "its stages do not fit its query",
+        )?;
         for (position, (aggregation, shapes)) in self.aggregations.iter().zip(self.shapes(plan)).enumerate() {
             let ends = (position == 0, position + 1 == self.aggregations.len());
             ensure_valid(

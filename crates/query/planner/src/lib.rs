@@ -28,6 +28,7 @@ use tidewater_expr::{JobQuery, RowOperator, RowPlan};
 use tidewater_physical_plan::{PhysicalPlan, QueryOverhead};
 use tidewater_types::{
     ByteCount, Exchange, Failure, IoLimits, JobPlan, JobReport, Member, OutputDestination, PlanEstimates,
+    StagePlan,
 };
 
 pub use cost::CostEstimate;
@@ -134,6 +135,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let mut plan = JobPlan {
         sql: request.sql.into(),
         extension: None,
+        stages: StagePlan::chain(job.inputs.len(), planned.len()),
         exchanges: planned.iter().map(|planned| planned.exchange.clone()).collect(),
         result_schema: tidewater_datasource::encode_schema(&request.query.result_schema()),
         work_factor: job.work_factor(rows),

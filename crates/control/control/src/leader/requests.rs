@@ -430,7 +430,6 @@ fn check_submission(
 ) -> Result<JobPlan, Failure> {
     plan.destination.table.as_deref().map(check_name).transpose()?;
     check_replicas(plan.destination.replicas)?;
-    ensure_valid(!plan.inputs.is_empty(), "it has no input")?;
     plan.all_inputs().try_for_each(JobInput::check)?;
     // An input may pin its table and its stored list of files, and the job may pin the table that it replaces.
     ensure_valid(reads.len() <= 2 * plan.all_inputs().count() + 1, "it reads too many tables")?;

@@ -8,7 +8,7 @@ use tidewater_control::protocol::{
 use tidewater_control::{CallId, ControlEvent};
 use tidewater_types::{
     ByteCount, Exchange, FileId, FileLocation, InputFile, InputFormat, JobId, JobInput, JobPlan, JobReport,
-    JobState, OutputDestination, SaveMode, StoredFile, TableManifest, WorkerId,
+    JobState, OutputDestination, SaveMode, StagePlan, StoredFile, TableManifest, WorkerId,
 };
 
 use crate::cluster::{SECOND, TestCluster};
@@ -22,6 +22,7 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
         ByteCount(size.0 * splits),
     );
     JobPlan {
+        stages: StagePlan::chain(1, 1),
         sql: task_ms.to_string(),
         inputs: vec![JobInput::new(InputFormat::Parquet, [file].into_iter().collect(), size)],
         side_inputs: Vec::new(),

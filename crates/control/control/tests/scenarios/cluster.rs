@@ -377,7 +377,8 @@ impl TestCluster {
                     return self.schedule(index, task_time(&plan), Pending::ControlEvent(ended.into()));
                 }
                 let stage = plan.stage(task.stage);
-                self.schedule(index, task_time(&plan), Pending::Attempt(task, stage, plan.is_last(stage)));
+                let is_last = task.consumer.is_none();
+                self.schedule(index, task_time(&plan), Pending::Attempt(task, stage, is_last));
             }
             ControlAction::Redirect { job, attempt, moves } => {
                 for due in machine.due.values_mut() {

@@ -561,6 +561,7 @@ fn a_job_ends_while_the_workers_restart_in_turn() {
     let mut plan = plan(56, 3000, None);
     plan.exchanges[0].ranges = 56;
     plan.exchanges = vec![plan.exchanges[0].clone(); 4];
+    plan.stages = tidewater_types::StagePlan::chain(1, 4);
     let quiet = cluster.submit(plan.clone());
     assert!(cluster.finish(quiet).seconds < 35.0);
     let job = cluster.submit(plan);

@@ -21,6 +21,7 @@ fn a_plan_that_names_a_table_too_often_is_refused() {
     let mut submission = cluster.submission(plan(1, 1, None));
     submission.plan.inputs[0].files = Default::default();
     submission.plan.inputs = vec![submission.plan.inputs[0].clone(); 100];
+    submission.plan.stages = tidewater_types::StagePlan::chain(100, 1);
     submission.reads = vec![Some(cluster.open("scans").unwrap().0); 100];
     check_refused_before_the_log(&mut cluster, submission, "fewer, larger files");
 }

@@ -16,7 +16,7 @@ pub struct RunningAttempt {
     pub sequence: u64,
     /// The locality group that counts it as running.
     pub(super) group: usize,
-    /// In the last stage, the other workers that get a replica of its files.
+    /// If it writes files, the other workers that get a replica of its files.
     pub replicas: Vec<WorkerId>,
     /// Whether it waits behind another attempt. If so, `started` is reset when one of its worker's attempts
     /// ends.
@@ -75,6 +75,10 @@ impl Attempts {
 
     pub fn count_on(&self, worker: WorkerIdx) -> usize {
         self.of_worker(worker).len()
+    }
+
+    pub fn is_stage_running(&self, stage: usize) -> bool {
+        self.at_tasks(TaskId::whole(stage, 0)..TaskId::whole(stage + 1, 0)).next().is_some()
     }
 
     pub fn runs_stage(&self, worker: WorkerIdx, stage: usize) -> bool {

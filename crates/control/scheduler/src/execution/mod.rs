@@ -78,7 +78,7 @@ impl Execution {
         let runs = self.graph.input_runs(task).map(accepted).collect();
         let inputs =
             Arc::new(BatchInputs::new(runs, self.graph.coverage(task), |worker| self.workers[worker].id));
-        if task.stage > 0 && width > 1 && !task.is_fragment() {
+        if width > 1 && !task.is_fragment() {
             self.batch_inputs.insert(
                 task.stage,
                 self.graph[task.stage].shape().batch_number(task.index),
@@ -161,7 +161,7 @@ impl Execution {
 
     /// Records an attempt as the accepted one. `age` is how many terms ago it was started.
     pub fn mark_done(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
-        *self.run_counts.entry(holder).or_default() += u32::from(!self.graph.writes_result(task));
+        *self.run_counts.entry(holder).or_default() += u32::from(!self.graph.writes_files(task));
         self.graph.set_attempt(task, holder, serial, age);
         self.set_done(task);
     }
@@ -211,7 +211,7 @@ impl Execution {
     /// Forgets the accepted attempt at a task, and returns its id. The caller decides whether to recompute it.
     pub fn mark_lost(&mut self, task: TaskId) -> Option<AttemptId> {
         let (holder, run) = self.graph.accepted(task)?;
-        *self.run_counts.entry(holder).or_default() -= u32::from(!self.graph.writes_result(task));
+        *self.run_counts.entry(holder).or_default() -= u32::from(!self.graph.writes_files(task));
         self.graph.set_state(task, TaskState::Unneeded);
         Some(run)
     }

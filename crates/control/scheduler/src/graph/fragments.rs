@@ -26,8 +26,23 @@ pub struct FragmentTable {
     ready: BTreeSet<TaskId>,
 }
 
-/// A run of the previous stage: its task's index, and its fragment's number.
-pub type InputRun = (u32, u16);
+/// A [`TaskId`] in half the space, for the long lists of runs that split tasks read.
+#[derive(Clone, Copy, Debug)]
+pub struct InputRun {
+    index: u32,
+    fragment: u16,
+    stage: u8,
+}
+
+impl InputRun {
+    pub fn of(TaskId { stage, index, fragment }: TaskId) -> Self {
+        Self { index, fragment, stage: stage as u8 }
+    }
+
+    pub fn task(&self) -> TaskId {
+        TaskId { stage: self.stage.into(), index: self.index, fragment: self.fragment }
+    }
+}
 
 /// How a task is to be split.
 #[derive(Debug)]
@@ -153,7 +168,7 @@ impl FragmentTable {
         ids(task, split.map_or(0..0, SplitTask::outputs)).chain(split.is_none().then_some(task))
     }
 
-    /// Returns whether a task reads the runs of its own first step, instead of those of the previous stage.
+    /// Returns whether a task reads the runs of its own first step, instead of those of its stage's producers.
     pub fn is_second_step(&self, task: TaskId) -> bool {
         task.is_fragment() && self.split_of(task).is_second_step(task)
     }
@@ -237,7 +252,7 @@ impl FragmentTable {
         }
         let Range { start, end } = self.fragment(task).span;
         let inputs = &self.split_of(task).inputs[start as usize..end as usize];
-        inputs.iter().map(|&(index, fragment)| TaskId { stage: task.stage - 1, index, fragment }).collect()
+        inputs.iter().map(InputRun::task).collect()
     }
 
     fn fragment(&self, task: TaskId) -> &FragmentRecord {

@@ -16,7 +16,7 @@ mod shape;
 mod stage;
 mod task;
 
-use std::ops::{Index, IndexMut, Range};
+use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use tidewater_types::{AttemptId, Coverage, Fragment, StageId, StageKind, TaskKey};
@@ -28,8 +28,7 @@ pub use self::stage::StageState;
 pub use self::task::{TaskRecord, TaskState};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 
-/// The stages of a job and their tasks. Stages form a chain, so the tasks of stage `n` read runs of stage `n
-/// - 1`.
+/// The stages of a job and their tasks. Each stage comes after all those whose output it reads.
 #[derive(Debug)]
 pub struct TaskGraph {
     /// This is empty if the plan was refused.
@@ -53,18 +52,44 @@ impl TaskGraph {
         self.stages.len()
     }
 
-    /// All but the last stage, whose tasks write the result's files instead of runs.
-    pub fn stages_with_runs(&self) -> Range<usize> {
-        0..self.stages.len() - 1
+    /// The stages whose tasks write runs, and not files.
+    pub fn stages_with_runs(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.stages.len()).filter(|&stage| self[stage].node().consumer.is_some())
     }
 
-    pub fn is_last(&self, stage: usize) -> bool {
-        stage + 1 == self.stages.len()
+    /// The stages whose runs a stage reads.
+    pub fn producers(&self, stage: usize) -> impl Iterator<Item = &StageState> {
+        self[stage].node().producers.iter().map(|&producer| &self[producer])
     }
 
-    /// Whether a task's output is files of the result, and not a run.
-    pub fn writes_result(&self, task: TaskId) -> bool {
-        self.is_last(task.stage) && !self.fragments.is_repartition(task)
+    /// The stage that reads the runs of a stage which writes some.
+    pub fn consumer(&self, stage: usize) -> usize {
+        self[stage].node().consumer.expect("the stage writes runs")
+    }
+
+    /// The merge level whose runs a stage reads, unless it is the first stage of its exchange.
+    pub fn level_before(&self, stage: usize) -> Option<usize> {
+        self[stage].node().producers.first().copied().filter(|&producer| self[producer].is_merge())
+    }
+
+    /// The stages that read a stage's materialized output.
+    pub fn readers_of_files(&self, stage: usize) -> Vec<usize> {
+        let reads_it =
+            |&reader: &usize| self[reader].node().materialized_inputs().any(|input| input == stage);
+        (stage + 1..self.stages.len()).filter(reads_it).collect()
+    }
+
+    /// The task that has this number among the tasks of a stage's producers.
+    pub fn input_task(&self, stage: usize, number: u32) -> TaskId {
+        let first_piece = |producer: usize| self[producer].node().first_piece;
+        let producers = &self[stage].node().producers;
+        let producer = producers[producers.partition_point(|&producer| first_piece(producer) <= number) - 1];
+        TaskId::whole(producer, number - first_piece(producer))
+    }
+
+    /// Whether a task's output is replicated files, and not a run.
+    pub fn writes_files(&self, task: TaskId) -> bool {
+        self[task.stage].node().consumer.is_none() && !self.fragments.is_repartition(task)
     }
 
     pub fn record(&self, task: TaskId) -> TaskRecord {
@@ -176,7 +201,7 @@ impl TaskGraph {
                 .map(move |(index, _)| TaskId::whole(stage, index))
         });
         let fragments = self.fragments.split_tasks().flat_map(|task| self.fragments.of(task));
-        let held = whole.chain(fragments.filter(|&task| !self.writes_result(task))).filter_map(|task| {
+        let held = whole.chain(fragments.filter(|&task| !self.writes_files(task))).filter_map(|task| {
             self.accepted(task).filter(|&(holder, _)| holder == worker).map(|(_, run)| (task, run))
         });
         let mut held: Vec<_> = held.collect();
@@ -187,7 +212,7 @@ impl TaskGraph {
     /// The whole tasks in the batch that a task reads.
     pub fn inputs(&self, task: TaskId) -> impl Iterator<Item = TaskId> + '_ {
         let inputs = self[task.stage].batch_of(task.index).map_or(&[][..], |batch| &batch.inputs);
-        inputs.iter().map(move |&index| TaskId::whole(task.stage - 1, index))
+        inputs.iter().map(move |&number| self.input_task(task.stage, number))
     }
 
     /// The tasks and fragments whose runs a task reads.
@@ -206,9 +231,11 @@ impl TaskGraph {
         }
     }
 
-    /// Returns whether all the runs that a task reads exist. A running task may be waiting for a lost one.
+    /// Returns whether all the runs and files that a task reads exist. A running task may be waiting for a lost run.
     pub fn has_inputs(&self, task: TaskId) -> bool {
+        let has_files = self[task.stage].node().materialized_inputs().all(|stage| self[stage].is_complete());
         match self.fragments.is_second_step(task) {
+            _ if !has_files => false,
             true => self.fragments.is_first_step_done(task),
             false => self[task.stage].batch_of(task.index).is_none_or(|batch| batch.missing == 0),
         }
@@ -217,15 +244,15 @@ impl TaskGraph {
     /// Whether a task's run has yet to be read.
     pub fn is_needed(&self, task: TaskId) -> bool {
         let reader = self[task.stage].reader_of(task.index);
-        reader.is_none_or(|batch| self[task.stage + 1].batch(batch).wanted > 0)
+        reader.is_none_or(|batch| self[self.consumer(task.stage)].batch(batch).wanted > 0)
     }
 
     pub fn coverage(&self, task: TaskId) -> Coverage {
         let stage = &self[task.stage];
-        match stage.shape().kind {
+        match stage.node().kind {
             _ if task.is_fragment() && !self.fragments.is_second_step(task) => self.first_step_coverage(task),
             StageKind::Map => Coverage::one(task.index),
-            StageKind::Reduce { .. } => Coverage::all(stage.shape().pieces),
+            StageKind::Reduce { .. } => Coverage::all(stage.node().pieces),
             StageKind::Merge { .. } => {
                 let mut pieces = Vec::new();
                 self.gather_pieces(task, &mut pieces);
@@ -238,29 +265,36 @@ impl TaskGraph {
     fn first_step_coverage(&self, task: TaskId) -> Coverage {
         let output_coverage = |input: TaskId| match self.fragments.describe(input) {
             Some(Fragment::Reduce(partitioning, buckets)) => {
-                Coverage::partial(input.index, partitioning, buckets)
+                Coverage::partial(self.input_number(input), partitioning, buckets)
             }
             _ if self[input.stage].is_merge() => self.coverage(input),
-            _ => Coverage::one(input.index),
+            _ => Coverage::one(self.input_number(input)),
         };
         let inputs: Vec<Coverage> = self.fragments.inputs_of(task).into_iter().map(output_coverage).collect();
         Coverage::disjoint_union(&inputs).expect("a batch's inputs are disjoint")
     }
 
     fn gather_pieces(&self, merge: TaskId, pieces: &mut Vec<u32>) {
-        match self[merge.stage - 1].is_merge() {
+        match self.level_before(merge.stage).is_some() {
             true => self.inputs(merge).for_each(|input| self.gather_pieces(input, pieces)),
-            false => pieces.extend(self.inputs(merge).map(|input| input.index)),
+            false => pieces.extend(self.inputs(merge).map(|input| self.input_number(input))),
         }
     }
 
-    /// Makes a task an input of a batch of the next stage.
+    /// The inverse of [`Self::input_task`].
+    fn input_number(&self, task: TaskId) -> u32 {
+        self[task.stage].node().first_piece + task.index
+    }
+
+    /// Makes a task an input of a batch of its consumer.
     pub fn join_batch(&mut self, task: TaskId, batch: u32, run_bytes: u64) {
         self[task.stage].set_reader(task.index, batch);
         let pieces = self[task.stage].pieces_of(task.index);
-        self[task.stage + 1].add_input(batch, task.index, pieces, run_bytes);
+        let consumer = self.consumer(task.stage);
+        let number = self.input_number(task);
+        self[consumer].add_input(batch, number, pieces, run_bytes);
         if self.state(task) != TaskState::Done {
-            self[task.stage + 1].mark_input_missing(batch);
+            self[consumer].mark_input_missing(batch);
         }
     }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_types::{
-    ByteCount, Exchange, Failure, HashRanges, JobInput, JobPlan, Member, MergeLevel, StageKind, ensure_valid,
+    ByteCount, Exchange, Failure, HashRanges, JobInput, JobPlan, JobSplits, Member, MergeLevel, StageKind,
+    StageNode, StageSink, ensure_valid,
 };
 
 use crate::ids::WorkerIdx;
@@ -14,7 +15,6 @@ use crate::reduce_side;
 /// These limits are above what any cluster needs. They keep a malformed plan from exhausting the leader's
 /// memory.
 const MAX_RANGES: u32 = 1 << 20;
-const MAX_STAGES: usize = 32;
 /// A job's inputs and its grid may take this fraction of the leader's memory cap, at these sizes.
 const LAYOUT_SHARE_OF_CAP: u64 = 8;
 const BYTES_PER_INPUT: u64 = 512;
@@ -29,10 +29,9 @@ const MAX_SOURCE_SETS: u32 = 256;
 /// The geometry of a stage. It is fixed by the plan, except that the parts of a reduce-side merge are sized later.
 #[derive(Debug)]
 pub struct StageShape {
-    pub kind: StageKind,
-    /// The number of ranges in its exchange, and the number of pieces that the exchange's input consists of.
+    pub node: StageNode,
+    /// The number of ranges in the exchange that it reads. A map has that of the exchange that it writes, or one.
     pub ranges: u32,
-    pub pieces: u32,
     /// Into how many slices its tasks cut the hash space, and how many of those one batch has.
     pub parts: u32,
     pub width: u32,
@@ -52,59 +51,58 @@ pub struct StageShape {
 impl StageShape {
     /// Returns the shape of each of a plan's stages. It refuses a plan that is malformed, or whose tasks and
     /// locality groups would not fit in a leader. Any of the `members` may become the leader.
-    pub fn from_plan(plan: &JobPlan, splits: u32, members: &[&Member]) -> Result<Vec<Self>, Failure> {
+    pub fn from_plan(plan: &JobPlan, splits: &JobSplits, members: &[&Member]) -> Result<Vec<Self>, Failure> {
         let cap =
             members.iter().map(|member| member.memory).min().unwrap_or_default().max(WorkerBudget::MIN_CAP);
         check_shape(plan)?;
-        check_task_count(plan, splits, cap)?;
-        let mut shapes = vec![Self::new(StageKind::Map, plan.exchanges[0].ranges, splits, 1, 1)];
-        let mut pieces = splits;
-        for (exchange, exchange_plan) in plan.exchanges.iter().enumerate() {
-            let Exchange { ranges, is_splittable, is_reduce_side_merge: is_reduce_side, .. } = *exchange_plan;
-            let mut parts_before = 1;
-            for (level, &MergeLevel { parts, fan_in, batch_pieces }) in
-                exchange_plan.merges.iter().enumerate()
-            {
-                let fan_in = fan_in.max(1);
-                let source_sets =
-                    if is_reduce_side { parts.div_ceil(fan_in).min(MAX_SOURCE_SETS) as usize } else { 1 };
-                let merge =
-                    Self::new(StageKind::Merge { exchange, level }, ranges, pieces, parts, parts_before);
-                shapes.push(Self {
-                    fan_in,
-                    batch_pieces,
-                    is_splittable,
-                    is_reduce_side,
-                    source_sets,
-                    ..merge
-                });
-                parts_before = parts;
-            }
-            let reduce = Self::new(StageKind::Reduce { exchange }, ranges, pieces, ranges, parts_before);
-            shapes.push(Self { is_splittable, ..reduce });
-            pieces = ranges;
-        }
+        let nodes = StageNode::all(plan, splits)?;
+        let shapes: Vec<_> = nodes.into_iter().map(|node| Self::of(plan, node)).collect();
+        check_task_count(Self::task_count(plan, &shapes), cap)?;
         check_layout_size(plan, &shapes, members.len(), cap)?;
         Ok(shapes)
     }
 
     /// Estimates the memory of a job's inputs, tasks and locality groups, given the `shapes` of all its stages.
     pub fn estimate_memory(plan: &JobPlan, shapes: &[Self], workers: usize, map_groups: usize) -> ByteCount {
-        let entries = Exchange::count_tasks(&plan.exchanges, shapes[0].pieces)
-            + plan.all_inputs().map(count_entries).sum::<u64>();
+        let entries = Self::task_count(plan, shapes) + plan.all_inputs().map(count_entries).sum::<u64>();
         let groups = layout_bytes(plan, shapes, workers) + map_groups as u64 * BYTES_PER_GROUP;
         ByteCount(entries * BYTES_PER_ENTRY + groups)
     }
 
-    fn new(kind: StageKind, ranges: u32, pieces: u32, parts: u32, parts_before: u32) -> Self {
+    pub fn task_count(plan: &JobPlan, shapes: &[Self]) -> u64 {
+        shapes.iter().map(|shape| shape.node.task_count(plan)).sum()
+    }
+
+    fn of(plan: &JobPlan, node: StageNode) -> Self {
+        let (exchange, level) = match (node.kind, plan.stages[node.position].sink) {
+            (StageKind::Map, StageSink::Exchange(next)) => {
+                return Self::new(node, plan.exchanges[next].ranges, 1, 1);
+            }
+            (StageKind::Map, StageSink::Files) => return Self::new(node, 1, 1, 1),
+            (StageKind::Merge { exchange, level }, _) => (exchange, level),
+            (StageKind::Reduce { exchange }, _) => (exchange, plan.exchanges[exchange].merges.len()),
+        };
+        let Exchange { ranges, ref merges, is_splittable, is_reduce_side_merge: is_reduce_side, .. } =
+            plan.exchanges[exchange];
+        let parts_before = merges[..level].last().map_or(1, |before| before.parts);
+        let Some(&MergeLevel { parts, fan_in, batch_pieces }) = merges.get(level) else {
+            return Self { is_splittable, ..Self::new(node, ranges, ranges, parts_before) };
+        };
+        let fan_in = fan_in.max(1);
+        let source_sets =
+            if is_reduce_side { parts.div_ceil(fan_in).min(MAX_SOURCE_SETS) as usize } else { 1 };
+        let merge = Self::new(node, ranges, parts, parts_before);
+        Self { fan_in, batch_pieces, is_splittable, is_reduce_side, source_sets, ..merge }
+    }
+
+    fn new(node: StageNode, ranges: u32, parts: u32, parts_before: u32) -> Self {
         Self {
-            kind,
+            batch_pieces: node.pieces,
+            node,
             ranges,
-            pieces,
             parts,
             width: parts / parts_before,
             fan_in: u32::MAX,
-            batch_pieces: pieces,
             is_splittable: false,
             is_reduce_side: false,
             source_sets: 1,
@@ -113,7 +111,7 @@ impl StageShape {
     }
 
     pub fn is_merge(&self) -> bool {
-        matches!(self.kind, StageKind::Merge { .. })
+        self.node.is_merge()
     }
 
     /// Returns the number of parts in the previous level, which is one in an exchange's first stage.
@@ -190,8 +188,7 @@ fn count_entries(JobInput { files, partition_columns, options, .. }: &JobInput) 
     (files.len() + names + 2 * options.column_mapping.len() + physical_names.count()) as u64
 }
 
-fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failure> {
-    let tasks = Exchange::count_tasks(&plan.exchanges, splits);
+fn check_task_count(tasks: u64, cap: ByteCount) -> Result<(), Failure> {
     let limit = WorkerBudget::max_scheduled_tasks(cap);
     if tasks > limit {
         return Err(Failure::invalid(format!(
@@ -238,9 +235,6 @@ fn check_shape(plan: &JobPlan) -> Result<(), Failure> {
         exchange_plan.ranges <= MAX_RANGES
             && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
     };
-    if plan.exchanges.is_empty() || plan.stages().count() > MAX_STAGES {
-        return Err(Failure::invalid(format!("a plan needs an exchange, and at most {MAX_STAGES} stages")));
-    }
     if plan
         .exchanges
         .iter()

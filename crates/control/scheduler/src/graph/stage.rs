@@ -1,7 +1,7 @@
-//! One stage's tasks, and the run batches that connect them to the previous stage.
+//! One stage's tasks, and the run batches that connect them to its producers.
 //!
 //! Merge and reduce stages have the same structure. A *run batch* (here just "batch") is a list of tasks of
-//! the previous stage. It has `width` tasks of its own, each of which reads one slice of the hash space from
+//! the stage's producers. It has `width` tasks of its own, each of which reads one slice of the hash space from
 //! all of those tasks' runs. A merge stage closes a batch whenever it is full. A reduce stage has one batch
 //! for each part of the previous level, which closes when it covers the whole input.
 //!
@@ -11,7 +11,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_types::{HashRanges, StageKind};
+use tidewater_types::{HashRanges, StageKind, StageNode};
 
 use super::locality::{LocalityGroup, QueueKind, SplitGroups};
 use super::metrics::StageMetrics;
@@ -28,6 +28,7 @@ pub struct RunBatch {
     pub group: u32,
     /// The source set that its inputs came from.
     pub source_set: u16,
+    /// The producers' tasks, each numbered from its stage's [`StageNode::first_piece`].
     pub inputs: Vec<u32>,
     pub pieces: u32,
     pub closed: bool,
@@ -43,7 +44,7 @@ pub struct RunBatch {
 #[derive(Debug)]
 pub struct StageState {
     pub groups: Vec<LocalityGroup>,
-    /// Only the map stage has these. Any other task belongs to the group of its batch.
+    /// Only a map stage has these. Any other task belongs to the group of its batch.
     pub split_groups: SplitGroups,
     pub metrics: StageMetrics,
     shape: StageShape,
@@ -72,8 +73,8 @@ impl StageState {
             done: 0,
             shape,
         };
-        match stage.shape.kind {
-            StageKind::Map => stage.add_tasks(stage.shape.pieces),
+        match stage.shape.node.kind {
+            StageKind::Map => stage.add_tasks(stage.shape.node.pieces),
             StageKind::Merge { .. } => {}
             StageKind::Reduce { .. } => {
                 (0..stage.shape.parts_before()).for_each(|part| _ = stage.add_batch(part, part, 0))
@@ -84,6 +85,15 @@ impl StageState {
 
     pub fn shape(&self) -> &StageShape {
         &self.shape
+    }
+
+    pub fn node(&self) -> &StageNode {
+        &self.shape.node
+    }
+
+    /// Whether all of its tasks are done now. It must not be a merge stage.
+    pub fn is_complete(&self) -> bool {
+        self.done == self.tasks().end
     }
 
     fn add_tasks(&mut self, count: u32) {
@@ -105,7 +115,7 @@ impl StageState {
     }
 
     pub fn is_map(&self) -> bool {
-        self.shape.kind == StageKind::Map
+        self.shape.node.kind == StageKind::Map
     }
 
     pub fn is_merge(&self) -> bool {
@@ -196,7 +206,7 @@ impl StageState {
         }
     }
 
-    /// Moves a span of the map stage's splits to another group, and queues its ready tasks there.
+    /// Moves a span of a map stage's splits to another group, and queues its ready tasks there.
     pub fn move_splits(&mut self, span: usize, group: u32) {
         let splits = self.split_groups.splits_of(span, self.tasks().end);
         let ready: Vec<u32> = splits.filter(|&split| self.state(split) == TaskState::Ready).collect();
@@ -212,7 +222,7 @@ impl StageState {
 
     /// Which of this stage's slices of the hash space a task reads.
     fn part_of(&self, task: u32) -> u32 {
-        match self.shape.kind {
+        match self.shape.node.kind {
             StageKind::Map => 0,
             StageKind::Merge { .. } => {
                 self.batch_of(task).map_or(0, |it| it.part) * self.shape.width + task % self.shape.width
@@ -253,7 +263,7 @@ impl StageState {
         batch.inputs.shrink_to_fit();
     }
 
-    /// Adds a task of the previous stage, whose run covers this many pieces, to a batch.
+    /// Adds a task of a producer, whose run covers this many pieces, to a batch.
     pub(super) fn add_input(&mut self, number: u32, input: u32, pieces: u32, run_bytes: u64) {
         let batch = &mut self.batches[number as usize];
         assert!(!batch.closed, "a closed batch never changes its inputs");
@@ -273,7 +283,7 @@ impl StageState {
 
     /// Returns whether every piece of one part of the previous level is in some batch.
     pub fn is_fully_batched(&self, part: u32) -> bool {
-        self.batched_pieces[part as usize] == self.shape.pieces
+        self.batched_pieces[part as usize] == self.shape.node.pieces
     }
 
     /// Returns how many running tasks read from the same source set as this one.
@@ -311,7 +321,7 @@ impl StageState {
 
     /// Estimates how many tasks the stage will have, including those of the batches that are yet to be created.
     pub fn expected_tasks(&self) -> u32 {
-        let StageShape { pieces, batch_pieces, width, .. } = self.shape;
+        let StageShape { node: StageNode { pieces, .. }, batch_pieces, width, .. } = self.shape;
         let batches =
             self.batched_pieces.iter().map(|batched| (pieces - batched).div_ceil(batch_pieces.max(1)));
         let to_come = if self.is_merge() { batches.sum::<u32>().saturating_mul(width) } else { 0 };
@@ -326,7 +336,7 @@ impl StageState {
     /// The share of its tasks' work that has been accepted at least once.
     pub fn fraction_done(&self) -> f64 {
         let all = match self.is_merge() {
-            true => f64::from(self.shape.pieces) * f64::from(self.shape.parts),
+            true => f64::from(self.shape.node.pieces) * f64::from(self.shape.parts),
             false => f64::from(self.tasks().end),
         };
         self.metrics.pieces() as f64 / all

@@ -69,32 +69,38 @@ pub fn pop_own_merge(stage: &mut StageState, membership: GroupMembership, can_wa
 /// Whether a stage's tasks leave their owner only if it is absent. Elsewhere they send their rows a second
 /// time, which costs the owner about as much as reducing them.
 pub fn stays_with_owners(graph: &TaskGraph, stage: usize) -> bool {
-    graph[stage].shape().is_reduce_side || (stage > 0 && graph[stage - 1].shape().is_reduce_side)
+    graph[stage].shape().is_reduce_side || follows_owners(graph, stage).is_some()
+}
+
+/// Returns the merge stage whose runs this stage reduces, if that is a reduce-side merge.
+fn follows_owners(graph: &TaskGraph, stage: usize) -> Option<usize> {
+    graph.level_before(stage).filter(|&level| graph[level].shape().is_reduce_side)
 }
 
 /// Whether a part's merged runs are mostly not with its owner, because its merges were split. Any worker can
 /// then reduce it as cheaply as the owner.
 pub fn has_moved_from_owner(graph: &TaskGraph, stage: usize, part: usize) -> bool {
-    let follows_merges = stage > 0 && graph[stage - 1].shape().is_reduce_side;
-    let Some(batch) = graph[stage].batches().get(part).filter(|_| follows_merges) else { return false };
+    let Some((merges, batch)) = follows_owners(graph, stage).zip(graph[stage].batches().get(part)) else {
+        return false;
+    };
     let split =
-        batch.inputs.iter().filter(|&&merge| graph.fragments().is_split(TaskId::whole(stage - 1, merge)));
+        batch.inputs.iter().filter(|&&merge| graph.fragments().is_split(TaskId::whole(merges, merge)));
     2 * split.count() > batch.inputs.len()
 }
 
-/// Each batch is a task for every worker, so none is closed early while the stage before has tasks to start.
+/// Each batch is a task for every worker, so none is closed early while a producer has tasks to start.
 pub fn keeps_batches_open(graph: &TaskGraph, stage: usize) -> bool {
-    graph[stage].shape().is_reduce_side && graph[stage - 1].groups.iter().any(|group| group.ready() > 0)
+    graph[stage].shape().is_reduce_side
+        && graph.producers(stage).flat_map(|producer| &producer.groups).any(|group| group.ready() > 0)
 }
 
-/// Whether the tasks of the stage before go ahead of this stage's merges, because so few are left.
+/// Whether the tasks of the producers go ahead of this stage's merges, because so few are left.
 ///
 /// Every owner waits for the last wave. A worker that ran its merges before the last few map tasks, which
 /// may have no other replica after a loss, would delay the whole job by as long as those merges take.
 pub fn awaits_last_wave(graph: &TaskGraph, stage: usize) -> bool {
-    let producers = &graph[stage - 1];
-    graph[stage].shape().is_reduce_side
-        && producers.tasks().end - producers.done() < graph[stage].groups[0].slots()
+    let left = graph.producers(stage).map(|producer| producer.tasks().end - producer.done());
+    graph[stage].shape().is_reduce_side && left.sum::<u32>() < graph[stage].groups[0].slots()
 }
 
 /// For each part, the position in `members` of its owner. Each part with none gets its own position past

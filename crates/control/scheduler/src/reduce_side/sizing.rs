@@ -28,7 +28,7 @@ pub struct PartSizer {
 struct UnsizedParts {
     /// The buckets of the runs that the stage reads. Each part is made of whole ones.
     buckets: u32,
-    /// Each worker's throughput in the previous stage.
+    /// Each worker's throughput in the stage's first producer.
     throughputs: BTreeMap<WorkerIdx, Throughput>,
 }
 
@@ -43,7 +43,7 @@ impl PartSizer {
     pub fn new(plan: &JobPlan, graph: &TaskGraph) -> Self {
         let pending =
             graph.stages().iter().map(StageState::shape).enumerate().filter_map(|(stage, shape)| {
-                let StageKind::Merge { exchange, .. } = shape.kind else { return None };
+                let StageKind::Merge { exchange, .. } = shape.node.kind else { return None };
                 let buckets = plan.exchanges[exchange].level_buckets(0);
                 let parts = UnsizedParts { buckets, throughputs: BTreeMap::new() };
                 (shape.is_reduce_side && buckets > shape.parts).then_some((stage, parts))
@@ -62,7 +62,10 @@ impl PartSizer {
     ) {
         let mean = graph[task.stage].metrics.mean_run_bytes();
         let is_typical = run_bytes / MAX_RUN_OVER_MEAN <= mean && mean / MAX_RUN_OVER_MEAN <= run_bytes;
-        if let Some(parts) = self.pending.get_mut(&(task.stage + 1)).filter(|_| is_typical) {
+        // The rates of different stages cannot be compared, so only the first producer's count.
+        let node = graph[task.stage].node();
+        let consumer = node.consumer.filter(|_| is_typical && node.first_piece == 0);
+        if let Some(parts) = consumer.and_then(|consumer| self.pending.get_mut(&consumer)) {
             let speed = parts.throughputs.entry(worker).or_default();
             speed.tasks += 1;
             speed.run_bytes += run_bytes as f64;
@@ -118,5 +121,6 @@ fn set_parts(graph: &mut TaskGraph, stage: usize, buckets: u32, bounds: Vec<u32>
     let width = graph[stage].shape().ranges / buckets;
     let bounds: Arc<[u32]> = bounds.into_iter().map(|bucket| bucket * width).collect();
     graph[stage].set_part_bounds(bounds.clone());
-    graph[stage + 1].set_part_bounds(bounds);
+    let reduce = graph.consumer(stage);
+    graph[reduce].set_part_bounds(bounds);
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{
     ByteCount, Exchange, FileId, FileLocation, InputFile, InputFormat, JobInput, JobPlan, Member, MergeLevel,
-    OutputDestination, SaveMode, StoredFile, TaskDescription, TaskOutput, TaskStats, WorkerId,
+    OutputDestination, SaveMode, StagePlan, StoredFile, TaskDescription, TaskOutput, TaskStats, WorkerId,
 };
 
 pub fn member(id: u64, label: u64, slots: u32) -> Member {
@@ -45,6 +45,7 @@ pub fn exchange(ranges: u32, levels: &[(u32, u32, u32)]) -> Exchange {
 pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
     JobPlan {
         sql: String::new(),
+        stages: StagePlan::chain(1, exchanges.len()),
         inputs: vec![input],
         side_inputs: Vec::new(),
         exchanges,
@@ -60,7 +61,6 @@ pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
 }
 
 /// Returns what a worker would report for a successful attempt.
-#[allow(dead_code, reason = "the fault simulation computes its own output instead")]
 pub fn succeed(worker: WorkerId, task: TaskDescription, stats: TaskStats) -> TaskOutput {
     let holders = [worker].into_iter().chain(task.replica_targets.iter().copied()).collect();
     let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };

@@ -15,8 +15,9 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{CompletedJob, JobScheduler, ReplicaPlacement, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, InputSplits, JobId, JobPlan,
-    Member, Partitioning, StageKind, StoredFile, TaskDescription, TaskError, TaskOutput, TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, JobId, JobPlan, JobSplits,
+    Member, Partitioning, StageKind, StageNode, StageSink, StageSource, StoredFile, TaskDescription,
+    TaskError, TaskOutput, TaskStats, WorkerId,
 };
 
 const TICK_MS: u64 = 100;
@@ -87,8 +88,11 @@ pub struct SimCluster {
     pub redirects_to_fragments: u32,
     /// The first and the end of the ranges of every merge that was handed out.
     pub merged_ranges: BTreeSet<(u32, u32)>,
+    /// Whether a few materialized files have no intact replica.
+    pub corrupts_files: bool,
     plan: Arc<JobPlan>,
-    splits: InputSplits,
+    splits: JobSplits,
+    stages: Vec<StageNode>,
     term: u32,
     random: StdRng,
     events: BTreeMap<(u64, u64), Event>,
@@ -121,10 +125,11 @@ impl SimCluster {
     /// A member's id is its position.
     pub fn new(seed: u64, members: &[Member], plan: JobPlan) -> Self {
         let plan = Arc::new(plan);
-        let stored = plan.inputs[0].files.iter().filter_map(|file| match &file.location {
-            FileLocation::Stored { id, holders } => Some((*id, holders.clone())),
-            FileLocation::Path { .. } | FileLocation::Object { .. } => None,
-        });
+        let stored =
+            plan.inputs.iter().flat_map(|input| input.files.iter()).filter_map(|file| match &file.location {
+                FileLocation::Stored { id, holders } => Some((*id, holders.clone())),
+                FileLocation::Path { .. } | FileLocation::Object { .. } => None,
+            });
         let mut cluster = Self {
             scheduler: JobScheduler::new(JobId(seed), 1, plan.clone(), members, Duration::ZERO),
             now_ms: 0,
@@ -133,7 +138,9 @@ impl SimCluster {
             task_length: 1,
             redirects_to_fragments: 0,
             merged_ranges: BTreeSet::new(),
-            splits: InputSplits::new(&plan.inputs[0]),
+            corrupts_files: false,
+            stages: StageNode::all(&plan, &JobSplits::new(&plan.inputs)).unwrap_or_default(),
+            splits: JobSplits::new(&plan.inputs),
             holders: stored.collect(),
             plan,
             term: 1,
@@ -409,32 +416,47 @@ impl SimCluster {
                 false => TaskError::Unresponsive { peer: id, detail: "no answer".into() },
             });
         }
-        let stage = self.plan.stage(task.stage);
+        let node = &self.stages[usize::from(task.stage.0)];
+        let position = task.key().position;
         self.check_size(task)?;
         let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
         let (coverage, mut value) =
-            if stage == StageKind::Map { self.map(task, &mut stats)? } else { self.read(task)? };
+            if node.kind == StageKind::Map { self.map(node, task, &mut stats)? } else { self.read(task)? };
+        let is_last = usize::from(task.stage.0) + 1 == self.stages.len();
         let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
-        if let (StageKind::Reduce { exchange }, false) = (stage, is_repartition) {
-            value = hash((value, task.ranges.start));
+        if !node.is_merge() && !is_repartition {
+            let broadcasts = task.materialized.broadcasts.iter().map(|files| self.read_files(files));
+            // A file's id is its value, so no two stages may have the same values.
+            value = hash((value, node.position, position, broadcasts.collect::<Result<Vec<_>, _>>()?));
             let mut first_bucket = 0;
             if let Some(Fragment::Reduce(partitioning, buckets)) = &task.fragment {
                 let before = |bucket| value_before(value, *partitioning, bucket);
                 value = before(buckets.end).wrapping_sub(before(buckets.start));
                 first_bucket = buckets.start;
             }
-            if (exchange, task.ranges.start, first_bucket) == (0, 0, 0) {
+            if is_last && (position, first_bucket) == (0, 0) {
                 stats.grouped_rows =
-                    coverage.iter().map(rows_of).sum::<u64>() * u64::from(self.plan.work_factor);
+                    (0..self.splits.count()).map(rows_of).sum::<u64>() * u64::from(self.plan.work_factor);
             }
         }
         let holders =
             [WorkerId(worker as u64)].into_iter().chain(task.replica_targets.iter().copied()).collect();
-        // The model stores the file's range in its row count.
-        let file =
-            StoredFile { id: FileId(value), size: ByteCount(1), rows: task.ranges.start.into(), holders };
-        let files = if self.plan.is_last(stage) && !is_repartition { vec![file] } else { Vec::new() };
+        // The model stores the file's range in its row count, and marks a corrupt file with a size of zero.
+        let is_corrupt = self.corrupts_files && !is_last && hash(task.attempt).is_multiple_of(16);
+        let size = ByteCount(u64::from(!is_corrupt));
+        let file = StoredFile { id: FileId(value), size, rows: position.into(), holders };
+        let files = if task.output_tag().is_none() { vec![file] } else { Vec::new() };
         Ok((TaskOutput::new(task, coverage, files, stats), value))
+    }
+
+    fn read_files(&self, files: &[StoredFile]) -> Result<u64, TaskError> {
+        files.iter().try_fold(0u64, |sum, file| {
+            let has_holder = file.holders.iter().any(|holder| self.machines[holder.0 as usize].is_alive);
+            match has_holder && file.size.0 > 0 {
+                true => Ok(sum.wrapping_add(file.id.0)),
+                false => Err(TaskError::FileUnreadable { file: file.id, detail: "no holder gave it".into() }),
+            }
+        })
     }
 
     /// A few slices of each stage are oversize, and which they are changes with the leader.
@@ -451,10 +473,18 @@ impl SimCluster {
         }
     }
 
-    fn map(&self, task: &TaskDescription, stats: &mut TaskStats) -> Result<(Coverage, u64), TaskError> {
-        let split = task.coverage.iter().next().expect("a map task has a split");
-        for slice in self.splits.get(&self.plan.inputs[0], split) {
-            if let FileLocation::Stored { id, .. } = self.plan.inputs[0].files.get(slice.file).location
+    fn map(
+        &self,
+        node: &StageNode,
+        task: &TaskDescription,
+        stats: &mut TaskStats,
+    ) -> Result<(Coverage, u64), TaskError> {
+        let Some(split) = node.first_split.map(|first| first + task.key().position) else {
+            return Ok((task.coverage.clone(), self.read_files(&task.materialized.scanned)?));
+        };
+        let (input, slices) = self.splits.get(&self.plan.inputs, split);
+        for slice in slices {
+            if let FileLocation::Stored { id, .. } = self.plan.inputs[input].files.get(slice.file).location
                 && self.holders[&id].iter().all(|holder| !self.machines[holder.0 as usize].is_alive)
             {
                 return Err(TaskError::FileUnreadable { file: id, detail: "its holders are dead".into() });
@@ -462,7 +492,7 @@ impl SimCluster {
         }
         (stats.input_rows, stats.kept_rows) = (1000, rows_of(split));
         stats.routed_rows = stats.kept_rows * u64::from(self.plan.work_factor);
-        Ok((Coverage::one(split), hash(split)))
+        Ok((task.coverage.clone(), hash(split)))
     }
 
     fn read(&self, task: &TaskDescription) -> Result<(Coverage, u64), TaskError> {
@@ -470,17 +500,26 @@ impl SimCluster {
         for (holder, run) in task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run))) {
             let lost = || TaskError::RunLost { holder, run, detail: "not found".into() };
             let (output, value) = self.machines[holder.0 as usize].runs.get(&run).ok_or_else(lost)?;
-            assert_eq!(output.stage, task.input_stage());
-            sets.push(match (self.plan.stage(output.stage), &output.fragment) {
+            let producer = &self.stages[usize::from(output.stage.0)];
+            match task.fragment {
+                Some(Fragment::Reduce(..)) => assert_eq!(output.stage, task.stage),
+                _ => assert_eq!(producer.consumer, Some(task.stage.0.into())),
+            }
+            sets.push(match (producer.kind, &output.fragment) {
                 (_, Some(Fragment::Repartition(made))) => {
                     assert!(matches!(&task.fragment, Some(Fragment::Reduce(read, _)) if read == made));
                     assert_eq!(output.ranges, task.ranges);
                     output.coverage.clone()
                 }
-                (_, Some(Fragment::Reduce(partitioning, buckets))) => {
-                    Coverage::partial(output.ranges.start, *partitioning, buckets.clone())
+                (_, Some(Fragment::Reduce(partitioning, buckets))) => Coverage::partial(
+                    producer.first_piece + output.ranges.start,
+                    *partitioning,
+                    buckets.clone(),
+                ),
+                (StageKind::Reduce { .. }, _) => Coverage::one(producer.first_piece + output.ranges.start),
+                (StageKind::Map, _) if output.ranges.contains(task.ranges) => {
+                    Coverage::one(producer.first_piece + output.coverage.iter().next().unwrap())
                 }
-                (StageKind::Reduce { .. }, _) => Coverage::one(output.ranges.start),
                 _ if output.ranges.contains(task.ranges) => output.coverage.clone(),
                 _ => panic!("a run of {} was to be read for {}", output.ranges, task.ranges),
             });
@@ -489,12 +528,33 @@ impl SimCluster {
         Ok((Coverage::disjoint_union(&sets).expect("sources that do not overlap"), sum))
     }
 
+    /// Returns the value of each task of one of the plan's stages, from the plan alone.
+    fn reference(&self, position: usize) -> Vec<u64> {
+        let stage = &self.plan.stages[position];
+        let total = |position| self.reference(position).into_iter().fold(0, u64::wrapping_add);
+        let inputs: Vec<u64> = match stage.source.clone() {
+            StageSource::Inputs(own) => self.splits.of_inputs(own).map(hash).collect(),
+            StageSource::Materialized(other) => self.reference(other),
+            StageSource::Generated { tasks } => vec![0; tasks as usize],
+            StageSource::Exchange(own) => {
+                let producers =
+                    (0..position).filter(|&it| self.plan.stages[it].sink == StageSink::Exchange(own));
+                vec![
+                    producers.map(total).fold(0, u64::wrapping_add);
+                    self.plan.exchanges[own].ranges as usize
+                ]
+            }
+        };
+        let broadcasts: Vec<u64> = stage.broadcasts.iter().copied().map(total).collect();
+        inputs
+            .into_iter()
+            .zip(0u32..)
+            .map(|(input, task)| hash((input, position, task, &broadcasts)))
+            .collect()
+    }
+
     fn check(&self, finished: &CompletedJob) {
-        let mut values: Vec<u64> = (0..self.splits.count()).map(hash).collect();
-        for exchange in &self.plan.exchanges {
-            let sum = values.iter().copied().fold(0, u64::wrapping_add);
-            values = (0..exchange.ranges).map(|range| hash((sum, range))).collect();
-        }
+        let values = self.reference(self.plan.stages.len() - 1);
         let ranges = finished.manifest.files.chunk_by(|a, b| a.rows == b.rows);
         let saved = ranges.map(|files| files.iter().map(|file| file.id.0).fold(0, u64::wrapping_add));
         assert!(saved.eq(values), "the result is not exact");

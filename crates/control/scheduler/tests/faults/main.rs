@@ -6,7 +6,10 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod exclusions;
+mod graphs;
 mod losses;
+#[path = "../../../../../tools/sim/src/random_stages.rs"]
+mod random_stages;
 mod slow;
 mod splitting;
 
@@ -310,9 +313,12 @@ fn work_that_does_not_add_up_is_never_committed() {
 #[test]
 fn a_malformed_plan_is_refused() {
     let members = [member(0, 0, 1)];
-    for exchanges in
-        [vec![], vec![exchange(0, &[])], vec![exchange(9, &[(2, 2, 2)])], vec![exchange(4, &[(0, 2, 2)])]]
-    {
+    for exchanges in [
+        vec![exchange(1, &[]); 255],
+        vec![exchange(0, &[])],
+        vec![exchange(9, &[(2, 2, 2)])],
+        vec![exchange(4, &[(0, 2, 2)])],
+    ] {
         let mut cluster =
             SimCluster::new(1, &members, plan(table(&members, 1, 1, ByteCount::mib(1)), exchanges));
         assert_eq!(cluster.run().unwrap_err().kind, FailureKind::Invalid);

@@ -56,7 +56,7 @@ impl<'a> InProcessWorker<'a> {
     pub fn run_job(&mut self) -> Result<(), TaskError> {
         let plan = self.plan.clone();
         let mut sources = Vec::new();
-        for (stage, kind) in (0..).map(StageId).zip(plan.stages()) {
+        for (stage, kind) in (0..).map(StageId).zip(plan.stage_kinds()) {
             let mut runs = Vec::new();
             match kind {
                 StageKind::Map => {
@@ -142,6 +142,8 @@ fn task(stage: StageId, ranges: HashRanges) -> TaskDescription {
         sources: Default::default(),
         input_bytes: ByteCount(0),
         max_input_bytes: None,
+        materialized: Default::default(),
+        consumer: None,
         replica_targets: Vec::new(),
     }
 }

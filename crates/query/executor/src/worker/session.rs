@@ -117,14 +117,14 @@ impl<'a> AttemptSession<'a> {
     }
 
     fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64), TaskError> {
-        require(self.task.stage.0 > 0 && buckets.len() <= self.worker.memory.max_call_bytes())?;
+        require(!self.task.sources.is_empty() && buckets.len() <= self.worker.memory.max_call_bytes())?;
         let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, self.attempt)?;
         let input = self.input.insert(input);
         Ok((input.packed_sizes.clone(), input.estimated_rows))
     }
 
     fn start_fetch(&mut self, spans: Vec<Range<u32>>, memory: usize) -> Result<(), TaskError> {
-        require(self.task.stage.0 > 0 && self.fetcher.is_none())?;
+        require(!self.task.sources.is_empty() && self.fetcher.is_none())?;
         require((1..=self.layout.transfers.len()).contains(&memory))?;
         let start = self.layout.transfers.start;
         // SAFETY: an attempt has one fetcher, and the last attempt's has been dropped. The executor reads only

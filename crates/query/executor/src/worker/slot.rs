@@ -209,18 +209,14 @@ impl TaskSlot {
         let AttemptOutput { coverage, run, files, mut stats } = output;
         // Evictions belong to no task, so each is reported by the job's next attempt to end.
         stats.spilled_bytes += ByteCount(self.worker.run_memory.take_evicted_bytes(task.job));
-        if let Some(run) = run {
+        if let Some((run, tag)) = run.zip(task.output_tag()) {
             stats.run_bytes = ByteCount(run.bytes());
             let coverage = task.output_coverage(plan.stage(task.stage), &coverage);
             let _sealing = self.worker.sealing.lock();
             if cancel.is_cancelled() {
                 return Err(TaskError::Cancelled);
             }
-            self.worker.shuffle.runs().insert(
-                task.job,
-                task.attempt,
-                StoredRun { run, stage: task.stage, coverage },
-            );
+            self.worker.shuffle.runs().insert(task.job, task.attempt, StoredRun { run, tag, coverage });
         }
         Ok(TaskOutput::new(task, coverage, files, stats))
     }

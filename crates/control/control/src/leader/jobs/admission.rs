@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::JobScheduler;
-use tidewater_types::{ByteCount, Exchange, Failure, FailureKind, JobId, JobSplits};
+use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
 
 use super::running::{RunningJob, RunningJobs};
 use crate::catalog::{CatalogCommand, OpenJob, refusal};
@@ -140,11 +140,10 @@ impl Admission {
         let mut total_bytes = 0;
         let mut total_tasks = 0;
         oldest_first.retain(|open| {
-            let (ByteCount(bytes), tasks) = *self.job_sizes.entry(open.job.id).or_insert_with(|| {
-                let plan = open.plan();
-                let tasks = Exchange::count_tasks(&plan.exchanges, JobSplits::new(&plan.inputs).count());
-                (JobScheduler::estimate_memory(&plan, cx.catalog.members.iter()), tasks)
-            });
+            let (ByteCount(bytes), tasks) = *self
+                .job_sizes
+                .entry(open.job.id)
+                .or_insert_with(|| JobScheduler::estimate_size(&open.plan(), cx.catalog.members.iter()));
             if bytes <= cap.0 / SMALL_JOB_SHARE_OF_CAP && tasks <= max_tasks / SMALL_JOB_SHARE_OF_TASKS {
                 return true;
             }
