@@ -5,12 +5,13 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::{BackoffConfig, ClientConfigKey, RetryConfig};
+use object_store::{ClientConfigKey, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::error::{Result, S3Error, S3ErrorKind};
-use crate::listing_check::CheckedConnector;
+use crate::http::Connector;
+use crate::retry::REQUEST_RETRIES;
 use crate::url::S3Url;
 
 /// Each client holds its own connections and its own copy of the trusted certificates.
@@ -18,9 +19,8 @@ const MAX_CLIENTS: usize = 2;
 /// One thread can decrypt the input of about this many tasks.
 const CORES_PER_THREAD: usize = 4;
 const MAX_THREADS: usize = 8;
-const MAX_RETRIES: usize = 10;
-const BACKOFF: BackoffConfig =
-    BackoffConfig { init_backoff: Duration::from_millis(50), max_backoff: Duration::from_secs(2), base: 3.0 };
+/// A machine that has no role never answers, and its user should soon hear that the keys are missing.
+const MAX_CREDENTIAL_RETRIES: usize = 10;
 /// An idle connection keeps its buffers, and the stages after the map stage need that memory.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,14 +32,20 @@ pub(crate) enum TransferDirection {
 }
 
 impl TransferDirection {
-    /// How long the store may send nothing before the request is retried. It sends nothing during an upload.
-    fn read_timeout(self) -> Duration {
-        Duration::from_secs(if self == Self::Download { 5 } else { 60 })
+    /// How long the store may send nothing before the request is retried. The first timeout gets past a dead connection
+    /// soon, and the later ones wait for a store that is slow. A store sends nothing during an upload.
+    fn read_timeouts(self) -> &'static [Duration] {
+        match self {
+            Self::Download => {
+                &const { [Duration::from_secs(5), Duration::from_secs(10), Duration::from_secs(30)] }
+            }
+            Self::Upload => &const { [Duration::from_secs(60)] },
+        }
     }
 
     /// The timeout for a call with all its retries. It is shorter than the timeout of the scan that waits for a read.
     fn deadline(self) -> Duration {
-        Duration::from_secs(if self == Self::Download { 45 } else { 180 })
+        Duration::from_secs(if self == Self::Download { 50 } else { 180 })
     }
 }
 
@@ -113,18 +119,18 @@ fn connect(
         let source = "the endpoint must start with https:// or http://".into();
         return Err(object_store::Error::Generic { store: "S3", source });
     }
-    let timeouts = [
-        (ClientConfigKey::ReadTimeout, direction.read_timeout()),
-        (ClientConfigKey::Timeout, direction.deadline()),
-        (ClientConfigKey::PoolIdleTimeout, IDLE_TIMEOUT),
-    ];
+    let timeouts =
+        [(ClientConfigKey::Timeout, direction.deadline()), (ClientConfigKey::PoolIdleTimeout, IDLE_TIMEOUT)];
     let timed = timeouts.into_iter().fold(builder, |builder, (key, time)| {
         builder.with_config(AmazonS3ConfigKey::Client(key), format!("{}s", time.as_secs()))
     });
-    let retry_timeout = direction.deadline() - direction.read_timeout() - BACKOFF.max_backoff;
-    timed
+    let mut builder = timed
         .with_allow_http(endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")))
-        .with_http_connector(CheckedConnector { runtime })
-        .with_retry(RetryConfig { backoff: BACKOFF, max_retries: MAX_RETRIES, retry_timeout })
-        .build()
+        .with_http_connector(Connector { runtime, timeouts: direction.read_timeouts() });
+    if builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
+        let retries = RetryConfig { max_retries: MAX_CREDENTIAL_RETRIES, ..REQUEST_RETRIES };
+        let credentials = builder.clone().with_retry(retries).build()?.credentials().clone();
+        builder = builder.with_credentials(credentials);
+    }
+    builder.with_retry(REQUEST_RETRIES).build()
 }

@@ -22,6 +22,8 @@ pub enum S3ErrorKind {
     Rejected,
     /// The object differs from the version that was listed, or it already exists and was to be created.
     Changed,
+    /// The store answered with something that this client cannot use, and would do so again.
+    Unsupported,
     /// No valid response arrived in time. A later attempt, or one from another machine, may succeed.
     Unavailable,
 }
@@ -38,6 +40,10 @@ impl S3Error {
         let detail = without_secrets(detail, &SECRET_VARIABLES);
         let message = match kind {
             S3ErrorKind::NotFound => format!("{url} does not exist ({detail})"),
+            S3ErrorKind::Rejected if detail.ends_with("InvalidObjectState") => {
+                format!("{url} is archived ({detail}): restore it, or leave it out with a filter or a glob")
+            }
+            S3ErrorKind::Unsupported => format!("{url} cannot be listed: {detail}"),
             S3ErrorKind::Rejected => format!("{url} was refused ({detail}){CREDENTIALS_HINT}"),
             S3ErrorKind::Changed => format!("{url} changed while the job was running ({detail})"),
             S3ErrorKind::Unavailable => format!("{url} is not available ({detail})"),
@@ -58,7 +64,6 @@ impl S3Error {
             (Precondition { .. } | AlreadyExists { .. }, _) | (_, Some(416)) => S3ErrorKind::Changed,
             (NotFound { .. }, _) | (_, Some(404)) => S3ErrorKind::NotFound,
             (_, Some(408 | 409 | 429 | 500..)) => S3ErrorKind::Unavailable,
-            _ if code == Some("RequestTimeout") => S3ErrorKind::Unavailable,
             (NotImplemented { .. }, _) | (_, Some(_)) => S3ErrorKind::Rejected,
             _ if text.contains("incorrectly configured region") => S3ErrorKind::Rejected,
             _ => S3ErrorKind::Unavailable,

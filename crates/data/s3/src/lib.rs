@@ -11,9 +11,11 @@
 
 mod bucket;
 mod error;
-mod listing_check;
+mod http;
+mod listing_page;
 mod read;
 mod redact;
+mod retry;
 mod uploads;
 mod url;
 mod write;
@@ -21,5 +23,6 @@ mod write;
 pub use error::{Result, S3Error, S3ErrorKind};
 pub use read::{FolderListing, ListedObject, S3Object};
 pub use redact::{without_passwords, without_secrets};
+pub use retry::{RETRY_WINDOW, retry_while};
 pub use url::S3Url;
 pub use write::MultipartWriter;

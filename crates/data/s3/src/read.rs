@@ -1,20 +1,23 @@
 //! Listing objects, and reading ranges of the versions that were listed.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 
 use crate::bucket::TransferDirection;
 use crate::error::{Result, S3Error, S3ErrorKind};
-use crate::listing_check::FirstPageOnly;
+use crate::listing_page::{LACKS_TOKEN, PageNotes};
+use crate::retry::retry_unavailable;
 use crate::url::S3Url;
 
 /// The limit on one listing, which bounds the client's memory.
 const MAX_LISTED_OBJECTS: usize = 2_000_000;
-/// The library retries a request, but not a listing that it cannot parse.
-const LIST_PAGE_ATTEMPTS: usize = 2;
+/// A look at a folder ends with this many names, which is one full page.
+const MAX_CHILDREN: usize = 1000;
 
 #[derive(Clone, Debug)]
 pub struct ListedObject {
@@ -28,7 +31,7 @@ pub struct ListedObject {
 #[derive(Clone, Debug)]
 pub struct FolderListing {
     pub names: Vec<String>,
-    /// False if the folder has more children than one page of a listing holds.
+    /// False if the folder has more children than these.
     pub is_complete: bool,
 }
 
@@ -49,15 +52,25 @@ impl S3Url {
 
     /// The objects in this bucket whose keys start with `prefix`, which may end in the middle of a name.
     pub fn list_prefix(&self, prefix: &str) -> Result<Vec<ListedObject>> {
+        self.list_needed(prefix, |_| true)
+    }
+
+    /// Like [`Self::list_prefix`], but an object that cannot be read because its key is like `a//b` fails the listing
+    /// only if that key `is_needed`.
+    pub fn list_needed(&self, prefix: &str, is_needed: impl Fn(&str) -> bool) -> Result<Vec<ListedObject>> {
+        let unsupported = |detail: &str| Err(S3Error::new(S3ErrorKind::Unsupported, self, detail));
         let mut listed = Vec::new();
         let mut page_token = None;
         for _ in 0..MAX_LISTED_OBJECTS {
-            let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-            let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {
-                self.call(TransferDirection::Download, async |store| {
-                    store.list_paginated(Some(prefix), options.clone()).await
-                })
-            })?;
+            let (page, notes) = self.list_page(prefix, None, page_token)?;
+            if notes.lacks_token {
+                return Err(S3Error::new(S3ErrorKind::Unavailable, self, LACKS_TOKEN));
+            }
+            if let Some(key) = notes.unreadable_keys.iter().find(|key| is_needed(key)) {
+                return unsupported(&format!(
+                    "the key {key} has two slashes in a row, a folder named . or .., or a control character. Rename it"
+                ));
+            }
             listed.extend(page.result.objects.into_iter().map(|object| ListedObject {
                 url: self.at(object.location),
                 size: object.size,
@@ -73,21 +86,47 @@ impl S3Url {
         Err(S3Error::new(S3ErrorKind::Unavailable, self, "it has too many objects to list: name fewer"))
     }
 
-    /// Lists one page of a folder of this bucket. `folder` is empty, or ends in a slash.
+    /// Lists the first children of a folder of this bucket. `folder` is empty, or ends in a slash.
     pub fn list_children(&self, folder: &str) -> Result<FolderListing> {
         assert!(folder.is_empty() || folder.ends_with('/'), "{folder} is not a folder's prefix");
-        let mut options =
-            PaginatedListOptions { delimiter: Some("/".into()), ..PaginatedListOptions::default() };
-        options.extensions.insert(FirstPageOnly);
-        let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {
+        let mut names = Vec::new();
+        let mut page_token = None;
+        // Any page may be short or empty, as where many objects of a versioned bucket have been deleted.
+        for _ in 0..MAX_LISTED_OBJECTS {
+            let (page, notes) = self.list_page(folder, Some("/"), page_token)?;
+            let objects = page.result.objects.iter().map(|object| &object.location);
+            let keys = objects.chain(&page.result.common_prefixes);
+            let children = keys.filter_map(|key| key.as_ref().strip_prefix(folder)?.split('/').next());
+            names.extend(children.map(String::from));
+            page_token = page.page_token;
+            if notes.lacks_token && names.is_empty() {
+                return Err(S3Error::new(S3ErrorKind::Unavailable, self, LACKS_TOKEN));
+            } else if page_token.is_none() || notes.lacks_token || names.len() >= MAX_CHILDREN {
+                return Ok(FolderListing { names, is_complete: page_token.is_none() && !notes.lacks_token });
+            }
+        }
+        Err(S3Error::new(S3ErrorKind::Unavailable, self, "its listing does not end"))
+    }
+
+    fn list_page(
+        &self,
+        prefix: &str,
+        delimiter: Option<&'static str>,
+        page_token: Option<String>,
+    ) -> Result<(PaginatedListResult, PageNotes)> {
+        let notes = Arc::new(Mutex::new(PageNotes::default()));
+        let delimiter = delimiter.map(Into::into);
+        let mut options = PaginatedListOptions { delimiter, page_token, ..PaginatedListOptions::default() };
+        options.extensions.insert(notes.clone());
+        let page = retry_unavailable(|| {
             self.call(TransferDirection::Download, async |store| {
-                store.list_paginated(Some(folder), options.clone()).await
+                store.list_paginated(Some(prefix), options.clone()).await
             })
         })?;
-        let objects = page.result.objects.iter().map(|object| &object.location);
-        let keys = objects.chain(&page.result.common_prefixes);
-        let names = keys.filter_map(|key| key.as_ref().strip_prefix(folder)?.split('/').next());
-        Ok(FolderListing { names: names.map(String::from).collect(), is_complete: page.page_token.is_none() })
+        if page.page_token.is_some() && page.page_token == options.page_token {
+            return Err(S3Error::new(S3ErrorKind::Unavailable, self, "its listing does not end"));
+        }
+        Ok((page, std::mem::take(&mut notes.lock())))
     }
 
     /// Returns the object's current version.
@@ -160,15 +199,4 @@ impl S3Object {
             if left == 0 { Ok(Ok(())) } else { fail(S3ErrorKind::Unavailable, "the answer is too short") }
         })?
     }
-}
-
-/// Retries while the store is unavailable, for at most `attempts` attempts in total.
-pub(crate) fn retry_unavailable<T>(attempts: usize, mut call: impl FnMut() -> Result<T>) -> Result<T> {
-    for _ in 1..attempts {
-        match call() {
-            Err(error) if error.kind == S3ErrorKind::Unavailable => {}
-            result => return result,
-        }
-    }
-    call()
 }

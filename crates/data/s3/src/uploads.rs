@@ -10,12 +10,10 @@ use object_store::signer::{Method, SignedUrlOptions, Signer};
 
 use crate::bucket::{TransferDirection, is_anonymous};
 use crate::error::{Result, S3Error, S3ErrorKind};
-use crate::read::retry_unavailable;
+use crate::retry::retry_unavailable;
 use crate::url::S3Url;
 
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(900);
-const ATTEMPTS: usize = 10;
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A page has up to 1,000 uploads.
 const MAX_PAGES: usize = 1000;
@@ -30,9 +28,7 @@ impl S3Url {
         for _ in 0..MAX_PAGES {
             let query = [("uploads", String::new()), ("prefix", prefix.clone())].into_iter().chain(markers);
             let options = SignedUrlOptions::new().with_query(query);
-            let page = retry_unavailable(ATTEMPTS, || {
-                self.uploads_page(&options).inspect_err(|_| std::thread::sleep(RETRY_DELAY))
-            })?;
+            let page = retry_unavailable(|| self.uploads_page(&options))?;
             for upload in page.split("<Upload>").skip(1) {
                 let key = text_of(upload, "Key").filter(|key| key.starts_with(&prefix));
                 let url = key.and_then(|key| Path::parse(key).ok()).map(|key| self.at(key));

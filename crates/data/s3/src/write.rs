@@ -6,14 +6,12 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 
 use crate::bucket::TransferDirection;
 use crate::error::{Result, S3Error, S3ErrorKind};
-use crate::read::retry_unavailable;
+use crate::retry::retry_unavailable;
 use crate::url::S3Url;
 
 /// The smallest part that S3 allows.
 const PART_BYTES: usize = 5 << 20;
 const MAX_PARTS: usize = 10_000;
-/// The library does not repeat a request to create an object, if it may have arrived.
-const CREATE_ATTEMPTS: usize = 3;
 
 impl S3Url {
     /// Creates a small object unless it exists, and returns the content that the object now has.
@@ -39,7 +37,7 @@ impl S3Url {
             let etag = object.meta.e_tag.clone().unwrap_or_default();
             Ok((String::from_utf8_lossy(&object.bytes().await?).into_owned(), etag))
         };
-        retry_unavailable(CREATE_ATTEMPTS, || self.call(TransferDirection::Download, get))
+        retry_unavailable(|| self.call(TransferDirection::Download, get))
     }
 
     /// Returns false if the condition did not hold.
@@ -50,7 +48,7 @@ impl S3Url {
                 store.put_opts(&self.key, body, condition.clone().into()).await
             })
         };
-        match retry_unavailable(CREATE_ATTEMPTS, put) {
+        match retry_unavailable(put) {
             Ok(_) => Ok(true),
             Err(error) if error.kind == S3ErrorKind::Changed => Ok(false),
             Err(error) => Err(error),
@@ -69,7 +67,7 @@ impl S3Url {
 
     /// Starts a multipart upload. The object appears only when some process calls [`S3Url::complete_upload`].
     pub fn start_upload(&self) -> Result<MultipartWriter> {
-        let id = retry_unavailable(CREATE_ATTEMPTS, || {
+        let id = retry_unavailable(|| {
             self.call(TransferDirection::Upload, async |store| store.create_multipart(&self.key).await)
         })?;
         Ok(MultipartWriter {

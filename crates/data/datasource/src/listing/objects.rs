@@ -27,7 +27,13 @@ pub(super) fn list(
         None if key.is_empty() => String::new(),
         None => format!("{key}/"),
     };
-    let listed = url.list_prefix(&prefix);
+    let globs = [key, &Pattern::escape(key)].map(|glob| parse_glob(url, glob));
+    let is_needed = |key: &str| {
+        // As on a disk, `a//b` may be meant as `a/b`.
+        let names = Vec::from_iter(key.split('/').filter(|name| !matches!(*name, "" | "." | "..")));
+        globs.iter().flatten().any(|parts| reaches(parts, &names, ends_with_slash))
+    };
+    let listed = url.list_needed(&prefix, is_needed);
     // The key of a single object lists nothing, and some credentials may read an object but not list its bucket.
     let may_be_an_object = match &listed {
         Ok(listed) => listed.is_empty(),
@@ -69,6 +75,13 @@ pub(super) fn list(
     Ok(found)
 }
 
+fn parse_glob(url: &S3Url, glob: &str) -> Result<Vec<Pattern>, Failure> {
+    let parts: Result<Vec<_>, _> = glob.split_terminator('/').map(parse_glob_part).collect();
+    let mut parts = parts.map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
+    parts.dedup_by(|one, other| one.as_str() == "**" && one == other);
+    Ok(parts)
+}
+
 /// Selects the objects that a folder or a glob matches.
 fn matching(
     url: &S3Url,
@@ -76,9 +89,7 @@ fn matching(
     only_folders: bool,
     mut listed: Vec<ListedObject>,
 ) -> Result<Vec<ListedObject>, Failure> {
-    let parts: Result<Vec<_>, _> = glob.split_terminator('/').map(parse_glob_part).collect();
-    let mut parts = parts.map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
-    parts.dedup_by(|one, other| one.as_str() == "**" && one == other);
+    let parts = parse_glob(url, glob)?;
     let parents: HashSet<&str> = listed.iter().flat_map(|listed| folders_of(listed.url.key())).collect();
     let parents: HashSet<String> = parents.iter().map(|folder| folder.trim_end_matches('/').into()).collect();
     listed.retain(|ListedObject { url: object, size, .. }| {

@@ -15,7 +15,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use rusqlite::{Connection, OpenFlags};
 use serde_json::Value;
 use tidewater_datasource::AllowedPaths;
-use tidewater_s3::without_secrets;
+use tidewater_s3::{RETRY_WINDOW, retry_while, without_secrets};
 use tidewater_types::{Failure, FailureKind};
 
 use super::metadata_file;
@@ -77,6 +77,7 @@ fn find_in_sqlite(
     table: &str,
 ) -> rusqlite::Result<Vec<String>> {
     let connection = Connection::open_with_flags(database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    connection.busy_timeout(RETRY_WINDOW)?;
     let mut query = connection.prepare(
         "SELECT metadata_location FROM iceberg_tables \
          WHERE catalog_name = coalesce(?1, catalog_name) AND table_namespace = ?2 AND table_name = ?3",
@@ -108,13 +109,19 @@ fn load_from_rest(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     // The library puts the names into its URL as they are, where `t?old` or `%74` would name the table `t`.
     let escaped = name.split('.').map(|part| utf8_percent_encode(part, ESCAPED_IN_URL));
-    let loaded = runtime.map_err(|error| unavailable(&error))?.block_on(async {
+    let load = async || {
         // The library wants a storage for the table's files, which are read without it.
         let builder = RestCatalogBuilder::default()
-            .with_client(client)
+            .with_client(client.clone())
             .with_storage_factory(Arc::new(MemoryStorageFactory));
-        builder.load("rest", properties).await?.load_table(&TableIdent::from_strs(escaped)?).await
-    });
+        builder
+            .load("rest", properties.clone())
+            .await?
+            .load_table(&TableIdent::from_strs(escaped.clone())?)
+            .await
+    };
+    let runtime = runtime.map_err(|error| unavailable(&error))?;
+    let loaded = retry_while(is_transient, || runtime.block_on(load()));
     if let Some(json) = loaded.as_ref().err().and_then(unparsed_metadata) {
         let origin = format!("the catalog's description of {name}");
         return Ok(metadata_file::parse(json, &origin, reference)?.into());
@@ -139,12 +146,8 @@ fn load_from_rest(
 /// message, the HTTP status and the cause of a failed connection are kept.
 fn describe(error: &iceberg::Error) -> String {
     let mut text = error.message().to_owned();
-    // In an error that the catalog itself described, the status follows its type.
-    let after_type = || Some(first_context(error, "type")?.split_once(", code: ")?.1.to_owned());
-    let context =
-        ["status", "code"].into_iter().find_map(|key| first_context(error, key)).or_else(after_type);
-    if let Some(status) = context.as_ref().and_then(|context| context.split([',', '}']).next()) {
-        text += &format!(" ({})", status.trim());
+    if let Some(status) = status_of(error) {
+        text += &format!(" ({status})");
     }
     let sources = std::iter::successors(error.source(), |source| (*source).source());
     // A parser's error quotes the value that it could not parse.
@@ -152,6 +155,25 @@ fn describe(error: &iceberg::Error) -> String {
         text += &format!(": {cause}");
     }
     text
+}
+
+/// Returns the HTTP status of a reply, as `503` or as `503 Service Unavailable`.
+fn status_of(error: &iceberg::Error) -> Option<String> {
+    // In an error that the catalog itself described, the status follows its type.
+    let after_type = || Some(first_context(error, "type")?.split_once(", code: ")?.1.to_owned());
+    let context =
+        ["status", "code"].into_iter().find_map(|key| first_context(error, key)).or_else(after_type)?;
+    Some(context.split([',', '}']).next()?.trim().into())
+}
+
+/// Whether the catalog was busy, failed or did not answer. These are the faults that are retried for S3.
+fn is_transient(error: &iceberg::Error) -> bool {
+    if let Some(status) = status_of(error).and_then(|status| status.get(..3)?.parse::<u16>().ok()) {
+        return matches!(status, 408 | 429 | 500 | 502..);
+    }
+    let request = error.source().and_then(|source| source.downcast_ref::<reqwest::Error>());
+    request.is_some_and(|it| !it.is_builder() && !it.is_redirect())
+        && !describe(error).contains("certificate")
 }
 
 /// Returns the table's metadata from a reply that the library could not parse. Only its error's text has that reply.

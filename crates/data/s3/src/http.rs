@@ -1,0 +1,123 @@
+//! The HTTP client under `object_store`. It times out silent requests, and corrects the responses that the library
+//! would misread. It is at this level so that it also covers the requests of Delta's kernel.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use http::StatusCode;
+use http_body::{Body, Frame};
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
+    HttpService, ReqwestConnector, SpawnedReqwestConnector,
+};
+use tokio::runtime::Handle;
+use tokio::time::{Sleep, sleep, timeout};
+
+use crate::listing_page;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Connector {
+    /// The runtime that runs each request, if the caller's own does not.
+    pub runtime: Option<Handle>,
+    /// How long the store may be silent in each attempt of a read. A write gets one attempt, with the last of these.
+    pub timeouts: &'static [Duration],
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let inner = match &self.runtime {
+            Some(runtime) => SpawnedReqwestConnector::new(runtime.clone()).connect(options)?,
+            None => ReqwestConnector::default().connect(options)?,
+        };
+        Ok(HttpClient::new(Client { inner, timeouts: self.timeouts }))
+    }
+}
+
+#[derive(Debug)]
+struct Client {
+    inner: HttpClient,
+    timeouts: &'static [Duration],
+}
+
+#[async_trait]
+impl HttpService for Client {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (&longest, shorter) = self.timeouts.split_last().expect("there is a timeout");
+        if request.method().is_safe() {
+            for &max_silence in shorter {
+                match self.attempt(request.clone(), max_silence).await {
+                    Err(error) if error.kind() == HttpErrorKind::Timeout => {}
+                    outcome => return outcome,
+                }
+            }
+        }
+        self.attempt(request, longest).await
+    }
+}
+
+impl Client {
+    async fn attempt(&self, request: HttpRequest, max_silence: Duration) -> Result<HttpResponse, HttpError> {
+        let is_listing =
+            request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
+        let notes = request.extensions().get().cloned();
+        let response = timeout(max_silence, self.inner.execute(request)).await;
+        let (mut head, body) = response.map_err(|_| silent_for(max_silence))??.into_parts();
+        let mut body = HttpResponseBody::new(TimedBody { body, max_silence, timer: None });
+
+        // The library fails at a header that is not ASCII, such as a file name in `Content-Disposition`.
+        let not_ascii = head.headers.iter().filter(|(_, value)| value.to_str().is_err());
+        for name in Vec::from_iter(not_ascii.map(|(name, _)| name.clone())) {
+            head.headers.remove(name);
+        }
+        // The library retries this kind of error, but not one in a body that it reads itself.
+        let interrupted = |error: HttpError| match error.kind() {
+            HttpErrorKind::Timeout => error,
+            _ => HttpError::new(HttpErrorKind::Interrupted, error),
+        };
+        if head.status == StatusCode::BAD_REQUEST {
+            // S3 reports a stalled request with a status that the library does not retry.
+            let text = body.bytes().await.map_err(interrupted)?;
+            if String::from_utf8_lossy(&text).contains("<Code>RequestTimeout</Code>") {
+                head.status = StatusCode::REQUEST_TIMEOUT;
+            }
+            body = text.into();
+        } else if is_listing && head.status.is_success() {
+            let page = body.bytes().await.map_err(interrupted)?;
+            body = listing_page::check(&String::from_utf8_lossy(&page), notes)?.into();
+        }
+        Ok(HttpResponse::from_parts(head, body))
+    }
+}
+
+fn silent_for(time: Duration) -> HttpError {
+    HttpError::new(HttpErrorKind::Timeout, io::Error::other(format!("no answer in {time:?}")))
+}
+
+/// A body that fails when its reader has waited too long for the next bytes.
+struct TimedBody {
+    body: HttpResponseBody,
+    max_silence: Duration,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Body for TimedBody {
+    type Data = <HttpResponseBody as Body>::Data;
+    type Error = HttpError;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Self::Data>, HttpError>>> {
+        let Self { body, max_silence, timer } = self.get_mut();
+        if let Poll::Ready(frame) = Pin::new(body).poll_frame(context) {
+            *timer = None;
+            return Poll::Ready(frame);
+        }
+        ready!(timer.get_or_insert_with(|| Box::pin(sleep(*max_silence))).as_mut().poll(context));
+        Poll::Ready(Some(Err(silent_for(*max_silence))))
+    }
+}
