@@ -494,7 +494,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 432 | [The files of `table get` could have both JSON and plain strings](bug-table-get-with-json.md) |
 | 433 | [A `CHAR` field of a Delta struct cannot be read once it is renamed](bug-renamed-char-field.md), which is open |
 | 166 | [Damaged statistics in a Parquet footer lose rows through pruning](bug-false-parquet-statistics.md), which is partly open |
-| 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md), which is partly open |
+| 165 | [A file that is replaced by one of the same size and time is not noticed](bug-file-replaced-with-the-same-time.md) |
 | 434 | [The alias of a constant was padded beside a `CHAR`](bug-char-beside-an-alias.md) |
 |  | [Early dates that Spark 2 wrote were read in the wrong calendar](bug-unmarked-calendar-of-spark-2.md) |
 |  | [A wildcard silently left out the columns that only unsampled files or rows have](bug-wildcard-omitted-unsampled-columns.md) |

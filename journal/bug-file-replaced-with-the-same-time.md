@@ -6,6 +6,8 @@ Bug 165, found while checking the fixes for 0.2.1.
 
 **Cause.** A plan identifies a local file by its path, its size and its modification time.
 
+Release 0.3 replaced what follows by [the inode and the change time](file-stamps.md).
+
 **Fix.** In part. While it lists a table, the client hashes the first and the last 32 KiB of up to 1,024 of the files that its schema comes from. A scan that opens one
 of them fails if its own hash differs. That covers all of a small file, and the end of a Parquet file's footer, with its sizes and bounds. Only content is compared, so
 copies on several machines and skewed clocks do no harm.

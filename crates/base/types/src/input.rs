@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::format::Since;
 use crate::{ByteCount, Failure, FileId, FileList, ReadOptions, WorkerId, ensure_valid};
 
 /// The files that a job reads, as they were when it was submitted.
@@ -33,7 +34,7 @@ pub struct StoredList {
 }
 
 impl StoredList {
-    /// A job's lists are stored if they would take more of its plan than this, which is about 50,000 files.
+    /// A job's lists are stored if they would take more of its plan than this, which is about 35,000 files.
     pub const MAX_INLINE_BYTES: ByteCount = ByteCount::mib(1);
 
     /// Returns the bytes of the index that say where a split's entry starts and ends.
@@ -84,6 +85,10 @@ impl fmt::Display for InputFormat {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputFile {
+    /// It is the default unless a listing has found the file on a disk. It comes before the path, whose length varies,
+    /// so that a [`FileList`] finds it at the same place in every entry.
+    #[serde(with = "Since::<12>")]
+    pub stamp: FileStamp,
     pub location: FileLocation,
     pub size: ByteCount,
     /// For text, the sorted offsets at which a split may begin. A record starts at each of them. A Parquet file may
@@ -96,9 +101,22 @@ pub struct InputFile {
     pub deletes: Bytes,
 }
 
+/// What tells a local file from another of the same path, size and modification time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileStamp {
+    /// A hash that two processes share if every path means the same file to both.
+    pub mounts: u32,
+    /// When the listing began, by the client's clock.
+    pub listed_ns: i64,
+    /// The file's change time (`ctime`).
+    pub changed_ns: i64,
+    /// The low bits of its inode number.
+    pub inode: u32,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileLocation {
-    /// A path that every worker can read. The job fails if the file's size or modification time changes.
+    /// A path that every worker can read. The job fails if the file's size, modification time or stamp changes.
     Path { path: String, modified_ns: i64 },
     /// A file of a cluster table, with the workers that held its replicas when the job was submitted.
     Stored { id: FileId, holders: Vec<WorkerId> },
@@ -124,6 +142,7 @@ impl FileLocation {
 impl InputFile {
     pub fn new(location: FileLocation, size: ByteCount) -> Self {
         Self {
+            stamp: FileStamp::default(),
             location,
             size,
             split_offsets: Vec::new(),

@@ -37,8 +37,8 @@ pub use fragment::{Fragment, Partitioning};
 pub use hot_keys::HotKeyTracker;
 pub use ids::{AttemptId, ClusterId, FileId, JobId, StageId, WorkerId};
 pub use input::{
-    CharColumn, FileLocation, FileSlice, InputFile, InputFormat, InputSplits, JobInput, MAX_FILE_SIZE,
-    PartitionColumns, Split, StoredList,
+    CharColumn, FileLocation, FileSlice, FileStamp, InputFile, InputFormat, InputSplits, JobInput,
+    MAX_FILE_SIZE, PartitionColumns, Split, StoredList,
 };
 pub use io_limits::IoLimits;
 pub use job_splits::JobSplits;

@@ -4,6 +4,8 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::format::Since;
+
 /// The default suits a cluster table, whose files all have exactly the table's columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadOptions {
@@ -18,10 +20,15 @@ pub struct ReadOptions {
     pub stated_columns: Vec<String>,
     pub csv: CsvOptions,
     /// How a table's columns are found in its files. A column that is not here is found by its name.
-    /// Two entries may stand for no column: see [`Self::refuse_other_columns`] and [`Self::set_file_digests`].
     pub column_mapping: Vec<ColumnMapping>,
     /// The version of a lake table that the files belong to, in words.
     pub snapshot: Option<String>,
+    /// If this is set, a scan fails at a file that has a column other than these.
+    #[serde(with = "Since::<12>")]
+    pub only_columns: Option<Vec<String>>,
+    /// The columns that hold durations in Parquet files, each with the table's unit as digits of a second.
+    #[serde(with = "Since::<12>")]
+    pub duration_units: Vec<(String, u8)>,
 }
 
 /// The identity of a column, which survives its renaming.
@@ -64,37 +71,10 @@ impl Default for CsvOptions {
     }
 }
 
-/// The name of the mapping that lists what `*` stands for.
-const WILDCARD: &str = "\0*";
-/// The name of the mapping that holds the digests of files.
-const FILE_DIGESTS: &str = "\0#";
-
 impl ReadOptions {
-    /// Makes a scan fail at a file whose content does not match its digest. A worker of release 0.2.0 ignores this.
-    pub fn set_file_digests(&mut self, encoded: String) {
-        let mapping =
-            ColumnMapping { name: FILE_DIGESTS.into(), field_id: None, physical_names: Some(vec![encoded]) };
-        self.column_mapping.insert(0, mapping);
-    }
-
-    pub fn file_digests(&self) -> Option<&String> {
-        self.column_mapping.first().filter(|it| it.name == FILE_DIGESTS)?.physical_names.as_ref()?.first()
-    }
-
-    pub fn take_file_digests(&mut self) -> Option<String> {
-        self.file_digests()?;
-        self.column_mapping.remove(0).physical_names?.pop()
-    }
-
-    /// Makes a scan fail at a file that has a column other than these. A worker of release 0.2.0 ignores this.
-    pub fn refuse_other_columns(&mut self, columns: Vec<String>) {
-        let name = WILDCARD.into();
-        self.column_mapping.push(ColumnMapping { name, field_id: None, physical_names: Some(columns) });
-    }
-
     /// Returns the only columns that a file may have, if they are limited.
     pub fn allowed_columns(&self) -> Option<AllowedColumns> {
-        let names = self.column_mapping.last().filter(|it| it.name == WILDCARD)?.physical_names.as_ref()?;
+        let names = self.only_columns.as_ref()?;
         let in_any_case = names.iter().filter(|name| self.ignores_case_of(name));
         Some(AllowedColumns {
             exact: names.iter().cloned().collect(),

@@ -15,7 +15,7 @@
 mod allowed_paths;
 
 mod deletes;
-mod file_digests;
+mod file_stamp;
 mod listing;
 mod merge;
 mod open;
@@ -37,6 +37,7 @@ mod text;
 
 pub use allowed_paths::AllowedPaths;
 pub use deletes::{EqualityDeletes, RowDeletes};
+pub use file_stamp::is_touched_file;
 pub use listing::{
     INTENT_RECORD, RECEIPT_PREFIX, STARTED_MARKER, SUCCESS_MARKER, is_catalog_data_file,
     is_exported_file_name, is_exported_path, recorded_paths, table_format_above, table_format_at,

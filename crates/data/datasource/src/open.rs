@@ -10,8 +10,9 @@ use std::sync::Arc;
 use tidewater_fileio::{FileOpener, ReadAt, RemoteFile, ScanMemory};
 use tidewater_s3::{S3Object, S3Url};
 use tidewater_sys::DirectFile;
-use tidewater_types::{Failure, FileLocation, InputFile, TaskError};
+use tidewater_types::{Failure, FileLocation, FileStamp, InputFile, TaskError};
 
+use crate::file_stamp::{self, Change, changed_ns};
 use crate::staging::StagedObject;
 
 /// Opens local paths and `s3://` locations, and refuses a file that has changed since it was listed.
@@ -61,8 +62,22 @@ pub(crate) fn open_unchanged(file: &InputFile, actual_path: &Path) -> Result<Arc
     let failed = |error| unreadable(path, &error);
     let direct = DirectFile::open(actual_path).map_err(failed)?;
     let cached = DirectFile::open_cached(actual_path).map_err(failed)?;
-    let local =
-        LocalFile { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
+    let mut opened_ns = None;
+    if file.stamp != FileStamp::default() {
+        let opened = direct.file().metadata().map_err(failed)?;
+        opened_ns = Some(changed_ns(&opened));
+        let outcome = check_content(&opened, file.size.0, *modified_ns)
+            .and_then(|()| file_stamp::check(&file.stamp, Path::new(path), &opened));
+        outcome.map_err(|change| TaskError::UnsuitableWorker(change.of(path)))?;
+    }
+    let local = LocalFile {
+        direct,
+        cached,
+        path: path.clone(),
+        size: file.size.0,
+        modified_ns: *modified_ns,
+        changed_ns: opened_ns,
+    };
     local.check_unchanged()?;
     Ok(Arc::new(local))
 }
@@ -74,16 +89,23 @@ struct LocalFile {
     path: String,
     size: u64,
     modified_ns: i64,
+    /// Its change time when it was opened, if it has a stamp.
+    changed_ns: Option<i64>,
+}
+
+fn check_content(now: &Metadata, size: u64, listed_modified_ns: i64) -> Result<(), Change> {
+    let has_same_time = [FileLocation::ANY_TIME, modified_ns(now)].contains(&listed_modified_ns);
+    if now.len() == size && has_same_time { Ok(()) } else { Err(Change::Replaced) }
 }
 
 impl LocalFile {
     fn check_unchanged(&self) -> Result<(), TaskError> {
         for file in [&self.direct, &self.cached] {
             let now = file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
-            let has_same_time = [FileLocation::ANY_TIME, modified_ns(&now)].contains(&self.modified_ns);
-            if now.len() != self.size || !has_same_time {
-                let message = format!("{} changed while the job was running", self.path);
-                return Err(TaskError::UnsuitableWorker(Failure::data(message)));
+            let changed = |change: Change| TaskError::UnsuitableWorker(change.of(&self.path));
+            check_content(&now, self.size, self.modified_ns).map_err(changed)?;
+            if self.changed_ns.is_some_and(|opened| opened != changed_ns(&now)) {
+                return Err(changed(if now.nlink() == 0 { Change::Replaced } else { Change::Touched }));
             }
         }
         Ok(())

@@ -19,7 +19,7 @@ use crate::read_files::read_each;
 use crate::spec::TableSpec;
 use crate::table::{DeferredChecks, InputTable};
 use crate::text::{self, TextInference};
-use crate::{AllowedPaths, DECLARED_TYPE, file_digests};
+use crate::{AllowedPaths, DECLARED_TYPE};
 
 /// The most files that a schema is taken from, unless the option `schema_files` says otherwise.
 const MAX_SCHEMA_FILES: usize = 10_000;
@@ -47,8 +47,6 @@ pub fn open_files(
     stated.extend(declared.iter().flatten().cloned());
     let has_unseen_files = declared.is_none() && sampled.len() < files.len();
     let may_lack_columns = declared.is_none() && (format == InputFormat::Json || sampled.len() < files.len());
-    // A list that declares its columns is promised that no file is read before the job.
-    let digested = even_sample(&sampled, if declared.is_some() { 0 } else { file_digests::MAX_FILES });
     let mut inferred = match (format, declared) {
         (InputFormat::Parquet, declared) => {
             spec.finish("Parquet files")?;
@@ -102,7 +100,6 @@ pub fn open_files(
     table.partition_columns.are_listed = are_values_listed;
     table.options = inferred.options;
     table.declaration_digest = declaration_digest;
-    file_digests::record(digested, &mut table.options, open)?;
     table.checks = Arc::new(inferred.checks);
     inferred.spark_types.iter().for_each(|(name, declared)| table.declare_type(name, declared));
     Ok(table)

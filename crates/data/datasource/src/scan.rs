@@ -19,10 +19,10 @@ use tidewater_types::{
 
 use crate::deletes::DeleteFilter;
 use crate::parallel::parallel_map;
+use crate::partition_columns;
 use crate::stored_list::read_split;
 use crate::table::InputTable;
 use crate::text::TextSlice;
-use crate::{file_digests, partition_columns};
 
 /// A small S3 object takes one request to read, so this many are requested concurrently.
 const CONCURRENT_OBJECT_OPENS: usize = 6;
@@ -228,7 +228,6 @@ impl SliceSequence {
         self.partition_values = partition_columns::parse(&texts, &self.logical)?;
         let deletes = DeleteFilter::load(file, &self.partitions, &self.options, open, &self.budget)?;
         let mut opened = self.open_file(file, open)?;
-        file_digests::check(file, &opened, &self.options, &self.budget)?;
         if self.format != InputFormat::Parquet {
             let in_file = self.columns_in_file();
             let defaults =

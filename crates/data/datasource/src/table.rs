@@ -144,7 +144,7 @@ impl InputTable {
     pub fn refuse_other_columns(&mut self) {
         if self.may_lack_columns() {
             let names = self.schema.fields().iter().map(|field| field.name().clone());
-            self.options.refuse_other_columns(names.collect());
+            self.options.only_columns = Some(names.collect());
         }
     }
 
@@ -163,7 +163,6 @@ impl InputTable {
     pub fn prune(&mut self, wanted: &Schema, pruning: &PruningFn) {
         if !self.partition_columns.names.is_empty() {
             self.retain(self.matching_partitions(wanted, pruning));
-            crate::file_digests::retain(&self.files, &mut self.options);
         }
         if let Some(statistics) = &self.statistics {
             self.retain(self.matching_statistics(&**statistics, wanted, pruning));

@@ -62,7 +62,8 @@ impl S3Url {
         let mut listed = Vec::new();
         let mut page_token = None;
         for _ in 0..MAX_LISTED_OBJECTS {
-            let (page, notes) = self.list_page(prefix, None, page_token)?;
+            let (page, notes) =
+                self.list_page(prefix, PaginatedListOptions { page_token, ..Default::default() })?;
             if notes.lacks_token {
                 return Err(S3Error::new(S3ErrorKind::Unavailable, self, LACKS_TOKEN));
             }
@@ -93,7 +94,9 @@ impl S3Url {
         let mut page_token = None;
         // Any page may be short or empty, as where many objects of a versioned bucket have been deleted.
         for _ in 0..MAX_LISTED_OBJECTS {
-            let (page, notes) = self.list_page(folder, Some("/"), page_token)?;
+            let options =
+                PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
+            let (page, notes) = self.list_page(folder, options)?;
             let objects = page.result.objects.iter().map(|object| &object.location);
             let keys = objects.chain(&page.result.common_prefixes);
             let children = keys.filter_map(|key| key.as_ref().strip_prefix(folder)?.split('/').next());
@@ -111,12 +114,9 @@ impl S3Url {
     fn list_page(
         &self,
         prefix: &str,
-        delimiter: Option<&'static str>,
-        page_token: Option<String>,
+        mut options: PaginatedListOptions,
     ) -> Result<(PaginatedListResult, PageNotes)> {
         let notes = Arc::new(Mutex::new(PageNotes::default()));
-        let delimiter = delimiter.map(Into::into);
-        let mut options = PaginatedListOptions { delimiter, page_token, ..PaginatedListOptions::default() };
         options.extensions.insert(notes.clone());
         let page = retry_unavailable(|| {
             self.call(TransferDirection::Download, async |store| {
@@ -134,6 +134,38 @@ impl S3Url {
         let found = self.call(TransferDirection::Download, async |store| store.head(&self.key).await)?;
         let etag = found.e_tag.ok_or_else(|| S3Error::new(S3ErrorKind::Rejected, self, "it has no ETag"))?;
         Ok(S3Object { url: self.clone(), size: found.size, etag })
+    }
+
+    /// Like [`Self::head`], for sorted locations. Where many are in one folder, a page of a listing has up to 1,000.
+    pub fn head_all(mut urls: &[Self]) -> Result<Vec<S3Object>> {
+        /// A page takes about as long as this many requests for one object each.
+        const HEADS_PER_PAGE: usize = 8;
+        let mut found = Vec::with_capacity(urls.len());
+        let mut may_list = true;
+        while let Some(first) = urls.split_off_first() {
+            found.push(first.head()?);
+            let folder = first.key().strip_suffix(first.name()).expect("a key ends in its name");
+            let is_near = |other: &Self| other.bucket == first.bucket && other.key().starts_with(folder);
+            if !may_list || !urls.get(HEADS_PER_PAGE).is_some_and(is_near) {
+                continue;
+            }
+            let after_first = PaginatedListOptions { offset: Some(first.key().into()), ..Default::default() };
+            let listed = match first.list_page(folder, after_first) {
+                Err(error) if error.kind == S3ErrorKind::Rejected => Vec::new(),
+                page => page?.0.result.objects,
+            };
+            let before = found.len();
+            for object in listed {
+                let url = first.at(object.location);
+                if let Some(etag) = object.e_tag.filter(|_| urls.first() == Some(&url)) {
+                    found.push(S3Object { url, size: object.size, etag });
+                    urls = &urls[1..];
+                }
+            }
+            // Some credentials may not list, and some stores list no ETags.
+            may_list = found.len() > before;
+        }
+        Ok(found)
     }
 }
 

@@ -10,7 +10,7 @@ use crate::redact::without_passwords;
 const SCHEME: &str = "s3://";
 
 /// The location of an object or a folder. The key is used as written, with no unescaping.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct S3Url {
     pub(crate) bucket: String,
     /// The key has no empty, `.` or `..` segment, so a prefix check on its text is also valid for the request.

@@ -169,11 +169,12 @@ pub(crate) fn request_digests(fingerprint: RequestFingerprint) -> [u64; 2] {
     })
 }
 
-/// Hashes each file's name, size, and modification time or ETag.
+/// Hashes each file's name, size, and modification time or ETag. A stamp is left out, since it differs between two
+/// listings of the same file.
 pub(crate) fn digest_files<'a>(files: impl IntoIterator<Item = &'a InputFile>) -> u64 {
     let mut hasher = Xxh3::new();
     for file in files {
-        hasher.update(&encode_oldest(file));
+        hasher.update(&encode_oldest(&InputFile { stamp: Default::default(), ..file.clone() }));
     }
     hasher.digest()
 }

@@ -15,19 +15,6 @@ use crate::{Client, Result, TableSnapshot, run_blocking};
 
 /// A job fails if it loses its list, so the list gets the most replicas that a file can have.
 const REPLICAS: u8 = MAX_REPLICAS;
-/// Each scan has the digests of its own files, so a union of many could fill a plan with them. This has room for 10,000.
-const MAX_DIGEST_BYTES: usize = 240_000;
-
-/// Removes the digests of files from the scans for whose digests the plan has no room.
-pub(crate) fn limit_file_digests<'a>(inputs: impl Iterator<Item = &'a mut JobInput>) {
-    let mut room = MAX_DIGEST_BYTES;
-    for input in inputs {
-        match room.checked_sub(input.options.file_digests().map_or(0, String::len)) {
-            Some(left) => room = left,
-            None => drop(input.options.take_file_digests()),
-        }
-    }
-}
 
 /// Stores each list of external files that the plan has no room for, and adds its version to `reads`. The
 /// snapshots keep the lists until the job has been submitted.
@@ -71,22 +58,4 @@ async fn store_list(client: &Client, input: JobInput) -> Result<(StoredList, Tab
     // From now on only the snapshot, and then the job, keeps the list.
     client.release(upload.id()).await;
     Ok((list, snapshot))
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_types::InputFormat;
-
-    use super::*;
-
-    #[test]
-    fn a_plan_keeps_the_digests_that_it_has_room_for() {
-        let mut inputs = [MAX_DIGEST_BYTES - 24, 48, 24].map(|bytes| {
-            let mut input = JobInput::new(InputFormat::Csv, Default::default(), ByteCount::mib(1));
-            input.options.set_file_digests("0".repeat(bytes));
-            input
-        });
-        limit_file_digests(inputs.iter_mut());
-        assert_eq!(inputs.map(|input| input.options.file_digests().is_some()), [true, false, true]);
-    }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::fingerprint;
-use crate::long_lists::{limit_file_digests, store_long_lists};
+use crate::long_lists::store_long_lists;
 use crate::target::mode_to_send;
 use crate::{Client, Error, JobOptions, Result, TableSnapshot, unexpected_reply};
 
@@ -86,7 +86,6 @@ impl PreparedJob {
         cancelled: impl Future<Output = ()>,
     ) -> Result<()> {
         let Self { mut plan, min_disk, mut reads, fingerprint, as_of, metadata, mut snapshots } = self;
-        limit_file_digests(plan.all_inputs_mut());
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
         plan.destination.mode = mode_to_send(plan.destination.table.as_deref(), plan.destination.mode);
         let fingerprint = name.repeatable.then(|| fingerprint.into());

@@ -492,12 +492,13 @@ impl CheckedQuery {
         Ok(())
     }
 
-    /// Whether the failure is the loss of an intermediate result, which [`Self::restart`] can compute again. A failure
-    /// has no field for its file, but names it.
+    /// Whether [`Self::restart`] may get past the failure: an intermediate result was lost, or an input file was touched,
+    /// as by `chmod`. A failure has no field for its file, but names it.
     pub fn can_restart_after(&self, failure: &Failure) -> bool {
         let unreadable = |&file| TaskError::FileUnreadable { file, detail: String::new() }.to_string();
         self.restarts < MAX_RESTARTS
-            && self.result_files.iter().map(unreadable).any(|text| failure.message.contains(&text))
+            && (tidewater_datasource::is_touched_file(failure)
+                || self.result_files.iter().map(unreadable).any(|text| failure.message.contains(&text)))
     }
 
     /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed. The caller

@@ -11,7 +11,7 @@ use arrow::datatypes::Field;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::Value;
-use tidewater_s3::{S3Error, S3Url};
+use tidewater_s3::{S3Error, S3Object, S3Url};
 use tidewater_types::format::encode_oldest;
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile, InputFormat};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,7 +19,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::folder::unreadable;
 use super::{local, names};
 use crate::AllowedPaths;
-use crate::parallel::parallel_map_with;
+use crate::file_stamp::ListingTime;
+use crate::parallel::{THREADS, parallel_map, parallel_map_with};
 use crate::partition_columns::encode_partition_values;
 use crate::spec::parse_type;
 
@@ -82,9 +83,11 @@ pub(super) fn read(path: &str, allowed: &AllowedPaths) -> Result<ExplicitList, F
         }
     }
     drop(paths);
+    let started = ListingTime::default();
+    let objects = document.objects()?;
     let file = |entry: &FileEntry, (): &mut ()| {
         let partition_values = entry.partition_values(&partition_columns).map_err(invalid)?;
-        Ok::<_, Failure>(InputFile { partition_values, ..entry.locate(format)? })
+        Ok::<_, Failure>(InputFile { partition_values, ..entry.locate(format, started, &objects)? })
     };
     let files = parallel_map_with(&document.files, || (), file)?;
     let columns = document.columns.as_deref().map(fields).transpose()?;
@@ -98,6 +101,15 @@ pub(super) fn read(path: &str, allowed: &AllowedPaths) -> Result<ExplicitList, F
 }
 
 impl Document {
+    /// Returns the current version of each object in S3, sorted by location.
+    fn objects(&self) -> Result<Vec<S3Object>, Failure> {
+        let urls = self.files.iter().filter_map(|entry| S3Url::parse(&entry.path).transpose());
+        let mut urls = urls.collect::<Result<Vec<_>, _>>()?;
+        urls.sort();
+        let found = parallel_map(urls.chunks(urls.len().div_ceil(THREADS).max(1)), S3Url::head_all);
+        Ok(found.map_err(S3Error::into_client_failure)?.into_iter().flatten().collect())
+    }
+
     /// The markers of exports depend on this, so it must be the same in every release. It is never zero.
     fn declaration_digest(&self) -> u32 {
         let texts = |columns: &[ColumnEntry]| {
@@ -145,20 +157,22 @@ impl FileEntry {
         Ok(encode_partition_values(&values.collect::<Result<Vec<_>, String>>()?))
     }
 
-    /// An object whose size is listed costs no request, and its version is not checked.
-    fn locate(&self, format: InputFormat) -> Result<InputFile, Failure> {
-        let file = match (S3Url::parse(&self.path)?, self.size) {
-            (Some(url), Some(size)) => {
-                InputFile::new(FileLocation::unversioned(url.to_string()), ByteCount(size))
-            }
-            (Some(url), None) => {
-                let object = url.head().map_err(S3Error::into_client_failure)?;
-                let location = FileLocation::Object { url: url.to_string().into(), etag: object.etag.into() };
+    fn locate(
+        &self,
+        format: InputFormat,
+        listing: ListingTime,
+        objects: &[S3Object],
+    ) -> Result<InputFile, Failure> {
+        let file = match S3Url::parse(&self.path)? {
+            Some(url) => {
+                let object = &objects[objects.partition_point(|object| object.url < url)];
+                let location =
+                    FileLocation::Object { url: url.to_string().into(), etag: object.etag.as_str().into() };
                 InputFile::new(location, ByteCount(object.size))
             }
-            (None, _) => {
+            None => {
                 let path = Path::new(&self.path);
-                local::listed_file(path, &local::metadata(path)?, format)?.file
+                local::listed_file(path, &local::metadata(path)?, format, listing)?.file
             }
         };
         match self.size {

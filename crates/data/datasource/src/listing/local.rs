@@ -13,6 +13,7 @@ use super::names::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden,
 use super::table_format::{self, MARKERS, TableMarker};
 use super::wildcards;
 use crate::AllowedPaths;
+use crate::file_stamp::ListingTime;
 use crate::open::modified_ns;
 use crate::parallel::parallel_map_with;
 
@@ -32,6 +33,7 @@ pub(super) fn list(
             path,
             &metadata,
             format_of_file(path, &metadata, stated)?.or(stated).unwrap_or(InputFormat::Csv),
+            ListingTime::default(),
         )?]);
     }
     let mut walker = Walker { stated, allowed: allowed.clone(), ..Walker::default() };
@@ -56,6 +58,7 @@ pub(super) fn list(
 struct Walker {
     stated: Option<InputFormat>,
     allowed: AllowedPaths,
+    started: ListingTime,
     found: Vec<ListedFile>,
     /// The position in `found` of each file, by its canonical path.
     positions: HashMap<PathBuf, usize>,
@@ -112,7 +115,7 @@ impl Walker {
             self.has_skipped_files = true;
             return check_skippable(&path.to_string_lossy(), metadata.len());
         };
-        let found = listed_file(path, metadata, format)?;
+        let found = listed_file(path, metadata, format, self.started)?;
         match self.positions.get(canonical_path).map(|&position| &self.found[position]) {
             // A glob such as `**/*` matches a file both by itself and through its folder.
             Some(earlier) if earlier.file.name() == found.file.name() => Ok(()),
@@ -192,12 +195,14 @@ pub(super) fn listed_file(
     path: &Path,
     metadata: &Metadata,
     format: InputFormat,
+    listing: ListingTime,
 ) -> Result<ListedFile, Failure> {
     // Workers do not share the client's working folder.
     let absolute: PathBuf = std::path::absolute(path).map_err(|error| unreadable(path, &error))?;
     let name =
         absolute.to_str().ok_or_else(|| Failure::invalid(format!("{} is not UTF-8", path.display())))?;
     let location = FileLocation::Path { path: name.into(), modified_ns: modified_ns(metadata) };
-    let file = InputFile::new(location, ByteCount(metadata.len()));
+    let file =
+        InputFile { stamp: listing.stamp(metadata), ..InputFile::new(location, ByteCount(metadata.len())) };
     Ok(ListedFile { format, file, path: path.to_string_lossy().into() })
 }

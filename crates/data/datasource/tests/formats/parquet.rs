@@ -209,9 +209,7 @@ fn damage_gives_an_error_that_names_the_file_and_never_a_panic() {
         let mut random = StdRng::seed_from_u64(seed);
         random_file(&path, 300, &mut random);
         let (sound, source) = (fs::read(&path).unwrap(), resolve_table(path.to_str().unwrap()).unwrap());
-        let mut input = build_input(&source, ByteCount::mib(1), &PathOpener).unwrap();
-        // The file's digest would keep the damaged bytes from the decoder.
-        input.options.set_file_digests(String::new());
+        let input = build_input(&source, ByteCount::mib(1), &PathOpener).unwrap();
         for _ in 0..200 {
             let mut bytes = sound.clone();
             for _ in 0..random.random_range(1..5) {

@@ -8,8 +8,10 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
-use tidewater_datasource::{PathOpener, build_input, resolve_table, sample, scan, scan_file};
-use tidewater_types::{ByteCount, InputSplits};
+use tidewater_datasource::{
+    PathOpener, build_input, is_touched_file, resolve_table, sample, scan, scan_file,
+};
+use tidewater_types::{ByteCount, InputSplits, TaskError};
 
 use crate::{MEMORY, check_refused, read};
 
@@ -69,32 +71,36 @@ fn a_file_that_changes_during_a_scan_fails_it() {
 }
 
 #[test]
-fn a_file_that_keeps_its_size_and_time_is_told_apart_by_its_content() {
-    let folder = tempfile::tempdir().unwrap();
-    let small_csv = |path: &Path, n: i64| fs::write(path, format!("n\n{n}\n")).unwrap();
-    let large_parquet = |path: &Path, n: i64| {
-        let values = (0..100_000).map(|row| if row == 50_001 { n * 1_000_000 } else { row });
-        write(path, &[("n", Arc::new(Int64Array::from_iter_values(values)))])
+fn a_file_that_keeps_its_size_and_time_is_told_apart_by_its_stamp() {
+    let root = tempfile::tempdir().unwrap();
+    let at = |name: &str| root.path().join(name);
+    let write = |name: &str, n: u8| {
+        let padding = "0\n".repeat(5_000_000);
+        fs::create_dir_all(at(name).parent().unwrap()).unwrap();
+        fs::write(at(name), format!("n\n{padding}{n}\n{padding}")).unwrap();
+        File::open(at(name)).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     };
-    for (name, write) in [("a.csv", &small_csv as &dyn Fn(&Path, i64)), ("a.parquet", &large_parquet)] {
-        let (path, other) = (folder.path().join(name), folder.path().join("other"));
-        let write = |path: &Path, n: i64| {
-            write(path, n);
-            File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        };
-        write(&path, 1);
-        let table = resolve_table(path.to_str().unwrap()).unwrap();
-        let failure = || {
-            let mut batches = scan_file(&table, table.files[0].clone(), MEMORY, Arc::new(PathOpener));
-            batches.find_map(Result::err).map(|error| error.to_string())
-        };
-        // A worker on another machine may have a copy, which is newer than the listing.
-        write(&other, 1);
-        fs::rename(&other, &path).unwrap();
-        assert_eq!(failure(), None);
-        write(&path, 2);
-        assert_eq!(fs::metadata(&path).unwrap().len(), table.files[0].size.0);
-        assert!(failure().unwrap().contains(&format!("{name} changed")));
+    let failure_after = |batches: usize, change: &dyn Fn()| {
+        write("t/a.csv", 1);
+        write("other/a.csv", 2);
+        let table = resolve_table(at("t").to_str().unwrap()).unwrap();
+        let mut scan = scan_file(&table, table.files[0].clone(), MEMORY, Arc::new(PathOpener));
+        scan.by_ref().take(batches).for_each(|batch| drop(batch.unwrap()));
+        change();
+        scan.find_map(Result::err).map(TaskError::into_client_failure)
+    };
+    assert_eq!(failure_after(0, &|| ()), None);
+    for batches in [0, 1] {
+        assert!(is_touched_file(&failure_after(batches, &|| write("t/a.csv", 2)).unwrap()));
+    }
+    let replace_file = || fs::rename(at("other/a.csv"), at("t/a.csv")).unwrap();
+    let replace_folder = || {
+        fs::rename(at("t"), at("old")).unwrap();
+        fs::rename(at("other"), at("t")).unwrap();
+    };
+    for replace in [&replace_file as &dyn Fn(), &replace_folder] {
+        let failure = failure_after(0, replace).unwrap();
+        assert!(failure.message.contains("a.csv changed") && !is_touched_file(&failure), "{failure}");
     }
 }
 

@@ -266,7 +266,7 @@ impl QueryRun<'_> {
             {
                 return Err(failure.into());
             }
-            note(format!("The result of an earlier job was lost, so the statement starts again: {failure}"));
+            note(format!("Nothing was published, so the statement starts again: {failure}"));
             if has_failed_job {
                 self.name = JobIdentity::new(None);
                 interrupts.guard(self.monitor.restart(self.name.id, query)).await?;
