@@ -1,10 +1,10 @@
 //! Hive-style partition columns, whose values are in folder names such as `day=2027-01-01/city=Oslo/`.
 //!
 //! The client infers their names and types. A worker parses each value from the file's own path, so partition values
-//! do not make a plan larger. A file that is under no folder of a column has NULL in that column.
+//! do not make a plan larger. A file that is under no folder of a column has its own values, or NULL.
 //!
-//! If some of the files have a column of a folder's name, it is not a partition column, and no file is pruned by it.
-//! The folder then gives a default, for a file that lacks the column.
+//! As in Spark, a folder that the listing finds overrides a file's column of that name, and one in the path that was
+//! given does not. The latter then gives a default, for a file that lacks the column.
 //!
 //! The files of an explicit list or of a lake table carry their partition values instead.
 
@@ -21,12 +21,12 @@ use tidewater_fileio::{Result, ScanError, corrupt};
 use tidewater_types::format;
 use tidewater_types::{Failure, InputFile, PartitionColumns, ReadOptions};
 
-use crate::text::{TypeEvidence, parse_stated};
+use crate::text::parse_stated;
 
 pub const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// Returns the partition names and values in a file's path, starting with the outermost folder.
-fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
+pub(crate) fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
     let mut folders = Vec::new();
     for name in path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/') {
         match name {
@@ -51,36 +51,10 @@ fn unescape(text: &str) -> String {
     percent_encoding::percent_decode_str(text).decode_utf8().map_or_else(|_| text.into(), String::from)
 }
 
-/// Infers the partition columns of these paths.
-pub(crate) fn columns<'a>(paths: impl Iterator<Item = &'a str>) -> Vec<Field> {
-    let mut columns: Vec<(String, TypeEvidence, bool)> = Vec::new();
-    let mut last_folder = None;
-    let is_new_folder = |path: &&'a str| {
-        let folder = path.rsplit_once('/').map(|(folder, _)| folder);
-        std::mem::replace(&mut last_folder, folder) != folder
-    };
-    for (name, value) in paths.filter(is_new_folder).flat_map(partition_values) {
-        let known = columns.iter().position(|(known, ..)| *known == name);
-        let position = known.unwrap_or_else(|| {
-            columns.push((name, TypeEvidence::default(), false));
-            columns.len() - 1
-        });
-        let (_, evidence, is_text) = &mut columns[position];
-        if let Some(value) = value {
-            evidence.observe(value.as_bytes());
-            *is_text |= !may_be_typed(&value);
-        }
-    }
-    let typed = |(name, evidence, is_text): (String, TypeEvidence, bool)| {
-        Field::new(name, if is_text { DataType::Utf8 } else { evidence.data_type() }, true)
-    };
-    columns.into_iter().map(typed).collect()
-}
-
 /// Refuses `Day=1` beside `day=2`. As two columns, each would be NULL for the other's rows.
-pub(crate) fn check_names(columns: &[Field]) -> Result<(), Failure> {
+pub(crate) fn check_names(names: &[String]) -> Result<(), Failure> {
     let mut seen = HashMap::new();
-    for name in columns.iter().map(Field::name) {
+    for name in names {
         if let Some(other) = seen.insert(name.to_lowercase(), name) {
             return Err(Failure::invalid(format!(
                 "the partition columns \"{other}\" and \"{name}\" differ only in case: \
@@ -89,14 +63,6 @@ pub(crate) fn check_names(columns: &[Field]) -> Result<(), Failure> {
         }
     }
     Ok(())
-}
-
-/// Whether a value may have a type other than text. The rule is stricter than for CSV, because a folder's name is
-/// usually a label: `version=1.10` is not `version=1.1`.
-fn may_be_typed(value: &str) -> bool {
-    let starts_with_a_date = matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', ..]);
-    let is_integer = value.parse::<i64>().is_ok_and(|number| number.to_string() == value);
-    (starts_with_a_date && value == value.trim_ascii_end()) || is_integer || matches!(value, "true" | "false")
 }
 
 /// A partition column's value as text, or `None` for NULL.
@@ -127,7 +93,7 @@ pub(crate) fn texts(
     let text = |name: &String| {
         // If several folders name the column, the innermost one applies.
         let value = values.iter().rfind(|(column, _)| column == name).map(|(_, value)| value.clone());
-        if columns.are_listed { value } else { columns.names.contains(name).then(|| value.flatten()) }
+        value.filter(|_| columns.are_listed || columns.names.contains(name))
     };
     Ok(wanted.fields().iter().map(|field| text(field.name())).collect())
 }
@@ -213,7 +179,9 @@ mod tests {
     #[track_caller]
     fn check(folders: [&str; 2], kind: &str, values: [&str; 2]) {
         let paths = folders.map(|folder| format!("/lake/{folder}/k=not a folder.parquet"));
-        let columns = columns(paths.iter().map(String::as_str));
+        let columns = crate::partition_types::folder_columns("/lake", paths.iter().map(String::as_str));
+        let columns =
+            Vec::from_iter(columns.iter().map(|it| Field::new(&it.name, it.data_type().unwrap(), true)));
         let schema = Schema::new(columns.clone());
         let partitions = PartitionColumns { names: vec!["k".into()], ..PartitionColumns::default() };
         let value = |path| {
@@ -231,7 +199,7 @@ mod tests {
     #[test]
     fn a_value_is_typed_only_where_that_loses_nothing() {
         check(["k=2027-01-01", "k=__HIVE_DEFAULT_PARTITION__"], "Date32", ["2027-01-01", "NULL"]);
-        check(["k=-7", "loose"], "Int64", ["-7", "NULL"]);
+        check(["k=-7", "k=0"], "Int64", ["-7", "0"]);
         check(["k=1/k=2", "k=3"], "Int64", ["2", "3"]);
         check(["k=true", "k=false"], "Boolean", ["true", "false"]);
         check(

@@ -7,19 +7,20 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
-use tidewater_parquet::{Footer, StoredAs, ambiguous_name};
+use tidewater_parquet::{Annotations, Footer, StoredAs, ambiguous_name, digits_of};
 use tidewater_types::{ColumnMapping, Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
 use crate::listing::{self, Listing};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger};
 use crate::open::PathOpener;
+use crate::partition_types::FolderColumn;
 use crate::read_files::read_each;
 use crate::spec::TableSpec;
 use crate::table::{DeferredChecks, InputTable};
 use crate::text::{self, TextInference};
-use crate::{AllowedPaths, DECLARED_TYPE};
+use crate::{AllowedPaths, spark_schema};
 
 /// The most files that a schema is taken from, unless the option `schema_files` says otherwise.
 const MAX_SCHEMA_FILES: usize = 10_000;
@@ -40,8 +41,15 @@ pub fn open_files(
     allowed: &AllowedPaths,
     open: &dyn FileOpener,
 ) -> Result<InputTable, Failure> {
-    let Listing { format, files, mut partition_fields, are_values_listed, declared, declaration_digest } =
-        listing::list(&mut spec, allowed)?;
+    let Listing {
+        format,
+        files,
+        partition_fields,
+        folder_columns,
+        are_values_listed,
+        declared,
+        declaration_digest,
+    } = listing::list(&mut spec, allowed)?;
     let sampled = sample_files(&files, &mut spec)?;
     let mut stated = stated_types(&mut spec)?;
     stated.extend(declared.iter().flatten().cloned());
@@ -52,7 +60,9 @@ pub fn open_files(
             spec.finish("Parquet files")?;
             match declared {
                 Some(fields) => InferredSchema::declared(fields),
-                None => merge_footers(&sampled, !partition_fields.is_empty(), open)?,
+                None => {
+                    merge_footers(&sampled, !partition_fields.is_empty() || !folder_columns.is_empty(), open)?
+                }
             }
         }
         (_, declared) => {
@@ -71,26 +81,11 @@ pub fn open_files(
         inferred.options.csv.column_names = columns.map(|field| field.name().clone()).collect();
     }
 
-    // A file's own column hides a folder of its name, but a value in a list is meant to be used. The scan still gives
-    // the folder's value to a file that lacks the column.
-    let has = |fields: &[Field], field: &Field| fields.iter().any(|it| has_same_name(it, field));
-    if are_values_listed {
-        inferred.fields.retain(|field| !has(&partition_fields, field));
-    } else {
-        let untyped = &inferred.checks.untyped_columns;
-        let has_no_type = |field: &Field| field.data_type().is_null() || untyped.contains(field.name());
-        for field in inferred.fields.iter_mut().filter(|field| has_no_type(field)) {
-            let folder = partition_fields.iter().find(|it| has_same_name(it, field));
-            if let Some(folder) = folder {
-                field.set_data_type(folder.data_type().clone());
-                inferred.checks.has_identical_files = false;
-            }
-        }
-        partition_fields.retain(|field| !has(&inferred.fields, field));
-    }
-    crate::partition_columns::check_names(&partition_fields)?;
-    let partition_names = partition_fields.iter().map(|field| field.name().clone()).collect();
+    inferred.fields.retain(|field| !partition_fields.iter().any(|it| is_same_name(it.name(), field.name())));
+    let mut partition_names = Vec::from_iter(partition_fields.iter().map(|field| field.name().clone()));
     inferred.fields.extend(partition_fields);
+    partition_names.extend(inferred.add_folder_columns(&folder_columns));
+    crate::partition_columns::check_names(&partition_names)?;
     let is_stated = |name: &str| stated.iter().any(|it| it.name().to_lowercase() == name.to_lowercase());
     inferred.spark_types.retain(|(name, _)| !is_stated(name));
     inferred.apply_stated_types(stated, format, has_unseen_files, &spec)?;
@@ -124,8 +119,8 @@ pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
 }
 
 /// Ignores case as [`ReadOptions::find_column`] does, also beyond ASCII.
-fn has_same_name(one: &Field, other: &Field) -> bool {
-    one.name().to_lowercase() == other.name().to_lowercase()
+fn is_same_name(one: &str, other: &str) -> bool {
+    one.to_lowercase() == other.to_lowercase()
 }
 
 fn sample_files(files: &[InputFile], spec: &mut TableSpec) -> Result<Vec<InputFile>, Failure> {
@@ -158,7 +153,7 @@ struct InferredSchema {
     fields: Vec<Field>,
     options: ReadOptions,
     checks: DeferredChecks,
-    /// The columns for which Spark has recorded a [type](DECLARED_TYPE). As in Spark, the first file decides.
+    /// The columns for which Spark has recorded a [type](crate::DECLARED_TYPE). As in Spark, the first file decides.
     spark_types: Vec<(String, String)>,
 }
 
@@ -178,6 +173,54 @@ impl InferredSchema {
     fn add<T: ColumnType>(&mut self, column: MergedColumn<T>) {
         self.fields.push(Field::new(&column.name, column.column_type.data_type(), true));
         self.checks.conflicts.extend(column.conflict.map(|failure| (column.name, failure)));
+    }
+
+    /// Returns the names of those that are partition columns. The others only give defaults to columns of the files.
+    fn add_folder_columns(&mut self, folders: &[FolderColumn]) -> Vec<String> {
+        let in_files = self.fields.len();
+        let mut partition_names = Vec::new();
+        for folder in folders {
+            let names = || self.fields[..in_files].iter().map(Field::name);
+            let own = names().position(|name| *name == folder.name);
+            let own = own.or_else(|| names().position(|name| is_same_name(name, &folder.name)));
+            let field = match own {
+                Some(position) => &mut self.fields[position],
+                None => self.fields.push_mut(Field::new(&folder.name, DataType::Null, true)),
+            };
+            let checks = &mut self.checks;
+            let mut keeps_type =
+                !field.data_type().is_null() && !checks.untyped_columns.contains(field.name());
+            if folder.is_discovered || own.is_none() {
+                let conflicts = checks.conflicts.extract_if(.., |(name, _)| name == field.name()).count();
+                keeps_type = keeps_type && conflicts == 0 && folder.fits(field);
+                checks.untyped_columns.retain(|name| name != field.name());
+                field.set_name(&folder.name);
+                partition_names.push(folder.name.clone());
+            }
+            if !keeps_type {
+                checks.has_identical_files &= own.is_none();
+                field.set_data_type(folder.data_type().unwrap_or_else(|failure| {
+                    checks.conflicts.push((field.name().clone(), failure));
+                    DataType::Utf8
+                }));
+            }
+        }
+        partition_names
+    }
+
+    /// Integers in two units cannot be added up, so such a column holds durations whoever wrote it.
+    fn set_duration_units(&mut self, durations: &HashSet<(String, TimeUnit)>) {
+        for field in &mut self.fields {
+            let is_of_field =
+                |name: &str| self.options.find_column([name].into_iter(), field.name()).is_some();
+            let units = Vec::from_iter(durations.iter().filter(|it| is_of_field(&it.0)).map(|it| it.1));
+            let Some(&finest) = units.iter().max() else { continue };
+            if *field.data_type() == DataType::Int64 && units.iter().any(|&unit| unit != finest) {
+                field.set_data_type(DataType::Duration(finest));
+                self.checks.has_identical_files = false;
+            }
+            self.options.duration_units.push((field.name().clone(), digits_of(finest)));
+        }
     }
 
     fn is_in_conflicting_struct(&self, name: &str) -> bool {
@@ -253,14 +296,20 @@ fn merge_footers(
     let mut stored_types = StoredTypes::default();
     let mut schema_changes = 0;
     let mut dotted_names = DottedNames::default();
+    let mut durations = HashSet::new();
+    let mut collations = HashMap::new();
+    let mut last_spark_schema = Vec::new();
     for batch in files.chunks(FILES_PER_BATCH) {
         let outcomes = read_each(batch, open, footer_columns, |it| defer(it, is_partitioned))?;
-        for (file, mut outcome) in batch.iter().zip(outcomes) {
-            if previous.is_none() && outcome.as_ref().is_ok_and(|it| it.may_have_chars) {
-                let first = std::slice::from_ref(file);
-                match read_each(first, open, spark_types, |it| defer(it, is_partitioned))?.remove(0) {
-                    Ok(types) => inferred.spark_types = types,
-                    Err(failure) => outcome = Err(failure),
+        for (file, outcome) in batch.iter().zip(outcomes) {
+            if let Ok(FooterColumns { annotations, .. }) = &outcome {
+                durations.extend(annotations.durations.iter().cloned());
+                if previous.is_none() {
+                    inferred.spark_types = spark_schema::declared_types(&annotations.spark_schema);
+                }
+                if last_spark_schema != annotations.spark_schema {
+                    last_spark_schema.clone_from(&annotations.spark_schema);
+                    collations.extend(spark_schema::collated_columns(&last_spark_schema, &file.name()));
                 }
             }
             match outcome {
@@ -281,11 +330,14 @@ fn merge_footers(
     }
     let (mut columns, ignores_case) = merger.finish();
     for column in &mut columns {
-        column.conflict = dotted_names.conflict(&column.name).or(column.conflict.take());
+        let mut spellings = column.spellings.iter().flatten().chain([&column.name]);
+        let collation = spellings.find_map(|name| collations.remove(name));
+        column.conflict = dotted_names.conflict(&column.name).or(column.conflict.take()).or(collation);
     }
     inferred.options = name_matching(&columns, ignores_case);
     columns.into_iter().for_each(|column| inferred.add(column));
-    inferred.checks.has_identical_files = schema_changes == 0;
+    inferred.checks.has_identical_files = schema_changes == 0 && inferred.checks.conflicts.is_empty();
+    inferred.set_duration_units(&durations);
     inferred.fields = inferred.fields.into_iter().map(|field| stored_types.mark(field)).collect();
     Ok(inferred)
 }
@@ -315,7 +367,7 @@ struct FooterColumns {
     types: Vec<(String, DataType)>,
     /// For each column, whether it is a field of a struct.
     is_field: Vec<bool>,
-    may_have_chars: bool,
+    annotations: Annotations,
 }
 
 impl FooterColumns {
@@ -357,27 +409,8 @@ fn footer_columns(mut file: OpenFile, budget: &ScanMemory) -> Result<FooterColum
     }
     let stored_as = footer.columns.iter().map(|column| column.stored_as).collect();
     let is_field = footer.columns.iter().map(|column| column.is_field).collect();
-    let may_have_chars =
-        footer.may_be_from_spark() && footer.columns.iter().any(|it| it.logical == DataType::Utf8);
-    Ok(FooterColumns { stored_as, types: footer.into_column_types(budget)?, is_field, may_have_chars })
-}
-
-/// A record that cannot be parsed is ignored, as it is by Spark.
-fn spark_types(mut file: OpenFile, budget: &ScanMemory) -> Result<Vec<(String, String)>> {
-    #[derive(serde::Deserialize)]
-    struct Struct {
-        fields: Vec<Column>,
-    }
-    #[derive(serde::Deserialize)]
-    struct Column {
-        name: String,
-        #[serde(default)]
-        metadata: serde_json::Value,
-    }
-    let json = Footer::read(&mut file, budget)?.into_spark_schema(budget)?.unwrap_or_default();
-    let columns = serde_json::from_slice(&json).map_or(Vec::new(), |schema: Struct| schema.fields);
-    let declared = |column: Column| Some((column.name, column.metadata[DECLARED_TYPE].as_str()?.into()));
-    Ok(columns.into_iter().filter_map(declared).collect())
+    let (types, annotations) = footer.into_column_types(budget)?;
+    Ok(FooterColumns { stored_as, types, is_field, annotations })
 }
 
 fn infer_from_text(

@@ -81,7 +81,7 @@ impl TableSpec {
     }
 
     /// Takes a list such as `zip:VARCHAR,price:DECIMAL(12,2),note`.
-    pub(crate) fn take_columns(&mut self, name: &str) -> Result<Vec<(String, Option<DataType>)>, Failure> {
+    pub fn take_columns(&mut self, name: &str) -> Result<Vec<(String, Option<DataType>)>, Failure> {
         let Some(list) = self.take(name) else { return Ok(Vec::new()) };
         let mut depth = 0;
         let separates = |character| {

@@ -9,7 +9,7 @@
 //! specification](https://parquet.apache.org/docs/file-format/).
 //!
 //! It reads the fields of structs, as columns named like `address.city`. It does not read lists, maps, whole structs,
-//! intervals, decimals of over 38 digits, encrypted columns or LZO. A file may have them if the query does not use them.
+//! intervals, encrypted columns or LZO. A file may have them if the query does not use them.
 
 mod reader;
 mod stored_as;
@@ -17,7 +17,7 @@ mod types;
 mod widening;
 mod writer;
 
-pub use reader::{FileColumn, Footer, MAGIC, ParquetSlice};
+pub use reader::{Annotations, FileColumn, Footer, MAGIC, ParquetSlice, digits_of};
 pub use stored_as::StoredAs;
 pub use types::{ambiguous_name, cast_to_schema, max_value_len};
 pub use widening::common_type;

@@ -24,6 +24,7 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         }
         (Date32, Timestamp(unit, None)) | (Timestamp(unit, None), Date32) => Timestamp(*unit, None),
         (Time32(_), Time64(unit)) | (Time64(unit), Time32(_)) => Time64(*unit),
+        (Duration(unit), Duration(other)) => Duration(*unit.max(other)),
         (Time64(unit), Time64(other)) => Time64(*unit.max(other)),
         _ => {
             let (left_whole, left_scale) = decimal_digits(left)?;

@@ -5,6 +5,7 @@
 //! documentation such as `README.md` are skipped. Any other file of no known format is refused, because it may hold
 //! rows. So are a file that is reached by two paths, and a part of a table format such as Delta Lake.
 
+mod databricks;
 mod explicit;
 mod exports;
 mod folder;
@@ -25,13 +26,16 @@ pub use self::names::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_
 pub use self::objects::table_format_above;
 pub use self::replacements::{INTENT_RECORD, RECEIPT_PREFIX, recorded_paths};
 pub use self::table_format::{is_catalog_data_file, table_format_at};
+use crate::AllowedPaths;
+use crate::partition_types::{FolderColumn, folder_columns};
 use crate::spec::TableSpec;
-use crate::{AllowedPaths, partition_columns};
 
 pub(crate) struct Listing {
     pub format: InputFormat,
     pub files: Vec<InputFile>,
+    /// The partition columns of an explicit list.
     pub partition_fields: Vec<Field>,
+    pub folder_columns: Vec<FolderColumn>,
     /// Whether the files carry their partition values.
     pub are_values_listed: bool,
     /// The files' columns, if an explicit list has given them.
@@ -48,6 +52,7 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
             format,
             files,
             partition_fields: partition_columns,
+            folder_columns: Vec::new(),
             are_values_listed: true,
             declared: columns,
             declaration_digest,
@@ -59,6 +64,7 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
         None if Path::new(&spec.path).is_file() => local::list(&spec.path, stated, allowed)?,
         None => replacements::between_replacements(|| local::list(&spec.path, stated, allowed))?,
     };
+    databricks::retain_committed(&mut found, &spec.path, allowed)?;
     found.sort_by_cached_key(|found| found.file.name());
     let format = found.first().map_or(stated.unwrap_or(InputFormat::Parquet), |found| found.format);
     if let Some(other) = found.iter().find(|other| other.format != format) {
@@ -70,9 +76,15 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
             other.file.name()
         )));
     }
+    let is_literal = found.first().is_some_and(|found| found.path.starts_with(&spec.path));
+    let root = match spec.path.find(names::WILDCARDS).filter(|_| !is_literal) {
+        Some(wildcard) => spec.path[..wildcard].rsplit_once('/').map_or("", |(folder, _)| folder),
+        None => &spec.path,
+    };
     Ok(Listing {
         format,
-        partition_fields: partition_columns::columns(found.iter().map(|found| found.path.as_str())),
+        partition_fields: Vec::new(),
+        folder_columns: folder_columns(root, found.iter().map(|found| found.path.as_str())),
         files: found.into_iter().map(|found| found.file).collect(),
         are_values_listed: false,
         declared: None,

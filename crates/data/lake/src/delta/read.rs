@@ -19,7 +19,7 @@ use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 use tidewater_datasource::{
     AllowedPaths, DECLARED_TYPE, DeferredChecks, InputTable, RowDeletes, TableSpec, ambiguous_name,
-    encode_partition_values, parallel_map_with,
+    collated_columns, encode_partition_values, parallel_map_with,
 };
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
 
@@ -42,6 +42,7 @@ pub(crate) fn open_table(
     must_be_uniform: bool,
 ) -> Result<InputTable, Failure> {
     let version = spec.take_parsed("version", "a number", |value| value.parse().ok())?;
+    let stated = spec.take_columns("types")?;
     spec.finish("a Delta table")?;
     let table = DeltaEngine::open(&spec.path, allowed)?;
     let snapshot = match version {
@@ -87,8 +88,19 @@ pub(crate) fn open_table(
         (name, failure)
     };
     let ambiguous = repeated.iter().map(|it| (it.name().clone(), spec.invalid(ambiguous_name(it.name()))));
+    let json = snapshot.table_configuration().metadata().schema_string();
+    let mut collated = collated_columns(json.as_bytes(), &spec.path);
+    for (name, data_type) in &stated {
+        let accepted = collated.extract_if(.., |(column, _)| column.eq_ignore_ascii_case(name)).count();
+        if accepted == 0 || *data_type != Some(DataType::Utf8) {
+            let exception = "except to read a column with a collation as VARCHAR";
+            return Err(
+                spec.invalid(format!("the option types does not apply to a Delta table, {exception}"))
+            );
+        }
+    }
     let checks = DeferredChecks::refusing(
-        ambiguous.chain(doubts.escaped_bytes.into_iter().map(escape_refusal)).collect(),
+        ambiguous.chain(collated).chain(doubts.escaped_bytes.into_iter().map(escape_refusal)).collect(),
     );
     input.checks = checks.and_outside_utc(doubts.local_times.into_iter().map(refusal).collect()).into();
     for column in snapshot.schema().fields() {

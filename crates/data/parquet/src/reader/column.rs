@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Decimal256Array};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use parquet::basic::Type;
 use tidewater_fileio::{ByteStream, RangeReader, Result, ScanError, ScanMemory, corrupt, unexpected_eof};
 
 use super::codec::Codec;
-use super::convert::{check_precision, decimal_from_bytes};
+use super::convert::{check_precision, decimal_from_bytes, wide_decimal_from_bytes};
 use super::encodings::{PLAIN, PLAIN_DICTIONARY, RLE, ValueEncoding};
 use super::footer::ColumnChunk;
 use super::page::PageStream;
@@ -178,6 +178,13 @@ impl ColumnReader {
                 let numbers =
                     bytes.as_binary::<i32>().iter().map(|one| one.map(decimal_from_bytes).transpose());
                 let numbers: Decimal128Array = numbers.collect::<Result<_>>()?;
+                Ok(Arc::new(numbers.with_data_type(self.logical.clone())))
+            }
+            DataType::Decimal256(..) => {
+                let bytes = cast(&array, &DataType::Binary).map_err(corrupt)?;
+                let numbers =
+                    bytes.as_binary::<i32>().iter().map(|one| one.map(wide_decimal_from_bytes).transpose());
+                let numbers: Decimal256Array = numbers.collect::<Result<_>>()?;
                 Ok(Arc::new(numbers.with_data_type(self.logical.clone())))
             }
             logical if stored_type(logical) != *logical => cast(&array, logical).map_err(corrupt),

@@ -3,7 +3,9 @@
 //! None of them rounds, truncates or wraps: a value that its column's type cannot hold is an error.
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Decimal32Type, Decimal64Type, Decimal128Type, DecimalType};
+use arrow::datatypes::{
+    DataType, Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType, i256,
+};
 use tidewater_fileio::{Result, ScanError, corrupt};
 
 const NANOSECONDS_PER_MICROSECOND: i64 = 1000;
@@ -63,6 +65,14 @@ pub(super) fn decimal_from_bytes(bytes: &[u8]) -> Result<i128> {
     if extension.iter().all(|&byte| byte == sign) { Ok(number) } else { Err(out_of_range()) }
 }
 
+/// As [`decimal_from_bytes`], for a decimal of over 38 digits.
+pub(super) fn wide_decimal_from_bytes(bytes: &[u8]) -> Result<i256> {
+    let mut extended = [bytes.first().map_or(0, |&first| (first as i8 >> 7) as u8); size_of::<i256>()];
+    let start = extended.len().checked_sub(bytes.len()).ok_or_else(out_of_range)?;
+    extended[start..].copy_from_slice(bytes);
+    Ok(i256::from_be_bytes(extended))
+}
+
 /// Refuses decimals with more digits than their type declares. The engine and the result writer choose
 /// the width of a decimal by its precision, and would cut such a value short.
 pub(super) fn check_precision(array: &ArrayRef) -> Result<()> {
@@ -77,6 +87,7 @@ pub(super) fn check_precision(array: &ArrayRef) -> Result<()> {
         DataType::Decimal32(precision, _) => (precision, fits::<Decimal32Type>(array, precision)),
         DataType::Decimal64(precision, _) => (precision, fits::<Decimal64Type>(array, precision)),
         DataType::Decimal128(precision, _) => (precision, fits::<Decimal128Type>(array, precision)),
+        DataType::Decimal256(precision, _) => (precision, fits::<Decimal256Type>(array, precision)),
         _ => return Ok(()),
     };
     if all_fit {

@@ -10,13 +10,13 @@ use arrow::datatypes::DataType;
 use tidewater_fileio::{ByteStream, OpenFile, RangeReader, Result, ScanError, ScanMemory, corrupt};
 use tidewater_memory::MemoryReservation;
 
+use super::annotations::Annotations;
 use super::calendar::Calendar;
 use super::codec::Codec;
 use super::created_by::CreatedBy;
-use super::durations::{find_durations, skip_to_metadata};
-use super::schema::{FileColumn, LeafColumn, SPARK_SCHEMA_ROOT, decode_schema_cached, skip_schema};
+use super::schema::{FileColumn, LeafColumn, decode_schema_cached, skip_schema};
 use super::statistics::{Statistics, read_created_by, read_known_orders};
-use super::thrift::{FieldType, ThriftReader, required, short_bytes};
+use super::thrift::{FieldType, ThriftReader, required};
 
 pub const MAGIC: &[u8; 4] = b"PAR1";
 /// About what the library allocates for each element of a schema.
@@ -104,44 +104,20 @@ impl Footer {
         })
     }
 
-    /// Returns the name and the type of each column, for a table's schema. Unlike `columns`, it tells durations from
-    /// integers, for which it may have to read the rest of the footer.
-    pub fn into_column_types(mut self, budget: &ScanMemory) -> Result<Vec<(String, DataType)>> {
-        let mut types = Vec::from_iter(self.columns.iter().map(|it| (it.name.clone(), it.logical.clone())));
-        if types.iter().any(|(_, data_type)| *data_type == DataType::Int64) {
-            for duration in find_durations(&self.encoded_schema, &mut self.reader, budget)? {
-                if let Some((_, data_type)) = types.iter_mut().find(|(name, _)| name == duration.name()) {
-                    data_type.clone_from(duration.data_type());
-                }
-            }
-        }
-        Ok(types)
+    /// Returns the name and the type of each column, for a table's schema, and reads the rest of the footer for its
+    /// annotations. A duration is a BIGINT, as in Spark and DuckDB, unless our own writer may have written it.
+    pub fn into_column_types(self, budget: &ScanMemory) -> Result<(Vec<(String, DataType)>, Annotations)> {
+        let columns = self.columns.clone();
+        let annotations = self.into_annotations(budget)?;
+        let typed = |column: &FileColumn| {
+            let unit = annotations.unit_of(&column.name).filter(|_| annotations.is_from_arrow_rs);
+            (column.name.clone(), unit.map_or_else(|| column.logical.clone(), DataType::Duration))
+        };
+        Ok((columns.iter().map(typed).collect(), annotations))
     }
 
-    /// Whether its schema has the name that Spark gives to the root.
-    pub fn may_be_from_spark(&self) -> bool {
-        self.encoded_schema.windows(SPARK_SCHEMA_ROOT.len()).any(|name| name == SPARK_SCHEMA_ROOT.as_bytes())
-    }
-
-    /// Returns the JSON in which Spark has recorded its own schema. It reads the rest of the footer.
-    pub fn into_spark_schema(mut self, budget: &ScanMemory) -> Result<Option<Vec<u8>>> {
-        const KEY: &[u8] = b"org.apache.spark.sql.parquet.row.metadata";
-        let mut schema = None;
-        if skip_to_metadata(&mut self.reader)? {
-            for _ in 0..self.reader.list()?.0 {
-                let mut key = None;
-                self.reader.fields(|reader, id, kind| match (id, kind) {
-                    (1, FieldType::BINARY) => short_bytes(reader).map(|bytes| key = bytes),
-                    (2, FieldType::BINARY) if key.as_deref() == Some(KEY) => {
-                        let length = reader.varint()? as u32 as usize;
-                        let _reserved = budget.reserve(length, "a schema")?;
-                        reader.append_to(schema.insert(Vec::new()), length)
-                    }
-                    _ => reader.skip_value(kind),
-                })?;
-            }
-        }
-        Ok(schema)
+    pub(super) fn into_annotations(mut self, budget: &ScanMemory) -> Result<Annotations> {
+        Annotations::read(&self.encoded_schema, &mut self.reader, budget)
     }
 
     /// Selects the row groups whose midpoint lies in `slice`, so that each row group belongs to exactly one slice.

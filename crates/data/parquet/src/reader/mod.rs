@@ -1,11 +1,11 @@
 //! Reads the row groups of one slice of a file as batches.
 
+mod annotations;
 mod calendar;
 mod codec;
 mod column;
 mod convert;
 mod created_by;
-mod durations;
 mod encodings;
 mod footer;
 mod lz4;
@@ -30,6 +30,7 @@ use tidewater_fileio::{
 };
 use tidewater_types::ReadOptions;
 
+pub use self::annotations::{Annotations, digits_of};
 use self::codec::{Codec, WINDOW_MEMORY};
 use self::column::ColumnReader;
 use self::footer::ColumnChunk;

@@ -9,6 +9,7 @@ use parquet::basic::Type;
 use tidewater_fileio::{OpenFile, Result, ScanError, ScanMemory};
 use tidewater_types::ReadOptions;
 
+use super::annotations::{Annotations, digits_of};
 use super::footer::{Footer, RowGroupSelection};
 use super::schema::{FileColumn, LeafColumn};
 use super::statistics::Statistics;
@@ -37,6 +38,11 @@ pub(super) fn project(
     pruning: Option<FilePruningFn>,
     budget: &ScanMemory,
 ) -> Result<(Vec<Option<ProjectedColumn>>, RowGroupSelection)> {
+    let annotations =
+        match options.duration_units.iter().any(|(name, _)| wanted.fields().find(name).is_some()) {
+            true => Footer::read(file, budget)?.into_annotations(budget)?,
+            false => Annotations::default(),
+        };
     let footer = Footer::read(file, budget)?;
     check_related(&footer.columns, &options.csv.column_names)?;
     check_structs(&footer.columns, wanted, options)?;
@@ -44,7 +50,8 @@ pub(super) fn project(
         allowed.check(footer.columns.iter().map(|it| it.name.as_str())).map_err(ScanError::InvalidData)?;
     }
     let find = |field: &Field| {
-        ProjectedColumn::find(&footer.columns, field, options).map_err(|error| error.in_column(field.name()))
+        ProjectedColumn::find(&footer.columns, &annotations, field, options)
+            .map_err(|error| error.in_column(field.name()))
     };
     let mut columns = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
     let leaves: Vec<LeafColumn> = columns.iter().flatten().map(|column| column.leaf).collect();
@@ -119,7 +126,12 @@ fn parents(name: &str) -> impl Iterator<Item = &str> {
 
 impl ProjectedColumn {
     /// Returns `None` if the column is NULL in the whole file.
-    fn find(columns: &[FileColumn], wanted: &Field, options: &ReadOptions) -> Result<Option<Self>> {
+    fn find(
+        columns: &[FileColumn],
+        annotations: &Annotations,
+        wanted: &Field,
+        options: &ReadOptions,
+    ) -> Result<Option<Self>> {
         let table_type = wanted.data_type();
         if table_type.is_nested() {
             return Err(ScanError::Unsupported(format!("the nested type {table_type}")));
@@ -132,8 +144,32 @@ impl ProjectedColumn {
             ))
         };
         let leaf = column.leaf.ok_or_else(conflict)?;
+        if let Some(&(_, digits)) = options.duration_units.iter().find(|(name, _)| name == wanted.name()) {
+            match (annotations.unit_of(&column.name), table_type) {
+                (Some(unit), DataType::Duration(wanted)) if unit != *wanted => {
+                    let converted = Some(table_type.clone());
+                    return Ok(Some(Self { leaf, decoded: DataType::Duration(unit), converted }));
+                }
+                (Some(unit), _) if digits_of(unit) != digits => {
+                    return Err(ScanError::InvalidData(format!(
+                        "it holds durations with the unit {unit:?}, and other files have another unit, so it cannot be \
+                         read as a number. To read durations, give the path #schema_files=all and no type for it"
+                    )));
+                }
+                (None, DataType::Duration(_)) if !column.logical.is_null() => return Err(conflict()),
+                _ => {}
+            }
+        }
         let needs_conversion = match (&column.logical, &stored_type(table_type)) {
             (DataType::Null, _) => return Ok(None),
+            (_, DataType::Decimal256(precision, _)) => {
+                return Err(ScanError::InvalidData(format!(
+                    "it is a DECIMAL of {precision} digits, and at most 38 are supported. State a type that holds its \
+                     values, as in PATH#types={}:DECIMAL(38,9)",
+                    wanted.name()
+                )));
+            }
+            (DataType::Decimal256(..), stored) if stored.is_integer() || stored.is_decimal() => true,
             (found, stored) if found == stored => false,
             // A table's schema can express types that Parquet's schema cannot.
             (DataType::Int64, DataType::Duration(_)) => false,

@@ -133,7 +133,7 @@ pub(super) fn value_decoder(
             };
             fixed(same, width, convert, scratch)
         }
-        (_, DataType::Utf8 | DataType::Binary | DataType::Decimal128(..)) => {
+        (_, DataType::Utf8 | DataType::Binary | DataType::Decimal128(..) | DataType::Decimal256(..)) => {
             let is_text = *data_type == DataType::Utf8;
             Box::new(ByteArrayDecoder {
                 is_text,

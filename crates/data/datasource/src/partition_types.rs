@@ -1,0 +1,139 @@
+//! Infers the names and the types of Hive-style partition columns from folder names. This runs in the client.
+//!
+//! The rule is stricter than for CSV, because a folder's name is often a label: a column has a type only if all of its
+//! values are written as a program writes that type.
+
+use std::collections::{BTreeSet, HashSet};
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
+use tidewater_types::Failure;
+
+use crate::partition_columns::{parse_one, partition_values};
+use crate::text::TypeEvidence;
+
+/// A column that folders name.
+#[derive(Clone)]
+pub(crate) struct FolderColumn {
+    pub name: String,
+    /// Whether the listing has found such a folder. If not, they are all in the path that was given.
+    pub is_discovered: bool,
+    values: BTreeSet<String>,
+}
+
+/// `root` is the part of the paths that the user has spelled out.
+pub(crate) fn folder_columns<'a>(root: &str, paths: impl Iterator<Item = &'a str>) -> Vec<FolderColumn> {
+    let given_folders = partition_values(&format!("{root}/")).count();
+    let mut columns: Vec<FolderColumn> = Vec::new();
+    let mut last_folder = None;
+    let is_new_folder = |path: &&'a str| {
+        let folder = path.rsplit_once('/').map(|(folder, _)| folder);
+        std::mem::replace(&mut last_folder, folder) != folder
+    };
+    for (depth, (name, value)) in paths.filter(is_new_folder).flat_map(|it| partition_values(it).enumerate())
+    {
+        let column = match columns.iter().position(|known| known.name == name) {
+            Some(position) => &mut columns[position],
+            None => columns.push_mut(FolderColumn { name, is_discovered: false, values: BTreeSet::new() }),
+        };
+        column.is_discovered |= depth >= given_folders;
+        column.values.extend(value);
+    }
+    columns
+}
+
+impl FolderColumn {
+    /// Fails if the values may be either numbers or labels.
+    pub fn data_type(&self) -> Result<DataType, Failure> {
+        let values = || self.values.iter().map(String::as_str);
+        if values().all(is_integer_date_or_boolean) {
+            let mut evidence = TypeEvidence::default();
+            values().for_each(|value| evidence.observe(value.as_bytes()));
+            return Ok(evidence.data_type());
+        }
+        let scales = BTreeSet::from_iter(values().map(decimal_scale));
+        if let (1, Some(&Some(scale))) = (scales.len(), scales.first()) {
+            return Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale));
+        }
+        let numbers = Vec::from_iter(values().filter_map(|value| value.parse::<f64>().ok()));
+        // Two spellings of one number, such as 1.1 and 1.10, show that they are labels.
+        let distinct: HashSet<u64> = numbers.iter().map(|number| number.to_bits()).collect();
+        if distinct.len() < self.values.len() || !numbers.iter().any(|number| number.is_finite()) {
+            Ok(DataType::Utf8)
+        } else if values().all(is_double) {
+            Ok(DataType::Float64)
+        } else if scales.contains(&None) {
+            Ok(DataType::Utf8)
+        } else {
+            let name = &self.name;
+            let scale = scales.into_iter().flatten().max().expect("it has values");
+            Err(Failure::invalid(format!(
+                "the folders of the partition column \"{name}\" differ in their number of decimals, so they may be \
+                 numbers or labels. Add #types={name}:DECIMAL(38,{scale}) or #types={name}:VARCHAR to the path"
+            )))
+        }
+    }
+
+    /// Whether every folder has a value of this column of the files. A folder does not say its time zone.
+    pub fn fits(&self, column: &Field) -> bool {
+        !matches!(column.data_type(), DataType::Null | DataType::Timestamp(_, Some(_)))
+            && !column.data_type().is_nested()
+            && self.values.iter().all(|value| parse_one(&Some(value.clone()), column).is_ok())
+    }
+}
+
+fn is_integer_date_or_boolean(value: &str) -> bool {
+    let starts_with_a_date = matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', ..]);
+    let is_integer = value.parse::<i64>().is_ok_and(|number| number.to_string() == value);
+    (starts_with_a_date && value == value.trim_ascii_end()) || is_integer || matches!(value, "true" | "false")
+}
+
+/// Returns the digits after the point, if the value is written as a DECIMAL is.
+fn decimal_scale(value: &str) -> Option<i8> {
+    let unsigned = value.strip_prefix('-').unwrap_or(value);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let is_canonical = whole.parse::<u128>().is_ok_and(|number| number.to_string() == whole)
+        && fraction.bytes().all(|byte| byte.is_ascii_digit())
+        && !value.ends_with('.')
+        && (unsigned == value || unsigned.contains(|digit| matches!(digit, '1'..='9')));
+    let digits = whole.trim_start_matches('0').len() + fraction.len();
+    (is_canonical && digits <= DECIMAL128_MAX_PRECISION.into()).then_some(fraction.len() as i8)
+}
+
+/// Whether the value has the fewest digits that give its DOUBLE, as in `0.5`, `2.0`, `1e-7` or `1.0E10`.
+fn is_double(value: &str) -> bool {
+    let Ok(number) = value.parse::<f64>() else { return false };
+    let significand =
+        |text: &str| text.trim_start_matches('-').split(['e', 'E']).next().unwrap_or("").to_owned();
+    let digits = |text: &str| significand(text).replace('.', "").trim_matches('0').to_owned();
+    let written = significand(value);
+    let is_unpadded = decimal_scale(&written).is_some_and(|scale| scale <= 1 || !written.ends_with('0'));
+    !value.contains(|it: char| it.is_ascii_digit())
+        || is_unpadded && digits(value) == digits(&format!("{number:e}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn type_of(values: &[&str]) -> String {
+        let paths = Vec::from_iter(values.iter().map(|value| format!("t/k={value}/a")));
+        let column = folder_columns("t", paths.iter().map(String::as_str)).remove(0);
+        column.data_type().map_or_else(|failure| failure.message, |it| it.to_string())
+    }
+
+    #[test]
+    fn numbers_are_never_text_and_labels_are_never_changed() {
+        assert_eq!(type_of(&["9.50", "10.25", "-0.05", crate::HIVE_NULL]), "Decimal128(38, 2)");
+        assert_eq!(type_of(&["9", "10000000000000000000000"]), "Decimal128(38, 0)");
+        assert_eq!(
+            type_of(&["9.5", "10.25", "2.0", "7", "1e-7", "1.0E10", "-0.0", "NaN", "-inf"]),
+            "Float64"
+        );
+        for labels in
+            [["1.1", "1.10"], ["1", "1.0"], ["01.5", "2.5"], ["1.", "2."], ["nan", "inf"], ["1e999", "2"]]
+        {
+            assert_eq!(type_of(&labels), "Utf8", "{labels:?}");
+        }
+        assert!(type_of(&["1.9", "1.10"]).contains("#types=k:DECIMAL(38,2) or #types=k:VARCHAR"));
+    }
+}

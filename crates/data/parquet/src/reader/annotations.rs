@@ -1,0 +1,107 @@
+//! Reads what a writer has recorded about its columns in the footer's key-value metadata.
+//!
+//! Parquet has no type for a duration, a `CHAR(n)` or a collation. Arrow and Spark store a plain INT64 or string, and
+//! record their own schema after all row groups, so this takes a pass over the whole footer.
+
+use arrow::datatypes::{DataType, Fields, TimeUnit};
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, parquet_to_arrow_schema};
+use parquet::file::metadata::{KeyValue, ParquetMetaDataReader};
+use tidewater_fileio::{ByteStream, RangeReader, Result, ScanMemory, corrupt};
+
+use super::thrift::{FieldType, ThriftReader, short_bytes};
+
+/// What Arrow's Rust library, and so our writer, calls the root of every schema.
+const ARROW_SCHEMA_ROOT: &str = "arrow_schema";
+const SPARK_SCHEMA_KEY: &[u8] = b"org.apache.spark.sql.parquet.row.metadata";
+/// The ids of two fields of Thrift's `FileMetaData`.
+const SCHEMA: i64 = 2;
+const KEY_VALUE_METADATA: i64 = 5;
+/// An Arrow schema is held as text, as bytes and decoded.
+const ARROW_SCHEMA_COPIES: usize = 3;
+
+#[derive(Default, PartialEq)]
+pub struct Annotations {
+    /// The columns and the fields of structs that hold durations.
+    pub durations: Vec<(String, TimeUnit)>,
+    /// Whether [`crate::ResultWriter`] may have written those.
+    pub(super) is_from_arrow_rs: bool,
+    /// Spark's schema in JSON, or nothing.
+    pub spark_schema: Vec<u8>,
+}
+
+/// Returns a unit as [`tidewater_types::ReadOptions::duration_units`] has it.
+pub fn digits_of(unit: TimeUnit) -> u8 {
+    match unit {
+        TimeUnit::Second => 0,
+        TimeUnit::Millisecond => 3,
+        TimeUnit::Microsecond => 6,
+        TimeUnit::Nanosecond => 9,
+    }
+}
+
+impl Annotations {
+    /// `footer` is positioned just after `encoded_schema`.
+    pub(super) fn read(encoded_schema: &[u8], footer: &mut RangeReader, budget: &ScanMemory) -> Result<Self> {
+        let mut found = Self::default();
+        let entries = if skip_to_metadata(footer)? { footer.list()?.0 } else { 0 };
+        for _ in 0..entries {
+            let mut key = None;
+            footer.fields(|reader, id, kind| match (id, kind) {
+                (1, FieldType::BINARY) => short_bytes(reader).map(|bytes| key = bytes),
+                (2, FieldType::BINARY) if key.as_deref() == Some(SPARK_SCHEMA_KEY) => {
+                    let length = reader.varint()? as u32 as usize;
+                    let _reserved = budget.reserve(length, "a schema")?;
+                    found.spark_schema.clear();
+                    reader.append_to(&mut found.spark_schema, length)
+                }
+                (2, FieldType::BINARY) if key.as_deref() == Some(ARROW_SCHEMA_META_KEY.as_bytes()) => {
+                    let length = reader.varint()? as u32 as usize;
+                    let _reserved = budget.reserve(ARROW_SCHEMA_COPIES * length, "an Arrow schema")?;
+                    let mut text = Vec::new();
+                    reader.append_to(&mut text, length)?;
+                    found.add_arrow_schema(encoded_schema, text)
+                }
+                _ => reader.skip_value(kind),
+            })?;
+        }
+        Ok(found)
+    }
+
+    pub(super) fn unit_of(&self, column: &str) -> Option<TimeUnit> {
+        self.durations.iter().find(|(name, _)| name == column).map(|&(_, unit)| unit)
+    }
+
+    fn add_arrow_schema(&mut self, encoded_schema: &[u8], text: Vec<u8>) -> Result<()> {
+        let schema = ParquetMetaDataReader::decode_schema(encoded_schema).map_err(corrupt)?;
+        self.is_from_arrow_rs = schema.name() == ARROW_SCHEMA_ROOT;
+        let entry = KeyValue::new(ARROW_SCHEMA_META_KEY.into(), String::from_utf8(text).ok());
+        // An Arrow schema that does not fit the file is ignored, as most readers ignore any.
+        if let Ok(arrow) = parquet_to_arrow_schema(&schema, Some(&vec![entry])) {
+            self.add_durations(arrow.fields(), "");
+        }
+        Ok(())
+    }
+
+    fn add_durations(&mut self, fields: &Fields, prefix: &str) {
+        for field in fields {
+            match field.data_type() {
+                DataType::Duration(unit) => self.durations.push((format!("{prefix}{}", field.name()), *unit)),
+                DataType::Struct(inner) => self.add_durations(inner, &format!("{prefix}{}.", field.name())),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Returns false if the footer has no key-value metadata.
+fn skip_to_metadata(footer: &mut RangeReader) -> Result<bool> {
+    let mut last = SCHEMA;
+    while let Some((id, kind)) = footer.field(last)? {
+        if (id, kind) == (KEY_VALUE_METADATA, FieldType::LIST) {
+            return Ok(true);
+        }
+        footer.skip_value(kind)?;
+        last = id;
+    }
+    Ok(false)
+}
