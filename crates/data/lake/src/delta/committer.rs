@@ -10,11 +10,19 @@ use delta_kernel::{Engine, FilteredEngineData, KernelResult, KernelResultIterato
 
 /// A [`FileSystemCommitter`] that counts the puts that it has begun. Clones share the count.
 #[derive(Clone, Default)]
-pub(super) struct CountingCommitter(Arc<AtomicUsize>);
+pub(super) struct CountingCommitter {
+    puts: Arc<AtomicUsize>,
+    is_dry_run: bool,
+}
 
 impl CountingCommitter {
+    /// Returns one that writes nothing, and reports a conflict instead.
+    pub fn dry_run() -> Self {
+        Self { is_dry_run: true, ..Self::default() }
+    }
+
     pub fn puts(&self) -> usize {
-        self.0.load(Ordering::SeqCst)
+        self.puts.load(Ordering::SeqCst)
     }
 }
 
@@ -27,7 +35,10 @@ impl Committer for CountingCommitter {
     ) -> KernelResult<CommitResponse> {
         // The kernel builds the actions lazily, and one that is invalid must not count as a put.
         let actions = actions.collect::<KernelResult<Vec<_>>>()?;
-        self.0.fetch_add(1, Ordering::SeqCst);
+        if self.is_dry_run {
+            return Ok(CommitResponse::Conflict { version: metadata.version() });
+        }
+        self.puts.fetch_add(1, Ordering::SeqCst);
         FileSystemCommitter::new().commit(engine, Box::new(actions.into_iter().map(Ok)), metadata)
     }
 

@@ -3,6 +3,7 @@
 mod committer;
 mod engine;
 mod escaped_listing;
+mod features;
 mod read;
 mod restricted_store;
 mod statistics;

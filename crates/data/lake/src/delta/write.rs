@@ -35,6 +35,7 @@ use tidewater_types::{Failure, FailureKind};
 
 use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
+use super::features::without_unused_features;
 use super::read::{is_from_delta_rs, is_in_unknown_zone};
 
 const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
@@ -126,11 +127,28 @@ pub struct DeltaWriter {
 impl DeltaWriter {
     /// Fails if the table has a feature that this writer would not honor.
     pub fn open(path: &str, replaces_partitions: bool) -> Result<Self, Failure> {
-        Self::load(DeltaEngine::open(path, &AllowedPaths::unrestricted())?, replaces_partitions)
+        let writer =
+            Self::load(DeltaEngine::open(path, &AllowedPaths::unrestricted())?, replaces_partitions)?;
+        writer.rehearse_removal().map_err(|error| writer.table.failure(error))?;
+        Ok(writer)
+    }
+
+    /// The kernel says only in a commit whether it can remove a table's files, so this makes one that is never sent.
+    fn rehearse_removal(&self) -> KernelResult<()> {
+        let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.replaces_partitions) else {
+            return Ok(());
+        };
+        let mut update = self.begin_update(snapshot, &CountingCommitter::dry_run())?;
+        for metadata in snapshot.clone().scan_builder().build()?.scan_metadata(&*self.table.engine)?.take(1) {
+            update.remove_files(metadata?.scan_files);
+        }
+        update.commit(&*self.table.engine).map(drop)
     }
 
     fn load(table: DeltaEngine, replaces_partitions: bool) -> Result<Self, Failure> {
-        let writer = Self { snapshot: table.latest_snapshot()?, table, replaces_partitions };
+        let snapshot = table.latest_snapshot()?.map(without_unused_features).transpose();
+        let writer =
+            Self { snapshot: snapshot.map_err(|error| table.failure(error))?, table, replaces_partitions };
         if let Some(snapshot) = &writer.snapshot {
             writer.table.check_settings(snapshot, &COMMIT_SETTINGS)?;
             if replaces_partitions {
@@ -144,10 +162,17 @@ impl DeltaWriter {
             } else if replaces_partitions && properties.enable_change_data_feed == Some(true) {
                 return Err(writer.refuse("has a change data feed, to which Tidewater can only append"));
             }
-            writer
-                .begin_update(snapshot, &CountingCommitter::default())
-                .and_then(|update| update.write_state())
-                .map_err(|it| writer.table.failure(it))?;
+            let failure = |error| writer.table.failure(error);
+            let clustering =
+                snapshot.get_physical_clustering_columns(&*writer.table.engine).map_err(failure)?;
+            if clustering.is_some_and(|columns| !columns.is_empty()) {
+                return Err(writer.refuse(
+                    "is clustered (CLUSTER BY), so each file needs the bounds of its clustering columns, which \
+                     Tidewater cannot write",
+                ));
+            }
+            let update = writer.begin_update(snapshot, &CountingCommitter::default());
+            update.and_then(|update| update.write_state()).map_err(failure)?;
         }
         Ok(writer)
     }

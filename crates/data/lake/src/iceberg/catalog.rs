@@ -85,6 +85,13 @@ fn find_in_sqlite(
     query.query_map((catalog, namespace, table), |row| row.get(0))?.collect()
 }
 
+/// Returns the metadata location of every table.
+pub(super) fn all_in_sqlite(database: &std::path::Path) -> rusqlite::Result<Vec<String>> {
+    let connection = Connection::open_with_flags(database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    let mut query = connection.prepare("SELECT metadata_location FROM iceberg_tables")?;
+    query.query_map((), |row| row.get(0))?.collect()
+}
+
 fn load_from_rest(
     allowed: &AllowedPaths,
     uri: &str,

@@ -5,6 +5,7 @@
 //! partition fields by name, and neither is its scan planning, which does not pass on the files' bounds.
 
 mod catalog;
+mod current_version;
 mod deletes;
 mod manifest_file;
 mod manifests;
@@ -38,7 +39,7 @@ pub(crate) fn open_table(
     let metadata = match catalog {
         Some(uri) => catalog::load_table(allowed, &uri, warehouse, &spec.path, reference.as_deref())?,
         None => {
-            let location = metadata_file::find(allowed, &spec.path)?;
+            let location = current_version::find(allowed, &spec.path)?;
             metadata_file::read(allowed, &location, reference.as_deref())?.into()
         }
     };

@@ -1,0 +1,57 @@
+//! Decides, before a job runs, whether a table's writer features allow a commit.
+//!
+//! A protocol lists the features that a table *may* use. Writer version 4, for one, allows `CHECK` constraints and
+//! generated columns to any table with a change data feed. The kernel refuses a protocol that has a feature which it
+//! lacks, so it is shown one without those that the table does not use. A commit of data writes no protocol.
+
+use std::sync::Arc;
+
+use delta_kernel::actions::Protocol;
+use delta_kernel::snapshot::SnapshotRef;
+use delta_kernel::table_configuration::TableConfiguration;
+use delta_kernel::table_features::TableFeature::{self, *};
+use delta_kernel::{KernelResult, Snapshot};
+
+/// The first writer version that lists its features.
+const LISTING_VERSION: i32 = 7;
+/// The features that earlier versions imply.
+const IMPLIED: [TableFeature; 7] = [
+    AppendOnly,
+    Invariants,
+    CheckConstraints,
+    ChangeDataFeed,
+    GeneratedColumns,
+    ColumnMapping,
+    IdentityColumns,
+];
+
+pub(super) fn without_unused_features(snapshot: SnapshotRef) -> KernelResult<SnapshotRef> {
+    let table = snapshot.table_configuration();
+    let protocol = table.protocol();
+    let implied = Vec::from_iter(IMPLIED.into_iter().filter(|feature| table.is_feature_supported(feature)));
+    let allowed = protocol.writer_features().unwrap_or(&implied);
+    let schema = table.metadata().schema_string().to_lowercase();
+    let is_constraint = |key: &String| key.to_lowercase().starts_with("delta.constraints.");
+    let matters = |feature: &&TableFeature| match feature {
+        CheckConstraints => table.metadata().configuration().keys().any(is_constraint),
+        GeneratedColumns => schema.contains("\"delta.generationexpression\""),
+        IdentityColumns => schema.contains("\"delta.identity."),
+        // A result has every column, so no default is ever needed.
+        AllowColumnDefaults => false,
+        _ => true,
+    };
+    let used = Vec::from_iter(allowed.iter().filter(matters).cloned());
+    if used.len() == allowed.len() || protocol.min_writer_version() > LISTING_VERSION {
+        return Ok(snapshot);
+    }
+    let reader_features = protocol.reader_features().map(<[_]>::to_vec);
+    let protocol =
+        Protocol::try_new(protocol.min_reader_version(), LISTING_VERSION, reader_features, Some(used))?;
+    let narrowed = TableConfiguration::try_new(
+        table.metadata().clone(),
+        protocol,
+        table.table_root().clone(),
+        table.version(),
+    )?;
+    Snapshot::new(snapshot.log_segment().clone(), narrowed).map(Arc::new)
+}

@@ -1,0 +1,109 @@
+//! Finds the current metadata file of an Iceberg table that is given by its folder.
+//!
+//! A writer creates its metadata file before it commits, so the files alone never say which one is current. That takes a
+//! pointer: the folder's version hint, or the SQLite catalog in its warehouse. A table that has moved to another catalog
+//! leaves its old pointer behind, so a pointer is not trusted beside a metadata file that was written after its target.
+
+use std::path::Path;
+
+use tidewater_datasource::AllowedPaths;
+use tidewater_types::{Failure, FailureKind};
+
+use super::catalog;
+use super::metadata_file::{FOLDER, VERSION_HINT, is_metadata_file, last_updated_ms};
+use crate::storage;
+
+/// A warehouse holds `NAMESPACE/TABLE`, and its catalog is in it or beside it.
+const MAX_FOLDERS_TO_CATALOG: usize = 3;
+
+/// Returns `path` itself if it is a metadata file.
+pub(super) fn find(allowed: &AllowedPaths, path: &str) -> Result<String, Failure> {
+    if is_metadata_file(path) {
+        return Ok(path.into());
+    }
+    let root = path.trim_end_matches('/');
+    let location = |name: &str| format!("{root}/{FOLDER}/{name}");
+    let uncertain = |why: String| {
+        Failure::invalid(format!(
+            "the Iceberg table {root} {why}, so its current version is not certain: only its catalog knows what was \
+             committed. Read it as NAMESPACE.TABLE#catalog=URL, or give the path of one .metadata.json file"
+        ))
+    };
+    // The pointers are read first, so that the listing has their targets.
+    let hint = storage::read(allowed, &location(VERSION_HINT), None);
+    let in_catalog = if hint.is_ok() { None } else { find_in_warehouse(allowed, root) };
+    let names = storage::all_names(allowed, root, FOLDER)?;
+    let current = match hint {
+        Ok(hint) => follow_hint(String::from_utf8_lossy(&hint).trim(), &names).ok_or_else(|| {
+            uncertain(format!("has a {VERSION_HINT} that does not name one of its metadata files"))
+        })?,
+        Err(failure) if failure.kind == FailureKind::Faults || names.iter().any(|it| it == VERSION_HINT) => {
+            return Err(failure);
+        }
+        Err(_) => in_catalog.as_ref().ok_or_else(|| uncertain(format!("has no {VERSION_HINT}")))?,
+    };
+    let highest = names.iter().filter_map(|name| catalog_version(name)).max();
+    let is_rival = |name: &&String| *name != current && highest.is_some() && catalog_version(name) == highest;
+    for rival in names.iter().filter(is_rival) {
+        if last_updated_ms(allowed, &location(rival))? > last_updated_ms(allowed, &location(current))? {
+            return Err(uncertain(format!(
+                "has {rival}, which is newer than its last known commit, {current}"
+            )));
+        }
+    }
+    Ok(location(current))
+}
+
+/// A hint is a version's number, or the name of a file with or without its suffix.
+fn follow_hint<'a>(hint: &str, names: &'a [String]) -> Option<&'a String> {
+    let only = |is_wanted: &dyn Fn(&str) -> bool| {
+        let mut wanted = names.iter().filter(|name| is_metadata_file(name) && is_wanted(name));
+        wanted.next().filter(|_| wanted.next().is_none())
+    };
+    let hint = hint.rsplit('/').next()?;
+    let Some(hinted) = hint.parse().ok().or_else(|| hadoop_version(hint)) else {
+        return only(&|name| stem(name) == stem(hint));
+    };
+    // Hadoop's catalog commits by renaming a file to `vN`, and writes the hint only afterwards.
+    let renamed = names.iter().filter(|name| is_metadata_file(name)).filter_map(|name| hadoop_version(name));
+    match renamed.max().filter(|&latest| latest >= hinted) {
+        Some(latest) => only(&|name| hadoop_version(name) == Some(latest)),
+        None => only(&|name| catalog_version(name) == Some(hinted)),
+    }
+}
+
+fn stem(name: &str) -> &str {
+    name.split_once('.').map_or(name, |(stem, _)| stem)
+}
+
+/// Parses `v12.metadata.json`.
+fn hadoop_version(name: &str) -> Option<u64> {
+    stem(name).strip_prefix('v')?.parse().ok()
+}
+
+/// Parses `00012-UUID.metadata.json`. A bare UUID is a commit of Hadoop's catalog that has not been renamed yet.
+fn catalog_version(name: &str) -> Option<u64> {
+    const UUID_LENGTH: usize = 36;
+    let (number, uuid) = stem(name).split_once('-')?;
+    number.parse().ok().filter(|_| uuid.len() >= UUID_LENGTH && is_metadata_file(name))
+}
+
+/// Returns the name of the metadata file that a local table has in a catalog such as `pyiceberg_catalog.db`. If there
+/// are several, all but the most advanced are old copies.
+fn find_in_warehouse(allowed: &AllowedPaths, root: &str) -> Option<String> {
+    let root = Path::new(root).canonicalize().ok()?;
+    let folder = root.join(FOLDER).canonicalize().ok()?;
+    let above = root.ancestors().skip(1).take(MAX_FOLDERS_TO_CATALOG);
+    let entries = above.filter_map(|folder| folder.read_dir().ok()).flatten().flatten();
+    let is_catalog =
+        |name: &str| name.contains("catalog") && (name.ends_with(".db") || name.ends_with(".sqlite"));
+    let databases = entries.filter(|it| is_catalog(&it.file_name().to_string_lossy())).map(|it| it.path());
+    let databases = databases.filter(|path| path.is_file() && allowed.check(path).is_ok());
+    let own_name = |location: String| {
+        let path = storage::normalize(&location).ok()?;
+        let (parent, name) = path.rsplit_once('/')?;
+        (Path::new(parent).canonicalize().ok()? == folder).then(|| name.to_owned())
+    };
+    let locations = databases.flat_map(|database| catalog::all_in_sqlite(&database).unwrap_or_default());
+    locations.filter_map(own_name).max_by_key(|name| catalog_version(name))
+}
