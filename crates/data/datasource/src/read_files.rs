@@ -2,6 +2,7 @@
 
 use tidewater_fileio::{FileOpener, OpenFile, ReadPool, Result, ScanMemory};
 use tidewater_parquet::Footer;
+use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{Failure, InputFile, TaskError};
 
 use crate::parallel::parallel_map_with;
@@ -28,6 +29,27 @@ pub(crate) fn read_all<T: Send>(
     read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
 ) -> Result<Vec<T>, Failure> {
     read_each(files, open, read, |outcome| outcome)
+}
+
+/// Leaves out the objects that S3 refuses, as it does archived ones, unless that would leave none. They then fail only
+/// the queries that do not prune them.
+pub(crate) fn without_refused_objects(
+    files: Vec<InputFile>,
+    open: &dyn FileOpener,
+) -> Result<Vec<InputFile>, Failure> {
+    let first_byte = 0..1;
+    let if_served = |file: &InputFile, buffer: &mut PageBuffer| {
+        let is_asked_for = file.is_object_store() && file.size.0 > 0;
+        match is_asked_for.then(|| open.open(file)?.read(first_byte.clone(), buffer)) {
+            Some(Err(TaskError::UnsuitableWorker(_))) => Ok(None),
+            Some(Err(error)) => Err(error.into_client_failure()),
+            _ => Ok(Some(file.clone())),
+        }
+    };
+    let served =
+        parallel_map_with(&files, || PageBuffer::new(DirectFile::buffer_len_for(&first_byte)), if_served)?;
+    let served = Vec::from_iter(served.into_iter().flatten());
+    Ok(if served.is_empty() { files } else { served })
 }
 
 /// Whether other Arrow readers give the columns of all these Parquet files the same types.

@@ -16,7 +16,7 @@ use crate::listing::{self, Listing};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger};
 use crate::open::PathOpener;
 use crate::partition_types::FolderColumn;
-use crate::read_files::read_each;
+use crate::read_files::{read_each, without_refused_objects};
 use crate::spec::TableSpec;
 use crate::table::{DeferredChecks, InputTable};
 use crate::text::{self, TextInference};
@@ -50,7 +50,10 @@ pub fn open_files(
         declared,
         declaration_digest,
     } = listing::list(&mut spec, allowed)?;
-    let sampled = sample_files(&files, &mut spec)?;
+    let mut sampled = sample_files(&files, &mut spec)?;
+    if format != InputFormat::Parquet && !(partition_fields.is_empty() && folder_columns.is_empty()) {
+        sampled = without_refused_objects(sampled, open)?;
+    }
     let mut stated = stated_types(&mut spec)?;
     stated.extend(declared.iter().flatten().cloned());
     let has_unseen_files = declared.is_none() && sampled.len() < files.len();

@@ -1,9 +1,11 @@
 //! Tests that read whole inputs through the crate's public interface.
 
+mod annotations;
 mod csv;
 mod csv_content;
 mod csv_options;
 mod csv_values;
+mod folders;
 mod json;
 mod listing;
 mod parquet;

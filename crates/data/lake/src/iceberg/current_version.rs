@@ -88,8 +88,8 @@ fn catalog_version(name: &str) -> Option<u64> {
     number.parse().ok().filter(|_| uuid.len() >= UUID_LENGTH && is_metadata_file(name))
 }
 
-/// Returns the name of the metadata file that a local table has in a catalog such as `pyiceberg_catalog.db`. If there
-/// are several, all but the most advanced are old copies.
+/// Returns the name of the metadata file that a local table has in a catalog such as `pyiceberg_catalog.db`. There is none
+/// if two tables share the folder, or two catalogs disagree.
 fn find_in_warehouse(allowed: &AllowedPaths, root: &str) -> Option<String> {
     let root = Path::new(root).canonicalize().ok()?;
     let folder = root.join(FOLDER).canonicalize().ok()?;
@@ -105,5 +105,6 @@ fn find_in_warehouse(allowed: &AllowedPaths, root: &str) -> Option<String> {
         (Path::new(parent).canonicalize().ok()? == folder).then(|| name.to_owned())
     };
     let locations = databases.flat_map(|database| catalog::all_in_sqlite(&database).unwrap_or_default());
-    locations.filter_map(own_name).max_by_key(|name| catalog_version(name))
+    let mut names = locations.filter_map(own_name);
+    names.next().filter(|first| names.all(|other| other == *first))
 }

@@ -68,7 +68,7 @@ fn a_long_list_is_stored_survives_the_loss_of_a_holder_and_goes_with_the_job() {
 }
 
 #[test]
-fn the_digests_of_files_leave_room_for_a_union_of_many_scans() {
+fn a_plan_has_room_for_a_union_of_many_scans() {
     const DAYS: usize = 1024;
     const SCANS: usize = 90;
     let cluster = Cluster::start(1);

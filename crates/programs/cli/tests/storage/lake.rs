@@ -65,8 +65,8 @@ fn a_delta_log_without_its_first_commits_is_refused() {
 }
 
 #[test]
-fn an_iceberg_folder_with_two_histories_is_refused() {
-    check_case("an_iceberg_folder_with_two_histories_is_refused");
+fn an_iceberg_folder_with_two_histories_is_not_read_at_the_old_one() {
+    check_case("an_iceberg_folder_with_two_histories_is_not_read_at_the_old_one");
 }
 
 #[test]
@@ -222,4 +222,29 @@ fn long_strings_are_not_pruned_from_a_file_of_another_iceberg_table() {
 #[test]
 fn an_imported_iceberg_file_keeps_the_values_that_its_bounds_omit() {
     check_case("an_imported_iceberg_file_keeps_the_values_that_its_bounds_omit");
+}
+
+#[test]
+fn an_iceberg_folder_is_read_only_at_a_version_that_was_committed() {
+    check_case("an_iceberg_folder_is_read_only_at_a_version_that_was_committed");
+}
+
+#[test]
+fn iceberg_types_and_transforms_that_a_query_does_not_use_are_ignored() {
+    check_case("iceberg_types_and_transforms_that_a_query_does_not_use_are_ignored");
+}
+
+#[test]
+fn a_rest_catalog_is_retried_while_it_is_unavailable() {
+    check_case("a_rest_catalog_is_retried_while_it_is_unavailable");
+}
+
+#[test]
+fn a_delta_column_with_a_collation_is_read_only_under_a_stated_type() {
+    check_case("a_delta_column_with_a_collation_is_read_only_under_a_stated_type");
+}
+
+#[test]
+fn a_delta_table_is_refused_before_the_job_and_only_for_features_that_it_uses() {
+    check_case("a_delta_table_is_refused_before_the_job_and_only_for_features_that_it_uses");
 }

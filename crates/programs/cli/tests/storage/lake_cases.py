@@ -5,6 +5,8 @@ import decimal
 import http.server
 import json
 import os
+import shutil
+import subprocess
 import threading
 import urllib.parse
 import uuid
@@ -167,7 +169,7 @@ def a_delta_log_without_its_first_commits_is_refused():
     refused(COUNT, "t", "version 3 cannot be rebuilt")
 
 
-def an_iceberg_folder_with_two_histories_is_refused():
+def an_iceberg_folder_with_two_histories_is_not_read_at_the_old_one():
     row = pa.table({"n": [1]})
 
     def grow(table, commits):
@@ -180,18 +182,19 @@ def an_iceberg_folder_with_two_histories_is_refused():
     check(COUNT, "db/again", [(5,)])
     catalog.drop_table("db.again")
     grow(create("again", row.schema), 1)
-    refused(COUNT, "db/again", "current version is not certain")
+    check(COUNT, "db/again", [(1,)])
 
     earlier = grow(create("restored", row.schema), 1).metadata_location
     grow(catalog.load_table("db.restored"), 3)
     catalog.drop_table("db.restored")
     grow(catalog.register_table("db.restored", earlier), 1)
-    refused(COUNT, "db/restored", "current version is not certain")
+    check(COUNT, "db/restored", [(2,)])
 
     grow(create("moved", row.schema), 3)
     catalog.drop_table("db.moved")
     for path in list(Path("db/moved/metadata").glob("*.metadata.json")):
         path.rename(path.with_name(f"v{int(path.name[:5]) + 5}.metadata.json"))
+    Path("db/moved/metadata/version-hint.text").write_text("8")
     check(COUNT, "db/moved", [(3,)])
     grow(catalog.register_table("db.moved", max(map(str, Path("db/moved/metadata").absolute().glob("v*")))), 1)
     refused(COUNT, "db/moved", "current version is not certain")
@@ -382,8 +385,7 @@ def an_iceberg_folder_whose_last_version_is_certain_is_read():
     grow(create("again", row.schema, **keeps_two), 3)
     catalog.rename_table("db.again", "db.renamed")
     grow(create("again", row.schema), 7)
-    check(COUNT, "db/again", [(7,)])
-    grow(catalog.load_table("db.renamed"), 1)
+    check(COUNT, "db.again#catalog=sqlite:catalog.db", [(7,)])
     refused(COUNT, "db/again", "current version is not certain")
 
 
@@ -716,3 +718,110 @@ def a_delta_partition_may_have_a_year_with_a_sign():
     for value in ["+10100-02-29", "+99999999-01-01"]:
         write("date", value)
         refused("SELECT max(p) FROM t", "t", "is not of type", 1)
+
+
+def an_iceberg_folder_is_read_only_at_a_version_that_was_committed():
+    row = pa.table({"n": [1]})
+    table = create("t", row.schema)
+    table.append(row)
+    committed, database = Path(table.metadata_location.removeprefix("file://")), Path("catalog.db").read_bytes()
+    table.append(row)
+    uncommitted = Path(table.metadata_location.removeprefix("file://"))
+    Path("catalog.db").write_bytes(database)
+    refused(COUNT, "db/t", "newer than its last known commit")
+    check(COUNT, "db.t#catalog=sqlite:catalog.db", [(1,)])
+    os.remove("catalog.db")
+    refused(COUNT, "db/t", "has no version-hint.text")
+    check(COUNT, committed, [(1,)])
+
+    hint = committed.with_name("version-hint.text")
+    for text in uncommitted.name, uncommitted.name.split(".")[0], f"{int(uncommitted.name[:5])}\n":
+        hint.write_text(text)
+        check(COUNT, "db/t", [(2,)])
+    for text in "", "9":
+        hint.write_text(text)
+        refused(COUNT, "db/t", "does not name one of its metadata files")
+    # A writer of Hadoop's catalog may die between its commit and its hint.
+    committed.rename(hint.with_name("v1.metadata.json"))
+    uncommitted.rename(hint.with_name("v2.metadata.json"))
+    hint.write_text("1")
+    check(COUNT, "db/t", [(2,)])
+
+
+def iceberg_types_and_transforms_that_a_query_does_not_use_are_ignored():
+    rows = pa.table({"n": [1, 2], "p": [0, 1]})
+    table = create("t", rows.schema, "p")
+    table.append(rows)
+    metadata = json.loads(Path(table.metadata_location.removeprefix("file://")).read_text())
+    kinds = {"note": "unknown", "place": "geometry(srid:4326)", "area": "geography"}
+    metadata["schemas"][0]["fields"] += [{"id": 3 + at, "name": name, "required": False, "type": kinds[name]} for at, name in enumerate(kinds)]
+    field = metadata["partition-specs"][-1]["fields"][0]
+    field.update({"transform": "zorder", "source-ids": [field.pop("source-id"), 1]})
+    Path("v3.metadata.json").write_text(json.dumps({**metadata, "format-version": 3, "next-row-id": 0, "last-column-id": 5}))
+    check("SELECT sum(n), count(note) FROM t WHERE p = 1", "v3.metadata.json", [(2, 0)])
+    refused("SELECT count(place) FROM t", "v3.metadata.json", "place")
+
+
+def a_rest_catalog_is_retried_while_it_is_unavailable():
+    table = create("t", pa.schema([("n", pa.int64())]))
+    loaded = {"metadata-location": table.metadata_location, "metadata": json.loads(table.metadata.model_dump_json())}
+    statuses = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            if status := statuses.pop(0):
+                error = {"error": {"message": "no", "type": "Busy", "code": status}}
+                body = error if status != 200 else {"defaults": {}, "overrides": {}} if "/config" in self.path else loaded
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(json.dumps(body).encode())
+
+    server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    path = f"db.t#catalog=http://127.0.0.1:{server.server_port}"
+    statuses += [429, None, 200, 503, 200, 200]
+    check(COUNT, path, [(0,)])
+    statuses += [403, 200, 200]
+    refused(COUNT, path, "403", code=1)
+
+
+def a_delta_column_with_a_collation_is_read_only_under_a_stated_type():
+    os.mkdir("t")
+    pq.write_table(pa.table({"city": ["Oslo", "OSLO"]}), "t/a.parquet")
+    write_delta_log([("city", "string", {"__COLLATIONS": {"city": "spark.UTF8_LCASE"}})], {"a.parquet": {}})
+    check(COUNT, "t", [(2,)])
+    refused("SELECT count(DISTINCT city) FROM t", "t", "collation UTF8_LCASE")
+    check("SELECT count(DISTINCT city) FROM t", "t#types=city:VARCHAR", [(2,)])
+
+
+def a_delta_table_is_refused_before_the_job_and_only_for_features_that_it_uses():
+    pq.write_table(pa.table({"n": [1], "p": [1]}), "in.parquet")
+
+    def write(features, *flags, column={}, properties={}, domain=None):
+        shutil.rmtree("t", ignore_errors=True)
+        os.mkdir("t")
+        shutil.copy("in.parquet", "t/a.parquet")
+        write_delta_log([("n", "long", column), ("p", "long", {})], {"a.parquet": {} if domain else {"p": "1"}}, [] if domain else ["p"], **properties)
+        log = Path(f"t/_delta_log/{0:020}.json")
+        protocol = {"minWriterVersion": features} if isinstance(features, int) else {"minWriterVersion": 7, "writerFeatures": features}
+        actions = [{"protocol": {"minReaderVersion": 1, **protocol}}] + [{"domainMetadata": domain}] * bool(domain)
+        log.write_text("\n".join([*map(json.dumps, actions), *log.read_text().splitlines()[1:]]))
+        words = ["run", "SELECT max(n) AS n, p FROM s GROUP BY p", "--table", "s=in.parquet", "--output", "t", *flags]
+        done = subprocess.run([harness.BINARY, *words], capture_output=True, text=True)
+        if done.returncode == 0:
+            assert "protocol" not in log.with_name(f"{1:020}.json").read_text()
+            check(COUNT, "t", [(1 if flags else 2,)])
+            return "written"
+        assert done.returncode == 2 and "Job " not in done.stderr, done
+        return done.stderr
+
+    for features in 3, 4, ["checkConstraints", "generatedColumns", "identityColumns", "allowColumnDefaults"]:
+        assert write(features) == write(features, "--replace-partitions") == "written", features
+    assert write(4, properties={"delta.enableChangeDataFeed": "true"}) == "written"
+    assert "checkConstraints" in write(4, properties={"delta.constraints.small": "n < 0"})
+    assert "generatedColumns" in write(4, column={"delta.generationExpression": "p + 1"})
+    assert "identityColumns" in write(["identityColumns"], column={"delta.identity.start": 1})
+    assert "invariants" in write(4, column={"delta.invariants": '{"expression": {"expression": "n < 0"}}'})
+    clustering = {"domain": "delta.clustering", "configuration": '{"clusteringColumns": [["n"]]}', "removed": False}
+    assert "CLUSTER BY" in write(["domainMetadata", "clustering"], domain=clustering)
+    assert "racking" in write(["domainMetadata", "rowTracking"], "--replace-partitions", properties={"delta.enableRowTracking": "true"})

@@ -5,7 +5,6 @@ import decimal
 import glob
 import json
 import os
-import shutil
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 import deltalake
@@ -76,6 +75,9 @@ catalog = SqlCatalog("local", uri="sqlite:///catalog.db", warehouse=f"file://{os
 catalog.create_namespace("db")
 for name, path in [("db.remote", "s3://lake/ice"), ("db.scans", "ice/db/scans")]:
     table = catalog.create_table(name, rows(0, 1).schema, location=path if "://" in path else None)
+    if "://" in path:
+        refused(COUNT, path, "has no version-hint.text")
+        path = f"{name}#catalog=sqlite:///catalog.db"
     assert run(COUNT, path)[0] == [(0,)]
     with table.update_spec() as spec:
         spec.add_identity("city").add_field("moment", DayTransform(), "moment_day")
@@ -97,6 +99,7 @@ assert run("SELECT sum(cost) FROM t", "ice/db/imported")[0] == [(sum(range(1000)
 
 # A commit that lost a race leaves a second metadata file of its version. Only the catalog knows which counts.
 latest = sorted(glob.glob("ice/db/scans/metadata/*.metadata.json"))[-1]
-shutil.copy(latest, latest.replace(".metadata", "0.metadata"))
+with open(latest.replace(".metadata", "0.metadata"), "w") as loser:
+    json.dump({**json.load(open(latest)), "last-updated-ms": table.metadata.last_updated_ms + 1}, loser)
 refused(COUNT, "ice/db/scans", "current version is not certain")
 check("db.scans#catalog=sqlite:///catalog.db", table.scan().to_arrow())

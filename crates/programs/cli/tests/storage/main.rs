@@ -12,6 +12,7 @@ mod proxy;
 mod publishing;
 mod reading;
 mod refusals;
+mod retries;
 mod server;
 mod spark;
 mod temp_files;

@@ -27,6 +27,8 @@ pub enum Fault {
     DropResponse,
     /// The request takes effect, and gets this status with no body.
     ReplaceStatus(&'static str),
+    /// The answer's header gets these lines too.
+    AddHeaders(&'static str),
 }
 
 impl Fault {
@@ -100,6 +102,10 @@ fn serve_connection(
             Fault::ReplaceStatus(status) => {
                 forward(&head, &body, server_port)?;
                 (format!("HTTP/1.1 {status}\r\ncontent-length: 0\r\n\r\n"), Vec::new())
+            }
+            Fault::AddHeaders(lines) => {
+                let (head, body) = forward(&head, &body, server_port)?;
+                (head.replacen("\r\n", &format!("\r\n{lines}"), 1), body)
             }
             _ => forward(&head, &body, server_port)?,
         };

@@ -160,7 +160,7 @@ fn an_outage_is_not_held_against_the_workers() {
     let (cluster, requests) = (server.cluster(2), AtomicUsize::new(0));
     // The library does not retry this error, so each one ends an attempt at once.
     server.proxy.set(move |head| match head.contains(TOKEN) && requests.fetch_add(1, SeqCst) < 12 {
-        true => Fault::error("400 Bad Request", "RequestTimeout"),
+        true => Fault::error("501 Not Implemented", "NotImplemented"),
         false => Fault::None,
     });
     let report = cluster.path("report.json");
