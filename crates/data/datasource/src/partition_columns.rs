@@ -91,9 +91,16 @@ pub(crate) fn texts(
         partition_values(&file.name()).collect()
     };
     let text = |name: &String| {
+        let is_named = |column: &String| match columns.are_listed {
+            true => column == name,
+            // The files may spell the column in another case than the folders.
+            false => {
+                columns.names.contains(name)
+                    && (column == name || column.to_lowercase() == name.to_lowercase())
+            }
+        };
         // If several folders name the column, the innermost one applies.
-        let value = values.iter().rfind(|(column, _)| column == name).map(|(_, value)| value.clone());
-        value.filter(|_| columns.are_listed || columns.names.contains(name))
+        values.iter().rfind(|(column, _)| is_named(column)).map(|(_, value)| value.clone())
     };
     Ok(wanted.fields().iter().map(|field| text(field.name())).collect())
 }

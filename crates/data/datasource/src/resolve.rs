@@ -197,8 +197,9 @@ impl InferredSchema {
                 let conflicts = checks.conflicts.extract_if(.., |(name, _)| name == field.name()).count();
                 keeps_type = keeps_type && conflicts == 0 && folder.fits(field);
                 checks.untyped_columns.retain(|name| name != field.name());
-                field.set_name(&folder.name);
-                partition_names.push(folder.name.clone());
+                if !partition_names.contains(field.name()) {
+                    partition_names.push(field.name().clone());
+                }
             }
             if !keeps_type {
                 checks.has_identical_files &= own.is_none();

@@ -102,9 +102,7 @@ impl S3Url {
             let children = keys.filter_map(|key| key.as_ref().strip_prefix(folder)?.split('/').next());
             names.extend(children.map(String::from));
             page_token = page.page_token;
-            if notes.lacks_token && names.is_empty() {
-                return Err(S3Error::new(S3ErrorKind::Unavailable, self, LACKS_TOKEN));
-            } else if page_token.is_none() || notes.lacks_token || names.len() >= MAX_CHILDREN {
+            if page_token.is_none() || notes.lacks_token || names.len() >= MAX_CHILDREN {
                 return Ok(FolderListing { names, is_complete: page_token.is_none() && !notes.lacks_token });
             }
         }

@@ -199,6 +199,12 @@ fn find_marker(
         }
         let inside = children_of(url, &format!("{folder}{}/", marker.folder))?;
         let Some(inside) = inside else { continue };
+        if inside.names.is_empty() && !inside.is_complete {
+            return Err(Failure::data(format!(
+                "{url} may be part of {}: the listing of {folder}{} is truncated and has no continuation token",
+                marker.format, marker.folder
+            )));
+        }
         if inside.names.iter().any(|name| marker.is_confirmed_by(name)) {
             return Ok(Some(marker));
         }

@@ -15,13 +15,13 @@ fn a_folder_that_the_listing_finds_overrides_the_column_of_its_file() {
     write(&at("t/day=2/a.parquet"), &[("Day", numbers(1..2)), ("n", numbers(10..11))]);
     write(&at("t/loose.parquet"), &[("Day", numbers(7..8)), ("n", numbers(20..21))]);
     write(&at("t/other.parquet"), &[("n", numbers(30..31))]);
-    check_table(&at("t"), &["day Int64: 2|7|NULL", "n Int64: 10|20|30"]);
-    check_table(&at("t/day=*"), &["day Int64: 2", "n Int64: 10"]);
+    check_table(&at("t"), &["Day Int64: 2|7|NULL", "n Int64: 10|20|30"]);
+    check_table(&at("t/day=*"), &["Day Int64: 2", "n Int64: 10"]);
     // As in Spark, a folder that was spelled out is no partition of the table.
     for path in ["t/day=2", "t/day=2/*", "t/day=2/a.parquet"] {
         check_table(&at(path), &["Day Int64: 1", "n Int64: 10"]);
     }
-    for (name, text) in [("a.csv", "day,n\nMonday,10\n"), ("a.json", r#"{"day":"Monday","n":10}"#)] {
+    for (name, text) in [("a.csv", "day,n\n2027-01-04,10\n"), ("a.json", r#"{"day":"2027-01-04","n":10}"#)] {
         fs::write(at("t/day=2").join(name), text).unwrap();
         check_table(&at("t/*").join(name), &["day Int64: 2", "n Int64: 10"]);
     }

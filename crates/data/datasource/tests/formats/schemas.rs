@@ -201,11 +201,11 @@ fn an_explicit_list_does_not_show_whether_a_file_outside_the_allowed_paths_exist
 }
 
 #[test]
-fn a_column_hides_a_folder_of_its_name_in_any_alphabet() {
+fn a_folder_overrides_a_column_of_its_name_in_any_alphabet() {
     let folder = tempfile::tempdir().unwrap();
     write(&folder.path().join("år=1/a.parquet"), &[("n", numbers(0..1)), ("År", numbers(7..8))]);
     write(&folder.path().join("år=2/a.parquet"), &[("n", numbers(1..2))]);
-    check_table(folder.path(), &["n Int64: 0|1", "År Int64: 7|2"]);
+    check_table(folder.path(), &["n Int64: 0|1", "År Int64: 1|2"]);
 }
 
 #[test]
@@ -215,21 +215,31 @@ fn a_folder_gives_its_value_to_a_file_that_lacks_the_column() {
     write(&at("day=01/a.parquet"), &[("n", numbers(0..1))]);
     write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("Day", numbers(7..8))]);
     write(&at("day=__HIVE_DEFAULT_PARTITION__/a.parquet"), &[("n", numbers(2..3))]);
-    check_table(&at("*/*.parquet"), &["n Int64: 0|1|2", "Day Int64: 1|7|NULL"]);
+    check_table(&at("*/*.parquet"), &["n Int64: 0|1|2", "Day Int64: 1|2|NULL"]);
     let is_first = |bounds: &[Option<ArrayRef>]| bounds[0] == Some(numbers(1..2));
     assert_eq!(&read_column(&at("*/*.parquet"), "Day", is_first), &numbers(1..2));
 
     fs::write(at("day=01/a.csv"), "n,m\n0,0\n").unwrap();
     fs::write(at("day=2/a.csv"), "n,day\n1,7\n2,\n").unwrap();
-    check_table(&at("*/*.csv"), &["n Int64: 0|1|2", "m Int64: 0|NULL|NULL", "day Int64: 1|7|NULL"]);
+    check_table(&at("*/*.csv"), &["n Int64: 0|1|2", "m Int64: 0|NULL|NULL", "day Int64: 1|2|2"]);
     fs::write(at("day=01/a.json"), "{\"n\": 0}").unwrap();
     fs::write(at("day=2/a.json"), "{\"n\": 1, \"day\": 7}\n{\"n\": 2, \"day\": null}").unwrap();
-    check_table(&at("*/*.json"), &["n Int64: 0|1|2", "day Int64: 1|7|NULL"]);
+    check_table(&at("*/*.json"), &["n Int64: 0|1|2", "day Int64: 1|2|2"]);
 
     write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("day", Arc::new(NullArray::new(1)))]);
-    check_table(&at("*/*.parquet"), &["n Int64: 0|1|2", "day Utf8: 01|NULL|NULL"]);
+    check_table(&at("*/*.parquet"), &["n Int64: 0|1|2", "day Utf8: 01|2|NULL"]);
     write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("day", value("2027-01-02", &DataType::Date32))]);
-    check_refused(&at("*/*.parquet"), &["day=01", "partition value \"01\" is not of type Date32"]);
+    check_table(&at("*/*.parquet"), &["n Int64: 0|1|2", "day Utf8: 01|2|NULL"]);
+
+    // A folder that the path spells out gives only a default.
+    write(&at("day=2/b.parquet"), &[("n", numbers(3..4))]);
+    check_refused(&at("day=2/*.parquet"), &["b.parquet", "partition value \"2\" is not of type Date32"]);
+    write(&at("day=2/a.parquet"), &[("n", numbers(1..2)), ("day", numbers(7..8))]);
+    check_table(&at("day=2/*.parquet"), &["n Int64: 1|3", "day Int64: 7|2"]);
+    for (suffix, text) in [("csv", "n\n3\n"), ("json", "{\"n\": 3}")] {
+        fs::write(at(&format!("day=2/b.{suffix}")), text).unwrap();
+        check_table(&at(&format!("day=2/*.{suffix}")), &["n Int64: 1|2|3", "day Int64: 7|NULL|2"]);
+    }
 }
 
 #[test]
@@ -341,10 +351,10 @@ fn a_column_with_no_values_in_text_files_has_the_type_of_its_folders() {
     }
     fs::write(at("day=10/a.csv"), "n,m\n0,0\n").unwrap();
     fs::write(at("day=9/a.csv"), "n,day\n1,\n").unwrap();
-    check_table(&at("*/*.csv"), &["n Int64: 0|1", "m Int64: 0|NULL", "day Int64: 10|NULL"]);
+    check_table(&at("*/*.csv"), &["n Int64: 0|1", "m Int64: 0|NULL", "day Int64: 10|9"]);
     fs::write(at("day=10/a.json"), r#"{"n": 0}"#).unwrap();
     fs::write(at("day=9/a.json"), r#"{"n": 1, "day": null}"#).unwrap();
-    check_table(&at("*/*.json"), &["n Int64: 0|1", "day Int64: 10|NULL"]);
+    check_table(&at("*/*.json"), &["n Int64: 0|1", "day Int64: 10|9"]);
 }
 
 #[test]

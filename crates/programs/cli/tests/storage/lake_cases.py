@@ -196,7 +196,7 @@ def an_iceberg_folder_with_two_histories_is_not_read_at_the_old_one():
         path.rename(path.with_name(f"v{int(path.name[:5]) + 5}.metadata.json"))
     Path("db/moved/metadata/version-hint.text").write_text("8")
     check(COUNT, "db/moved", [(3,)])
-    grow(catalog.register_table("db.moved", max(map(str, Path("db/moved/metadata").absolute().glob("v*")))), 1)
+    grow(catalog.register_table("db.moved", max(map(str, Path("db/moved/metadata").absolute().glob("v*.json")))), 1)
     refused(COUNT, "db/moved", "current version is not certain")
 
 

@@ -69,12 +69,12 @@ upload('in'); upload('csv')"#,
 }
 
 #[test]
-fn a_column_in_the_file_wins_over_a_folder_of_its_name() {
+fn a_folder_wins_over_a_column_of_its_name_in_the_file() {
     let cluster = Cluster::start(1);
     fs::create_dir_all(cluster.path("in/k=1/_m=7")).unwrap();
     fs::write(cluster.path("in/k=1/_m=7/a.csv"), "k\n2\n").unwrap();
     let table = format!("t={}", cluster.path("in"));
-    assert_eq!(answer(&cluster, "SELECT DISTINCT * FROM t WHERE k = 2", &["--table", &table]).0, ["2,7"]);
+    assert_eq!(answer(&cluster, "SELECT DISTINCT * FROM t WHERE k = 1", &["--table", &table]).0, ["1,7"]);
 }
 
 #[test]

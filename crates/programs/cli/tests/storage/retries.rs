@@ -20,6 +20,10 @@ fn server_with_years() -> Server {
     server
 }
 
+fn reads_first_year(head: &str) -> bool {
+    head.starts_with("GET") && head.contains("1/a.csv")
+}
+
 fn is_listing_of(head: &str, prefix: &str) -> bool {
     head.split(['?', '&', ' ']).any(|part| part.replace("%2F", "/") == format!("prefix={prefix}"))
 }
@@ -41,7 +45,7 @@ fn add_first_page(server: &Server, prefixes: &'static [&str], entries: &'static 
 fn a_client_outlasts_more_than_ten_faults_and_a_slow_listing() {
     let server = server_with_years();
     let reads = AtomicUsize::new(0);
-    server.proxy.set(move |head| match head.contains("1/a.csv").then(|| reads.fetch_add(1, SeqCst)) {
+    server.proxy.set(move |head| match reads_first_year(head).then(|| reads.fetch_add(1, SeqCst)) {
         Some(0) => Fault::error("400 Bad Request", "RequestTimeout"),
         Some(1..12) => Fault::error("503 Service Unavailable", "SlowDown"),
         _ if is_listing_of(head, "raw/t/") => Fault::Delay(Duration::from_secs(6)),
@@ -77,7 +81,7 @@ fn a_key_that_no_request_can_name_matters_only_inside_the_table() {
 fn an_archived_object_fails_only_the_queries_that_need_it() {
     let server = server_with_years();
     let cluster = server.cluster(1);
-    server.proxy.set(|head| match head.contains("1/a.csv") {
+    server.proxy.set(|head| match reads_first_year(head) {
         true => Fault::error("403 Forbidden", "InvalidObjectState"),
         false => Fault::None,
     });
@@ -96,21 +100,27 @@ fn an_object_is_read_whatever_its_headers() {
 fn the_objects_of_an_explicit_list_are_pinned_with_few_requests() {
     const OBJECTS: usize = 320;
     let server = Server::start();
-    server.python(&format!(r"for n in range({OBJECTS}): put(f't/{{n}}.csv', b'n\n%d\n' % (n % 2))"));
+    server.python(&format!(r"for n in range({OBJECTS}): put(f't/{{n:03}}.csv', b'n\n1\n')"));
     let cluster = server.cluster(1);
     let files =
-        Vec::from_iter((0..OBJECTS).map(|n| json!({"path": format!("s3://lake/t/{n}.csv"), "size": 4})));
+        Vec::from_iter((0..OBJECTS).map(|n| json!({"path": format!("s3://lake/t/{n:03}.csv"), "size": 4})));
     std::fs::write(cluster.path("list.json"), json!({"format": "csv", "files": files}).to_string()).unwrap();
     let table = format!("t=@{}#header=true", cluster.path("list.json"));
+    // The server's own listing has no ETags.
+    let version =
+        "<ETag>\"e4f091c6cdb66907c6fa318d8fa27299\"</ETag><LastModified>2027-01-01T00:00:00Z</LastModified>";
+    let entry = |n| format!("<Contents><Key>t/{n:03}.csv</Key><Size>4</Size>{version}</Contents>");
+    let page = format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter((0..OBJECTS).map(entry)));
     let lookups = Arc::new(AtomicUsize::new(0));
     let counted = lookups.clone();
     server.proxy.set(move |head| match (head.contains("if-match: "), head.contains(TOKEN)) {
         (true, _) => Fault::None,
         (false, true) => Fault::error("403 Forbidden", "AWorkerReadAnyVersion"),
+        _ if is_listing_of(head, "t/") => Fault::Respond("200 OK", page.clone()),
         (false, false) => (counted.fetch_add(1, SeqCst), Fault::None).1,
     });
     let mut run = cluster.command(&["run", SUM, "--table", &table, "--format", "csv"]);
     let outcome = Running::start(run.env_remove("AWS_SESSION_TOKEN")).wait().succeeded();
-    assert_eq!(outcome.stdout.lines().nth(1), Some("160"));
+    assert_eq!(outcome.stdout.lines().nth(1), Some("320"));
     assert!(lookups.load(SeqCst) < OBJECTS / 4, "{lookups:?}");
 }
