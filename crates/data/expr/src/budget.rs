@@ -18,7 +18,7 @@ use datafusion_expr::ColumnarValue;
 use datafusion_physical_expr::expressions::{Column, Literal};
 use datafusion_physical_expr::{PhysicalExpr, PhysicalExprRef};
 
-use crate::regex::RegexOperation;
+use crate::regex;
 use crate::scalar::as_literal;
 
 pub const SLICE_BYTES: usize = tidewater_memory::TaskBudget::EXPRESSION_SLICE_BYTES;
@@ -121,15 +121,13 @@ fn growth_of(function: &str) -> Option<Growth> {
         },
         "replace" => |sizes| (sizes[0] / sizes[1].max(1) + 1) * sizes[2].saturating_sub(sizes[1]),
         // Each byte of the replacement may be written at every position, or stand for the whole match.
-        "regexp_replace" => |sizes| (sizes[0] + 1) * sizes[2],
+        "regexp_replace" => |sizes| (sizes[0] + 1) * sizes[4],
         "md5" | "sha1" | "sha2" => |_| MAX_DIGEST_BYTES,
         "concat_ws" => |sizes| sizes[0] * sizes.len(),
         "upper" | "lower" | "initcap" | "encode" | "hex" => |sizes| 2 * sizes[0],
         "translate" => |sizes| (MAX_CHARACTER_BYTES - 1) * sizes[0],
-        // `%+` is a whole timestamp.
-        "to_char" => |sizes| 20 * sizes[1],
-        // Our kernels that translate patterns. `\W` becomes `[[:^word:]]`.
-        _ if function.ends_with("_pattern") => |sizes| 5 * sizes[0],
+        // `%Z` is the name of a zone.
+        "format_time" => |sizes| 20 * sizes[1],
         _ => return None,
     })
 }
@@ -159,15 +157,12 @@ impl BudgetedExpr {
         let children = self.operation.children();
         let operands = children.iter().map(|operand| operand.evaluate(batch)).collect::<Result<Vec<_>>>()?;
         reserve(max_result_bytes(name, rows, &operands)?)?;
-        match RegexOperation::of(name) {
-            Some(regex)
-                if regex.pattern_and_flags(&children).any(|operand| as_literal(operand).is_none()) =>
-            {
-                regex.evaluate_by_pattern(rows, operands, |rows, operands| {
-                    apply_to_values(&self.operation, rows, operands)
-                })
+        let apply = |rows, operands| apply_to_values(&self.operation, rows, operands);
+        match regex::memory::pattern_operands(name, &children) {
+            Some(pattern) if pattern.iter().any(|operand| as_literal(operand).is_none()) => {
+                regex::memory::evaluate_by_pattern(rows, operands, apply)
             }
-            _ => apply_to_values(&self.operation, rows, operands),
+            _ => apply(rows, operands),
         }
     }
 }

@@ -16,15 +16,13 @@ use datafusion_physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
 
 use crate::budget::{BudgetedExpr, is_string};
 use crate::fails::{FAILS, Fails};
-use crate::kernels::parsing;
 use crate::like::Like;
-use crate::regex::RegexOperation;
 use crate::scalar::{Operation, ScalarExpr, as_literal};
 use crate::short_circuit::ShortCircuit;
 use crate::{branchless_case, casts, functions, guards, instants, zones};
 
 /// Every function call holds the options, which take over a kilobyte, so all calls share one copy.
-static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
+pub(crate) static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
 
 #[rustfmt::skip]
 const OPERATORS: &[Operator] = {
@@ -32,7 +30,7 @@ const OPERATORS: &[Operator] = {
     &[
         Eq, NotEq, Lt, LtEq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, And, Or,
         Plus, Minus, Multiply, Divide, Modulo, StringConcat,
-        LikeMatch, ILikeMatch, NotLikeMatch, NotILikeMatch, RegexMatch, RegexIMatch, RegexNotMatch, RegexNotIMatch,
+        LikeMatch,
         BitwiseAnd, BitwiseOr, BitwiseXor, BitwiseShiftLeft, BitwiseShiftRight,
     ]
 };
@@ -97,9 +95,7 @@ fn budgeted(
     }
     Ok(match operation {
         Operation::Call(name) if operands.iter().any(gives_strings) => BudgetedExpr::bounded(applied, name),
-        Operation::Binary(symbol) if gives_strings(&applied) || RegexOperation::of(symbol).is_some() => {
-            BudgetedExpr::bounded(applied, symbol)
-        }
+        Operation::Binary(symbol) if gives_strings(&applied) => BudgetedExpr::bounded(applied, symbol),
         _ if gives_strings(&applied) => BudgetedExpr::counted(applied),
         _ => applied,
     })
@@ -110,7 +106,7 @@ fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) ->
     Ok(match (operation, operands) {
         (Operation::Binary(symbol), [text, pattern])
             if let Some(like) = Like::of(symbol)
-                && !as_literal(pattern).is_some_and(Like::uses_arrow_kernel) =>
+                && !as_literal(pattern).is_some_and(|pattern| like.is_left_to_arrow(pattern)) =>
         {
             call(like.function(vec![text.data_type(input)?, pattern.data_type(input)?]), operands, input)?
         }
@@ -159,9 +155,7 @@ fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) ->
         (Operation::TryCast(to), [value]) => try_cast(value.clone(), input, to.0.clone())?,
         (Operation::Call(name), [condition]) if name == FAILS => Arc::new(Fails(condition.clone())),
         (Operation::Call(name), _) => {
-            let types = operands.iter().map(|operand| operand.data_type(input)).collect::<Result<_>>()?;
-            let function =
-                parsing::function(name, operands, types).or_else(|| functions::named(name, &OPTIONS));
+            let function = functions::named(name);
             call(function.ok_or_else(|| internal_datafusion_err!("no function {name}"))?, operands, input)?
         }
         (Operation::Canonical, [value])

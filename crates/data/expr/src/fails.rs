@@ -1,7 +1,6 @@
 //! The function that tells for which rows a condition fails.
 //!
-//! The planner uses it to compute something for rows that may turn out not to need it. SQL cannot call it, and workers
-//! of a format version before 11 lack it.
+//! The planner uses it to compute something for rows that may turn out not to need it. SQL cannot call it.
 
 use std::fmt;
 use std::sync::Arc;

@@ -11,7 +11,7 @@ use datafusion_common::ScalarValue;
 use crate::job_query::{Pipeline, RowPlan};
 use crate::like::Like;
 use crate::query::AggregateQuery;
-use crate::regex::RegexOperation;
+use crate::regex;
 use crate::scalar::{Operation, ScalarExpr};
 
 /// The size of one expression node, in its serializable and its compiled form together.
@@ -79,12 +79,12 @@ fn pattern_bytes(name: &str, operands: &[ScalarExpr]) -> usize {
     if let Some(like) = Like::of(name) {
         return operands.get(1).and_then(constant).map_or(0, |pattern| like.memory(&pattern));
     }
-    let Some(regex) = RegexOperation::of(name) else { return 0 };
-    let constants: Option<Vec<ScalarValue>> = regex.pattern_and_flags(operands).map(constant).collect();
-    let Some(constants) = constants else { return RegexOperation::variable_memory() };
+    let Some(pattern) = regex::memory::pattern_operands(name, operands) else { return 0 };
+    let constants: Option<Vec<ScalarValue>> = pattern.iter().map(constant).collect();
+    let Some(constants) = constants else { return regex::memory::VARIABLE_PATTERN_BYTES };
     let text =
         |at: usize| constants.get(at).and_then(|value| value.try_as_str().flatten()).unwrap_or_default();
-    regex.constant_memory(text(0), text(1))
+    regex::memory::constant_bytes([0, 1, 2].map(text))
 }
 
 /// The peak memory of an expression's intermediate results, not counting the strings that it produces.

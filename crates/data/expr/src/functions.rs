@@ -1,4 +1,4 @@
-//! The registry of scalar functions. All come from DataFusion, except for our own [`kernels`].
+//! The kernels that a plan can call. All come from DataFusion, except for our own [`kernels`].
 //!
 //! They are listed by name so that a worker builds only those that its query calls. Building all of
 //! them would bring a page of program text into memory for each.
@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use datafusion_common::config::ConfigOptions;
 use datafusion_expr::ScalarUDF;
-use datafusion_functions::{core, crypto, datetime, encoding, math, regex, string, unicode};
+use datafusion_functions::{core, crypto, datetime, encoding, math, string, unicode};
 use datafusion_spark::function::{
     datetime as spark_datetime, hash as spark_hash, math as spark_math, string as spark_string,
 };
 
-use crate::kernels::{self, Kernel};
+use crate::compile::OPTIONS;
+use crate::kernels;
 
 type Builder = fn(&ConfigOptions) -> Arc<ScalarUDF>;
 
@@ -28,35 +29,28 @@ macro_rules! functions {
 }
 
 const FUNCTIONS: &[(&str, Builder)] = functions! {
-    core: coalesce greatest least nullif nvl overlay;
+    core: greatest least overlay;
     crypto: md5;
-    datetime: current_date current_time date_bin date_part date_trunc make_date make_time timezone to_char
-        to_date to_local_time to_time to_unixtime;
+    datetime: date_bin date_part date_trunc make_date make_time timezone to_local_time to_unixtime;
     encoding: decode encode;
     math: abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot degrees exp factorial floor gcd
-        isnan iszero lcm ln log log10 log2 nanvl pi power radians random round signum sin sinh sqrt tan tanh
+        isnan iszero lcm ln log log10 log2 nanvl pi power radians round signum sin sinh sqrt tan tanh
         trunc;
-    regex: regexp_count regexp_instr regexp_like regexp_replace;
     string: ascii bit_length btrim chr concat concat_ws contains ends_with levenshtein lower ltrim
-        octet_length repeat replace rtrim starts_with to_hex upper uuid;
+        octet_length repeat replace rtrim starts_with to_hex upper;
     unicode: character_length find_in_set left lpad reverse right rpad strpos substr translate;
     spark_datetime: last_day;
     spark_hash: crc32 sha1 sha2;
     spark_math: expm1 hex hypot rint;
     spark_string: soundex;
-    @configured from_unixtime now to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos
+    @configured from_unixtime to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos
         to_timestamp_seconds
 };
 
 /// Looks a function up by its canonical name. Aliases are not recognized.
-pub fn named(name: &str, options: &ConfigOptions) -> Option<Arc<ScalarUDF>> {
+pub fn named(name: &str) -> Option<Arc<ScalarUDF>> {
     let found = FUNCTIONS.iter().find(|(known, _)| *known == name);
-    found.map(|(_, build)| build(options)).or_else(|| kernels::named(name))
-}
-
-/// Returns the functions that a query may call by name.
-pub fn all(options: &ConfigOptions) -> Vec<Arc<ScalarUDF>> {
-    FUNCTIONS.iter().map(|(_, build)| build(options)).chain(kernels::PUBLIC.map(Kernel::function)).collect()
+    found.map(|(_, build)| build(&OPTIONS)).or_else(|| kernels::named(name))
 }
 
 #[cfg(test)]

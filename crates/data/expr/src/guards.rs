@@ -23,17 +23,12 @@ const ZONED_SECONDS: RangeInclusive<i64> = -8_334_601_056_000..=8_210_266_703_99
 pub(crate) fn guard(operation: &Operation, position: usize, operand: &DataType) -> Option<Guard> {
     let has_zone = |data_type: &DataType| matches!(data_type, DataType::Timestamp(_, Some(_)));
     let is_zoned_cast = |to: &DataType| has_zone(operand) && crate::casts::find(operand, to).is_none();
-    let reads_interval = |to: &DataType| *operand == DataType::Utf8 && matches!(to, DataType::Interval(_));
     match operation {
         Operation::Call(name) => match (name.as_str(), position, operand) {
             ("lpad" | "rpad", 1, DataType::Int64) | ("substr", 2, DataType::Int64) => Some(at_least_zero),
-            ("to_char" | "to_date", 0, _) if has_zone(operand) => Some(check_zoned_range),
             ("timezone", _, DataType::Timestamp(..)) => Some(check_zoned_range),
-            ("interval_length", 0, DataType::Utf8) => Some(check_last_unit),
             _ => None,
         },
-        Operation::Cast(to) if reads_interval(&to.0) => Some(check_last_unit),
-        Operation::TryCast(to) if reads_interval(&to.0) => Some(null_without_last_unit),
         Operation::Cast(to) if is_zoned_cast(&to.0) => Some(check_zoned_range),
         Operation::TryCast(to) if is_zoned_cast(&to.0) => Some(null_outside_zoned_range),
         _ => None,
@@ -43,22 +38,6 @@ pub(crate) fn guard(operation: &Operation, position: usize, operand: &DataType) 
 /// A negative length gives an empty string, as a length of zero does.
 fn at_least_zero(lengths: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0))))
-}
-
-/// Arrow takes a last number without a unit for months.
-fn lacks_last_unit(text: &str) -> bool {
-    !text.trim_end().ends_with(char::is_alphabetic)
-}
-
-fn check_last_unit(texts: &ArrayRef) -> Result<ArrayRef> {
-    match texts.as_string::<i32>().iter().flatten().find(|text| lacks_last_unit(text)) {
-        Some(text) => exec_err!("the interval '{text:.200}' needs a unit after each number, as in '5 days'"),
-        None => Ok(texts.clone()),
-    }
-}
-
-fn null_without_last_unit(texts: &ArrayRef) -> Result<ArrayRef> {
-    Ok(nullif(texts, &BooleanArray::from_unary(texts.as_string::<i32>(), lacks_last_unit))?)
 }
 
 fn check_zoned_range(timestamps: &ArrayRef) -> Result<ArrayRef> {

@@ -17,6 +17,9 @@ mod branchless_case;
 pub mod budget;
 mod casts;
 pub mod compile;
+mod cursor;
+pub mod date_patterns;
+mod engine;
 mod evaluate;
 mod fails;
 #[cfg(feature = "fault-injection")]
@@ -31,7 +34,7 @@ mod like;
 mod pruning;
 mod query;
 mod ranks;
-mod regex;
+pub mod regex;
 mod scalar;
 mod short_circuit;
 mod string_conditions;
@@ -40,7 +43,9 @@ pub mod types;
 mod validate;
 mod zones;
 
+pub use casts::intervals::parse_interval;
 pub use casts::numbers::{decimal_to_float, float_to_decimal};
+pub use engine::Engine;
 pub use evaluate::{
     EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator, is_failure_to_compute,
 };
@@ -50,6 +55,7 @@ pub use job_query::{
     Dimension, JobQuery, Join, JoinKind, MAX_AGGREGATIONS, MAX_DIMENSIONS, MAX_OPERATORS, Pipeline,
     RowOperator, RowPlan, TableRead, TableScan,
 };
+pub use like::with_backslash_escapes;
 pub use pruning::PruningPredicate;
 pub use query::{AggregateQuery, ColumnDef, MAX_GROUPING_SETS, NamedExpr, SortKey, schema_of};
 pub use ranks::{MAX_RANKED_VALUES, Percentile, RankSelection};

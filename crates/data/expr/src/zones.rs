@@ -68,7 +68,7 @@ pub fn corrected(
         Operation::Call(name) => match name.as_str() {
             "date_trunc" => (1, Correction::AsScalar),
             "date_part" => (1, Correction::OffsetInType),
-            "to_char" | "to_date" | "to_local_time" | "to_time" => (0, Correction::OffsetInType),
+            "to_local_time" => (0, Correction::OffsetInType),
             "timezone" => (1, Correction::OffsetAsFirstOperand),
             _ => return Ok(None),
         },

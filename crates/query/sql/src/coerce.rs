@@ -8,7 +8,7 @@ use crate::operators::carry_days;
 use crate::rules::{self, Digits, Parameter};
 use crate::time_zone::{self, instant};
 use crate::typed::{CALENDAR_DURATION, DURATION, KindOfRows, TypedExpr};
-use tidewater_expr::kernels::{self, Kernel};
+use tidewater_expr::kernels;
 use tidewater_expr::{Operation, SerializedType};
 
 pub const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
@@ -62,6 +62,26 @@ pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) ->
         _ if keeps_kind => result.mixed(None),
         _ => result,
     })
+}
+
+/// Rounds what is about to be cast to `TIMESTAMP(0)` or `TIMESTAMP(3)`, as DuckDB does. `cast` makes a timestamp of it.
+pub fn round_for_cast(
+    operand: TypedExpr,
+    to: &DataType,
+    cast: impl Fn(TypedExpr, &DataType) -> Result<TypedExpr>,
+) -> Result<TypedExpr> {
+    let DataType::Timestamp(unit @ (TimeUnit::Second | TimeUnit::Millisecond), zone) = to else {
+        return Ok(operand);
+    };
+    let microseconds: i64 = if *unit == TimeUnit::Second { 1_000_000 } else { 1000 };
+    let (fine, step) = match &operand.storage {
+        DataType::Date32 => return Ok(operand),
+        DataType::Timestamp(own, _) if own <= unit => return Ok(operand),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => (TimeUnit::Nanosecond, microseconds * 1000),
+        _ => (TimeUnit::Microsecond, microseconds),
+    };
+    let time = cast(operand, &DataType::Timestamp(fine, zone.clone()))?;
+    TypedExpr::call(kernels::ROUND_TIME.name(), vec![time, TypedExpr::constant(step)?])
 }
 
 pub fn is_length_of_time(data_type: &DataType) -> bool {
@@ -241,7 +261,7 @@ fn unify_by_length(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let convert = |value: TypedExpr| {
         let value = match (&value.storage, &storage) {
             (DataType::Interval(_) | DataType::Utf8, DataType::Duration(_)) => {
-                value.through(kernels::INTERVAL_LENGTH)?
+                value.cast(&CALENDAR_DURATION)?.through(kernels::INTERVAL_LENGTH)?
             }
             (DataType::Utf8, _) => value.cast(&nominal)?,
             _ => value,
@@ -380,14 +400,5 @@ pub fn argument(value: TypedExpr, parameter: Parameter) -> Result<TypedExpr> {
         Some(to) => cast(value, &to, OnFailure::Error),
         None if parameter == Parameter::Time => as_duration(value),
         None => Ok(value),
-    }
-}
-
-/// Applies a kernel to an operand if that is a string. A bad constant is refused before anything runs.
-pub fn rewrite_text(kernel: Kernel, operand: TypedExpr) -> Result<TypedExpr> {
-    match operand.value() {
-        _ if !operand.storage.is_string() => Ok(operand),
-        Some(value) => TypedExpr::constant(kernel.of_constants(&[value])?),
-        None => operand.through(kernel),
     }
 }

@@ -24,10 +24,11 @@ use datafusion_sql::planner::{NullOrdering, ParserOptions, PlannerContext, SqlTo
 use datafusion_sql::sqlparser::ast;
 use tidewater_aggregate::AggregateFunctionRef;
 
-use tidewater_expr::{JobQuery, functions};
+use tidewater_expr::JobQuery;
 
 use crate::bind::Seconds;
 use crate::deferred::{DeferredFunctions, Role};
+use crate::functions::ScalarFunction;
 use crate::names::with_id;
 use crate::statement::TableInfo;
 use crate::time_zone::instant;
@@ -40,35 +41,14 @@ const PERCENTILE_DISC: &str = "percentile_disc";
 /// These are written like aggregates, but are computed without a function of the engine's.
 const PLANNED_AGGREGATES: [&str; 3] = [GROUPING, PERCENTILE_CONT, PERCENTILE_DISC];
 
-/// Names from other dialects for functions that are here.
-const SYNONYMS: [(&str, &str); 10] = [
+/// Names from other dialects for those aggregates.
+const SYNONYMS: [(&str, &str); 6] = [
     ("grouping_id", "grouping"),
     ("median", PERCENTILE_CONT),
     ("percentile", PERCENTILE_CONT),
     ("quantile_cont", PERCENTILE_CONT),
     ("quantile", PERCENTILE_DISC),
     ("quantile_disc", PERCENTILE_DISC),
-    ("sign", "signum"),
-    ("ceiling", "ceil"),
-    ("substring_index", "substr_index"),
-    ("regexp_matches", "regexp_like"),
-];
-
-/// The functions that only `dialect` implements, so that nothing but their names matters here. They include the
-/// unary operators, and the suffix of `1L`.
-const LOWERED_FUNCTIONS: [&str; 12] = [
-    PADDED,
-    "not",
-    "negative",
-    "positive",
-    "long_literal",
-    "date_add",
-    "pmod",
-    "time_argument",
-    "as_written",
-    "local_as_utc",
-    "tuple",
-    "tuple_without_nulls",
 ];
 
 /// This field name marks a cast to TIMESTAMP_NTZ, because TIMESTAMP has the same storage type.
@@ -102,7 +82,8 @@ pub struct Context {
     /// The lengths of the columns that are a `CHAR`, by their bound expressions.
     char_lengths: RefCell<HashMap<ast::Expr, usize>>,
     options: ConfigOptions,
-    functions: Vec<Arc<ScalarUDF>>,
+    /// The scalar functions that have been called. Two calls can be equal only if they share one of these.
+    functions: RefCell<HashMap<&'static str, Arc<ScalarUDF>>>,
     planners: [Arc<dyn ExprPlanner>; 3],
     /// The one instant that `now()` gives throughout the statement.
     pub now: ScalarValue,
@@ -115,10 +96,6 @@ impl Context {
         let mut options = ConfigOptions::default();
         // The `sorts` module does this, and keeps the sorts that matter.
         options.sql_parser.enable_subquery_sort_elimination = false;
-        let lowered = LOWERED_FUNCTIONS.map(|name| {
-            let body = Arc::new(move |_: &[_]| internal_err!("DataFusion does not compute {name}"));
-            Arc::new(create_udf(name, Vec::new(), DataType::Null, Volatility::Immutable, body))
-        });
         Self {
             tables,
             result_tables: RefCell::default(),
@@ -126,7 +103,7 @@ impl Context {
             next_id: Cell::new(0),
             seconds: Seconds::default(),
             char_lengths: RefCell::default(),
-            functions: functions::all(&options).into_iter().chain(lowered).collect(),
+            functions: RefCell::default(),
             options,
             planners: [
                 Arc::new(CoreFunctionPlanner::default()),
@@ -224,11 +201,14 @@ impl ContextProvider for Context {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        let name = canonical_name(name);
-        let has_name = |function: &&Arc<ScalarUDF>| {
-            function.name() == name || function.aliases().iter().any(|alias| alias == name)
+        let declared = |function: &ScalarFunction| {
+            self.functions
+                .borrow_mut()
+                .entry(function.names[0])
+                .or_insert_with_key(|name| declare(name))
+                .clone()
         };
-        self.deferred.borrow().get(name).or_else(|| self.functions.iter().find(has_name).cloned())
+        self.deferred.borrow().get(name).or_else(|| ScalarFunction::named(name).map(declared))
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
@@ -257,7 +237,8 @@ impl ContextProvider for Context {
     }
 
     fn udf_names(&self) -> Vec<String> {
-        self.functions.iter().map(|function| function.name().into()).collect()
+        let listed = ScalarFunction::all().filter(|function| function.reference.is_some());
+        listed.flat_map(|function| function.names).map(|name| name.to_string()).collect()
     }
 
     fn udaf_names(&self) -> Vec<String> {
@@ -276,6 +257,15 @@ impl ContextProvider for Context {
     fn udwf_names(&self) -> Vec<String> {
         all_default_window_functions().iter().map(|function| function.name().into()).collect()
     }
+}
+
+/// A scalar function gets its type later, so only its name matters here. But DataFusion turns syntax such as EXTRACT into
+/// calls of its own functions, and those must match a key that calls them by name.
+fn declare(name: &'static str) -> Arc<ScalarUDF> {
+    tidewater_expr::functions::named(name).unwrap_or_else(|| {
+        let body = Arc::new(move |_: &[_]| internal_err!("DataFusion does not compute {name}"));
+        Arc::new(create_udf(name, Vec::new(), DataType::Null, Volatility::Immutable, body))
+    })
 }
 
 /// The name of an aggregate. Like a deferred expression, it gets its type later.

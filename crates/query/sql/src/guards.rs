@@ -15,17 +15,17 @@ use datafusion_expr::{
     BinaryExpr, Case, Expr, LogicalPlan, Operator, Subquery, Volatility, create_udf, lit, when,
 };
 use tidewater_expr::compile::compile;
-use tidewater_expr::{FAILS, Operation, ScalarExpr};
+use tidewater_expr::{Engine, FAILS, Operation, ScalarExpr, kernels, regex};
 
-use crate::dialect::has_nanoseconds;
 use crate::lower::check_size;
 use crate::pushdown::{contains_subquery, reads_other_plans};
+use crate::rules::has_nanoseconds;
 
 /// These have a value for all arguments. Those of times are here although they have a range, because it spans half a
 /// million years.
 #[rustfmt::skip]
 const TOTAL_FUNCTIONS: &[&str] = &[
-    "coalesce", "greatest", "least", "nullif", "nvl", "isnan",
+    "greatest", "least", "isnan",
     "btrim", "character_length", "concat", "concat_ws", "contains", "ends_with", "left", "lower", "ltrim", "md5",
     "octet_length", "replace", "reverse", "right", "rtrim", "starts_with", "strpos", "substr", "upper",
     "date_part", "timezone", "to_local_time",
@@ -43,11 +43,20 @@ pub fn can_fail(scalar: &ScalarExpr, input: &Schema) -> bool {
                     || operands.iter().all(|operand| is_widened(operand, input))
             }
             "/" | "%" => first_type_is(&DataType::is_floating),
-            // A pattern that comes from a column may be malformed.
-            _ => !symbol.contains('~') || matches!(operands[1], ScalarExpr::Literal(_)),
+            _ => true,
         },
         Operation::Cast(to) => first_type_is(&|from| is_total_cast(from, &to.0)),
         Operation::Call(name) if name == FAILS => return false,
+        // A pattern that comes from a column may be malformed, and Spark's anchors fail for some line ends.
+        Operation::Call(name) if name == kernels::REGEXP_LIKE.name() => {
+            let text = |position: usize| match &operands[position] {
+                ScalarExpr::Literal(literal) => literal.value().ok().map(|value| value.to_string()),
+                _ => None,
+            };
+            text(1).is_some_and(|pattern| {
+                text(2).as_deref() != Some(Engine::Spark.name()) || regex::fits_all_texts(&pattern)
+            })
+        }
         Operation::Call(name) => TOTAL_FUNCTIONS.contains(&name.as_str()),
         Operation::Not
         | Operation::IsNull

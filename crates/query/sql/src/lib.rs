@@ -6,7 +6,7 @@
 //! 3. DataFusion's SQL planner builds a logical plan from that tree. The plan has no real types yet.
 //! 4. `pushdown` turns each subplan that the workers can run into a job, and `local` rebuilds what lies above.
 //! 5. For both, `lower` gives each scalar expression Spark's types and semantics. `rules` has the tables of types,
-//!    `coerce` the casts, `operators` the operators and `dialect` the functions.
+//!    `coerce` the casts, `operators` the operators and `functions` the functions.
 //!
 //! [`QueryPlan`] drives these steps.
 
@@ -15,8 +15,7 @@ mod bind;
 mod coerce;
 mod context;
 mod deferred;
-mod dialect;
-mod formatting;
+mod functions;
 mod guards;
 mod insert;
 mod local;
@@ -44,6 +43,7 @@ use arrow::datatypes::Schema;
 use tidewater_expr::AggregateQuery;
 use tidewater_types::{ByteCount, Failure};
 
+pub use self::functions::ScalarFunction;
 pub use self::local::{Batches, InputId, LocalInputs, LocalPlan, LocalRows};
 pub use self::origins::ColumnOrigins;
 pub use self::parse::{CATALOG, SCHEMA};

@@ -8,22 +8,21 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion_common::metadata::FieldMetadata;
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_expr::expr::{Between, BinaryExpr, Case, InList, Like, ScalarFunction};
-use datafusion_expr::{Expr, Operator, Volatility};
+use datafusion_expr::{Expr, Operator};
 
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
 use crate::names::display_name;
-use crate::operators::{binary, negative};
+use crate::operators::{self, binary, negative};
 use crate::parse::MAX_EXPRESSION_DEPTH;
-use crate::rules::TIMESTAMP;
-use crate::time_zone::{self, instant};
+use crate::time_zone;
 use crate::typed::{MAX_NODES, TypedExpr};
-use crate::{dialect, guards, insert};
+use crate::{functions, guards, insert};
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::types;
 use tidewater_expr::{ColumnDef, FAILS, NamedExpr};
@@ -169,12 +168,9 @@ impl<'a> ExprLowerer<'a> {
     }
 
     fn like(&self, like: &Like) -> Result<TypedExpr> {
-        if like.escape_char.is_some_and(|escape| escape != '\\') {
-            return not_impl_err!("LIKE with an escape other than the backslash");
-        }
         let operator = if like.case_insensitive { Operator::ILikeMatch } else { Operator::LikeMatch };
-        let text = |operand: &Expr| coerce::cast(self.lower(operand)?, &DataType::Utf8, OnFailure::Error);
-        text(&like.expr)?.binary(operator, text(&like.pattern)?)?.negated_if(like.negated)
+        operators::like(self.lower(&like.expr)?, operator, self.lower(&like.pattern)?, like.escape_char)?
+            .negated_if(like.negated)
     }
 
     fn case(&self, case: &Case) -> Result<TypedExpr> {
@@ -201,19 +197,12 @@ impl<'a> ExprLowerer<'a> {
     }
 
     fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<TypedExpr> {
-        let name = func.name();
-        if func.signature().volatility == Volatility::Volatile {
-            return plan_err!(
-                "{name}() is volatile: work that is done again after a fault must give the same answer"
-            );
-        }
-        let now = || TypedExpr::constant(self.context.now.clone())?.cast(&instant(TimeUnit::Microsecond));
-        match (name, args.len()) {
-            ("now", 0) => now(),
-            ("current_date", 0) => now()?.cast(&DataType::Date32),
-            ("current_time", 0) => now()?.cast(&TIMESTAMP)?.cast(&DataType::Time64(TimeUnit::Nanosecond)),
-            (FAILS, 1) => TypedExpr::call(FAILS, vec![coerce::condition(self.lower(&args[0])?)?]),
-            _ => dialect::call(func, self.lower_all(args)?),
+        match functions::ScalarFunction::named(func.name()) {
+            Some(function) => function.lower(self.lower_all(args)?, &self.context.now),
+            None if func.name() == FAILS => {
+                TypedExpr::call(FAILS, vec![coerce::condition(self.lower(&args[0])?)?])
+            }
+            None => not_impl_err!("the function {}", func.name()),
         }
     }
 }
@@ -282,19 +271,22 @@ fn literal(value: &ScalarValue) -> Result<TypedExpr> {
 }
 
 fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
-    match to.name().as_str() {
-        WITHOUT_ZONE => coerce::cast_exactly(operand, to.data_type(), on_failure),
-        insert::TO_INSTANT_COLUMN => insert::lower_cast_to_instant(operand, to.data_type()),
-        insert::TO_COLUMN => insert::lower_cast(operand, to.data_type()),
-        _ => coerce::cast(operand, to.data_type(), on_failure),
-    }
+    let cast = |operand, data_type: &DataType| match to.name().as_str() {
+        WITHOUT_ZONE => coerce::cast_exactly(operand, data_type, on_failure),
+        insert::TO_INSTANT_COLUMN => insert::lower_cast_to_instant(operand, data_type),
+        insert::TO_COLUMN => insert::lower_cast(operand, data_type),
+        _ => coerce::cast(operand, data_type, on_failure),
+    };
+    cast(coerce::round_for_cast(operand, to.data_type(), cast)?, to.data_type())
 }
 
-/// Evaluates a constant expression as a BIGINT.
+/// Evaluates a constant expression as a BIGINT. It refuses a fraction.
 pub fn constant_integer(expr: &Expr, context: &Context) -> Result<Option<i64>> {
     let number = ExprLowerer::new(context, Arc::new(Schema::empty())).lower(expr)?;
-    match coerce::cast(number, &DataType::Int64, OnFailure::Error)?.value() {
-        Some(ScalarValue::Int64(number)) => Ok(number),
+    let whole = coerce::cast(number.clone(), &DataType::Int64, OnFailure::Error)?;
+    let has_fraction = binary(whole.clone(), Operator::NotEq, number)?.value() == Some(true.into());
+    match whole.value() {
+        Some(ScalarValue::Int64(number)) if !has_fraction => Ok(number),
         _ => plan_err!("{} is not a whole number", display_name(expr)),
     }
 }

@@ -7,12 +7,13 @@ use datafusion_expr::type_coercion::binary::BinaryTypeCoercer;
 
 use crate::coerce::{
     self, OnFailure, argument, has_calendar_days, has_fixed_length, is_length_of_time, narrow_literal,
-    rewrite_text, unify_pair, with_calendar_days,
+    unify_pair, with_calendar_days,
 };
+use crate::functions::regex;
 use crate::rules::{self, Digits, Parameter, TIMESTAMP};
 use crate::time_zone;
 use crate::typed::{CALENDAR_DURATION, DURATION, KindOfRows, TypedExpr};
-use tidewater_expr::{Operation, ScalarExpr, kernels};
+use tidewater_expr::{Operation, ScalarExpr, kernels, with_backslash_escapes};
 
 pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<TypedExpr> {
     if matches!(operator, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight) {
@@ -38,10 +39,33 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
             argument(right, Parameter::Text)?,
         ),
         RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {
-            with_datafusion_coercion(left, operator, rewrite_text(kernels::REGEX_PATTERN, right)?)
+            regex::operator(left, right, matches!(operator, RegexIMatch | RegexNotIMatch))?
+                .negated_if(matches!(operator, RegexNotMatch | RegexNotIMatch))
         }
+        LikeMatch | ILikeMatch => like(left, operator, right, None),
+        NotLikeMatch => like(left, LikeMatch, right, None)?.negated_if(true),
+        NotILikeMatch => like(left, ILikeMatch, right, None)?.negated_if(true),
         _ => with_datafusion_coercion(left, operator, right),
     }
+}
+
+/// Takes the operator of LIKE or of ILIKE. A bad constant is refused before anything runs.
+pub fn like(
+    text: TypedExpr,
+    operator: Operator,
+    pattern: TypedExpr,
+    escape: Option<char>,
+) -> Result<TypedExpr> {
+    let as_text = |operand| coerce::cast(operand, &DataType::Utf8, OnFailure::Error);
+    let pattern = as_text(pattern)?;
+    let Some(constant) = pattern.text() else {
+        let escape = TypedExpr::constant(ScalarValue::Utf8(escape.map(String::from)))?;
+        let operands = vec![as_text(text)?, pattern, escape, TypedExpr::constant(operator.to_string())?];
+        return TypedExpr::call(kernels::LIKE.name(), operands);
+    };
+    let mut rewritten = String::new();
+    with_backslash_escapes(&constant, escape, &mut rewritten)?;
+    as_text(text)?.binary(operator, TypedExpr::constant(rewritten)?)
 }
 
 /// Uses DataFusion's coercion, for operators and types that Spark lacks or on which the two agree.

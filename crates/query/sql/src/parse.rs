@@ -8,6 +8,7 @@ use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 use datafusion_sql::sqlparser::tokenizer::Token;
+use tidewater_expr::parse_interval;
 
 use crate::statement::{DeclaredTimestamp, ExplainMode, IfExists, StatementKind, StatementSummary};
 use crate::{precedence, tokens};
@@ -160,19 +161,16 @@ fn check_interval(expr: &ast::Expr) -> Result<()> {
             "{interval} fails in Spark and loses its fraction in DuckDB: write it in a smaller unit"
         );
     }
-    if interval.leading_field.is_none() && !text.is_some_and(|text| has_units(&text)) {
-        return plan_err!("{interval} needs a unit: YEAR, MONTH, WEEK, DAY, HOUR, MINUTE or SECOND");
+    let is_complete = match (&interval.leading_field, text) {
+        (None, text) => text.is_some_and(|text| parse_interval(&text).is_some()),
+        (Some(_), text) => !text.is_some_and(|text| text.contains(char::is_alphabetic)),
+    };
+    if !is_complete {
+        return plan_err!(
+            "{interval} needs a unit after each plain number, and must be in range: YEAR, MONTH, WEEK, DAY, HOUR, MINUTE or SECOND"
+        );
     }
     Ok(())
-}
-
-/// Whether the text of an interval has a unit after each of its numbers.
-fn has_units(text: &str) -> bool {
-    let words = Vec::from_iter(text.split_whitespace());
-    let lacks_unit = |pair: &[&str]| {
-        pair[0].ends_with(|it: char| it.is_ascii_digit()) && !pair[1].starts_with(char::is_alphabetic)
-    };
-    text.trim_end().ends_with(char::is_alphabetic) && !words.windows(2).any(lacks_unit)
 }
 
 fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Query>)> {

@@ -24,6 +24,10 @@ pub fn nominal_type(storage: &DataType) -> DataType {
     }
 }
 
+pub fn has_nanoseconds(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
+}
+
 /// The type to which two values are cast, to compare them or to choose one of them.
 pub fn wider_type(left: &DataType, right: &DataType) -> Option<DataType> {
     let in_order = |left: &DataType, right: &DataType| {
@@ -146,34 +150,5 @@ impl Parameter {
             Self::Time if is_open => Some(TIMESTAMP),
             _ => None,
         }
-    }
-}
-
-/// The parameters of a function. The last one stands for any further arguments.
-pub fn parameters(function: &str) -> &'static [Parameter] {
-    use Parameter::*;
-    match function {
-        "acos" | "acosh" | "asin" | "asinh" | "atan" | "atan2" | "atanh" | "cbrt" | "cos" | "cosh"
-        | "cot" | "degrees" | "exp" | "expm1" | "hypot" | "rint" | "isnan" | "ln" | "log" | "log10"
-        | "log2" | "power" | "radians" | "signum" | "sin" | "sinh" | "sqrt" | "tan" | "tanh" => &[Double],
-        "abs" | "ceil" | "floor" | "nanvl" | "negative" | "positive" => &[Number],
-        "round" | "trunc" => &[Number, Integer],
-        "chr" | "factorial" | "make_date" => &[Integer],
-        "from_unixtime" => &[Integer, Any],
-        "ascii" | "bit_length" | "btrim" | "character_length" | "concat" | "concat_ws" | "contains"
-        | "ends_with" | "find_in_set" | "initcap" | "levenshtein" | "lower" | "ltrim" | "octet_length"
-        | "regexp_like" | "regexp_replace" | "replace" | "reverse" | "rtrim" | "starts_with" | "strpos"
-        | "translate" | "md5" | "sha1" | "crc32" | "soundex" | "upper" => &[Text],
-        "sha2" | "left" | "repeat" | "right" | "substr" => &[Text, Integer],
-        "lpad" | "rpad" => &[Text, Integer, Text],
-        "regexp_extract" | "overlay" | "split_part" | "substr_index" => &[Text, Text, Integer],
-        "regexp_count" | "regexp_instr" => &[Text, Text, Any],
-        "date_part" | "date_trunc" => &[Any, Time],
-        "last_day" | "next_day" => &[Date, Text],
-        "width_bucket" => &[Double, Double, Double, Integer],
-        "interval_of" => &[Any, Integer],
-        "time_argument" => &[Time],
-        "to_char" => &[Time, Any],
-        _ => &[Any],
     }
 }

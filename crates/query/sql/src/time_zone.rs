@@ -30,6 +30,10 @@ pub fn set(zone: Option<&str>) -> Result<()> {
     Ok(())
 }
 
+pub fn name() -> Arc<str> {
+    SESSION_ZONE.with_borrow(Arc::clone)
+}
+
 pub fn is_utc() -> bool {
     SESSION_ZONE.with_borrow(|zone| &**zone == UTC)
 }
@@ -41,7 +45,7 @@ pub fn is_fixed_offset() -> bool {
 
 /// Spark's TIMESTAMP. Its TIMESTAMP_NTZ has no zone.
 pub fn instant(unit: TimeUnit) -> DataType {
-    DataType::Timestamp(unit, Some(SESSION_ZONE.with_borrow(Arc::clone)))
+    DataType::Timestamp(unit, Some(name()))
 }
 
 pub fn utc(unit: TimeUnit) -> DataType {

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::datatypes::{Field, IntervalMonthDayNano, Schema};
 use datafusion_common::ScalarValue;
-use datafusion_common::config::ConfigOptions;
 
+use tidewater_expr::budget;
 use tidewater_expr::compile::compile;
 use tidewater_expr::{Literal, ScalarExpr};
-use tidewater_expr::{budget, functions};
+use tidewater_sql::ScalarFunction;
 
 const INTEGERS: [i64; 12] =
     [i64::MIN, i64::MIN + 1, -(1 << 32), -(1 << 31), -1, 0, 1, 2, (1 << 31) - 1, 1 << 32, 1 << 62, i64::MAX];
@@ -165,10 +165,10 @@ fn function_calls() -> Vec<Call> {
         &["v", "ntzycdh"],
     ];
     let mut all = Vec::new();
-    for function in functions::all(&ConfigOptions::default()) {
+    for function in ScalarFunction::all().filter(|function| function.is_lowered()) {
         for kinds in shapes {
             let operands: Vec<_> = (0..kinds.len()).map(|at| format!("a{at}")).collect();
-            all.extend(calls(&format!("\"{}\"({})", function.name(), operands.join(", ")), kinds));
+            all.extend(calls(&format!("\"{}\"({})", function.names[0], operands.join(", ")), kinds));
         }
     }
     all
@@ -203,7 +203,7 @@ fn no_function_panics() {
 #[test]
 fn no_function_of_dates_panics() {
     let mut all = calls("date_bin(a0, a1, a2)", &["v", "ntzych", "nth"]);
-    all.extend(calls("regexp_instr(a0, 'a', a1, a2, 0, '', a3)", &["s", "i", "i", "i"]));
+    all.extend(calls("regexp_instr(a0, 'a', a1, a2, '', a3)", &["s", "i", "i", "i"]));
     for unit in UNITS {
         all.extend(calls(&format!("date_trunc('{unit}', a0)"), &["ntzycdh"]));
         all.extend(calls(&format!("date_part('{unit}', a0)"), &["ntzycdhv"]));

@@ -80,7 +80,7 @@ fn constant_regular_expressions_fit_their_estimate() {
         r"repeat('(0?)', 400)",
         r"repeat('(.)', 150)",
         r"repeat('0', 30000)",
-        r"'.{3000}'",
+        r"repeat('.{1000}', 3)",
         r"'[^a]*0.{20}1.{20}x$'",
         r"'(0|1)*0[01é3]{18}1[01é3]{18}'",
         &format!("'{}'", listed(3000, "|", "w#x#")),
@@ -88,7 +88,7 @@ fn constant_regular_expressions_fit_their_estimate() {
     ];
     for pattern in patterns {
         check(8, 20_000, &format!("s ~* {pattern}"));
-        check(8, 1000, &format!("regexp_replace(s, {pattern}, '\\1', '')"));
+        check(8, 1000, &format!("regexp_replace(s, {pattern}, '\\0', '')"));
         check(8, 20_000, &format!("regexp_count(s, {pattern})"));
     }
 }
@@ -97,7 +97,7 @@ fn constant_regular_expressions_fit_their_estimate() {
 fn patterns_from_the_data_are_compiled_one_at_a_time() {
     check(40, 100, r"regexp_like(s, '\pL{20}' || i)");
     check(40, 20_000, r"regexp_count(s, '0.{20}1' || i)");
-    check(40, 100, r"regexp_count(s, '\pL{8}', 1, repeat('i', i % 2))");
+    check(40, 100, r"regexp_count(s, repeat('(?i)', i % 2) || '\pL{8}', 1, '')");
 }
 
 #[test]

@@ -1,19 +1,20 @@
-//! Casts with the semantics of Spark in ANSI mode, where Arrow's differ. All other casts are Arrow's.
+//! Casts with the semantics of Spark in ANSI mode, or of DuckDB for TIME and INTERVAL, where Arrow's differ. All other
+//! casts are Arrow's, but it parses no text.
 //!
 //! Each conversion gives NULL for a value that it cannot convert, which is what TRY_CAST wants. CAST then
 //! looks for new NULLs. An instant is read and written in the zone of its type, which is the session's.
 
+pub(crate) mod intervals;
 pub(crate) mod numbers;
 mod times;
 
-pub(crate) use times::ticks_per_second;
+pub(crate) use times::{NamedZone, OffsetLookup, ticks, ticks_per_second};
 
 use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, StringBuilder, make_array};
-use arrow::compute::kernels::zip::zip;
-use arrow::compute::{CastOptions, and, cast, cast_with_options, is_not_null, is_null, not, nullif};
+use arrow::compute::{and, cast, is_not_null, is_null};
 use arrow::datatypes::*;
 use arrow::util::display::array_value_to_string;
 use datafusion_common::{Result, exec_err};
@@ -45,6 +46,10 @@ pub(crate) fn find(from: &DataType, to: &DataType) -> Option<Cast> {
         (Utf8, _) if is_decimal(to) => numbers::text_to_decimal,
         (Utf8, Date32) => |text, to| parse::<Date32Type>(text, to, times::parse_date),
         (Utf8, Timestamp(..)) => times::text_to_timestamp,
+        (Utf8, Time32(_) | Time64(_)) => times::text_to_time_of_day,
+        (Utf8, Interval(IntervalUnit::MonthDayNano)) => {
+            |text, to| parse::<IntervalMonthDayNanoType>(text, to, intervals::parse_interval)
+        }
 
         (Float32, Utf8) => |floats, _| format::<Float32Type>(floats, numbers::format_float),
         (Float64, Utf8) => |floats, _| format::<Float64Type>(floats, numbers::format_float),
@@ -81,12 +86,6 @@ impl Cast {
             return Ok(converted);
         }
         let mut failed = and(&is_null(&converted)?, &is_not_null(values)?)?;
-        if *values.data_type() == DataType::Utf8 {
-            // Arrow reads a few more forms, such as '20270101' for a date. It names any text that it cannot read.
-            let strict = CastOptions { safe: false, ..CastOptions::default() };
-            let others = cast_with_options(&nullif(values, &not(&failed)?)?, &self.to, &strict)?;
-            return Ok(zip(&failed, &others, &converted)?);
-        }
         if values.data_type().is_floating() && self.to.is_decimal() {
             // Even in ANSI mode, Spark gives NULL for NaN and the infinities.
             let doubles = cast(values, &DataType::Float64)?;
@@ -96,6 +95,23 @@ impl Cast {
             )?;
         }
         let Some(row) = failed.iter().position(|failed| failed == Some(true)) else { return Ok(converted) };
+        if let Some(texts) = values.as_string_opt::<i32>() {
+            let advice = match self.to {
+                DataType::Date32 | DataType::Timestamp(..) => {
+                    ". For other forms than 2027-01-31 06:00:00, give to_date or to_timestamp a pattern"
+                }
+                DataType::Time32(_) | DataType::Time64(_) => {
+                    ". For other forms than 18:30:00, give to_time a pattern"
+                }
+                DataType::Interval(_) => ". An interval needs a unit after each number, as in '5 days'",
+                _ => "",
+            };
+            return exec_err!(
+                "Cast error: Cannot cast string '{:.400}' to value of {} type{advice}",
+                texts.value(row),
+                self.to
+            );
+        }
         // Arrow panics when it formats a time that is out of its range.
         let value = if values.data_type().is_temporal() {
             "a time".into()

@@ -8,10 +8,12 @@ use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit};
-use chrono::{DateTime, Datelike, NaiveDate};
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDate};
 use datafusion_common::Result;
 
 use super::{format, numbers, parse, reinterpret};
+use crate::cursor::{Cursor, is_space};
+use crate::date_patterns::duckdb::read_offset;
 use crate::zones;
 
 const SECONDS_PER_DAY: i64 = 86_400;
@@ -38,7 +40,7 @@ pub fn ticks_per_second(time: &DataType) -> i64 {
 }
 
 /// The stored counts of days or of ticks.
-fn ticks(times: &ArrayRef) -> Result<Int64Array> {
+pub fn ticks(times: &ArrayRef) -> Result<Int64Array> {
     let stored =
         if times.data_type().primitive_width() == Some(4) { DataType::Int32 } else { DataType::Int64 };
     Ok(cast(&reinterpret(times, &stored)?, &DataType::Int64)?.as_primitive().clone())
@@ -165,30 +167,19 @@ pub fn time_to_text(times: &ArrayRef, _: &DataType) -> Result<ArrayRef> {
     })
 }
 
-/// The text that is still to be read.
-struct TextCursor<'a>(&'a str);
-
-impl<'a> TextCursor<'a> {
-    fn skip(&mut self, any: &[char]) -> bool {
-        self.0.strip_prefix(any).map(|rest| self.0 = rest).is_some()
-    }
-
-    fn digits(&mut self) -> &'a str {
-        let (digits, rest) = self.0.split_at(self.0.bytes().take_while(u8::is_ascii_digit).count());
-        self.0 = rest;
-        digits
-    }
-
-    fn number(&mut self, digit_count: RangeInclusive<usize>) -> Option<i64> {
-        Some(self.digits()).filter(|digits| digit_count.contains(&digits.len()))?.parse().ok()
-    }
-
+impl Cursor<'_> {
     /// A separator and one or two digits. If the text has ended, the field has its least value.
     fn field(&mut self, separators: &[char], allowed: RangeInclusive<i64>) -> Option<i64> {
         match self.0.is_empty() {
             true => Some(*allowed.start()),
             false => self.skip(separators).then(|| self.number(1..=2))?.filter(|it| allowed.contains(it)),
         }
+    }
+
+    /// Reads any decimal places of a second, and gives nanoseconds.
+    fn fraction(&mut self) -> i64 {
+        let digits = if self.skip(&['.']) { self.digits() } else { "" };
+        digits.bytes().chain([b'0'; 9]).take(9).fold(0, |all, digit| all * 10 + i64::from(digit - b'0'))
     }
 
     /// Reads `yyyy`, `yyyy-m` or `yyyy-m-d`, and gives the days since 1970.
@@ -205,7 +196,7 @@ impl<'a> TextCursor<'a> {
 
 /// Parses a date, and ignores whatever follows a space or a `T` after the day.
 pub fn parse_date(text: &str) -> Option<i32> {
-    let mut cursor = TextCursor(text);
+    let mut cursor = Cursor(text);
     let days = cursor.date(7)?;
     (cursor.0.is_empty() || cursor.skip(&[' ', 'T'])).then_some(days)?.try_into().ok()
 }
@@ -216,19 +207,15 @@ pub fn text_to_timestamp(text: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let is_instant = matches!(to, DataType::Timestamp(_, Some(_)));
     let zone = zone_of(to)?;
     parse::<Int64Type>(text, to, |text| {
-        let mut cursor = TextCursor(text);
+        let mut cursor = Cursor(text);
         let mut seconds = cursor.date(6)? * SECONDS_PER_DAY;
         seconds += cursor.field(&[' ', 'T'], 0..=23)? * 3600;
         seconds += cursor.field(&[':'], 0..=59)? * 60;
         seconds += cursor.field(&[':'], 0..=59)?;
-        let fraction = if cursor.skip(&['.']) { cursor.digits() } else { "" };
-        let nanoseconds = fraction
-            .bytes()
-            .chain([b'0'; 9])
-            .take(9)
-            .fold(0, |all, digit| all * 10 + i64::from(digit - b'0'));
+        let nanoseconds = cursor.fraction();
         if !cursor.0.is_empty() {
-            let offset = zone_offset(cursor.0.trim_start_matches(' '), seconds)?;
+            let offset = NamedZone::parse(cursor.0.trim_start_matches(' '))?
+                .offset(zones::offset_at_local, seconds)?;
             seconds -= if is_instant { offset } else { 0 };
         } else if let Some(zone) = zone {
             seconds -= offset_at_local(zone, seconds)?;
@@ -238,27 +225,77 @@ pub fn text_to_timestamp(text: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     })
 }
 
-/// Returns the UTC offset in seconds of a zone, such as `Z`, `-05:00`, `UTC+1` or `Asia/Tokyo`, at a local
-/// time.
-fn zone_offset(zone: &str, local_seconds: i64) -> Option<i64> {
-    let offset = ["UTC", "GMT", "UT"].iter().find_map(|prefix| zone.strip_prefix(prefix));
-    if zone == "Z" || offset == Some("") {
-        return Some(0);
-    }
-    let offset = offset.unwrap_or(zone);
-    let mut cursor = TextCursor(offset);
-    if !cursor.skip(&['+', '-']) {
-        return offset_at_local(zone.parse().ok()?, local_seconds);
-    }
-    let digits = cursor.digits();
-    let number: i64 = digits.parse().ok()?;
-    let [hours, minutes, seconds] = match digits.len() {
-        1 | 2 => [number, cursor.field(&[':'], 0..=59)?, cursor.field(&[':'], 0..=59)?],
-        4 => [number / 100, number % 100, 0],
-        6 => [number / 10_000, number / 100 % 100, number % 100],
-        _ => return None,
+/// Reads `h:m` or `h:m:s`. As in DuckDB, a date before the second form and an offset after it are ignored.
+pub fn text_to_time_of_day(texts: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let per_second = ticks_per_second(to);
+    let parse_one = |text: &str| {
+        let mut cursor = Cursor(text.trim_start_matches(is_space));
+        let mut dated = cursor;
+        let has_date = !cursor.0.starts_with('+') && dated.date(4).is_some() && dated.skip(&[' ', 'T']);
+        if has_date {
+            cursor = dated;
+        }
+        let hours = cursor.number(1..=2).filter(|hours| *hours < 24 && !cursor.0.is_empty())?;
+        let seconds = hours * 3600 + cursor.field(&[':'], 0..=59)? * 60 + cursor.field(&[':'], 0..=59)?;
+        let nanoseconds = cursor.fraction();
+        if cursor.0.starts_with(['+', '-']) {
+            read_offset(&mut cursor).filter(|seconds| seconds.abs() < 16 * 3600)?;
+        } else if has_date {
+            cursor.skip(&['Z']);
+        }
+        let ticks = seconds * per_second + nanoseconds / (NANOSECONDS_PER_SECOND / per_second);
+        cursor.0.chars().all(is_space).then_some(ticks)
     };
-    let total = hours * 3600 + minutes * 60 + seconds;
-    let is_valid = cursor.0.is_empty() && minutes.max(seconds) < 60 && total <= MAX_OFFSET_SECONDS;
-    is_valid.then_some(if offset.starts_with('-') { -total } else { total })
+    let ticks: Int64Array = texts.as_string::<i32>().iter().map(|text| parse_one(text?)).collect();
+    match to {
+        DataType::Time32(_) => reinterpret(&cast(&ticks, &DataType::Int32)?, to),
+        _ => reinterpret(&ticks, to),
+    }
+}
+
+/// A zone as Spark names it, such as `Z`, `-05:00`, `UTC+1` or `Asia/Tokyo`.
+#[derive(Clone, Copy)]
+pub enum NamedZone {
+    /// Seconds east of UTC.
+    Fixed(i64),
+    Region(Tz),
+}
+
+/// Finds a zone's offset at an instant, or at a local time, in seconds since 1970.
+pub type OffsetLookup = fn(Tz, i64) -> Option<FixedOffset>;
+
+impl NamedZone {
+    pub fn offset(self, lookup: OffsetLookup, seconds: i64) -> Option<i64> {
+        match self {
+            Self::Fixed(offset) => Some(offset),
+            Self::Region(zone) => Some(lookup(zone, seconds)?.local_minus_utc().into()),
+        }
+    }
+
+    pub fn parse(zone: &str) -> Option<Self> {
+        let offset = ["UTC", "GMT", "UT"].iter().find_map(|prefix| zone.strip_prefix(prefix));
+        if zone == "Z" || offset == Some("") {
+            return Some(Self::Fixed(0));
+        }
+        let offset = offset.unwrap_or(zone);
+        let mut cursor = Cursor(offset);
+        if !cursor.skip(&['+', '-']) {
+            return zone.parse().ok().map(Self::Region);
+        }
+        let digits = cursor.digits();
+        let number: i64 = digits.parse().ok()?;
+        let [hours, minutes, seconds] = match digits.len() {
+            1 | 2 => [number, cursor.field(&[':'], 0..=59)?, cursor.field(&[':'], 0..=59)?],
+            4 => [number / 100, number % 100, 0],
+            6 => [number / 10_000, number / 100 % 100, number % 100],
+            _ => return None,
+        };
+        // Before seconds, only the hours may have one digit.
+        if offset.matches(':').count() == 2 && offset.len() != "+".len() + digits.len() + ":00:00".len() {
+            return None;
+        }
+        let total = hours * 3600 + minutes * 60 + seconds;
+        let is_valid = cursor.0.is_empty() && minutes.max(seconds) < 60 && total <= MAX_OFFSET_SECONDS;
+        is_valid.then_some(Self::Fixed(if offset.starts_with('-') { -total } else { total }))
+    }
 }

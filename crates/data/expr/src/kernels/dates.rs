@@ -3,7 +3,8 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Date32Array};
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, AsArray, Date32Array, Int64Array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::try_binary;
 use arrow::datatypes::{
@@ -15,6 +16,9 @@ use chrono::{DateTime, Datelike, Days, NaiveDateTime};
 use datafusion_common::{Result, exec_err};
 
 use super::convert;
+use super::operands::{Integers, Texts};
+use crate::casts::{NamedZone, OffsetLookup};
+use crate::zones;
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
@@ -50,6 +54,33 @@ pub fn same_instant(operands: &[ArrayRef]) -> Result<ArrayRef> {
         );
     }
     Ok(operands[0].clone())
+}
+
+pub fn from_utc(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    add_offsets(operands, rows, zones::offset_at_instant, 1)
+}
+
+pub fn to_utc(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    add_offsets(operands, rows, zones::offset_at_local, -1)
+}
+
+/// Takes a timestamp in microseconds, and the name of a zone.
+fn add_offsets(operands: &[ArrayRef], rows: usize, lookup: OffsetLookup, sign: i64) -> Result<ArrayRef> {
+    let times = Integers::of(&operands[0])?;
+    let names = Texts::of(&operands[1])?;
+    let mut last = ("", None);
+    let shifted = (0..rows).map(|row| {
+        let Some((time, name)) = times.at(row).zip(names.at(row)) else { return Ok(None) };
+        if last.0 != name {
+            last = (name, NamedZone::parse(name));
+        }
+        let Some(zone) = last.1 else {
+            return exec_err!("'{name:.60}' is not a time zone: give a name such as Europe/Oslo, or an offset such as +02:00");
+        };
+        let offset = zone.offset(lookup, time.div_euclid(1_000_000));
+        Ok(Some(offset.and_then(|seconds| time.checked_add(sign * seconds * 1_000_000)).ok_or_else(out_of_range)?))
+    });
+    convert(&(Arc::new(shifted.collect::<Result<Int64Array>>()?) as ArrayRef), operands[0].data_type())
 }
 
 #[derive(Clone, Copy)]
@@ -119,18 +150,47 @@ pub fn whole_units_between(operands: &[ArrayRef]) -> Result<ArrayRef> {
     })
 }
 
-/// Like [`whole_units_between`], but counts how often a new unit begins, as DuckDB's `date_diff` does.
+/// Like [`whole_units_between`], but counts how often a new unit begins, as DuckDB's `date_diff` does. The units of instants
+/// begin by the clocks of their zone, but an hour that those skip does not count.
 pub fn boundaries_between(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let zone: Option<Tz> = match operands[1].data_type() {
+        DataType::Timestamp(_, Some(zone)) if &**zone != "UTC" => Some(zone.parse()?),
+        _ => None,
+    };
+    let local = |time: i64| {
+        let Some(zone) = zone else { return Some(time) };
+        let offset = zones::offset_at_instant(zone, time.div_euclid(1_000_000))?;
+        time.checked_add(i64::from(offset.local_minus_utc()) * 1_000_000)
+    };
     between(operands, |unit, start, end| {
-        let number = |time: i64| match unit {
-            Unit::Months(each) => Some(month_number(calendar(time)?).div_euclid(each)),
-            Unit::Days(_) => Some(time.div_euclid(MICROSECONDS_PER_DAY)),
-            Unit::Microseconds(each) => Some(time.div_euclid(each)),
-        };
-        let count = number(end)?.checked_sub(number(start)?)?;
-        // A week is any seven days, wherever they begin.
-        Some(if let Unit::Days(each) = unit { count / each } else { count })
+        let difference = |number: &dyn Fn(i64) -> Option<i64>| number(end)?.checked_sub(number(start)?);
+        match unit {
+            Unit::Months(each) => {
+                difference(&|time| Some(month_number(calendar(local(time)?)?).div_euclid(each)))
+            }
+            // A week is any seven days, wherever they begin.
+            Unit::Days(each) => {
+                Some(difference(&|time| Some(local(time)?.div_euclid(MICROSECONDS_PER_DAY)))? / each)
+            }
+            Unit::Microseconds(each) => {
+                Some(difference(&|time| time.checked_sub(local(time)?.rem_euclid(each)))? / each)
+            }
+        }
     })
+}
+
+/// Takes a timestamp and a number of its ticks, to a multiple of which it is rounded. As in DuckDB, a tie goes away from 1970.
+pub fn round_time(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let times = convert(&operands[0], &DataType::Int64)?;
+    let steps = convert(&operands[1], &DataType::Int64)?;
+    let round = |time: i64, step: i64| {
+        time.checked_add(time.signum() * (step / 2))?.checked_div(step)?.checked_mul(step)
+    };
+    let [times, steps] = [&times, &steps].map(|it| it.as_primitive::<Int64Type>());
+    let rounded = try_binary::<_, _, _, Int64Type>(times, steps, |time, step| {
+        round(time, step).ok_or_else(out_of_range)
+    })?;
+    convert(&(Arc::new(rounded) as ArrayRef), operands[0].data_type())
 }
 
 fn between(operands: &[ArrayRef], count: impl Fn(Unit, i64, i64) -> Option<i64>) -> Result<ArrayRef> {

@@ -1,15 +1,11 @@
 //! Our own scalar functions, for the cases in which DataFusion agrees with neither Spark nor DuckDB.
 //!
-//! A query can call those in [`PUBLIC`] by name. The planner inserts the others.
 //! A plan comes from a client, so every kernel converts its operands and trusts none of their types.
 
 mod dates;
 mod decimal;
-mod duckdb_times;
-mod java_times;
 mod numbers;
-pub(crate) mod parsing;
-mod patterns;
+pub(crate) mod operands;
 mod text;
 mod tuple;
 
@@ -22,19 +18,7 @@ use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 
-pub const PUBLIC: [Kernel; 11] = [
-    NEXT_DAY,
-    WIDTH_BUCKET,
-    SPLIT_PART,
-    SUBSTRING_INDEX,
-    DIV,
-    INITCAP,
-    REGEXP_EXTRACT,
-    STRFTIME_PATTERN,
-    INTERVAL_OF,
-    WHOLE_UNITS_BETWEEN,
-    BOUNDARIES_BETWEEN,
-];
+use crate::{date_patterns, like, regex};
 
 pub const DIV: Kernel = Kernel::of_arrays("div", 2, |_| DataType::Int64, numbers::quotient);
 pub const DECIMAL_ADD: Kernel = Kernel::of_decimals("decimal_add", decimal::add);
@@ -63,24 +47,37 @@ pub const IN_CALENDAR: Kernel =
     Kernel::of_arrays("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
 pub const SAME_INSTANT: Kernel =
     Kernel::of_arrays("same_instant", 2, |operands| operands[0].clone(), dates::same_instant);
-pub const PARSE_INSTANT: Kernel =
-    Kernel::of_arrays("parse_instant", ANY_NUMBER, |operands| operands[0].clone(), parsing::parse_instant);
+pub const ROUND_TIME: Kernel =
+    Kernel::of_arrays("round_time", 2, |operands| operands[0].clone(), dates::round_time);
+pub const PARSE_TIME: Kernel = Kernel::of_rows(
+    "parse_time",
+    ANY_NUMBER,
+    |operands| operands[0].clone(),
+    date_patterns::parse::parse_time,
+);
+pub const FORMAT_TIME: Kernel =
+    Kernel::of_rows("format_time", 4, |_| DataType::Utf8, date_patterns::format::format_time);
 pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
 const SPLIT_PART: Kernel = Kernel::of_arrays("split_part", 3, |_| DataType::Utf8, text::split_part);
 const SUBSTRING_INDEX: Kernel =
     Kernel::of_arrays("substr_index", 3, |_| DataType::Utf8, text::substring_index);
-pub const FORMAT_PATTERN: Kernel = Kernel::of_text("format_pattern", patterns::for_formatting);
-pub const PARSE_DATE_PATTERN: Kernel = Kernel::of_text("parse_date_pattern", patterns::for_parsing_dates);
-pub const PARSE_TIME_PATTERN: Kernel = Kernel::of_text("parse_time_pattern", patterns::for_parsing_times);
-pub const REGEX_PATTERN: Kernel = Kernel::of_text("regex_pattern", patterns::regex);
-pub const REPLACEMENT_PATTERN: Kernel = Kernel::of_text("replacement_pattern", patterns::replacement);
-const REGEXP_EXTRACT: Kernel =
-    Kernel::of_arrays("regexp_extract", 3, |_| DataType::Utf8, text::regexp_extract);
-pub const COUNT_MATCHES: Kernel =
-    Kernel::of_arrays("count_matches", 4, |_| DataType::Int64, text::count_matches);
-pub const STRFTIME_PATTERN: Kernel = Kernel::of_text("strftime_pattern", patterns::from_duckdb);
+pub const LIKE: Kernel = Kernel::of_rows("like", 4, |_| DataType::Boolean, like::like_each);
+pub const FROM_UTC: Kernel =
+    Kernel::of_rows("from_utc_timestamp", 2, |operands| operands[0].clone(), dates::from_utc);
+pub const TO_UTC: Kernel =
+    Kernel::of_rows("to_utc_timestamp", 2, |operands| operands[0].clone(), dates::to_utc);
+pub const REGEXP_LIKE: Kernel =
+    Kernel::of_rows("regexp_like", 4, |_| DataType::Boolean, regex::kernels::is_match);
+pub const REGEXP_EXTRACT: Kernel =
+    Kernel::of_rows("regexp_extract", 5, |_| DataType::Utf8, regex::kernels::extract);
+pub const REGEXP_COUNT: Kernel =
+    Kernel::of_rows("regexp_count", 5, |_| DataType::Int64, regex::kernels::count);
+pub const REGEXP_INSTR: Kernel =
+    Kernel::of_rows("regexp_instr", 7, |_| DataType::Int64, regex::kernels::position);
+pub const REGEXP_REPLACE: Kernel =
+    Kernel::of_rows("regexp_replace", 5, |_| DataType::Utf8, regex::kernels::replace);
 pub const INTERVAL_OF: Kernel = Kernel::of_arrays(
     "interval_of",
     2,
@@ -93,8 +90,16 @@ const WHOLE_UNITS_BETWEEN: Kernel =
 const BOUNDARIES_BETWEEN: Kernel =
     Kernel::of_arrays("boundaries_between", 3, |_| DataType::Int64, dates::boundaries_between);
 
-const PRIVATE: [Kernel; 25] = [
-    COUNT_MATCHES,
+const ALL: &[Kernel] = &[
+    NEXT_DAY,
+    WIDTH_BUCKET,
+    SPLIT_PART,
+    SUBSTRING_INDEX,
+    DIV,
+    INITCAP,
+    INTERVAL_OF,
+    WHOLE_UNITS_BETWEEN,
+    BOUNDARIES_BETWEEN,
     PAIR,
     REJECT_UUID,
     DECIMAL_ADD,
@@ -113,12 +118,17 @@ const PRIVATE: [Kernel; 25] = [
     INTERVAL_LENGTH,
     IN_CALENDAR,
     SAME_INSTANT,
-    PARSE_INSTANT,
-    FORMAT_PATTERN,
-    PARSE_DATE_PATTERN,
-    PARSE_TIME_PATTERN,
-    REGEX_PATTERN,
-    REPLACEMENT_PATTERN,
+    ROUND_TIME,
+    PARSE_TIME,
+    FORMAT_TIME,
+    LIKE,
+    FROM_UTC,
+    TO_UTC,
+    REGEXP_LIKE,
+    REGEXP_EXTRACT,
+    REGEXP_COUNT,
+    REGEXP_INSTR,
+    REGEXP_REPLACE,
 ];
 
 /// In place of a number of operands: one or more.
@@ -130,21 +140,22 @@ type RewriteFn = fn(&str, &mut String) -> Result<()>;
 #[derive(Clone, Copy, Debug)]
 pub struct Kernel {
     name: &'static str,
+    operands: usize,
+    result_type: fn(&[DataType]) -> DataType,
     body: Body,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Body {
-    Arrays {
-        operands: usize,
-        result_type: fn(&[DataType]) -> DataType,
-        compute: fn(&[ArrayRef]) -> Result<ArrayRef>,
-    },
+    /// Every operand has an entry for each row.
+    Arrays(fn(&[ArrayRef]) -> Result<ArrayRef>),
+    /// A constant has only one entry, so this also takes the number of rows.
+    Rows(fn(&[ArrayRef], usize) -> Result<ArrayRef>),
     Text(RewriteFn),
 }
 
 pub fn named(name: &str) -> Option<Arc<ScalarUDF>> {
-    PUBLIC.into_iter().chain(PRIVATE).find(|kernel| kernel.name == name).map(Kernel::function)
+    ALL.iter().copied().find(|kernel| kernel.name == name).map(Kernel::function)
 }
 
 impl Kernel {
@@ -154,7 +165,16 @@ impl Kernel {
         result_type: fn(&[DataType]) -> DataType,
         compute: fn(&[ArrayRef]) -> Result<ArrayRef>,
     ) -> Self {
-        Self { name, body: Body::Arrays { operands, result_type, compute } }
+        Self { name, operands, result_type, body: Body::Arrays(compute) }
+    }
+
+    const fn of_rows(
+        name: &'static str,
+        operands: usize,
+        result_type: fn(&[DataType]) -> DataType,
+        compute: fn(&[ArrayRef], usize) -> Result<ArrayRef>,
+    ) -> Self {
+        Self { name, operands, result_type, body: Body::Rows(compute) }
     }
 
     /// It takes two decimals, and then a NULL of the result's type.
@@ -163,7 +183,7 @@ impl Kernel {
     }
 
     const fn of_text(name: &'static str, rewrite: RewriteFn) -> Self {
-        Self { name, body: Body::Text(rewrite) }
+        Self { name, operands: 1, result_type: |_| DataType::Utf8, body: Body::Text(rewrite) }
     }
 
     pub fn name(self) -> &'static str {
@@ -172,23 +192,25 @@ impl Kernel {
 
     pub fn function(self) -> Arc<ScalarUDF> {
         let signature = match self.body {
-            Body::Arrays { operands: ANY_NUMBER, .. } => Signature::variadic_any(Volatility::Immutable),
-            Body::Arrays { operands, .. } => Signature::any(operands, Volatility::Immutable),
             Body::Text(_) => Signature::string(1, Volatility::Immutable),
+            _ if self.operands == ANY_NUMBER => Signature::variadic_any(Volatility::Immutable),
+            _ => Signature::any(self.operands, Volatility::Immutable),
         };
         Arc::new(Function { kernel: self, signature }.into())
     }
 
     /// Evaluates the kernel on constant operands.
     pub fn of_constants(self, operands: &[ScalarValue]) -> Result<ScalarValue> {
-        let arrays = operands.iter().map(ScalarValue::to_array).collect::<Result<Vec<_>>>()?;
-        ScalarValue::try_from_array(&self.compute(&arrays)?, 0)
+        let operands = Vec::from_iter(operands.iter().cloned().map(ColumnarValue::Scalar));
+        ScalarValue::try_from_array(&self.compute(&operands, 1)?, 0)
     }
 
-    fn compute(self, operands: &[ArrayRef]) -> Result<ArrayRef> {
+    fn compute(self, operands: &[ColumnarValue], rows: usize) -> Result<ArrayRef> {
+        let arrays = |entries| operands.iter().map(|it| it.to_array(entries)).collect::<Result<Vec<_>>>();
         match self.body {
-            Body::Arrays { compute, .. } => compute(operands),
-            Body::Text(rewrite) => rewrite_each(&operands[0], rewrite),
+            Body::Arrays(compute) => compute(&arrays(rows)?),
+            Body::Rows(compute) => compute(&arrays(1)?, rows),
+            Body::Text(rewrite) => rewrite_each(&operands[0].to_array(rows)?, rewrite),
         }
     }
 }
@@ -206,7 +228,7 @@ fn rewrite_each(strings: &ArrayRef, rewrite: RewriteFn) -> Result<ArrayRef> {
 }
 
 /// A cast that fails on a value that does not fit.
-fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     Ok(cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })?)
 }
 
@@ -227,17 +249,18 @@ impl ScalarUDFImpl for Function {
     }
 
     fn return_type(&self, operands: &[DataType]) -> Result<DataType> {
-        Ok(match self.kernel.body {
-            Body::Arrays { result_type, .. } => result_type(operands),
-            Body::Text(_) => DataType::Utf8,
-        })
+        Ok((self.kernel.result_type)(operands))
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let result = self.kernel.compute(&ColumnarValue::values_to_arrays(&call.args)?)?;
-        match call.args.iter().all(|operand| matches!(operand, ColumnarValue::Scalar(_))) {
-            true => ScalarValue::try_from_array(&result, 0).map(ColumnarValue::Scalar),
-            false => Ok(ColumnarValue::Array(result)),
+        let rows = call.args.iter().find_map(|operand| match operand {
+            ColumnarValue::Array(array) => Some(array.len()),
+            ColumnarValue::Scalar(_) => None,
+        });
+        let result = self.kernel.compute(&call.args, rows.unwrap_or(1))?;
+        match rows {
+            None => ScalarValue::try_from_array(&result, 0).map(ColumnarValue::Scalar),
+            Some(_) => Ok(ColumnarValue::Array(result)),
         }
     }
 }

@@ -60,7 +60,7 @@ date_diff('quarter', d, DATE '2025-01-01'); date_diff('second', start, ts)
 """
 
 SPARK = r"""
-div(n, m); CAST(price AS INT); CAST(x AS INT); round(x, 2); round(x, 1); ceil(big); floor(big); nvl(n, m); signum(x); isnan(x); nanvl(x, 1)
+negative(n); positive(n); div(n, m); CAST(price AS INT); CAST(x AS INT); round(x, 2); round(x, 1); ceil(big); floor(big); nvl(n, m); signum(x); isnan(x); nanvl(x, 1)
 substr(s, 0, 2); initcap(s); btrim(s, 'ho'); lpad(s, 7); octet_length(s); position('l', s); find_in_set('b', s)
 substring_index(s, 'l', 1); regexp_like(s, 'l+'); regexp_count(s, 'l'); regexp_instr(s, 'l'); regexp_replace(s, '^(.)(.)', '$2x$1')
 date_format(d, 'yyyy-MM-dd'); date_format(ts, 'yyyyMMdd HH:mm:ss.SSS'); date_format(ts, 'd/M/yy h:mm a'); date_format(d, 'HH')
@@ -134,16 +134,19 @@ REFUSED = {
     "trim(s, 'h')": "BOTH",
     "regexp_replace(s, 'l', 'L')": "fourth argument",
     "regexp_replace(s, '^h|l', 'L')": "fourth argument",
-    "regexp_replace(s, '(l)', '$10', 'g')": "braces",
+    "regexp_replace(s, '(l)', '$1', 'g')": "group in Spark",
+    "regexp_replace(s, '^h', 'US$5')": "not before a group",
+    r"s LIKE 'a\_%'": "ESCAPE",
+    "price // 2": "div(a, b)",
     r"regexp_like(s, '\\d')": "doubled backslash",
     "regexp_instr(s, 'l', 1)": "group",
     "date_format(d, 'YYYY-MM-dd')": "'YYYY'",
     "date_format(d, 'yyyy-mm-dd')": "months are MM",
     "to_char(d, 'yyyy-MM-DD')": "'DD'",
     "to_char(ts, 'HH24')": "HH24",
-    "to_date(s, 'dd/MM/yy')": "'yy'",
-    "to_timestamp(s, 'yyyy-MM-dd HH')": "part of a time",
-    "to_unixtime(s, '%F %I:%M')": "part of a time",
+    "to_date(s, 'E dd/MM/yyyy')": "'E'",
+    "to_timestamp(s, 'yyyy-MM-dd hh:mm')": "part of a time",
+    "strptime(s, '%F')": "strftime lacks",
     "date_format(ts - start, 'HH')": "duration",
     "from_unixtime(n, 'yyyy-MM-dd')": "date_format",
     "to_date(n)": "yyyyMMdd",

@@ -46,9 +46,7 @@ SPARK_SETTINGS = {
 }
 # Libraries of mathematical functions differ in the last bit or two.
 FLOAT_TOLERANCE = 1e-14
-FUNCTIONS_SOURCE = Path(__file__).parents[4] / "data/expr/src/functions.rs"
-# The cases call these by another name, or through an operator.
-OTHER_SPELLINGS = {"character_length": "char_length", "substr_index": "substring_index"}
+FUNCTIONS_SOURCE = Path(__file__).parents[4] / "query/sql/src/functions/registry.rs"
 
 
 def plain(value):
@@ -87,10 +85,10 @@ def run(expression, *flags):
 
 
 def untested_functions(expressions):
-    listing = re.search(r"= functions! \{(.*?)\};", FUNCTIONS_SOURCE.read_text(), re.DOTALL)[1]
-    names = re.sub(r"\w+:|@\w+|;", "", listing).split()
+    declared = re.findall(r"(?:spark|duckdb)\(&\[(.*?)\]\)", FUNCTIONS_SOURCE.read_text(), re.DOTALL)
+    assert len(declared) > 100
     words = set(re.findall(r"\w+", " ".join(expressions)))
-    return [name for name in names if OTHER_SPELLINGS.get(name, name) not in words]
+    return [names for names in declared if words.isdisjoint(re.findall(r"\w+", names))]
 
 
 def main():

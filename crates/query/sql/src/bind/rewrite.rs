@@ -7,6 +7,7 @@ use datafusion_common::{Result, plan_err};
 use datafusion_sql::sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
 };
+use tidewater_expr::parse_interval;
 
 use crate::context::is_percentile_name;
 
@@ -35,6 +36,10 @@ pub fn before_binding(expr: &mut ast::Expr, enclose: Enclose) -> Result<()> {
             *expr = if *negated { call_of("not", [is_in]) } else { is_in };
             Ok(())
         }
+        ast::Expr::Interval(interval) => {
+            spell_out_interval(interval);
+            Ok(())
+        }
         ast::Expr::Trim { trim_characters: Some(_), .. } => plan_err!("{AMBIGUOUS_TRIM}"),
         ast::Expr::Function(call) if is_percentile_name(&call.name.to_string().to_lowercase()) => {
             normalize_percentile(call)
@@ -44,6 +49,21 @@ pub fn before_binding(expr: &mut ast::Expr, enclose: Enclose) -> Result<()> {
             Ok(())
         }
         _ => Ok(()),
+    }
+}
+
+/// Leaves DataFusion no fraction or unit that it would read in its own way.
+fn spell_out_interval(interval: &mut ast::Interval) {
+    if let ast::Expr::Value(text) = &mut *interval.value
+        && let Some(length) = text.value.clone().into_string().and_then(|text| parse_interval(&text))
+    {
+        let spelled = format!(
+            "{} months {} days {} microseconds",
+            length.months,
+            length.days,
+            length.nanoseconds / 1000
+        );
+        text.value = ast::Value::SingleQuotedString(spelled);
     }
 }
 
@@ -180,7 +200,7 @@ pub fn after_binding(expr: &mut ast::Expr) -> Result<()> {
             }
         }
         ast::Expr::BinaryOp { left, op: ast::BinaryOperator::DuckIntegerDivide, right } => {
-            *expr = call_of("div", [&**left, &**right])
+            *expr = call_of("integer_divide", [&**left, &**right])
         }
         // DataFusion would check the operand's type by its own rules, before any implicit cast is added.
         // It would also negate an interval by its text, which changes only the first field.

@@ -3,12 +3,10 @@
 //! DataFusion keeps an offset as text, and would cast that to the key's type or to an interval. That rounds the offset
 //! of a decimal, treats one beyond a narrow integer as unbounded, and takes a number beside a date for months.
 
-use arrow::compute::kernels::cast_utils::{
-    IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
-};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalMonthDayNano};
 use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::{WindowFrame, WindowFrameBound};
+use tidewater_expr::parse_interval;
 
 use super::scalar::Value;
 use crate::coerce;
@@ -57,13 +55,12 @@ pub fn type_offsets(frame: &mut WindowFrame, key: &Value) -> Result<Value> {
 }
 
 fn interval_of(text: &str, key: &DataType) -> Result<IntervalMonthDayNano> {
-    let is_number = text.parse::<f64>().is_ok();
-    if is_number && (*key != DataType::Date32 || text.parse::<i32>().is_err()) {
+    let days = text.parse().ok().filter(|_| *key == DataType::Date32);
+    let Some(interval) =
+        days.map(|days| IntervalMonthDayNano::new(0, days, 0)).or_else(|| parse_interval(text))
+    else {
         return plan_err!("the offset {text} of a RANGE frame needs a unit, as in INTERVAL '{text}' DAY");
-    }
-    // Within an interval, a number without a unit counts seconds, as in any other expression.
-    let unit = if is_number { IntervalUnit::Day } else { IntervalUnit::Second };
-    let interval = parse_interval_month_day_nano_config(text, IntervalParseConfig::new(unit))?;
+    };
     if interval.months < 0 || interval.days < 0 || interval.nanoseconds < 0 {
         return plan_err!("the offset {text} of a RANGE frame is negative");
     }

@@ -22,7 +22,7 @@ import pyarrow.parquet as pq
 
 import expressions
 from expressions import Form
-from table import LENIENT_TEXTS, ROWS, table
+from table import ROWS, table
 
 os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
 from pyspark.errors import AnalysisException
@@ -165,7 +165,7 @@ def is_still_answered(term, values):
     divides_floats = (" / " in form or " % " in form) and any(operand.is_a("float", "double") for operand in term.operands)
     takes_int = form.startswith("substr") or "<<" in form or ">>" in form or form.startswith("({t}")
     is_beyond_int = any(abs(number) >= 2**31 for number in numbers_among(values))
-    return divides_floats or (takes_int and is_beyond_int) or any(str(value).lower() in map(str.lower, LENIENT_TEXTS) for value in values)
+    return divides_floats or (takes_int and is_beyond_int)
 
 
 def is_rounded_to_34_digits(term, values):

@@ -18,7 +18,7 @@ TIME_TEXTS += ["2024-02-30", "2024-03-05T23:02:03-05:00", "2024-03-05 01:02:03.1
 TIME_TEXTS += ["1969-12-31 23:59:59.5", "0001-01-01", "+12024-03-05", "-0044-03-15", "2024-03-05 24:00:00", "2024-03-05 x"]
 TIME_TEXTS += ["2024-03-10 02:30:00 America/New_York", "2024-11-03 01:30:00 America/New_York", "2024-03-05 01:02:03 UTC+1"]
 TIME_TEXTS += ["2024-03-05 01:02:03+0530", "2024-03-05 01:02:03.", "2024-03-05T", "24-03-05", "2024/03/05", "1582-10-10"]
-# Spark cannot cast these, and Tidewater can to some type. See docs/sql.md.
+# Spark cannot cast these, and Arrow can to some type.
 LENIENT_TEXTS = ["20270101", "on", "of", "tr", "-nan", "2024-03-05T010203"]
 FLOATS = [0.0, -0.0, 0.1, 0.29, 0.5, 1.005, 2.675, -2.5, 1e7, 9999999.0, 1e-3, 9e-4, 1e15, 2.0**31, -(2.0**63), 2.0**63, 1e-30, 1e30]
 FLOATS += [math.nan, math.inf, -math.inf]

@@ -1,0 +1,92 @@
+//! Functions that choose among their arguments, or combine them.
+
+use arrow::datatypes::DataType;
+use datafusion_common::Result;
+use datafusion_expr::Operator;
+use tidewater_expr::{Operation, kernels};
+
+use super::Call;
+use crate::coerce;
+use crate::operators::binary;
+use crate::typed::TypedExpr;
+
+pub(super) fn not(call: Call) -> Result<TypedExpr> {
+    let [value] = &call.args[..] else { return call.mismatch() };
+    coerce::condition(value.clone())?.negated_if(true)
+}
+
+pub(super) fn nullif(call: Call) -> Result<TypedExpr> {
+    let [value, other] = &call.args[..] else { return call.mismatch() };
+    let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;
+    let operands = vec![is_equal, TypedExpr::null(&value.storage)?, value.clone()];
+    Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal_of(value))
+}
+
+pub(super) fn nvl(call: Call) -> Result<TypedExpr> {
+    if call.args.len() == 2 { coalesce(call) } else { call.mismatch() }
+}
+
+/// A later value is computed only for the rows where those before it are NULL.
+pub(super) fn coalesce(call: Call) -> Result<TypedExpr> {
+    let [_, ..] = call.args[..] else { return call.mismatch() };
+    let mut values = coerce::unify(call.args)?;
+    let last = values.pop().expect("there is an argument");
+    if values.is_empty() {
+        return Ok(last);
+    }
+    let mut operands = Vec::new();
+    for value in values {
+        operands.extend([TypedExpr::apply(Operation::IsNull, vec![value.clone()])?.negated_if(true)?, value]);
+    }
+    operands.push(last);
+    TypedExpr::case(operands)
+}
+
+/// `greatest` or `least`.
+pub(super) fn extreme(call: Call) -> Result<TypedExpr> {
+    let [_, ..] = call.args[..] else { return call.mismatch() };
+    let compared = coerce::unify_compared(call.args.clone())?;
+    let chosen = TypedExpr::call(call.name, compared.clone())?;
+    // The lengths only choose among the intervals, since they take a month for 30 days.
+    if call.args.iter().any(coerce::may_have_months) {
+        return TypedExpr::case(first_of_length(&chosen, compared, coerce::unify(call.args)?)?);
+    }
+    let chosen = chosen.with_nominal(compared[0].nominal.clone());
+    if !chosen.is_mixed() {
+        return Ok(chosen);
+    }
+    let operands = first_of_length(&chosen, compared.clone(), compared).ok();
+    Ok(chosen.mixed(operands.and_then(|it| TypedExpr::kind_in_case(&it))))
+}
+
+/// Returns the operands of a CASE that gives the first of the values whose length is the chosen one.
+fn first_of_length(
+    chosen: &TypedExpr,
+    lengths: Vec<TypedExpr>,
+    values: Vec<TypedExpr>,
+) -> Result<Vec<TypedExpr>> {
+    let mut operands = Vec::new();
+    for (length, value) in lengths.into_iter().zip(values) {
+        operands.extend([length.binary(Operator::Eq, chosen.clone())?, value]);
+    }
+    Ok(operands)
+}
+
+/// Makes one value of several, such that two results are equal exactly when no field is distinct.
+pub(super) fn tuple(call: Call) -> Result<TypedExpr> {
+    let [_, _, ..] = call.args[..] else { return call.mismatch() };
+    let mut fields = call.args.into_iter().map(TypedExpr::comparable);
+    let first = fields.next().expect("a tuple has fields")?;
+    fields.try_fold(first, |earlier, field| TypedExpr::call(kernels::PAIR.name(), vec![earlier, field?]))
+}
+
+/// Like [`tuple()`], but the result is NULL if any field is.
+pub(super) fn tuple_without_nulls(call: Call) -> Result<TypedExpr> {
+    let mut operands = Vec::new();
+    for field in &call.args {
+        operands.push(TypedExpr::apply(Operation::IsNull, vec![field.clone()])?);
+        operands.push(TypedExpr::null(&DataType::Binary)?);
+    }
+    operands.push(tuple(call)?);
+    TypedExpr::apply(Operation::Case, operands)
+}

@@ -1,0 +1,151 @@
+//! Scalar functions. To add one, list it in [`registry`], and give it a case in `scalar_cases.py`.
+//!
+//! Each function has one reference engine. It gives that engine's answers, and fails where that engine fails. If Spark
+//! and DuckDB disagree on ordinary arguments, and each meaning can be written another way, the call is refused with a
+//! message that shows both. `docs/sql.md` lists the remaining differences.
+//!
+//! A function is either written in terms of other SQL, which the binder puts in place of the call, or it is lowered. Its
+//! arguments then get Spark's implicit casts, and its lowering turns them into calls of the workers' kernels. The default
+//! lowering calls the kernel of the same name, which is usually DataFusion's.
+
+mod conditions;
+mod date_patterns;
+mod numbers;
+pub mod regex;
+pub mod registry;
+mod strings;
+mod times;
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use datafusion_common::{Result, ScalarValue, plan_err};
+use datafusion_expr::type_coercion::functions::fields_with_udf;
+use tidewater_expr::Engine;
+
+use crate::coerce::argument;
+use crate::rules::{Parameter, has_nanoseconds};
+use crate::time_zone::{self, instant};
+use crate::typed::TypedExpr;
+
+type Lowering = fn(Call) -> Result<TypedExpr>;
+
+pub struct ScalarFunction {
+    /// Its name in plans and messages, followed by any synonyms.
+    pub names: &'static [&'static str],
+    /// It is `None` for a function that is refused, or that only the binder or another function's SQL calls.
+    pub reference: Option<Engine>,
+    /// For each number of arguments with which it is not lowered, the SQL that it stands for. That uses each argument once,
+    /// so that nested calls cannot grow exponentially.
+    pub(crate) definitions: &'static [(usize, &'static str)],
+    /// The function that a call means if the first of three arguments is a bare unit, such as DAY.
+    pub(crate) with_bare_unit: Option<&'static str>,
+    /// The last one stands for any further arguments.
+    parameters: &'static [Parameter],
+    lowering: Option<Lowering>,
+}
+
+impl ScalarFunction {
+    const fn new(names: &'static [&'static str], reference: Option<Engine>) -> Self {
+        let lowering: Lowering = |call| call.by_kernel();
+        Self {
+            names,
+            reference,
+            definitions: &[],
+            with_bare_unit: None,
+            parameters: &[Parameter::Any],
+            lowering: Some(lowering),
+        }
+    }
+
+    const fn taking(self, parameters: &'static [Parameter]) -> Self {
+        Self { parameters, ..self }
+    }
+
+    const fn lowered(self, lowering: Lowering) -> Self {
+        Self { lowering: Some(lowering), ..self }
+    }
+
+    /// Any other number of arguments is refused, unless [`Self::lowered`] follows.
+    const fn written(self, definitions: &'static [(usize, &'static str)]) -> Self {
+        Self { definitions, lowering: None, ..self }
+    }
+
+    const fn with_bare_unit(self, function: &'static str) -> Self {
+        Self { with_bare_unit: Some(function), ..self }
+    }
+
+    pub fn all() -> impl Iterator<Item = &'static Self> {
+        registry::SUBJECTS.iter().flat_map(|(_, functions)| *functions)
+    }
+
+    pub fn named(name: &str) -> Option<&'static Self> {
+        Self::all().find(|function| function.names.contains(&name))
+    }
+
+    pub fn is_lowered(&self) -> bool {
+        self.lowering.is_some()
+    }
+
+    pub(crate) fn lower(&self, args: Vec<TypedExpr>, now: &ScalarValue) -> Result<TypedExpr> {
+        let parameter = |position: usize| self.parameters[position.min(self.parameters.len() - 1)];
+        let args = args.into_iter().enumerate().map(|(position, value)| argument(value, parameter(position)));
+        let call = Call { name: self.names[0], args: args.collect::<Result<_>>()?, now };
+        match self.lowering {
+            Some(lower) => lower(call),
+            None => call.mismatch(),
+        }
+    }
+}
+
+/// A call whose arguments have their implicit casts.
+struct Call<'a> {
+    name: &'static str,
+    args: Vec<TypedExpr>,
+    /// The one instant that `now()` gives throughout the statement.
+    now: &'a ScalarValue,
+}
+
+impl Call<'_> {
+    fn types(&self) -> Vec<DataType> {
+        self.args.iter().map(|value| value.storage.clone()).collect()
+    }
+
+    fn with(&self, args: Vec<TypedExpr>) -> Self {
+        Self { args, ..*self }
+    }
+
+    fn mismatch<T>(&self) -> Result<T> {
+        let types = Vec::from_iter(self.args.iter().map(|it| it.storage.to_string()));
+        plan_err!("{} cannot take the arguments ({})", self.name, types.join(", "))
+    }
+
+    /// Calls the kernel that has the function's name. A timestamp that it gives without a zone is on the session's clock.
+    fn by_kernel(self) -> Result<TypedExpr> {
+        let finest = self.finest_unit();
+        let result = self.by_bare_kernel()?;
+        match result.storage {
+            DataType::Utf8View | DataType::LargeUtf8 => result.cast(&DataType::Utf8),
+            DataType::Timestamp(unit, None) if time_zone::is_utc() => {
+                let unit = unit.min(finest);
+                Ok(result.cast(&DataType::Timestamp(unit, None))?.with_nominal(instant(unit)))
+            }
+            DataType::Timestamp(unit, _) => result.cast(&instant(unit.min(finest))),
+            _ => Ok(result),
+        }
+    }
+
+    /// Adds the casts that the kernel's own signature asks for, and leaves its result as it is.
+    fn by_bare_kernel(self) -> Result<TypedExpr> {
+        let kernel = tidewater_expr::functions::named(self.name).expect("it has a kernel");
+        let fields = Vec::from_iter(self.types().into_iter().map(|it| Arc::new(Field::new("", it, true))));
+        let Ok(wanted) = fields_with_udf(&fields, &*kernel) else { return self.mismatch() };
+        let args = self.args.into_iter().zip(wanted).map(|(value, field)| value.cast(field.data_type()));
+        TypedExpr::call(self.name, args.collect::<Result<_>>()?)
+    }
+
+    /// Nanoseconds end in 2262, and Spark cannot read them. So a result has them only if an argument does.
+    fn finest_unit(&self) -> TimeUnit {
+        if self.types().iter().any(has_nanoseconds) { TimeUnit::Nanosecond } else { TimeUnit::Microsecond }
+    }
+}

@@ -1,0 +1,191 @@
+//! Functions of numbers.
+
+use arrow::datatypes::DataType;
+use datafusion_common::{Result, ScalarValue, plan_err};
+use datafusion_expr::Operator;
+use tidewater_expr::Operation;
+use tidewater_expr::kernels::{self, Kernel};
+
+use super::Call;
+use crate::coerce::{self, argument};
+use crate::operators::{self, binary};
+use crate::rules::{self, Digits, Parameter};
+use crate::typed::{DURATION, TypedExpr};
+
+pub(super) fn negative(call: Call) -> Result<TypedExpr> {
+    let [value] = &call.args[..] else { return call.mismatch() };
+    operators::negative(value.clone())
+}
+
+pub(super) fn positive(call: Call) -> Result<TypedExpr> {
+    let [value] = &call.args[..] else { return call.mismatch() };
+    Ok(value.clone().with_nominal(value.nominal.clone()))
+}
+
+/// The suffix of `1L`.
+pub(super) fn long_literal(call: Call) -> Result<TypedExpr> {
+    let [value @ TypedExpr { literal_digits: Some(_), .. }] = &call.args[..] else { return call.mismatch() };
+    Ok(TypedExpr { nominal: DataType::Int64, ..value.clone() })
+}
+
+pub(super) fn abs(call: Call) -> Result<TypedExpr> {
+    let [value] = &call.args[..] else { return call.mismatch() };
+    let nominal = value.nominal.clone();
+    Ok(call.by_kernel()?.with_nominal(nominal))
+}
+
+pub(super) fn div(call: Call) -> Result<TypedExpr> {
+    let [left, right] = &call.args[..] else { return call.mismatch() };
+    binary(left.clone(), Operator::IntegerDivide, right.clone())
+}
+
+/// DuckDB's `//` truncates only a quotient of integers. Those of 64 bits or more can be decimals here.
+pub(super) fn integer_divide(call: Call) -> Result<TypedExpr> {
+    if call
+        .args
+        .iter()
+        .any(|it| it.nominal.is_decimal() && !matches!(it.nominal, DataType::Decimal128(19.., 0)))
+    {
+        return plan_err!(
+            "// takes whole numbers, because it does not truncate decimals in DuckDB: write div(a, b) or a / b"
+        );
+    }
+    div(call)
+}
+
+/// Moves a negative remainder up by the divisor.
+pub(super) fn pmod(call: Call) -> Result<TypedExpr> {
+    let [dividend, divisor] = &call.args[..] else { return call.mismatch() };
+    let modulo = |value| binary(value, Operator::Modulo, divisor.clone());
+    let remainder = modulo(dividend.clone())?;
+    let is_negative = binary(remainder.clone(), Operator::Lt, TypedExpr::constant(0i8)?)?;
+    let [moved, kept] =
+        coerce::unify_pair(modulo(binary(remainder.clone(), Operator::Plus, divisor.clone())?)?, remainder)?;
+    let nominal = kept.nominal.clone();
+    Ok(TypedExpr::apply(Operation::Case, vec![is_negative, moved, kept])?.with_nominal(nominal))
+}
+
+/// Calls a kernel of our own that takes so many doubles.
+pub(super) fn of_doubles(call: Call, kernel: Kernel, count: usize) -> Result<TypedExpr> {
+    match call.types() == vec![DataType::Float64; count] {
+        true => TypedExpr::call(kernel.name(), call.args),
+        false => call.mismatch(),
+    }
+}
+
+pub(super) fn logarithm(call: Call) -> Result<TypedExpr> {
+    if !call.types().iter().all(DataType::is_floating) {
+        return call.mismatch();
+    }
+    let args = call.args.iter().map(|value| value.clone().through(kernels::IF_POSITIVE));
+    call.with(args.collect::<Result<_>>()?).by_kernel()
+}
+
+pub(super) fn log(call: Call) -> Result<TypedExpr> {
+    match call.args.len() {
+        1 => plan_err!(
+            "log(x) is the natural logarithm in Spark and has base 10 in DuckDB: write ln(x) or log10(x)"
+        ),
+        _ => logarithm(call),
+    }
+}
+
+pub(super) fn isnan(call: Call) -> Result<TypedExpr> {
+    call.by_kernel()?.binary(Operator::IsNotDistinctFrom, TypedExpr::constant(true)?)
+}
+
+pub(super) fn nanvl(call: Call) -> Result<TypedExpr> {
+    if call.types() == [DataType::Float32, DataType::Float32] {
+        return call.by_kernel();
+    }
+    let doubles = call.args.iter().map(|value| argument(value.clone(), Parameter::Double));
+    call.with(doubles.collect::<Result<_>>()?).by_kernel()
+}
+
+pub(super) fn width_bucket(mut call: Call) -> Result<TypedExpr> {
+    if let [bounded @ .., _] = &mut call.args[..]
+        && bounded.iter().all(|it| coerce::is_length_of_time(&it.storage))
+    {
+        for length in bounded {
+            let duration = match length.storage {
+                DataType::Interval(_) => length.clone().through(kernels::INTERVAL_LENGTH)?,
+                _ => length.clone().cast(&DURATION)?,
+            };
+            *length = duration.cast(&DataType::Int64)?.cast(&DataType::Float64)?;
+        }
+    }
+    // The kernel would convert anything to a number.
+    if call.types() != [DataType::Float64, DataType::Float64, DataType::Float64, DataType::Int64] {
+        return plan_err!("width_bucket takes three numbers or three intervals, and a number of buckets");
+    }
+    call.args[3] = call.args[3].clone().cast(&DataType::Int32)?;
+    call.by_kernel()
+}
+
+/// `round`, `ceil`, `floor` or `trunc`.
+pub(super) fn round(call: Call) -> Result<TypedExpr> {
+    match call.args.first().map(|value| &value.storage) {
+        Some(storage) if storage.is_floating() => round_float(call),
+        Some(storage) if let Some(digits) = Digits::of(storage) => round_exact(call, digits),
+        _ => call.by_kernel(),
+    }
+}
+
+fn round_float(mut call: Call) -> Result<TypedExpr> {
+    let value = call.args[0].clone();
+    match (call.name, call.args.len()) {
+        ("round", 1 | 2) => {
+            call.args.resize(2, TypedExpr::constant(0i64)?);
+            TypedExpr::call(kernels::ROUND_FLOAT.name(), call.args)?.cast(&value.storage)
+        }
+        ("ceil" | "floor", 1) => call.by_kernel()?.through(kernels::SATURATE),
+        // DataFusion scales by a power of ten. As in DuckDB, the value is kept if that overflows.
+        ("trunc", 2) if call.args[1].storage == DataType::Int64 => {
+            call.args[1] = call.args[1].clone().cast(&DataType::Int32)?;
+            let truncated = call.by_kernel()?;
+            let infinity = TypedExpr::constant(f64::INFINITY)?.cast(&truncated.storage)?;
+            let overflows =
+                TypedExpr::call("abs", vec![truncated.clone()])?.binary(Operator::GtEq, infinity)?;
+            let kept = value.cast(&truncated.storage)?;
+            TypedExpr::apply(Operation::Case, vec![overflows, kept, truncated])
+        }
+        _ => call.by_kernel(),
+    }
+}
+
+/// Rounds an integer or a decimal that has these digits.
+fn round_exact(mut call: Call, digits: Digits) -> Result<TypedExpr> {
+    let name = call.name;
+    let TypedExpr { storage, nominal, .. } = call.args[0].clone();
+    let places = match call.args.get(1).map(TypedExpr::value) {
+        None => Some(0),
+        Some(Some(ScalarValue::Int64(Some(places)))) => i32::try_from(places).ok(),
+        Some(_) => None,
+    };
+    let rounded = match (name, call.args.len()) {
+        // DataFusion goes through a double, which changes integers above 2^53.
+        ("ceil" | "floor", 1) if nominal.is_integer() => {
+            let storage = rules::wider_type(&rules::nominal_type(&storage), &DataType::Int64)
+                .expect("both are numbers");
+            return Ok(call.args.remove(0).cast(&storage)?.with_nominal(DataType::Int64));
+        }
+        (_, 1) if nominal.is_integer() => call.args.remove(0),
+        _ => {
+            // The extra digit is for a carry.
+            call.args[0] = call.args[0].clone().cast(&digits.rounded(digits.scale).data_type())?;
+            match (name, places) {
+                ("round", Some(0..)) if call.args.len() <= 2 => call.args.remove(0),
+                _ => call.by_kernel()?,
+            }
+        }
+    };
+    let result_type = |operand: &DataType| match (operand, places) {
+        (DataType::Decimal128(_, 0), _) if name != "round" => operand.clone(),
+        (DataType::Decimal128(..), _) => {
+            let digits = Digits::of(operand).expect("it is a decimal");
+            digits.rounded(places.unwrap_or(digits.scale)).data_type()
+        }
+        _ => operand.clone(),
+    };
+    Ok(rounded.cast(&result_type(&rules::nominal_type(&storage)))?.with_nominal(result_type(&nominal)))
+}
