@@ -16,3 +16,5 @@ A first fix refused every folder with both kinds of name or two tables, and so a
 `crates/programs/cli/tests/storage/lake.rs`.
 
 **Cost.** Opening a table by its folder reads at least two more metadata files. A refused table can be named by its catalog or by a metadata file.
+
+Release 0.3 replaced these rules: [a folder needs a pointer to its current version](committed-files.md).
