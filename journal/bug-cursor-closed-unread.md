@@ -16,3 +16,5 @@ a planner process, so releasing its permit would break the gateway's bound on me
 **A fix that was undone.** A query that had waited its 10 s ended the oldest result that had gone unfetched for that long, and took its place. That
 kept the bound on memory. But a live client that took over 10 s to begin its download then lost the result of a job that may have run for hours,
 which is worse than a refusal that can be retried.
+
+**Fixed in 0.3.0,** by [reading small results ahead and letting callers wait](gateway-writes-and-waiting.md).

@@ -14,3 +14,5 @@ although the gateway says that it supports none.
 **Test.** `flight_batch_without_parameters_runs_each_time_or_is_refused` in `tools/reproductions/clients.py` is expected to fail. JDBC is not in the tests.
 
 **Cost.** None, as nothing has changed.
+
+**Fixed in 0.3.0,** by [refusing what the gateway cannot tell apart](gateway-writes-and-waiting.md).

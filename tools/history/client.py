@@ -305,6 +305,7 @@ class Client:
 
     def gateway_settings(self):
         settings = {"adbc.flight.sql.authorization_header": "Bearer " + (self.lab.folder / "token").read_text()}
+        settings["adbc.flight.sql.rpc.call_header.tidewater-autocommit"] = "true"
         if not self.lab.args.tls:
             return "grpc://127.0.0.1:7441", settings
         settings["adbc.flight.sql.client_option.tls_root_certs"] = (self.lab.folder / "keys" / "ca.pem").read_text()

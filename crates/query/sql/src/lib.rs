@@ -46,7 +46,7 @@ use tidewater_types::{ByteCount, Failure};
 pub use self::functions::ScalarFunction;
 pub use self::local::{Batches, InputId, LocalInputs, LocalPlan, LocalRows};
 pub use self::origins::ColumnOrigins;
-pub use self::parse::{CATALOG, SCHEMA};
+pub use self::parse::{CATALOG, MAX_SQL_BYTES, SCHEMA};
 pub use self::pushdown::WorkerQuery;
 pub use self::query_plan::{QueryPhase, QueryPlan};
 pub use self::statement::{

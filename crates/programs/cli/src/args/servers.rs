@@ -34,7 +34,7 @@ pub struct ServeArgs {
     /// can read
     #[arg(long = "table", value_name = "NAME=PATH", env = "TIDEWATER_TABLE", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
-    /// The maximum number of concurrent Flight SQL queries. Others wait for 10 s, and are then refused
+    /// The maximum number of concurrent Flight SQL queries. Others wait for their turn
     #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
     pub max_queries: u16,

@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,7 +12,7 @@ from pathlib import Path
 import duckdb
 from adbc_driver_flightsql import dbapi
 from harness import ask, eventually, tidewater
-from fixture import GATEWAY_PID, connect, raises, rows, assert_equal, write_outside
+from fixture import GATEWAY_PID, connect, raises, rows, assert_equal, waiting_query, write_outside
 
 ENDLESS = "SELECT sum(length(reverse(repeat(CAST(n AS VARCHAR), 20)))) FROM outside"
 # Each group has a different text, so that the result is large as Parquet too.
@@ -40,12 +41,12 @@ def cancelling():
     with connect() as connection, connect() as other, connection.cursor() as cursor, ThreadPoolExecutor() as thread:
         query = thread.submit(cursor.execute, ENDLESS)
         job = running_job()
-        with raises(dbapi.InternalError, "busy with 1 quer"):
-            rows(other, "SELECT 1")
+        is_answered = waiting_query()
         cursor.adbc_cancel()
         with raises(dbapi.OperationalError, "CANCELLED"):
             query.result()
         is_cancelled(job)
+        is_answered()
 
         for ending in [signal.SIGINT, signal.SIGKILL]:
             script = f"import fixture; fixture.rows(fixture.connect(), {ENDLESS!r})"
@@ -82,6 +83,31 @@ def writes():
                 cursor.adbc_read_partition(partition)
                 assert_equal(cursor.fetchall(), [])
         assert_equal(rows(connection, "SELECT count(*) FROM t"), [(3,)])
+
+
+def unread():
+    """The gateway allows one query at a time. If an unfetched result held the permit, its ticket would expire first."""
+    write_outside("SELECT i AS n FROM range(1000) AS t(i)")
+    queries = ["SELECT 1", "SELECT count(*) FROM outside", "SELECT n FROM outside ORDER BY n"]
+    with connect() as connection, connection.cursor() as cursor:
+        partitions = [cursor.adbc_execute_partitions(sql)[0][0] for sql in queries]
+        for sql, partition in zip(queries, partitions):
+            cursor.adbc_read_partition(partition)
+            assert_equal(cursor.fetchall(), duckdb.sql(sql).fetchall())
+
+
+def crowd():
+    write_outside("SELECT i AS n FROM range(1000) AS t(i)")
+    clients = 200
+    all_connected = threading.Barrier(clients)
+
+    def count(below):
+        with connect() as connection:
+            all_connected.wait()
+            return rows(connection, f"SELECT count(*) FROM outside WHERE n < {below}")
+
+    with ThreadPoolExecutor(clients) as threads:
+        assert_equal(list(threads.map(count, range(clients))), [[(below,)] for below in range(clients)])
 
 
 def digest(batches):

@@ -1,4 +1,4 @@
-//! Tests Flight SQL through the standard ADBC driver, with pandas, Polars and DuckDB as consumers.
+//! Tests Flight SQL through the standard ADBC and JDBC drivers, with pandas, Polars and DuckDB as consumers.
 //!
 //! Each test starts a cluster and a gateway, and runs one function of a Python file beside this one.
 
@@ -33,6 +33,26 @@ fn tables_are_listed_and_read_without_a_job() {
 #[test]
 fn tables_are_created_appended_to_and_dropped() {
     check(3, &[], "reading", "writes");
+}
+
+#[test]
+fn adbc_writes_only_with_auto_commit_and_loses_no_row_of_a_batch() {
+    check(1, &[], "drivers", "adbc");
+}
+
+#[test]
+fn jdbc_gets_its_metadata_writes_only_with_auto_commit_and_loses_no_row_of_a_batch() {
+    check(1, &[], "drivers", "jdbc");
+}
+
+#[test]
+fn two_hundred_clients_at_once_all_get_their_answers() {
+    check(3, &[], "lifetimes", "crowd");
+}
+
+#[test]
+fn a_small_result_that_is_not_fetched_holds_no_permit_and_is_kept() {
+    check(1, &["--max-queries", "1"], "lifetimes", "unread");
 }
 
 #[test]

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from adbc_driver_flightsql import dbapi
 from harness import eventually
-from fixture import GATEWAY_PID, connect, raises, rows, assert_equal, write_outside
+from fixture import GATEWAY_PID, connect, raises, rows, assert_equal, waiting_query, write_outside
 
 CONSTANT = "SELECT count(*) FROM outside WHERE n < misbehave('loop')"
 SAMPLED = "SELECT sum(misbehave(how)) FROM outside"
@@ -41,10 +41,10 @@ def cancelling():
             with subprocess.Popen([sys.executable, "-B", "-c", script]) as client:
                 try:
                     eventually("a planner to spin", lambda: any(ticks > 50 for ticks in planners()))
-                    with raises(dbapi.InternalError, "busy with 1 quer"):
-                        rows(connection, "SELECT 1")
+                    is_answered = waiting_query()
                 finally:
                     client.kill()
+            is_answered()
             check_recovery(connection)
 
 

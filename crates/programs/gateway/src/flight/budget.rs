@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
 
-/// Enough for some of the largest requests, besides one for each running query.
+/// With the default number of queries, a statement of the greatest length can wait on each of the port's connections.
 const SPARE_BYTES: usize = 8 << 20;
-const BYTES_PER_QUERY: usize = 512 << 10;
+const BYTES_PER_QUERY: usize = 2 << 20;
 /// A call's task and buffers.
 const BYTES_PER_CALL: usize = 8 << 10;
 /// What a header takes besides its name and its value.

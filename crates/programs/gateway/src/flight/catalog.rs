@@ -6,39 +6,17 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::error::FlightError;
-use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
-use arrow_flight::sql::{Command, CommandGetTables, SqlInfo, SqlSupportedTransaction};
+use arrow_flight::sql::{Command, CommandGetTables};
 use tidewater_client::{Error, Planner};
 use tidewater_sql::{CATALOG, SCHEMA};
 use tonic::Status;
 
+use super::sql_info;
 use super::status::{internal, status, unsupported};
 use crate::Gateway;
 
 /// External tables have this type too, because tools filter by it and hide tables of any other type.
 const TABLE_TYPE: &str = "TABLE";
-
-/// The JDBC driver throws when it is asked about a feature that is in neither list.
-const SUPPORTED: [SqlInfo; 8] = [
-    SqlInfo::FlightSqlServerSql,
-    SqlInfo::SqlAllTablesAreSelectable,
-    SqlInfo::SqlCatalogAtStart,
-    SqlInfo::SqlNullPlusNullIsNull,
-    SqlInfo::SqlSupportsColumnAliasing,
-    SqlInfo::SqlSupportsExpressionsInOrderBy,
-    SqlInfo::SqlSupportsLikeEscapeClause,
-    SqlInfo::SqlSupportsTableCorrelationNames,
-];
-const UNSUPPORTED: [SqlInfo; 8] = [
-    SqlInfo::FlightSqlServerSubstrait,
-    SqlInfo::SqlBatchUpdatesSupported,
-    SqlInfo::SqlCorrelatedSubqueriesSupported,
-    SqlInfo::SqlNamedParametersSupported,
-    SqlInfo::SqlSavepointsSupported,
-    SqlInfo::SqlSelectForUpdateSupported,
-    SqlInfo::SqlStoredProceduresSupported,
-    SqlInfo::SqlTransactionsSupported,
-];
 
 pub fn schema(command: Command) -> Result<SchemaRef, Status> {
     Ok(batch(command, &[], false)?.schema())
@@ -104,7 +82,7 @@ fn batch(
         }
         Command::CommandGetTables(request) => list(request, tables),
         Command::CommandGetSqlInfo(request) => {
-            server(is_read_only).and_then(|server| request.into_builder(&server).build())
+            sql_info::describe_server(is_read_only).and_then(|server| request.into_builder(&server).build())
         }
         Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
         Command::CommandGetImportedKeys(_)
@@ -121,22 +99,6 @@ fn list(request: CommandGetTables, tables: &[(String, SchemaRef)]) -> Result<Rec
         builder.append(CATALOG, SCHEMA, name, TABLE_TYPE, schema)?;
     }
     builder.build()
-}
-
-fn server(is_read_only: bool) -> Result<SqlInfoData, FlightError> {
-    let mut info = SqlInfoDataBuilder::new();
-    info.append(SqlInfo::FlightSqlServerName, "Tidewater");
-    info.append(SqlInfo::FlightSqlServerReadOnly, is_read_only);
-    info.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
-    info.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
-    info.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
-    info.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
-    info.append(SqlInfo::SqlSearchStringEscape, "\\");
-    info.append(SqlInfo::SqlCatalogTerm, "catalog");
-    info.append(SqlInfo::SqlSchemaTerm, "schema");
-    SUPPORTED.into_iter().for_each(|feature| info.append(feature, true));
-    UNSUPPORTED.into_iter().for_each(|feature| info.append(feature, false));
-    info.build()
 }
 
 // Tables have no keys, but a browser asks for them whenever it opens one. The columns are the protocol's.

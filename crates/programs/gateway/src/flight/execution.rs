@@ -14,6 +14,7 @@ use tidewater_client::{
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination};
 use tokio::runtime::Handle;
 
+use super::writes::StatementCall;
 use crate::Gateway;
 
 /// With three replicas, a download survives the loss of any two workers.
@@ -34,11 +35,12 @@ pub struct JobGuard {
     name: JobIdentity,
     /// The last known state. It is `None` until the job may have been accepted.
     state: Option<JobState>,
+    is_cleaned_up: bool,
 }
 
-/// Plans a statement against its tables. Dropping the future stops the planning.
-async fn bind(gateway: &Gateway, sql: String) -> Result<CheckedQuery> {
-    let mut query =
+/// Parses a statement, and refuses one that this gateway never runs. Dropping the future stops the planning.
+async fn check(gateway: &Gateway, sql: String) -> Result<CheckedQuery> {
+    let query =
         CheckedQuery::check(sql, gateway.environment.clone(), Planner::new(gateway.planner_limits)).await?;
     if let StatementKind::SetTimeZone(_) = query.kind() {
         return Err(Failure::invalid("the gateway keeps no sessions: start it with --time-zone").into());
@@ -46,14 +48,14 @@ async fn bind(gateway: &Gateway, sql: String) -> Result<CheckedQuery> {
     if gateway.is_read_only && query.kind().target().is_some() {
         return Err(Failure::invalid("this gateway is read-only").into());
     }
-    query.bind(Some(&gateway.client)).await?;
     Ok(query)
 }
 
 /// Returns the columns of a statement's result, and runs nothing. One that changes a table has none, which is
 /// how JDBC recognizes an update.
 pub async fn describe(gateway: &Gateway, sql: String) -> Result<SchemaRef> {
-    let query = bind(gateway, sql).await?;
+    let mut query = check(gateway, sql).await?;
+    query.bind(Some(&gateway.client)).await?;
     let schema = match query.explain_mode() {
         ExplainMode::No if query.kind().target().is_some() => Ok(Schema::empty().into()),
         ExplainMode::No => query.result_schema(),
@@ -67,13 +69,15 @@ pub async fn describe(gateway: &Gateway, sql: String) -> Result<SchemaRef> {
 /// cancellation could overtake it.
 pub async fn execute(
     gateway: &Gateway,
-    sql: String,
+    mut call: StatementCall,
     job: &mut JobGuard,
     abandoned: impl Future<Output = ()>,
 ) -> Result<QueryResult> {
     let client = &gateway.client;
     let mut abandoned = std::pin::pin!(abandoned);
-    let mut query = cancellable(&mut abandoned, bind(gateway, sql)).await?;
+    let mut query = cancellable(&mut abandoned, check(gateway, std::mem::take(&mut call.sql))).await?;
+    call.check(query.kind(), query.explain_mode())?;
+    cancellable(&mut abandoned, query.bind(Some(client))).await?;
     let destination = OutputDestination::new(None, RESULT_REPLICAS);
     let options = JobOptions { destination, overrides: Default::default() };
     let explain = query.explain_mode();
@@ -160,7 +164,7 @@ pub fn client_gone() -> Error {
 
 impl JobGuard {
     pub fn new() -> Self {
-        Self { name: JobIdentity::new(None), state: None }
+        Self { name: JobIdentity::new(None), state: None, is_cleaned_up: false }
     }
 
     /// None for a query that has made no job.
@@ -213,9 +217,13 @@ impl JobGuard {
         }
     }
 
-    /// Cancels the job if it is running, and releases its result if it has one. Returns false if no majority
-    /// could be reached, in which case the caller should retry.
-    pub async fn end(&mut self, client: &Client) -> bool {
+    pub fn needs_cleanup(&self) -> bool {
+        self.state.is_some() && !self.is_cleaned_up
+    }
+
+    /// Cancels the job if it is running, and releases its result if it has one. That needs a majority, so the caller
+    /// should retry while [`Self::needs_cleanup`] holds.
+    pub async fn end(&mut self, client: &Client) {
         let ending = async {
             if self.state.is_some_and(|state| !state.has_ended()) {
                 self.state = Some(client.cancel(self.name.id).await?.state);
@@ -226,9 +234,12 @@ impl JobGuard {
             Ok(())
         };
         // Any other error means that the cluster has no such job.
-        let Err(error @ Error::NoMajority { .. }) = ending.await else { return true };
-        tracing::warn!(job = %self.name.id, %error, "the job could not be cancelled or released yet");
-        false
+        match ending.await {
+            Err(error @ Error::NoMajority { .. }) => {
+                tracing::warn!(job = %self.name.id, %error, "the job could not be cancelled or released yet")
+            }
+            _ => self.is_cleaned_up = true,
+        }
     }
 }
 

@@ -8,15 +8,19 @@
 //!   rows, so its ticket is a constant.
 //! - For a metadata request, the ticket is the request itself (`catalog`).
 //! - A prepared statement's handle contains its text, so only the client stores it (`prepared`).
+//! - A write commits at once, so its connection must have asked for that (`writes`).
 //!
 //! Left out: bulk ingestion, transactions, sessions and Substrait.
 
 mod budget;
 mod catalog;
+mod download;
 mod execution;
 mod prepared;
 mod queries;
+mod sql_info;
 mod status;
+mod writes;
 
 use std::sync::Arc;
 
@@ -45,6 +49,7 @@ use self::budget::{RequestBudget, Reservation};
 use self::prepared::PutRequest;
 pub use self::queries::QueryRegistry;
 use self::status::{internal, malformed, unsupported};
+use self::writes::{StatementCall, asks_for_auto_commit};
 use crate::Gateway;
 
 /// A prepared statement's handle may hold the longest SQL text twice.
@@ -107,11 +112,13 @@ impl FlightService for FlightSql {
     }
 
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+        let has_auto_commit = asks_for_auto_commit(request.metadata());
         let descriptor = request.into_inner();
         let command = decode_command(&descriptor.cmd)?;
         let (schema, ticket, rows) = match sql_in(&self.queries, &command).await? {
             Some(sql) => {
-                let offer = self.queries.run(sql).await?;
+                let offer =
+                    self.queries.run(StatementCall { sql, has_auto_commit, may_be_batch: false }).await?;
                 let ticket = TicketStatementQuery { statement_handle: offer.ticket };
                 (offer.schema, packed(&ticket), offer.rows)
             }
@@ -140,7 +147,7 @@ impl FlightService for FlightSql {
                 flight_stream(schema, batches)
             }
             command => {
-                let _permit = self.queries.admit().await?;
+                let _permit = self.queries.admit().await;
                 let batch = catalog::answer(&self.gateway, command).await?;
                 flight_stream(batch.schema(), stream::iter([Ok(batch)]))
             }
@@ -149,11 +156,13 @@ impl FlightService for FlightSql {
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
         let reservation = reservation_of(&request)?;
+        let has_auto_commit = asks_for_auto_commit(request.metadata());
         let bind_values = |sql, messages| self.queries.bind_parameters(sql, messages);
         let metadata = match prepared::bind(request.into_inner(), bind_values).await? {
             PutRequest::Bound(handle) => handle.encode_to_vec(),
-            PutRequest::Update(sql) => {
-                let record_count = self.queries.update(sql).await?.map_or(-1, |rows| rows as i64);
+            PutRequest::Update { sql, may_be_batch } => {
+                let call = StatementCall { sql, has_auto_commit, may_be_batch };
+                let record_count = self.queries.update(call).await?.map_or(-1, |rows| rows as i64);
                 DoPutUpdateResult { record_count }.encode_to_vec()
             }
         };

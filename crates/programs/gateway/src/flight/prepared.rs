@@ -64,7 +64,7 @@ pub enum PutRequest {
     /// It has bound the parameters of a query, and gets this new handle.
     Bound(DoPutPreparedStatementResult),
     /// It wants this statement to be run, and gets the number of rows that were written.
-    Update(String),
+    Update { sql: String, may_be_batch: bool },
 }
 
 /// `bind_values` returns a statement with the values that it is given in place of its placeholders.
@@ -78,7 +78,9 @@ pub async fn bind<F: Future<Output = Result<String, Status>>>(
     let descriptor = messages.first().and_then(|first: &FlightData| first.flight_descriptor.as_ref());
     let command = decode_command(&descriptor.ok_or_else(|| malformed("it has no command"))?.cmd)?;
     let (mut handle, is_update) = match command {
-        Command::CommandStatementUpdate(statement) => return Ok(PutRequest::Update(statement.query)),
+        Command::CommandStatementUpdate(statement) => {
+            return Ok(PutRequest::Update { sql: statement.query, may_be_batch: false });
+        }
         Command::CommandPreparedStatementQuery(it) => (decode_handle(&it.prepared_statement_handle)?, false),
         Command::CommandPreparedStatementUpdate(it) => (decode_handle(&it.prepared_statement_handle)?, true),
         _ => return Err(unsupported("bulk ingestion. To store files as a table, use `tidewater table put`")),
@@ -92,7 +94,8 @@ pub async fn bind<F: Future<Output = Result<String, Status>>>(
     let data = data.map(|message| ParameterMessage { header: message.data_header, body: message.data_body });
     let sql = bind_values(handle.written.clone(), data.collect()).await?;
     if is_update {
-        return Ok(PutRequest::Update(sql));
+        // Binding changes the text of every statement that has parameters.
+        return Ok(PutRequest::Update { may_be_batch: sql == handle.written, sql });
     }
     handle.bound = Some(sql);
     Ok(PutRequest::Bound(DoPutPreparedStatementResult {
