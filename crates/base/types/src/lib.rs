@@ -25,6 +25,7 @@ mod read_options;
 mod report;
 mod run_set;
 mod stages;
+mod statement;
 mod table;
 mod task;
 mod units;
@@ -54,6 +55,7 @@ pub use report::{
 };
 pub use run_set::RunSet;
 pub use stages::{StageKind, StageNode, StagePlan, StageSink, StageSource};
+pub use statement::{Alert, Destination, Statement, StatementReport, StatementState, abbreviated};
 pub use table::{StoredFile, TableManifest};
 pub use task::{
     MaterializedInput, RunConsumer, RunRedirect, RunSource, RunTag, SourceList, TaskDescription, TaskKey,

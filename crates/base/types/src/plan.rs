@@ -42,6 +42,18 @@ pub struct PlanEstimates {
     pub hot_keys: HotKeyTracker,
     /// The output of `EXPLAIN` for this plan.
     pub explanation: String,
+    /// The job's expected time.
+    #[serde(with = "crate::format::OptionalSince::<12>")]
+    pub time_ms: u64,
+}
+
+impl PlanEstimates {
+    /// Lowers a job's progress if it is ahead of the expected time. Early progress comes from the map stage alone, which
+    /// says nothing of a slow network. The estimate counts for less as more of the job has been measured.
+    pub fn corrected_progress(&self, measured: f64, elapsed_s: f64) -> f64 {
+        let total_s = measured * elapsed_s + (1.0 - measured * measured) * self.time_ms as f64 / 1e3;
+        measured.min(elapsed_s / total_s)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,4 +193,13 @@ impl JobPlan {
     pub fn input_size(&self) -> ByteCount {
         self.inputs.iter().map(JobInput::size).sum()
     }
+}
+
+#[test]
+fn progress_follows_the_estimate_until_most_of_the_job_has_been_measured() {
+    let expecting = |time_ms| PlanEstimates { time_ms, ..PlanEstimates::default() };
+    assert!((0.04..0.06).contains(&expecting(22_000).corrected_progress(0.36, 1.0)));
+    assert!(expecting(30_000).corrected_progress(0.99, 10.0) > 0.9);
+    assert_eq!(expecting(22_000).corrected_progress(0.36, 60.0), 0.36);
+    assert_eq!(expecting(0).corrected_progress(0.0, 0.0), 0.0);
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, Failure, Resource};
+use crate::format::OptionalSince;
+use crate::{ByteCount, Failure, Resource, Statement};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -78,6 +79,9 @@ pub struct JobMetadata {
     /// Milliseconds since the Unix epoch by the client's clock. `due_ms` has the same unit.
     pub submitted_ms: u64,
     pub due_ms: Option<u64>,
+    /// The statement that the job is a part of.
+    #[serde(with = "OptionalSince::<12>")]
+    pub statement: Option<Box<Statement>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

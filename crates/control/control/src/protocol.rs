@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{Build, FormatVersion, Since};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState, Member,
-    QuorumRisk, SaveMode, Slowdown, TableManifest, TableState, WorkerId,
+    Alert, ByteCount, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState,
+    Member, QuorumRisk, SaveMode, Slowdown, Statement, TableManifest, TableState, WorkerId, abbreviated,
 };
 
 pub use crate::fingerprint::{InputDetails, InputFingerprint, RequestFingerprint};
@@ -28,6 +28,9 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// No request or reply is larger than this when encoded.
 pub const MAX_MESSAGE_BYTES: usize = WorkerBudget::CLIENT_FRAMES.0 as usize;
+
+/// The longest name of a [`Statement`]'s table or output that the cluster keeps.
+pub const MAX_DESTINATION_BYTES: usize = 255;
 
 /// Identifies one reader of one version. The client draws it at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -91,6 +94,14 @@ pub enum ClientRequest {
     /// [`ClientReply::NotFound`] if the job is not known, or has no request id.
     #[serde(serialize_with = "Since::<11>::variant")]
     Fingerprint(JobId),
+    /// Records how far a statement has got, and renews its client's lease on it. Returns [`ClientReply::Done`].
+    RecordStatement(Box<Statement>),
+    /// Returns [`ClientReply::Statement`] for the id of a statement or of one of its jobs.
+    Statement(JobId),
+    /// Returns [`ClientReply::Overview`] at once, as [`ClientRequest::JobsUnconfirmed`] does.
+    Overview,
+    /// Ends the alerts that name this job. Returns [`ClientReply::Done`].
+    DismissAlerts(JobId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,6 +131,16 @@ pub enum ClientReply {
     SaveConfirmed(Option<QuorumRisk>),
     #[serde(serialize_with = "Since::<11>::variant")]
     Fingerprint(RequestFingerprint),
+    Statement(Option<Box<Statement>>),
+    Overview(Overview),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overview {
+    /// The jobs, and then an entry for each statement that has none among them.
+    pub jobs: Vec<JobSummary>,
+    /// Oldest first.
+    pub alerts: Vec<Alert>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -238,6 +259,16 @@ pub struct JobSummary {
     pub metadata: JobMetadata,
 }
 
+impl JobSummary {
+    /// Replaces the job's own state and progress with those that users are shown.
+    pub fn displayed(mut self) -> Self {
+        if let Some(statement) = &self.metadata.statement {
+            (self.state, self.progress) = statement.displayed(self.state, self.progress);
+        }
+        self
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSummary {
     pub name: String,
@@ -263,7 +294,7 @@ pub fn table_exists(name: &str) -> Failure {
 /// Returns as much of a job's SQL or of its request id as job lists show.
 pub fn listed(text: &str) -> String {
     const MAX_LISTED_BYTES: usize = 120;
-    text[..text.floor_char_boundary(MAX_LISTED_BYTES)].into()
+    abbreviated(text, MAX_LISTED_BYTES)
 }
 
 /// Whether a submission was refused only because the queue is full, so that its client should wait and ask again. The

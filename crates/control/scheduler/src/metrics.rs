@@ -223,7 +223,7 @@ impl JobMetrics {
             },
             coverage: receipt.cloned(),
             plan: plan.estimates.explanation.clone(),
-            sql: plan.sql[..plan.sql.floor_char_boundary(JobReport::MAX_SQL_BYTES)].into(),
+            sql: tidewater_types::abbreviated(&plan.sql, JobReport::MAX_SQL_BYTES),
             ..JobReport::default()
         }
     }

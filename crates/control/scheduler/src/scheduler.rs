@@ -400,6 +400,11 @@ impl JobScheduler {
         if matches!(self.outcome, Some(Ok(_))) { 1.0 } else { self.metrics.progress() }
     }
 
+    /// Returns the progress of a job of this age, corrected by the plan's estimate of its time.
+    pub fn progress_at(&self, age: Duration) -> f64 {
+        self.job.plan.estimates.corrected_progress(self.progress(), age.as_secs_f64())
+    }
+
     /// Returns the input size of all map attempts that this scheduler has started, including repeated ones.
     pub fn input_bytes_started(&self) -> ByteCount {
         self.metrics.input_bytes_started()

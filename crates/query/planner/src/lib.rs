@@ -130,7 +130,8 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let estimates = PlanEstimates {
         rows: job.samples[0].rows as u64,
         hot_keys: job.samples[0].hottest.clone(),
-        explanation: explanation[..explanation.floor_char_boundary(JobReport::MAX_PLAN_BYTES)].into(),
+        explanation: tidewater_types::abbreviated(&explanation, JobReport::MAX_PLAN_BYTES),
+        time_ms: (estimate.seconds * 1e3) as u64,
     };
     let mut plan = JobPlan {
         sql: request.sql.into(),

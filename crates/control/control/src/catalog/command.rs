@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::format::{self, Since};
 use tidewater_types::{
     ByteCount, Failure, FailureKind, FileId, JobId, JobMetadata, JobReport, JobState, OutputDestination,
-    OutputReport, RedoneReport, SaveMode, WorkerId,
+    OutputReport, RedoneReport, SaveMode, Statement, WorkerId,
 };
 
 use super::ReplicaMove;
@@ -72,6 +72,10 @@ pub(crate) enum CatalogCommand {
     /// Records that these open jobs have left the queue, each with the age at which it fails.
     #[serde(serialize_with = "Since::<11>::variant")]
     RecordStarts(Vec<(JobId, Duration)>),
+    #[serde(serialize_with = "Since::<12>::variant")]
+    RecordStatement(Box<Statement>),
+    #[serde(serialize_with = "Since::<12>::variant")]
+    DismissAlertsOf(JobId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -144,6 +148,8 @@ impl CatalogCommand {
                 | Self::RecordCrash { .. }
                 | Self::RecordAges(_)
                 | Self::RecordStarts(_)
+                | Self::RecordStatement(_)
+                | Self::DismissAlertsOf(_)
         )
     }
 }

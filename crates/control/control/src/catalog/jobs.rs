@@ -5,6 +5,10 @@
 //! [`MAX_OTHER_OUTCOMES`] other jobs, uploads and drops. A retry is safe even beyond those limits. It carries
 //! the catalog version from before its first try, and is refused if anything accepted since has been
 //! forgotten.
+//!
+//! A new process that repeats a request id has no such version. So a job that had a request id and saved a table is
+//! never forgotten wholly. Its outcome stays until [`MAX_OLDER_WRITES`] more such writes have left the first queue, and
+//! then its id stays in [`PastWrites`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -18,11 +22,13 @@ use tidewater_types::{
     WorkerId,
 };
 
+use super::past_writes::PastWrites;
 use super::{CommandChunk, JobCompletion, NewJob, refusal};
 use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
 use crate::protocol::{CatalogVersion, LEASE_DURATION, MAX_MESSAGE_BYTES, RequestFingerprint};
 
 const MAX_NAMED_OUTCOMES: usize = 8192;
+const MAX_OLDER_WRITES: usize = 1024;
 const MAX_OTHER_OUTCOMES: usize = 4096;
 const MAX_REPORTS: usize = 256;
 const MAX_REPORT_BYTES: usize = 256 << 10;
@@ -44,6 +50,13 @@ pub(crate) struct Jobs {
     others: VecDeque<RememberedOutcome>,
     /// The latest version at which a job that is now forgotten was accepted.
     forgotten: CatalogVersion,
+    #[serde(with = "Since::<12>")]
+    older_writes: VecDeque<RememberedOutcome>,
+    #[serde(with = "Since::<12>")]
+    past_writes: PastWrites,
+    /// The open or remembered jobs whose statements had not succeeded when their records were evicted.
+    #[serde(with = "Since::<12>")]
+    undelivered: BTreeSet<JobId>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -89,6 +102,9 @@ struct RememberedOutcome {
     output: OutputReport,
     /// Present for a job with a request id. It is boxed so that the other entries stay small.
     fingerprint: Option<Box<RequestFingerprint>>,
+    /// Whether the job is known to have saved no table.
+    #[serde(with = "Since::<12>")]
+    is_read: bool,
 }
 
 /// What a plan takes of the queue, and how much it leaves for the others.
@@ -196,7 +212,26 @@ impl Jobs {
     }
 
     fn find_remembered(&self, id: JobId) -> Option<&RememberedOutcome> {
-        self.others.iter().rev().chain(self.named.iter().rev()).find(|entry| entry.id == id)
+        let queues = [&self.others, &self.named, &self.older_writes];
+        queues.into_iter().find_map(|queue| queue.iter().rfind(|entry| entry.id == id))
+    }
+
+    pub fn is_undelivered(&self, id: JobId) -> bool {
+        self.undelivered.contains(&id)
+    }
+
+    pub(super) fn set_delivered(&mut self, jobs: &[JobId], is_delivered: bool) {
+        for &id in jobs {
+            if !is_delivered && (self.is_open(id) || self.outcome(id) == Some(Ok(()))) {
+                self.undelivered.insert(id);
+            } else {
+                self.undelivered.remove(&id);
+            }
+        }
+    }
+
+    pub fn past_writes_size(&self) -> ByteCount {
+        self.past_writes.size()
     }
 
     /// Returns the outcome of an upload that is no longer open. See [`crate::protocol::is_upload_given_up`].
@@ -237,6 +272,12 @@ impl Jobs {
 
     pub(super) fn accept(&mut self, job: NewJob, at: CatalogVersion) -> Result<(), Failure> {
         self.check_not_forgotten(job.id, job.as_of)?;
+        if job.fingerprint.is_some() && job.destination.table.is_some() && self.past_writes.may_have(job.id) {
+            return Err(Failure::invalid(
+                "a job with this request id has almost certainly saved a table, too long ago for its outcome to be kept, so \
+                 nothing ran now. Use a new request id only if this request should run in addition to it",
+            ));
+        }
         self.check_queue(job.id, job.plan.len(), job.room_for_plans)?;
         self.open.insert(
             job.id,
@@ -289,17 +330,26 @@ impl Jobs {
         concerned
     }
 
-    /// Returns the job, if it was open.
-    pub(super) fn end(&mut self, id: JobId, ending: &JobCompletion) -> Option<NewJob> {
+    /// Returns the job, if it was open. `filter_size` is the size for [`PastWrites`], if the cluster's version has that.
+    pub(super) fn end(
+        &mut self,
+        id: JobId,
+        ending: &JobCompletion,
+        filter_size: Option<ByteCount>,
+    ) -> Option<NewJob> {
         let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
         let fingerprint = job.fingerprint.clone();
+        if let Some(filter_size) = filter_size.filter(|_| fingerprint.is_some()) {
+            self.keep_oldest_write(filter_size);
+        }
         self.remember(RememberedOutcome {
             id,
             accepted,
             outcome,
             output: ending.output.clone(),
             fingerprint,
+            is_read: filter_size.is_some() && job.destination.table.is_none(),
         });
         let progress = ending.progress;
         let seconds = ending.seconds;
@@ -353,7 +403,28 @@ impl Jobs {
             outcome,
             output: OutputReport::default(),
             fingerprint: None,
+            is_read: false,
         });
+    }
+
+    /// If the next outcome with a request id would push out that of a write, moves the write to safety.
+    fn keep_oldest_write(&mut self, filter_size: ByteCount) {
+        let is_write = |oldest: &RememberedOutcome| !oldest.is_read && oldest.outcome.is_ok();
+        if self.named.len() < MAX_NAMED_OUTCOMES || !self.named.front().is_some_and(is_write) {
+            return;
+        }
+        if self.older_writes.len() == MAX_OLDER_WRITES
+            && let Some(oldest) = self.older_writes.pop_front()
+        {
+            self.past_writes.add(oldest.id, filter_size);
+            self.forget(&oldest);
+        }
+        self.older_writes.extend(self.named.pop_front());
+    }
+
+    fn forget(&mut self, entry: &RememberedOutcome) {
+        self.forgotten = self.forgotten.max(entry.accepted);
+        self.undelivered.remove(&entry.id);
     }
 
     fn remember(&mut self, entry: RememberedOutcome) {
@@ -364,12 +435,11 @@ impl Jobs {
         } else {
             (&mut self.others, MAX_OTHER_OUTCOMES)
         };
-        if entries.len() == limit
-            && let Some(oldest) = entries.pop_front()
-        {
-            self.forgotten = self.forgotten.max(oldest.accepted);
-        }
+        let oldest = if entries.len() == limit { entries.pop_front() } else { None };
         entries.push_back(entry);
+        if let Some(oldest) = oldest {
+            self.forget(&oldest);
+        }
     }
 }
 

@@ -10,6 +10,8 @@ mod jobs;
 pub(crate) mod listing;
 mod members;
 mod old_plan;
+mod past_writes;
+mod statements;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,21 +21,25 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_memory::WorkerBudget;
-use tidewater_types::format::FormatVersion;
+use tidewater_types::format::{FormatVersion, Since};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, OutputDestination,
-    SaveMode, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, JobReport,
+    OutputDestination, SaveMode, WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
 pub(crate) use self::jobs::{Jobs, OpenJob, Outcome, PlanSize};
 pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
+pub(crate) use self::statements::{Statements, bounded};
 pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
 use crate::protocol::{CatalogVersion, ClientReply, RequestFingerprint};
 
 /// Unnamed results may always take the catalog's budget divided by this. That is part of format version 11.
 const RESULT_RESERVE_DIVISOR: u64 = 8;
+/// The filter of past writes takes the catalog's budget divided by this, up to a limit. That is part of format version 12.
+const PAST_WRITES_DIVISOR: u64 = 8;
+const MAX_PAST_WRITES_SIZE: ByteCount = ByteCount::mib(4);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
@@ -42,6 +48,8 @@ pub(crate) struct Catalog {
     pub members: Members,
     pub jobs: Jobs,
     pub tables: Tables,
+    #[serde(with = "Since::<12>")]
+    pub statements: Statements,
 }
 
 /// The effects of a command that the leader and worker roles react to.
@@ -103,6 +111,14 @@ impl Catalog {
             }
             CatalogCommand::RecordStarts(starts) => {
                 starts.into_iter().for_each(|(id, max_age)| self.jobs.record_start(id, max_age));
+                Ok(())
+            }
+            CatalogCommand::RecordStatement(statement) => {
+                self.statements.record(*statement, &mut self.jobs);
+                Ok(())
+            }
+            CatalogCommand::DismissAlertsOf(job) => {
+                self.statements.dismiss(job);
                 Ok(())
             }
             CatalogCommand::BeginUpload { id, as_of, replicas } => {
@@ -200,7 +216,7 @@ impl Catalog {
     fn check_footprint(&self, footprint: ByteCount) -> Result<(), Failure> {
         let cap = self.members.smallest_cap();
         let room = WorkerBudget::max_catalog_size(cap);
-        if footprint > room {
+        if footprint + self.jobs.past_writes_size() > room {
             return Err(refusal(format!(
                 "the list of tables and their files would outgrow the {room} that a worker of {cap} keeps \
                  for it: drop a table, let the results that are kept expire, or give the workers more memory"
@@ -330,7 +346,11 @@ impl Catalog {
         self.check_plan(&job.plan)?;
         self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
         let id = job.id;
+        let statement = job.metadata.statement.take();
         self.jobs.accept(job, self.version)?;
+        if let Some(statement) = statement {
+            self.statements.job_accepted(id, *statement, &mut self.jobs);
+        }
         changes.push(CatalogChange::JobAccepted(id));
         Ok(())
     }
@@ -358,13 +378,24 @@ impl Catalog {
             ending.fail(Failure::data(conflict.message));
             result = None;
         }
-        let Some(job) = self.jobs.end(id, &ending) else { return };
+        let Some(job) = self.jobs.end(id, &ending, self.size_for_past_writes()) else { return };
+        let error =
+            result.is_none().then(|| crate::decode_from_log::<JobReport>(&ending.report).error).flatten();
+        let ended_ms = job.metadata.submitted_ms.saturating_add((ending.seconds * 1e3) as u64);
+        self.statements.job_ended(id, error, ended_ms, &mut self.jobs);
         if let Some((schema, files)) = result {
+            job.destination.table.iter().for_each(|table| self.statements.table_written(table));
             let files = files.expect("the staged chunks of an open job are never abandoned");
             let table = TableVersion::new(id, job.destination.replicas, schema, &files, &self.members);
             self.tables.publish(self.version, job.destination.table, job.destination.mode, table);
         }
         changes.push(CatalogChange::JobEnded(id));
+    }
+
+    fn size_for_past_writes(&self) -> Option<ByteCount> {
+        let room = WorkerBudget::max_catalog_size(self.members.smallest_cap());
+        let size = ByteCount(room.0 / PAST_WRITES_DIVISOR).min(MAX_PAST_WRITES_SIZE);
+        (self.members.cluster_version() >= FormatVersion(12)).then_some(size)
     }
 
     fn publish(
@@ -384,6 +415,7 @@ impl Catalog {
         }
         self.check_commit(name.as_deref(), mode, &schema, &files)?;
         self.jobs.end_upload(id, Ok(()));
+        name.iter().for_each(|table| self.statements.table_written(table));
         self.tables.publish(
             self.version,
             name,

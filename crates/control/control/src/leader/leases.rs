@@ -1,4 +1,4 @@
-//! Leases, which let the leader clean up retired versions, unread results and abandoned uploads.
+//! Leases, which let the leader clean up retired versions, unread results, and abandoned uploads and statements.
 //!
 //! Only the leader tracks leases, so they cost no log entries. A new leader cannot know who held a lease, so
 //! it acts as if every lease had just been renewed.
@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, Failure, JobId};
+use tidewater_types::{ByteCount, Failure, JobId, Statement, StatementState};
 
 use crate::catalog::{CatalogCommand, TableStatus, refusal};
 use crate::context::ControlContext;
@@ -24,6 +24,7 @@ pub(super) struct Leases {
     /// The readers' leases, each with its expiry time.
     readers: BTreeMap<(CatalogVersion, ReaderId), Duration>,
     uploads: BTreeMap<JobId, Duration>,
+    statements: BTreeMap<JobId, Duration>,
     /// Versions up to the first value may have readers from an earlier term, until the second value.
     inherited: (CatalogVersion, Duration),
     /// For each unnamed or retired version, its status and when this leader first saw that status.
@@ -37,6 +38,7 @@ impl Leases {
         Self {
             readers: BTreeMap::new(),
             uploads: BTreeMap::new(),
+            statements: BTreeMap::new(),
             inherited: (cx.catalog.version, cx.uptime + LEASE_DURATION),
             noticed: BTreeMap::new(),
             forgetting: BTreeSet::new(),
@@ -68,6 +70,10 @@ impl Leases {
         self.uploads.insert(id, cx.uptime + LEASE_DURATION);
     }
 
+    pub fn renew_statement(&mut self, cx: &ControlContext, id: JobId) {
+        self.statements.entry(id).and_modify(|until| *until = cx.uptime + LEASE_DURATION);
+    }
+
     pub fn expire(&mut self, cx: &mut ControlContext) {
         self.readers.retain(|_, until| cx.uptime < *until);
         let uploads = cx.catalog.jobs.unfinished();
@@ -79,6 +85,22 @@ impl Leases {
             cx.propose(&CatalogCommand::Abandon(id));
         }
         self.expire_versions(cx);
+        self.expire_statements(cx);
+    }
+
+    /// Ends the statements that wait only for a client which has fallen silent.
+    fn expire_statements(&mut self, cx: &mut ControlContext) {
+        let waiting = || cx.catalog.statements.iter().filter(|it| it.state == StatementState::InClient);
+        let expiry = |id| self.statements.get(&id).copied().unwrap_or(cx.uptime + LEASE_DURATION);
+        self.statements = waiting().map(|it| (it.id, expiry(it.id))).collect();
+        let is_abandoned = |it: &&Statement| {
+            cx.uptime >= self.statements[&it.id] && !it.jobs.iter().any(|&job| cx.catalog.jobs.is_open(job))
+        };
+        for statement in Vec::from_iter(waiting().filter(is_abandoned).cloned()) {
+            let state =
+                StatementState::Unknown("its client was killed or cut off before it confirmed that".into());
+            cx.propose(&CatalogCommand::RecordStatement(Statement { state, ..statement }.into()));
+        }
     }
 
     fn expire_versions(&mut self, cx: &mut ControlContext) {

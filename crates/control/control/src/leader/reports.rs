@@ -1,12 +1,16 @@
 //! Builds the leader's reports on jobs, tables and workers.
 
-use tidewater_types::{Failure, JobId, JobReport, JobState};
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_types::{
+    Failure, JobId, JobMetadata, JobReport, JobState, Statement, StatementReport, StatementState,
+};
 
 use super::jobs::JobManager;
 use super::sessions::Sessions;
 use crate::catalog::{Catalog, TableFile};
 use crate::context::ControlContext;
-use crate::protocol::{ClusterStatus, JobSummary, TableSummary, WorkerLiveness, WorkerStatus};
+use crate::protocol::{ClusterStatus, JobSummary, Overview, TableSummary, WorkerLiveness, WorkerStatus};
 
 /// Returns the report of an ended job. Once the report has been evicted, it has only the outcome and the
 /// output.
@@ -57,12 +61,55 @@ pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
     let open = open.into_iter().map(|open| {
         let id = open.job.id;
         let sql = open.job.sql.clone();
-        let (state, progress) = jobs.progress(id);
+        let (state, progress) = jobs.progress(cx, id);
         let table = open.job.destination.table.clone();
         let metadata = open.job.metadata.clone();
         JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql, table, metadata }
     });
-    ended.chain(open).collect()
+    let statements = cx.catalog.statements.iter().flat_map(|it| it.jobs.iter().map(move |&job| (job, it)));
+    let statements = BTreeMap::from_iter(statements);
+    let with_statement = |mut job: JobSummary| {
+        job.metadata.statement = statement(&cx.catalog, statements.get(&job.id).copied(), job.id);
+        job
+    };
+    ended.chain(open).map(with_statement).collect()
+}
+
+/// Returns what is known of a job's statement, given its record if that has been kept.
+pub(super) fn statement(catalog: &Catalog, record: Option<&Statement>, job: JobId) -> Option<Box<Statement>> {
+    let evicted = || {
+        let state = StatementState::Unknown(
+            "its client never confirmed that, and the cause is no longer kept".into(),
+        );
+        catalog.jobs.is_undelivered(job).then(|| Statement { jobs: vec![job], ..Statement::new(job, state) })
+    };
+    record.cloned().or_else(evicted).map(Box::new)
+}
+
+pub(super) fn overview(cx: &ControlContext, manager: &JobManager) -> Overview {
+    let mut jobs = jobs(cx, manager);
+    let listed = BTreeSet::from_iter(jobs.iter().map(|job| job.id));
+    let unlisted = cx.catalog.statements.iter().filter(|it| !it.jobs.iter().any(|job| listed.contains(job)));
+    jobs.extend(unlisted.map(|statement| {
+        let JobReport { progress, seconds, sql, .. } = StatementReport::without_job(statement).report;
+        let metadata = JobMetadata {
+            request_id: statement.request_id.clone(),
+            submitted_ms: statement.started_ms,
+            due_ms: statement.due_ms,
+            statement: Some(statement.clone().into()),
+        };
+        // The workers have nothing left to do for it, so the state that is displayed is the statement's.
+        JobSummary {
+            id: statement.listed_id(),
+            state: JobState::Succeeded,
+            progress,
+            seconds,
+            sql,
+            table: None,
+            metadata,
+        }
+    }));
+    Overview { jobs, alerts: cx.catalog.statements.alerts().cloned().collect() }
 }
 
 pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSummary> {

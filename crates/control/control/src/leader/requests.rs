@@ -19,7 +19,7 @@ use super::placement::PlacementCache;
 use super::replica_check::ReplicaCheck;
 use super::sessions::Sessions;
 use super::{chunked_proposal, reports, upgrade};
-use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, listing, refusal};
+use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, bounded, listing, refusal};
 use crate::context::ControlContext;
 use crate::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest, listed,
@@ -101,6 +101,24 @@ impl RequestHandler<'_> {
             ClientRequest::Jobs => RequestAction::IfCurrent(ClientReply::Jobs(reports::jobs(cx, self.jobs))),
             ClientRequest::JobsUnconfirmed => {
                 RequestAction::Reply(ClientReply::Jobs(reports::jobs(cx, self.jobs)))
+            }
+            ClientRequest::Overview => {
+                RequestAction::Reply(ClientReply::Overview(reports::overview(cx, self.jobs)))
+            }
+            &ClientRequest::Statement(id) => RequestAction::IfCurrent(ClientReply::Statement(
+                reports::statement(&cx.catalog, cx.catalog.statements.find(id), id),
+            )),
+            ClientRequest::RecordStatement(told) => {
+                let told = bounded(told);
+                self.leases.renew_statement(cx, told.id);
+                match cx.catalog.statements.is_news(&told, &cx.catalog.jobs) {
+                    true => propose(cx, &CatalogCommand::RecordStatement(told.into()), None, None),
+                    false if told.has_ended() => RequestAction::IfCurrent(ClientReply::Done),
+                    false => RequestAction::Reply(ClientReply::Done),
+                }
+            }
+            &ClientRequest::DismissAlerts(job) => {
+                propose(cx, &CatalogCommand::DismissAlertsOf(job), None, None)
             }
             ClientRequest::Tables => {
                 RequestAction::IfCurrent(ClientReply::Tables(reports::tables(cx, self.sessions)))
@@ -225,7 +243,11 @@ impl RequestHandler<'_> {
             as_of,
             reads: reads.clone(),
             sql: listed(&plan.sql),
-            metadata: JobMetadata { request_id: metadata.request_id.as_deref().map(listed), ..*metadata },
+            metadata: JobMetadata {
+                request_id: metadata.request_id.as_deref().map(listed),
+                statement: metadata.statement.as_deref().map(|told| bounded(told).into()),
+                ..*metadata
+            },
             destination: plan.destination.clone(),
             disk: plan.peak_disk,
             room_for_plans: plan.room_for_plans,

@@ -223,6 +223,7 @@ fn listed_items(reply: &ClientReply) -> usize {
         ClientReply::Cluster(status) => status.workers.len(),
         ClientReply::Job(report) => report.workers.len(),
         ClientReply::Jobs(jobs) => jobs.len(),
+        ClientReply::Overview(overview) => overview.jobs.len(),
         ClientReply::Tables(tables) => tables.iter().map(|table| 1 + table.files as usize).sum(),
         ClientReply::Opened { manifest, .. } => manifest.files.len(),
         ClientReply::Copysets(copysets) => copysets.len(),
@@ -231,6 +232,7 @@ fn listed_items(reply: &ClientReply) -> usize {
         | ClientReply::NotFound
         | ClientReply::Done
         | ClientReply::Fingerprint(_)
+        | ClientReply::Statement(_)
         | ClientReply::SaveConfirmed(_) => 0,
     }
 }

@@ -11,6 +11,7 @@ mod plans;
 mod repair;
 mod request_ids;
 mod results;
+mod statements;
 mod stops;
 mod tables;
 mod upgrades;

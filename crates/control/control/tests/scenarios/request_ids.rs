@@ -198,3 +198,31 @@ fn a_request_is_not_a_retry_after_an_insert_into_its_input() {
     assert!(is_taken_for_a_retry(&mut cluster, &first, with_files(2)));
     assert!(!is_taken_for_a_retry(&mut cluster, &first, with_files(3)));
 }
+
+#[test]
+#[cfg(feature = "slow-tests")]
+fn a_write_is_never_repeated_however_many_requests_follow_it() {
+    let mut cluster = TestCluster::new(1);
+    let run = |cluster: &mut TestCluster, table| {
+        let job = JobSubmission { fingerprint: Some(FIRST.into()), ..cluster.submission(plan(1, 1, table)) };
+        assert_eq!(cluster.request(ClientRequest::Submit(job.clone())), ClientReply::Done);
+        cluster.finish(job.id);
+        cluster.request(ClientRequest::Release(job.id));
+        job.id
+    };
+    // A new process knows only the present version of the catalog.
+    let retry = |cluster: &mut TestCluster, id| {
+        let job = JobSubmission { id, ..submission(cluster, FIRST, "totals") };
+        cluster.request(ClientRequest::Submit(job))
+    };
+    let first = run(&mut cluster, Some("totals"));
+    let saved = cluster.open("totals");
+    (0..10_000).for_each(|_| _ = run(&mut cluster, None));
+    assert_eq!(retry(&mut cluster, first), ClientReply::Done);
+    assert!(cluster.report(ClientRequest::Job(first)).forgotten);
+    (0..10_000).for_each(|_| _ = run(&mut cluster, Some("other")));
+    cluster.restart(0);
+    let reply = retry(&mut cluster, first);
+    assert!(matches!(&reply, ClientReply::Refused(why) if why.message.contains("too long ago")), "{reply:?}");
+    assert_eq!(cluster.open("totals"), saved);
+}

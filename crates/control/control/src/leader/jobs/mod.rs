@@ -290,16 +290,16 @@ impl JobManager {
         !self.ending.is_empty() || self.running.values().any(|job| job.schedule.needs_worker(worker))
     }
 
-    pub fn progress(&self, id: JobId) -> (JobState, f64) {
+    pub fn progress(&self, cx: &ControlContext, id: JobId) -> (JobState, f64) {
         self.running
             .get(&id)
-            .map_or((JobState::Queued, 0.0), |job| (JobState::Running, job.schedule.progress()))
+            .map_or((JobState::Queued, 0.0), |job| (JobState::Running, job.schedule.progress_at(cx.age(id))))
     }
 
     /// Returns the report of an open job.
     pub fn report(&self, cx: &ControlContext, sessions: &Sessions, id: JobId) -> JobReport {
         let mut report = self.running.get(&id).map(RunningJob::report).unwrap_or_default();
-        (report.state, report.progress) = self.progress(id);
+        (report.state, report.progress) = self.progress(cx, id);
         (report.id, report.seconds) = (id.to_string(), cx.age(id).as_secs_f64());
         for worker in &mut report.workers {
             let session = worker.id.parse().ok().and_then(|id| sessions.get(id));

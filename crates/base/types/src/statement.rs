@@ -1,0 +1,168 @@
+//! The outcome of a statement, as users are shown it.
+//!
+//! A job's outcome says only that the workers have computed a result. The statement has succeeded when that result has
+//! also reached its destination, which is often the client's work. So the cluster records each [`Statement`] beside its
+//! jobs. Retries depend only on the job's outcome, which never changes. Whatever is displayed uses the statement's.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, FailureKind, JobId, JobReport, JobState};
+
+/// The progress of a statement whose job has ended, and whose client still works.
+const DELIVERY_PROGRESS: f64 = 0.99;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// If the statement's result is that of a job, this is the job's id.
+    pub id: JobId,
+    /// The jobs that the cluster has accepted for it. A client leaves this empty.
+    pub jobs: Vec<JobId>,
+    /// The start of the SQL text.
+    pub sql: String,
+    pub request_id: Option<String>,
+    /// The cluster table that it writes, and whether it has done so.
+    pub table: Option<String>,
+    pub is_saved: bool,
+    /// The absolute path or the URL that it exports to.
+    pub output: Option<String>,
+    /// Times are in milliseconds since the Unix epoch, by the client's clock. The start tells a retry from the attempt
+    /// before it.
+    pub started_ms: u64,
+    pub updated_ms: u64,
+    pub due_ms: Option<u64>,
+    pub state: StatementState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StatementState {
+    /// Its last job does all that is left, so it does not need its client.
+    InJob,
+    /// Its client has more to do, and holds a lease on it meanwhile.
+    InClient,
+    Succeeded,
+    Failed(Failure),
+    /// The result may or may not have been delivered. The text says why nobody knows.
+    Unknown(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Destination {
+    Table(String),
+    Output(String),
+}
+
+/// A destination that a statement failed to write, and that nothing has written since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alert {
+    pub destination: Destination,
+    /// See [`Statement::listed_id`].
+    pub job: JobId,
+    pub at_ms: u64,
+    pub cause: String,
+}
+
+impl Destination {
+    pub fn name(&self) -> &str {
+        let (Self::Table(name) | Self::Output(name)) = self;
+        name
+    }
+}
+
+impl Statement {
+    pub fn new(id: JobId, state: StatementState) -> Self {
+        Self {
+            id,
+            jobs: Vec::new(),
+            sql: String::new(),
+            request_id: None,
+            table: None,
+            is_saved: false,
+            output: None,
+            started_ms: 0,
+            updated_ms: 0,
+            due_ms: None,
+            state,
+        }
+    }
+
+    /// The id under which users find it: that of its last job, if it has one.
+    pub fn listed_id(&self) -> JobId {
+        self.jobs.last().copied().unwrap_or(self.id)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        !matches!(self.state, StatementState::InJob | StatementState::InClient)
+    }
+
+    pub fn error(&self) -> Option<Failure> {
+        match &self.state {
+            StatementState::Failed(failure) => Some(failure.clone()),
+            StatementState::Unknown(cause) => Some(Failure::new(
+                FailureKind::Faults,
+                format!("the result may or may not have been delivered: {cause}"),
+            )),
+            _ => None,
+        }
+    }
+
+    /// Returns the state and the progress to display for one of its jobs.
+    pub fn displayed(&self, job: JobState, progress: f64) -> (JobState, f64) {
+        match (job, &self.state) {
+            (JobState::Succeeded, StatementState::Succeeded) => (job, progress),
+            (JobState::Succeeded, _) if self.has_ended() => {
+                (JobState::Failed, progress.min(DELIVERY_PROGRESS))
+            }
+            (JobState::Succeeded, _) => (JobState::Running, progress.min(DELIVERY_PROGRESS)),
+            _ => (job, progress),
+        }
+    }
+
+    /// By how many seconds a statement that has succeeded missed its deadline, if it did.
+    pub fn late_by_s(&self) -> Option<f64> {
+        let due_ms = self.due_ms.filter(|_| self.state == StatementState::Succeeded)?;
+        (self.updated_ms > due_ms).then(|| (self.updated_ms - due_ms) as f64 / 1e3)
+    }
+}
+
+/// A job's report with the state and the error of its statement. This is the JSON of `job show` and `--report`.
+#[derive(Clone, Debug, Serialize)]
+pub struct StatementReport {
+    #[serde(flatten)]
+    pub report: JobReport,
+    /// The state of the workers' part alone.
+    pub job_state: JobState,
+    pub late_by_s: Option<f64>,
+}
+
+impl StatementReport {
+    pub fn new(mut report: JobReport, statement: Option<&Statement>) -> Self {
+        let job_state = report.state;
+        if let Some(statement) = statement.filter(|_| job_state == JobState::Succeeded) {
+            (report.state, report.progress) = statement.displayed(job_state, report.progress);
+            report.error = statement.error();
+        }
+        Self { report, job_state, late_by_s: statement.and_then(Statement::late_by_s) }
+    }
+
+    /// The report of a statement that has run no job.
+    pub fn without_job(statement: &Statement) -> Self {
+        let report = JobReport {
+            id: statement.id.to_string(),
+            state: JobState::Succeeded,
+            progress: f64::from(statement.state == StatementState::Succeeded),
+            seconds: statement.updated_ms.saturating_sub(statement.started_ms) as f64 / 1e3,
+            sql: statement.sql.clone(),
+            ..JobReport::default()
+        };
+        let shown = Self::new(report, Some(statement));
+        Self { job_state: shown.report.state, ..shown }
+    }
+}
+
+/// Returns at most `max_bytes` of the text, with an ellipsis if that is not all of it.
+pub fn abbreviated(text: &str, max_bytes: usize) -> String {
+    match text.len() > max_bytes {
+        true => format!("{}…", &text[..text.floor_char_boundary(max_bytes - '…'.len_utf8())]),
+        false => text.into(),
+    }
+}

@@ -1,0 +1,227 @@
+//! The recent statements, and the alerts for the destinations that they failed to write.
+//!
+//! A statement's record begins with its first job, or with its client's first word if it has no job. Its client, or the
+//! end of a job, gives it its outcome. A retry may turn a failure into a success, and nothing turns a delivered result
+//! back. No decision about data depends on these records.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::{
+    Alert, Destination, Failure, FailureKind, JobId, Statement, StatementState, abbreviated,
+};
+
+use super::Jobs;
+use crate::protocol::{MAX_DESTINATION_BYTES, listed};
+
+/// There is one such limit for the statements that have ended, and one for all of them.
+const MAX_ENDED_BYTES: usize = 96 << 10;
+const MAX_BYTES: usize = 192 << 10;
+/// This keeps a stream of trivial statements from pushing out those that ran jobs.
+const MAX_ENDED_WITHOUT_JOBS: usize = 64;
+const MAX_ALERTS: usize = 64;
+const MAX_MESSAGE_BYTES: usize = 512;
+/// What a record takes in a snapshot, besides its texts and its jobs.
+const FIXED_BYTES: usize = 48;
+
+/// Both queues are ordered by their entries' latest change.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Statements {
+    records: VecDeque<Statement>,
+    alerts: VecDeque<Alert>,
+}
+
+impl Statements {
+    pub fn iter(&self) -> impl Iterator<Item = &Statement> {
+        self.records.iter()
+    }
+
+    pub fn alerts(&self) -> impl Iterator<Item = &Alert> {
+        self.alerts.iter()
+    }
+
+    /// Finds a statement by its own id, or by that of one of its jobs.
+    pub fn find(&self, id: JobId) -> Option<&Statement> {
+        self.records.iter().rfind(|record| record.id == id || record.jobs.contains(&id))
+    }
+
+    /// Whether [`Self::record`] would have an effect. Most renewals of a lease have none, and so need no log entry.
+    pub fn is_news(&self, told: &Statement, jobs: &Jobs) -> bool {
+        let has_alert = |output: &String| {
+            self.alerts.iter().any(|it| it.destination == Destination::Output(output.clone()))
+        };
+        self.merged(told, jobs).is_some()
+            || self.is_failed_second_export(told)
+            || told.state == StatementState::Succeeded && told.output.as_ref().is_some_and(has_alert)
+    }
+
+    /// Records what a client says of its statement, or what the leader concludes from the client's silence.
+    pub(super) fn record(&mut self, told: Statement, jobs: &mut Jobs) {
+        if let Some(merged) = self.merged(&told, jobs) {
+            self.store(merged, jobs);
+        } else if told.state == StatementState::Succeeded || self.is_failed_second_export(&told) {
+            self.update_alerts(&Statement { table: None, ..told });
+        }
+    }
+
+    /// Whether a result that has been delivered could not be exported to a further output.
+    fn is_failed_second_export(&self, told: &Statement) -> bool {
+        let went_elsewhere =
+            |known: &Statement| known.state == StatementState::Succeeded && known.output != told.output;
+        told.output.is_some() && told.error().is_some() && self.find(told.id).is_some_and(went_elsewhere)
+    }
+
+    /// Returns the statement's new record, or `None` if the record stays as it is.
+    fn merged(&self, told: &Statement, jobs: &Jobs) -> Option<Statement> {
+        let job_outcome = jobs.outcome(told.id);
+        if matches!(job_outcome, Some(Err(_))) {
+            return None;
+        }
+        let Some(known) = self.find(told.id) else {
+            return match jobs.knows(told.id) {
+                true if told.output.is_none() => None,
+                true => {
+                    Some(Statement { jobs: vec![told.id], is_saved: job_outcome.is_some(), ..told.clone() })
+                }
+                false => Some(told.clone()),
+            };
+        };
+        let may_change = match known.state {
+            StatementState::InJob | StatementState::Succeeded => {
+                known.output.is_none() && told.output.is_some()
+            }
+            // A renewal of the lease may arrive after the same attempt's failure.
+            StatementState::Failed(_)
+                if known.started_ms == told.started_ms && told.state != StatementState::Succeeded =>
+            {
+                false
+            }
+            // Printing a result does not make up for its export.
+            _ => known.output.is_none() || told.output.is_some(),
+        };
+        let differs = (&known.state, &known.output) != (&told.state, &told.output);
+        (known.id == told.id && may_change && differs).then(|| Statement {
+            state: told.state.clone(),
+            is_saved: known.is_saved || told.is_saved,
+            output: told.output.clone(),
+            started_ms: told.started_ms,
+            updated_ms: told.updated_ms,
+            due_ms: known.due_ms.or(told.due_ms),
+            ..known.clone()
+        })
+    }
+
+    pub(super) fn job_accepted(&mut self, job: JobId, told: Statement, jobs: &mut Jobs) {
+        let mut record = match self.find(told.id) {
+            // Another attempt at the same request has got as far as the last job.
+            Some(known) if known.jobs.contains(&known.id) && job != known.id => known.clone(),
+            Some(known) => Statement { jobs: known.jobs.clone(), ..told },
+            None => told,
+        };
+        record.jobs.push(job);
+        self.store(record, jobs);
+    }
+
+    pub(super) fn job_ended(&mut self, job: JobId, error: Option<Failure>, at_ms: u64, jobs: &mut Jobs) {
+        let Some(mut record) = self.find(job).cloned() else { return };
+        let is_last = job == record.id;
+        if !is_last && record.jobs.contains(&record.id) {
+            return;
+        }
+        record.updated_ms = at_ms;
+        record.is_saved |= is_last && error.is_none();
+        match error {
+            Some(failure) => record.state = StatementState::Failed(failure),
+            None if record.state == StatementState::InJob => record.state = StatementState::Succeeded,
+            None => {}
+        }
+        self.store(Statement { jobs: record.jobs.clone(), ..bounded(&record) }, jobs);
+    }
+
+    pub(super) fn table_written(&mut self, table: &str) {
+        self.alerts.retain(|alert| !matches!(&alert.destination, Destination::Table(name) if name == table));
+    }
+
+    pub(super) fn dismiss(&mut self, job: JobId) {
+        self.alerts.retain(|alert| alert.job != job);
+    }
+
+    fn store(&mut self, record: Statement, jobs: &mut Jobs) {
+        self.update_alerts(&record);
+        self.records.retain(|known| known.id != record.id);
+        self.records.push_back(record);
+        while let Some(evicted) = self.next_to_evict().and_then(|position| self.records.remove(position)) {
+            jobs.set_delivered(
+                &evicted.jobs,
+                matches!(evicted.state, StatementState::Succeeded | StatementState::InJob),
+            );
+        }
+    }
+
+    fn next_to_evict(&self) -> Option<usize> {
+        let is_trivial = |record: &Statement| record.has_ended() && record.jobs.is_empty();
+        let ended_bytes: usize = self.iter().filter(|record| record.has_ended()).map(size).sum();
+        if self.iter().filter(|record| is_trivial(record)).count() > MAX_ENDED_WITHOUT_JOBS {
+            self.iter().position(is_trivial)
+        } else if ended_bytes > MAX_ENDED_BYTES || self.iter().map(size).sum::<usize>() > MAX_BYTES {
+            self.iter()
+                .position(Statement::has_ended)
+                .or_else(|| self.iter().position(|record| record.output.is_none()))
+                .or(Some(0))
+        } else {
+            None
+        }
+    }
+
+    /// A cancelled statement neither raises an alert nor ends one.
+    fn update_alerts(&mut self, statement: &Statement) {
+        let output = statement.output.clone().map(Destination::Output);
+        if statement.state == StatementState::Succeeded {
+            self.alerts.retain(|alert| Some(&alert.destination) != output.as_ref());
+        }
+        let Some(error) = statement.error().filter(|error| error.kind != FailureKind::Cancelled) else {
+            return;
+        };
+        let table = statement.table.clone().filter(|_| !statement.is_saved).map(Destination::Table);
+        for destination in table.into_iter().chain(output) {
+            self.alerts.retain(|alert| alert.destination != destination);
+            if self.alerts.len() == MAX_ALERTS {
+                self.alerts.pop_front();
+            }
+            self.alerts.push_back(Alert {
+                destination,
+                job: statement.listed_id(),
+                at_ms: statement.updated_ms,
+                cause: error.message.clone(),
+            });
+        }
+    }
+}
+
+/// Returns a client's statement with its texts cut to the lengths that the catalog keeps, and without any jobs.
+pub(crate) fn bounded(told: &Statement) -> Statement {
+    let destination =
+        |name: &Option<String>| name.as_deref().map(|name| abbreviated(name, MAX_DESTINATION_BYTES));
+    let mut state = told.state.clone();
+    if let StatementState::Failed(Failure { message, .. }) | StatementState::Unknown(message) = &mut state {
+        *message = abbreviated(message, MAX_MESSAGE_BYTES);
+    }
+    Statement {
+        jobs: Vec::new(),
+        sql: listed(&told.sql),
+        request_id: told.request_id.as_deref().map(listed),
+        table: destination(&told.table),
+        output: destination(&told.output),
+        state,
+        ..*told
+    }
+}
+
+fn size(record: &Statement) -> usize {
+    let message = match &record.state {
+        StatementState::Failed(Failure { message, .. }) | StatementState::Unknown(message) => message.len(),
+        _ => 0,
+    };
+    let names = [&record.request_id, &record.table, &record.output].into_iter().flatten().map(String::len);
+    FIXED_BYTES + record.sql.len() + message + names.sum::<usize>() + size_of_val(&record.jobs[..])
+}
