@@ -20,12 +20,12 @@ request_id() {
     echo "rollup-$day-try-$1"
 }
 
-# Prints a try's state, or nothing if the cluster has no such job.
+# Prints the state of a try's job, or nothing if the cluster has no such job.
 state_of() {
     local shown code=0
     shown=$(tidewater job show --request-id "$(request_id "$1")" --json 2>&1) || code=$?
     case $code in
-        0) grep -Eo -m 1 '"state": ?"[a-z]+"' <<<"$shown" | cut -d '"' -f 4 ;;
+        0) grep -Eo -m 1 '"job_state": ?"[a-z]+"' <<<"$shown" | cut -d '"' -f 4 ;;
         2) ;;
         *) echo "$shown" >&2; return "$code" ;;
     esac
@@ -107,3 +107,7 @@ fi
 # The rename must survive a power cut, even if it is that of an earlier run that was killed here.
 sync "$totals_root"
 rm -rf "$totals_root/.day=$day"-*
+# Nothing will write the folders of the tries that failed, so their alerts would stay.
+for ((failed = 1; failed < try; failed++)); do
+    tidewater job dismiss --request-id "$(request_id "$failed")" 2>/dev/null || break
+done

@@ -201,6 +201,9 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Fitting the terminal](terminal.md) | Fold wide tables, and truncate nothing | `2d4dca8` |
 | [Monitoring a thousand workers](watching.md) | One background task polls the leader, and page requests never do | `f838e7a` |
 | [The web page](web-page.md) | It starts with one sentence that says what is wrong, and draws the job's stages | `f838e7a` |
+| [Writes and overload in the gateway](gateway-writes-and-waiting.md) | A write needs a header that asks for auto-commit, and callers wait in place of being refused | |
+| [The outcome of a statement](statement-outcomes.md) | The catalog records it beside the job, and takes a client's silence for a failure | |
+| [Late retries of writes](late-retries.md) | Keep the ids of old writes in a Bloom filter, and refuse their retries | |
 
 ## Measuring and testing
 
@@ -642,11 +645,11 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 448 | [The Airflow DAG rolled up the wrong day east of UTC, and skipped one each autumn](bug-dag-time-zone.md) |
 | 449 | [The Airflow DAG could run the nightly script twice at once](bug-dag-overlapping-runs.md) |
 | 450 | [Rows of parameters after the eighth message were dropped](bug-parameters-cut-short.md) |
-| 451 | [A cursor that is closed unread counts as a query for 60 s](bug-cursor-closed-unread.md), which is open |
+| 451 | [A cursor that is closed unread counts as a query for 60 s](bug-cursor-closed-unread.md) |
 | 452 | [A statement ran once for several empty rows of parameters](bug-empty-rows-of-parameters.md) |
 | 453 | [A task of the Airflow DAG that timed out left its command running](bug-dag-timeout-leaves-a-child.md) |
 | 454 | [The Airflow DAG was a day behind if Airflow made data intervals](bug-dag-data-intervals.md) |
-| 455 | [Drivers run a batch without parameters once, and JDBC ignores a rollback](bug-what-drivers-do-not-send.md), which is open |
+| 455 | [Drivers run a batch without parameters once, and JDBC ignores a rollback](bug-what-drivers-do-not-send.md) |
 | 276 | [Summer time ended for good with the year 2099](bug-summer-time-after-2099.md) |
 | 279 | [An instant after 2262 could not be formatted](bug-formatting-late-instants.md) |
 | 280 | [A zone or an offset in a parsed text could be misread](bug-zones-in-parse-patterns.md) |

@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "A job has failed ({{ $labels.outcome }}). The page gives the cause."
 
+      - alert: TidewaterDestinationNotWritten
+        expr: tidewater_unwritten_destinations > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Statements have failed to write {{ $value }} tables or outputs. The page names them."
+
       # Name your own table. This fires whether the job failed or was never started.
       - alert: TidewaterTableNotSaved
         expr: time() - max_over_time(tidewater_table_saved_timestamp_seconds{table="totals"}[7d]) > 25 * 3600

@@ -149,7 +149,7 @@ def finish(lab, nemesis, client, bystanders):
     ]
     for call in {call["tag"]: call for call in calls if call["outcome"] != "ok"}.values():
         result, job = lab.ask("job", "show", "--request-id", call["request"], timeout="30s")
-        lab.record("settled", tag=call["tag"], state=job and job["state"], exit=result["exit"], error=job and job["error"])
+        lab.record("settled", tag=call["tag"], state=job and job.get("job_state", job["state"]), exit=result["exit"], error=job and job["error"])
     # A staging folder is taken for abandoned only once it is a minute old.
     abandoned = [path for path in (lab.folder / "out").glob(".tidewater-*") if time.time() - path.stat().st_mtime > 65]
     client.export("delta-ledger")

@@ -240,7 +240,7 @@ def between_jobs(nemesis, client):
     lab = nemesis.lab
 
     def jobs():
-        return {job["id"]: job["state"] for job in lab.ask("job", "list")[1] or []}
+        return {job["id"]: job.get("job_state", job["state"]) for job in lab.ask("job", "list")[1] or []}
 
     def lose_holders(fields, sql, *flags, **more):
         known = jobs()

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, ClusterStatus, JobSummary, RequestFingerprint, TableSummary,
+    ClientReply, ClientRequest, ClusterStatus, JobSummary, Overview, RequestFingerprint, TableSummary,
 };
 use tidewater_rpc::Credentials;
 use tidewater_storage::ReplicaClient;
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{ClusterId, JobId, JobReport, QuorumRisk, WorkerId};
+use tidewater_types::{ClusterId, JobId, JobReport, QuorumRisk, Statement, StatementReport, WorkerId};
 use tokio::runtime::Handle;
 
 use crate::error::{Error, Result, no_job, no_table, no_worker, unexpected_reply};
@@ -118,6 +118,37 @@ impl Client {
 
     pub async fn job(&self, id: JobId) -> Result<JobReport> {
         self.find_job(id).await?.ok_or_else(|| no_job(id))
+    }
+
+    /// Returns the statement of a job, or the statement that has this id, if the cluster has a record of it.
+    pub async fn statement(&self, id: JobId) -> Result<Option<Box<Statement>>> {
+        match self.leader.call(&ClientRequest::Statement(id)).await? {
+            ClientReply::Statement(statement) => Ok(statement),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
+    /// Returns the report that users are shown for a job, or for a statement that ran none.
+    pub async fn statement_report(&self, id: JobId) -> Result<StatementReport> {
+        match (self.find_job(id).await?, self.statement(id).await?) {
+            (Some(report), statement) => Ok(StatementReport::new(report, statement.as_deref())),
+            (None, Some(statement)) if statement.jobs.is_empty() => {
+                Ok(StatementReport::without_job(&statement))
+            }
+            (None, _) => Err(no_job(id)),
+        }
+    }
+
+    /// Like [`Client::cached_jobs`], with the statements that have no job in that list, and the alerts.
+    pub async fn overview(&self) -> Result<Overview> {
+        match self.leader.call(&ClientRequest::Overview).await? {
+            ClientReply::Overview(overview) => Ok(overview),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
+    pub async fn dismiss_alerts(&self, job: JobId) -> Result<()> {
+        self.change(ClientRequest::DismissAlerts(job), unexpected_reply).await
     }
 
     /// Returns whether the cluster has accepted this request before. It fails if another request has the id.

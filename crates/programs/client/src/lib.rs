@@ -31,6 +31,7 @@ mod statement;
 mod table_files;
 mod table_names;
 mod target;
+mod tracker;
 mod upload;
 mod written_types;
 
@@ -49,11 +50,12 @@ pub use snapshot::TableSnapshot;
 pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
-    ClusterStatus, InputFingerprint, JobSummary, ReadTarget, RequestFingerprint, TableSummary,
+    ClusterStatus, InputFingerprint, JobSummary, Overview, ReadTarget, RequestFingerprint, TableSummary,
     WorkerLiveness, WorkerStatus, listed,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::{ExplainMode, StatementKind, split_script};
+pub use tracker::StatementTracker;
 pub use upload::upload_files;
 
 use error::{no_table, unexpected_reply};

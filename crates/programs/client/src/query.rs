@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::fingerprint::fingerprint;
 use crate::long_lists::store_long_lists;
 use crate::target::mode_to_send;
-use crate::{Client, Error, JobOptions, Result, TableSnapshot, unexpected_reply};
+use crate::{Client, Error, JobOptions, Result, StatementTracker, TableSnapshot, unexpected_reply};
 
 /// How often a client asks again while the queue is full.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,15 +47,15 @@ pub struct PreparedJob {
     pub(crate) reads: Vec<Option<CatalogVersion>>,
     pub(crate) fingerprint: RequestFingerprint,
     pub(crate) as_of: CatalogVersion,
-    pub(crate) metadata: JobMetadata,
+    pub(crate) statement: Option<(StatementTracker, bool)>,
     /// These keep the files of cluster tables until the job has pinned them.
     pub(crate) snapshots: Vec<TableSnapshot>,
 }
 
 impl PreparedJob {
-    /// Tells whoever watches the cluster what the job is called, and when it is due.
-    pub fn with_metadata(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
-        Self { metadata: JobMetadata { request_id, due_ms: due.map(unix_ms), ..self.metadata }, ..self }
+    /// Makes the job a part of a statement. `needs_client` says whether the client has more to do after it.
+    pub fn of_statement(self, tracker: &StatementTracker, needs_client: bool) -> Self {
+        Self { statement: Some((tracker.clone(), needs_client)), ..self }
     }
 
     /// Prepares a job that has no input, from a plan that the caller has made.
@@ -68,7 +68,7 @@ impl PreparedJob {
             min_disk: plan.peak_disk,
             plan,
             as_of: client.cluster().await?.as_of,
-            metadata: JobMetadata::default(),
+            statement: None,
             snapshots: Vec::new(),
         })
     }
@@ -85,13 +85,22 @@ impl PreparedJob {
         on_wait: impl FnMut(Duration),
         cancelled: impl Future<Output = ()>,
     ) -> Result<()> {
-        let Self { mut plan, min_disk, mut reads, fingerprint, as_of, metadata, mut snapshots } = self;
+        let Self { mut plan, min_disk, mut reads, fingerprint, as_of, statement, mut snapshots } = self;
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
         plan.destination.mode = mode_to_send(plan.destination.table.as_deref(), plan.destination.mode);
         let fingerprint = name.repeatable.then(|| fingerprint.into());
-        let metadata = JobMetadata { submitted_ms: unix_ms(SystemTime::now()), ..metadata };
+        let told = statement.as_ref().map(|(tracker, needs_client)| Box::new(tracker.for_job(*needs_client)));
+        let metadata = JobMetadata {
+            request_id: told.as_ref().and_then(|told| told.request_id.clone()),
+            submitted_ms: unix_ms(SystemTime::now()),
+            due_ms: told.as_ref().and_then(|told| told.due_ms),
+            statement: told,
+        };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };
         submit_when_there_is_room(client, submission, min_disk, on_wait, cancelled).await?;
+        if let Some((tracker, needs_client)) = statement {
+            tracker.follow_job(client, needs_client);
+        }
         futures::future::join_all(snapshots.into_iter().map(TableSnapshot::close)).await;
         Ok(())
     }

@@ -200,6 +200,18 @@ impl CheckedQuery {
         self.summary.explain
     }
 
+    /// Whether it reads or changes any table.
+    pub fn has_tables(&self) -> bool {
+        !self.tables.is_empty() || self.kind().target().is_some()
+    }
+
+    /// The table that its own text tells it to fill, spelled as in the catalog once it has been bound.
+    pub fn written_table(&self) -> Option<&str> {
+        let named =
+            self.kind().target().filter(|_| !matches!(self.kind(), StatementKind::DropTable { .. }))?;
+        Some(self.target.as_ref().map_or(named, |target| &target.name))
+    }
+
     /// The first table that it reads and that was not given by a path.
     pub fn cluster_table(&self) -> Option<&str> {
         self.sources().find(|(_, path)| path.is_none()).map(|(name, _)| name)
@@ -472,7 +484,7 @@ impl CheckedQuery {
                     reads,
                     fingerprint: self.fingerprint(options),
                     as_of,
-                    metadata: Default::default(),
+                    statement: None,
                     snapshots: if is_final { self.take_snapshots() } else { Vec::new() },
                 };
                 if is_final { QueryStep::FinalJob(job) } else { QueryStep::IntermediateJob(job) }

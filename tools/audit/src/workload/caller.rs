@@ -301,7 +301,7 @@ fn accepted(id: &str) -> ObservedJob {
 fn reported(report: &str, message: &str) -> Option<ObservedJob> {
     let report: Value = serde_json::from_str(report).ok()?;
     let mut job = job_in(&report)?;
-    let was_taken = match report["state"].as_str()? {
+    let was_taken = match report["job_state"].as_str()? {
         "failed" => message.contains(&format!("job {} failed", job.id)),
         state => state != "queued",
     };
@@ -312,8 +312,8 @@ fn reported(report: &str, message: &str) -> Option<ObservedJob> {
 fn job_in(report: &Value) -> Option<ObservedJob> {
     Some(ObservedJob {
         id: report.get("id")?.as_str()?.into(),
-        state: serde_json::from_value(report["state"].clone()).ok(),
-        cause: report["error"]["kind"].as_str().map(String::from),
+        state: serde_json::from_value(report["job_state"].clone()).ok(),
+        cause: report["error"]["kind"].as_str().filter(|_| report["job_state"] == "failed").map(String::from),
         copies: report["output"]["copies"].as_u64()?,
     })
 }

@@ -103,6 +103,8 @@ Example, with the id that the first command prints:
   tidewater run --cluster night -f rollup.sql --detach
   tidewater job wait 7d76cdd24655e8bb --cluster night --output totals/";
 
+pub const JOB_DISMISS: &str = "Example:\n  tidewater job dismiss 7d76cdd24655e8bb --cluster night";
+
 pub const JOB_CANCEL: &str = "Example:\n  tidewater job cancel 7d76cdd24655e8bb --cluster night";
 
 pub const SCANS: &str = "\

@@ -13,7 +13,7 @@ use std::time::Duration;
 use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
 use tidewater_client::{OutputOptions, PlannerLimits};
 use tidewater_memory::WorkerBudget;
-use tidewater_types::{ByteCount, ClusterId, IoLimits, JobId, WorkerId};
+use tidewater_types::{ByteCount, ClusterId, IoLimits, WorkerId};
 
 use self::deadline::Deadline;
 use self::security::{AccessArgs, CredentialArgs, CredentialsCommand};
@@ -519,7 +519,13 @@ pub enum TableCommand {
 pub enum JobCommand {
     /// List the jobs, oldest first
     #[command(after_help = examples::JOB_LIST)]
-    List(ClusterArgs),
+    List {
+        #[command(flatten)]
+        target: ClusterArgs,
+        /// Also list the recent statements that ran no job, such as those that were refused
+        #[arg(long)]
+        all: bool,
+    },
     /// Show a job's report
     #[command(after_help = examples::JOB_SHOW)]
     Show(JobArgs),
@@ -534,13 +540,16 @@ pub enum JobCommand {
     /// Cancel a job
     #[command(after_help = examples::JOB_CANCEL)]
     Cancel(JobArgs),
+    /// End the alert for a table or an output that a job failed to write, without writing it
+    #[command(after_help = examples::JOB_DISMISS)]
+    Dismiss(JobArgs),
 }
 
 #[derive(Debug, Args)]
 #[group(required = true, multiple = false)]
 pub struct JobSelector {
-    /// The job's id, as `run` and `job list` print it
-    pub id: Option<JobId>,
+    /// The job's id, as `run` and `job list` print it, or its first digits
+    pub id: Option<String>,
     /// The request id that `run` was given, instead of the job's id
     #[arg(long, value_name = "REQUEST")]
     pub request_id: Option<String>,

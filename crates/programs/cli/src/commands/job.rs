@@ -1,16 +1,16 @@
 //! `tidewater job`.
 
 use serde_json::json;
-use tidewater_client::{JobIdentity, JobSummary, time_zone_of};
-use tidewater_types::{JobId, JobReport};
+use tidewater_client::{Client, JobIdentity, JobSummary, StatementTracker, time_zone_of};
+use tidewater_types::{Failure, JobId, JobState, StatementReport};
 
-use super::connect;
 use super::monitor::JobMonitor;
 use super::other_attempts::OtherAttempts;
-use crate::args::{DeliveryArgs, JobArgs, JobCommand, JobSelector};
+use super::{connect, outcome};
+use crate::args::{ClusterArgs, DeliveryArgs, JobArgs, JobCommand, JobSelector};
 use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
-use crate::terminal::report::{describe, state_name, summary};
+use crate::terminal::report::{describe_statement, state_name, summary};
 use crate::terminal::text_table::TextTable;
 use crate::terminal::{duration, note, print, print_json, screen_width};
 
@@ -19,27 +19,57 @@ const SQL_WIDTHS: [usize; 2] = [16, 80];
 
 pub async fn execute(command: JobCommand) -> Result<()> {
     match command {
-        JobCommand::List(target) => list(&connect(&target)?.jobs().await?, target.json),
+        JobCommand::List { target, all: false } => list(connect(&target)?.jobs().await?, target.json),
+        JobCommand::List { target, all: true } => {
+            let mut jobs = connect(&target)?.overview().await?.jobs;
+            jobs.sort_by_key(|job| job.metadata.submitted_ms);
+            list(jobs, target.json)
+        }
         JobCommand::Show(JobArgs { job, target }) => {
-            let report = connect(&target)?.job(id_of(job)).await?;
-            Ok(if target.json { print_json(&report) } else { print(describe(&report)) }?)
+            let shown = connect(&target)?.statement_report(id_of(job, &target).await?).await?;
+            Ok(if target.json { print_json(&shown) } else { print(describe_statement(&shown)) }?)
         }
         JobCommand::Wait { job, delivery } => wait(job, delivery).await,
-        JobCommand::Cancel(JobArgs { job, target }) => {
-            let id = id_of(job);
-            let report = connect(&target)?.cancel(id).await?;
-            note(match &report.error {
-                Some(error) => format!("Job {id} has ended: {error}."),
-                None => format!("Job {id} had already succeeded."),
-            });
-            print_if(target.json, &report)
-        }
+        JobCommand::Cancel(JobArgs { job, target }) => cancel(id_of(job, &target).await?, &target).await,
+        JobCommand::Dismiss(JobArgs { job, target }) => dismiss(id_of(job, &target).await?, &target).await,
     }
 }
 
+async fn cancel(id: JobId, target: &ClusterArgs) -> Result<()> {
+    let client = connect(target)?;
+    let shown = match client.cancel(id).await {
+        Ok(report) if report.state == JobState::Failed => StatementReport::new(report, None),
+        Ok(_) | Err(tidewater_client::Error::Failed(_)) => client.statement_report(id).await?,
+        Err(unknown) => return Err(unknown.into()),
+    };
+    note(match (&shown.report.error, shown.report.state) {
+        (Some(error), _) => format!("Job {id} has ended: {error}."),
+        (None, JobState::Succeeded) => format!("Job {id} had already succeeded."),
+        (None, _) => format!(
+            "Job {id} has no work left on the workers. To cancel the rest of its statement, stop its client."
+        ),
+    });
+    print_if(target.json, &shown)
+}
+
+async fn dismiss(id: JobId, target: &ClusterArgs) -> Result<()> {
+    let client = connect(target)?;
+    let alerts = client.overview().await?.alerts;
+    let names = Vec::from_iter(alerts.iter().filter(|it| it.job == id).map(|it| it.destination.name()));
+    client.dismiss_alerts(id).await?;
+    note(match names.is_empty() {
+        true => format!("Job {id} has no alert."),
+        false => format!("Dismissed the alert for {}.", names.join(" and ")),
+    });
+    print_if(target.json, &json!({ "dismissed": names }))
+}
+
 async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Result<()> {
-    let id = id_of(job);
+    let id = id_of(job, &target).await?;
     let interrupts = Interrupts::listen()?;
+    let name = JobIdentity { id, repeatable: false };
+    let tracker =
+        StatementTracker::new(name, None, delivery.deadline.map(Into::into), delivery.output.as_deref());
     let mut monitor = interrupts.guard(JobMonitor::new(id, delivery)).await?;
     let following = async {
         let client = connect(&target)?;
@@ -51,7 +81,13 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
             Some(_) => {}
             None => monitor.expect_possible_save(),
         }
+        if monitor.delivers() {
+            tracker.follow_job(&client, true);
+        }
         monitor.watch(&client).await?;
+        if let Some(statement) = client.statement(id).await?.filter(|it| it.id != id || !monitor.delivers()) {
+            monitor.follow_statement(statement)?;
+        }
         let zone = time_zone_of(monitor.report()).map(String::from);
         monitor.set_time_zone(zone.as_deref());
         Ok::<_, Error>(client)
@@ -63,7 +99,7 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
     };
     // The delivery handles Ctrl-C itself, because it must not be dropped while it publishes.
     let outcome = match followed {
-        Ok(client) => match monitor.deliver(&client, &interrupts).await {
+        Ok(client) => match deliver(&mut monitor, &tracker, &client, &interrupts).await {
             Ok(()) => {
                 note(summary(monitor.report()));
                 Ok(())
@@ -75,31 +111,73 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
         },
         Err(error) => Err(error),
     };
-    let printed = print_if(target.json && monitor.report().state.has_ended(), monitor.report());
-    monitor.finish(outcome.and(printed))
+    let outcome = outcome.map_err(|error| monitor.record_failure(error));
+    let printed = print_if(target.json && monitor.report().state.has_ended(), &monitor.statement_report());
+    outcome.and_then(|()| monitor.finish(printed))
 }
 
-fn id_of(JobSelector { id, request_id }: JobSelector) -> JobId {
-    id.unwrap_or_else(|| JobIdentity::new(request_id.as_deref()).id)
+async fn deliver(
+    monitor: &mut JobMonitor,
+    tracker: &StatementTracker,
+    client: &Client,
+    interrupts: &Interrupts,
+) -> Result<()> {
+    let outcome = monitor.deliver(client, interrupts).await;
+    if monitor.delivers() {
+        outcome::record(tracker, client, outcome::state_after(outcome.as_ref()), interrupts).await;
+    }
+    outcome
 }
 
-fn print_if(as_json: bool, report: &JobReport) -> Result<()> {
-    Ok(if as_json { print_json(report) } else { Ok(()) }?)
+/// The start of an id names the one listed job or statement that has it.
+async fn id_of(JobSelector { id, request_id }: JobSelector, target: &ClusterArgs) -> Result<JobId> {
+    let Some(text) = id else { return Ok(JobIdentity::new(request_id.as_deref()).id) };
+    let whole: JobId = text.parse().map_err(Failure::invalid)?;
+    if text.len() >= whole.to_string().len() {
+        return Ok(whole);
+    }
+    let overview = connect(target)?.overview().await?;
+    let ids = overview.jobs.iter().map(|job| job.id).chain(overview.alerts.iter().map(|alert| alert.job));
+    let mut matching = ids.filter(|id| id.to_string().starts_with(&text.to_ascii_lowercase()));
+    match matching.next() {
+        Some(id) if matching.all(|other| other == id) => Ok(id),
+        Some(_) => {
+            Err(Failure::invalid(format!("several jobs have an id that starts with {text}: give more of it"))
+                .into())
+        }
+        None => Err(Failure::invalid(format!("the cluster lists no job whose id starts with {text}")).into()),
+    }
 }
 
-fn list(jobs: &[JobSummary], as_json: bool) -> Result<()> {
+fn print_if(as_json: bool, value: &impl serde::Serialize) -> Result<()> {
+    Ok(if as_json { print_json(value) } else { Ok(()) }?)
+}
+
+fn list(jobs: Vec<JobSummary>, as_json: bool) -> Result<()> {
     if as_json {
-        let entry = |JobSummary { id, state, progress, seconds, sql, table, metadata }: &JobSummary| {
+        let entry = |job: JobSummary| {
+            let job_state = job.state;
+            let JobSummary { id, state, progress, seconds, sql, table, metadata } = job.displayed();
+            let statement = metadata.statement.as_deref();
+            let has_job = statement.is_none_or(|it| !it.jobs.is_empty());
             json!({
-                "id": id.to_string(), "state": state, "progress": progress, "seconds": seconds,
-                "sql": sql, "table": table, "label": metadata,
+                "id": id.to_string(), "state": state, "job_state": if has_job { job_state } else { state },
+                "progress": progress, "seconds": seconds, "sql": sql, "table": table,
+                "output": statement.and_then(|it| it.output.as_ref()),
+                "late_by_s": statement.and_then(|it| it.late_by_s()),
+                "label": {
+                    "request_id": metadata.request_id, "submitted_ms": metadata.submitted_ms, "due_ms": metadata.due_ms,
+                },
             })
         };
-        return Ok(print_json(&jobs.iter().map(entry).collect::<Vec<_>>())?);
+        return Ok(print_json(&jobs.into_iter().map(entry).collect::<Vec<_>>())?);
     }
+    let jobs = Vec::from_iter(jobs.into_iter().map(JobSummary::displayed));
     let rows = jobs.iter().map(|job| {
+        let is_late = job.metadata.statement.as_ref().is_some_and(|it| it.late_by_s().is_some());
+        let state = format!("{}{}", state_name(job.state), if is_late { " late" } else { "" });
         let progress = format!("{:.0}%", job.progress * 100.0);
-        vec![job.id.to_string(), state_name(job.state).into(), progress, duration(job.seconds), String::new()]
+        vec![job.id.to_string(), state, progress, duration(job.seconds), String::new()]
     });
     let mut grid = TextTable::new(&["job", "state", ">progress", ">time", "sql"], rows);
     let room =

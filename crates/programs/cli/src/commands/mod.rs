@@ -7,6 +7,7 @@ pub mod job;
 mod monitor;
 pub mod node;
 mod other_attempts;
+mod outcome;
 pub mod recover;
 pub mod run;
 pub mod scans;

@@ -14,10 +14,15 @@ use tidewater_client::InputFingerprint::Files;
 use tidewater_client::{
     CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputOptions, OutputRequest,
     PendingPublication, PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
+    unix_ms,
 };
-use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, TableManifest};
+use tidewater_types::{
+    Failure, FailureKind, JobId, JobReport, JobState, Statement, StatementReport, StatementState,
+    TableManifest,
+};
 use tokio::time::timeout;
 
+use super::outcome::state_after;
 use super::{export, print_batches, print_rows, warn_of_quorum_risk};
 use crate::args::DeliveryArgs;
 use crate::args::deadline::Deadline;
@@ -39,6 +44,8 @@ pub struct JobMonitor {
     request: Option<OutputRequest>,
     /// The latest report.
     report: JobReport,
+    /// The outcome of the job's statement, if the report must show that in place of the job's own.
+    statement: Option<Box<Statement>>,
     /// Whether the job saves a table that is not yet confirmed to survive the loss of a machine.
     has_unconfirmed_save: bool,
     /// The job's save, until the job is known to have ended or to have been refused.
@@ -68,6 +75,7 @@ impl JobMonitor {
             output: None,
             request: None,
             report,
+            statement: None,
             has_unconfirmed_save: false,
             pending_save: None,
             has_final_job: true,
@@ -109,6 +117,25 @@ impl JobMonitor {
 
     pub fn report(&self) -> &JobReport {
         &self.report
+    }
+
+    pub fn statement_report(&self) -> StatementReport {
+        StatementReport::new(self.report.clone(), self.statement.as_deref())
+    }
+
+    /// Takes on the outcome of a statement whose result another client delivers. It fails if that client has failed.
+    pub fn follow_statement(&mut self, statement: Box<Statement>) -> Result<()> {
+        match &self.statement.insert(statement).state {
+            StatementState::Failed(failure) => return Err(Error::NotExported(failure.clone())),
+            StatementState::Succeeded => {}
+            _ => note("warning: no client has confirmed that it has delivered this statement's result."),
+        }
+        Ok(())
+    }
+
+    /// Whether this client exports or prints the result.
+    pub fn delivers(&self) -> bool {
+        self.delivery.output.is_some() || self.delivery.format.is_some()
     }
 
     pub fn format(&self) -> Option<Format> {
@@ -423,13 +450,27 @@ impl JobMonitor {
     /// Writes the report, whatever the outcome.
     pub fn finish(mut self, outcome: Result<()>) -> Result<()> {
         match outcome {
-            Ok(()) => self.write_report(),
+            Ok(()) => {
+                self.statement.get_or_insert(Box::new(Statement {
+                    due_ms: self.delivery.deadline.map(|due| unix_ms(due.into())),
+                    updated_ms: unix_ms(std::time::SystemTime::now()),
+                    ..Statement::new(self.id, StatementState::Succeeded)
+                }));
+                self.write_report()
+            }
             Err(error) => Err(self.record_failure(error)),
         }
     }
 
-    fn record_failure(&mut self, error: Error) -> Error {
+    /// Writes the report of a command that has failed, and returns the error to end it with.
+    pub fn record_failure(&mut self, error: Error) -> Error {
         let id = self.id;
+        let state = match state_after(Err(&error)) {
+            // The table is saved, so "failed" would invite a second insert. Only its confirmation is missing.
+            StatementState::Unknown(_) if !self.delivers() => StatementState::InClient,
+            state => state,
+        };
+        self.statement = Some(Statement::new(id, state).into());
         if self.report.state == JobState::Queued
             && let Some(report) = self.intermediate_report.take()
         {
@@ -472,6 +513,11 @@ impl JobMonitor {
                 (self.report.state, self.report.error) = (JobState::Failed, Some(cause.clone()));
                 cause.into()
             }
+            Error::Io(cause) if self.report.state == JobState::Queued => {
+                self.report.state = JobState::Failed;
+                self.report.error = Some(Failure::new(FailureKind::Faults, cause.to_string()));
+                cause.into()
+            }
             other => other,
         };
         if let Err(unwritten) = self.write_report() {
@@ -481,7 +527,8 @@ impl JobMonitor {
     }
 
     fn write_report(&self) -> Result<()> {
-        let write = |path: &Path| overwrite(path, &(serde_json::to_string_pretty(&self.report)? + "\n"));
+        let write =
+            |path: &Path| overwrite(path, &(serde_json::to_string_pretty(&self.statement_report())? + "\n"));
         Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(invalid_path(path)))?)
     }
 }

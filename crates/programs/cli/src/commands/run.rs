@@ -5,7 +5,8 @@ use std::time::Instant;
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
     OutputRequest, PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState,
-    QueryEnvironment, QueryStep, RequestFingerprint, StatementKind, UTC, check_table_names, split_script,
+    QueryEnvironment, QueryStep, RequestFingerprint, StatementKind, StatementTracker, UTC, check_table_names,
+    split_script,
 };
 use tidewater_types::{
     ByteCount, Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest,
@@ -13,7 +14,7 @@ use tidewater_types::{
 
 use super::monitor::JobMonitor;
 use super::other_attempts::OtherAttempts;
-use super::{ClusterLocation, warn_of_quorum_risk, warn_of_single_replica};
+use super::{ClusterLocation, outcome, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{DeliveryArgs, PlanOverrideArgs, RunArgs};
 use crate::error::{Error, PUBLICATION, Result, invalid_path};
 use crate::interrupt::Interrupts;
@@ -37,6 +38,11 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         interrupts.raise_at_end_of_input();
     }
     let name = JobIdentity::new(args.request_id.as_deref());
+    let DeliveryArgs { deadline, output, .. } = &args.delivery;
+    let tracker =
+        StatementTracker::new(name, args.request_id.as_deref(), deadline.map(Into::into), output.as_deref());
+    tracker.set_sql(args.sql.as_deref().unwrap_or_default());
+    tracker.set_table(args.save.as_deref());
     let monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery))?;
     let save = args.save.take();
     let time_zone = args.planning.time_zone.take();
@@ -44,6 +50,9 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         args: &args,
         name,
         monitor,
+        tracker,
+        is_recorded: true,
+        client: None,
         save,
         time_zone,
         path_inputs: Vec::new(),
@@ -61,9 +70,10 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         (Err(error), Some(id)) => Err(last.other_attempts(id).consider(error, &interrupts).await),
         (outcome, _) => outcome,
     };
-    last.monitor.finish(outcome)?;
+    let plan = last.plan.take();
+    last.finish(outcome, &interrupts).await?;
     if args.events {
-        events::Event::Succeeded { plan: last.plan.as_deref() }.emit();
+        events::Event::Succeeded { plan: plan.as_deref() }.emit();
     }
     Ok(())
 }
@@ -73,6 +83,10 @@ struct QueryRun<'a> {
     args: &'a RunArgs,
     name: JobIdentity,
     monitor: JobMonitor,
+    tracker: StatementTracker,
+    /// Whether a standing cluster is told the outcome. It is not for a statement that runs nothing, such as EXPLAIN.
+    is_recorded: bool,
+    client: Option<Client>,
     /// The table that the statement saves to.
     save: Option<String>,
     time_zone: Option<String>,
@@ -100,6 +114,7 @@ impl QueryRun<'_> {
         };
         let statements = split_script(&sql)?;
         let (last, earlier) = statements.split_last().expect("a script has a statement");
+        self.tracker.set_sql(last);
         if !earlier.is_empty() && (self.args.detach || self.name.repeatable) {
             return Err(
                 Failure::invalid("--detach and --request-id are for one statement, not for several").into()
@@ -118,6 +133,9 @@ impl QueryRun<'_> {
             let mut run = QueryRun {
                 args: self.args,
                 name,
+                tracker: StatementTracker::new(name, None, monitor.deadline().map(Into::into), None),
+                is_recorded: true,
+                client: None,
                 monitor,
                 save: None,
                 time_zone: self.time_zone.take(),
@@ -129,10 +147,10 @@ impl QueryRun<'_> {
                 plan: self.plan.take(),
             };
             let outcome = run.run(statement.to_string(), interrupts).await;
-            self.time_zone = run.time_zone;
-            self.path_inputs = run.path_inputs;
-            self.plan = run.plan;
-            run.monitor.finish(outcome)?;
+            self.time_zone = run.time_zone.take();
+            self.path_inputs = std::mem::take(&mut run.path_inputs);
+            self.plan = run.plan.take();
+            run.finish(outcome, interrupts).await?;
             if self.args.events && PUBLICATION.state() == PublicationState::Published {
                 events::Event::Changed.emit();
             }
@@ -141,7 +159,18 @@ impl QueryRun<'_> {
         self.run(last.to_string(), interrupts).await
     }
 
+    /// Tells a standing cluster the statement's outcome, and writes the report.
+    async fn finish(self, outcome: Result<()>, interrupts: &Interrupts) -> Result<()> {
+        if let Some(cluster) = self.args.cluster.as_ref().filter(|_| self.is_recorded)
+            && let Some(client) = self.client.clone().or_else(|| self.connect(cluster).ok())
+        {
+            outcome::record(&self.tracker, &client, outcome::state_after(outcome.as_ref()), interrupts).await;
+        }
+        self.monitor.finish(outcome)
+    }
+
     async fn run(&mut self, sql: String, interrupts: &Interrupts) -> Result<()> {
+        self.tracker.set_sql(&sql);
         let checking = CheckedQuery::check(sql.clone(), self.environment(), self.planner());
         let query = interrupts
             .guard(async { Ok::<_, Error>(with_spinner("Looking at the input", checking).await) })
@@ -150,9 +179,12 @@ impl QueryRun<'_> {
         let mut query = if self.name.repeatable && self.args.cluster.is_some() { query } else { Ok(query?) };
         if let Ok(query) = &mut query {
             query.set_earlier_inputs(self.path_inputs.clone());
+            self.tracker.set_table(query.written_table().or(self.save.as_deref()));
+            self.is_recorded = query.explain_mode() != ExplainMode::Plan;
         }
         if let Ok(StatementKind::SetTimeZone(zone)) = query.as_ref().map(CheckedQuery::kind) {
             self.refuse_destination()?;
+            self.is_recorded = false;
             self.time_zone = Some(zone.clone());
             self.monitor.succeed_locally(None);
             return Ok(());
@@ -166,6 +198,7 @@ impl QueryRun<'_> {
             return self.run_without_cluster(query?, interrupts).await;
         };
         let client = self.connect(cluster)?;
+        self.client = Some(client.clone());
         let target = query.as_ref().ok().and_then(|query| query.kind().target()).map(String::from);
         let binding = async {
             let mut query = query?;
@@ -269,6 +302,7 @@ impl QueryRun<'_> {
             note(format!("Nothing was published, so the statement starts again: {failure}"));
             if has_failed_job {
                 self.name = JobIdentity::new(None);
+                self.tracker = self.tracker.restarted(self.name.id);
                 interrupts.guard(self.monitor.restart(self.name.id, query)).await?;
                 self.tell_monitor_the_time_zone();
             }
@@ -301,6 +335,7 @@ impl QueryRun<'_> {
         self.path_inputs = query.path_inputs();
         interrupts.guard(self.monitor.protect_own_input(query, &options)).await?;
         self.save = query.destination(&options).table;
+        self.tracker.set_table(query.written_table().or(options.destination.table.as_deref()));
         if self.name.repeatable {
             if interrupts.guard(self.monitor.has_written_own_input(query, &options)).await? {
                 return self.skip_published_request();
@@ -316,6 +351,9 @@ impl QueryRun<'_> {
                     self.new_request = Some(fingerprint);
                 }
             }
+        }
+        if !query.has_jobs() {
+            self.tracker.start(client);
         }
         while !self.is_retry {
             match interrupts.guard(with_spinner(PLANNING, query.advance(client, &options))).await? {
@@ -401,6 +439,7 @@ impl QueryRun<'_> {
             return Err(Failure::invalid(message).into());
         }
         if !query.ends_with_job() {
+            self.tracker.expect_no_final_job();
             self.monitor.expect_no_final_job();
         }
         if self.args.detach && !query.ends_with_job() {
@@ -427,7 +466,8 @@ impl QueryRun<'_> {
         let name = JobIdentity::new(None);
         let delivery = DeliveryArgs { deadline: self.monitor.deadline(), ..DeliveryArgs::default() };
         let mut monitor = JobMonitor::new(name.id, delivery).await?;
-        let outcome = run_job(client, name, Some(self.labelled(job)), &mut monitor, interrupts).await;
+        let job = job.of_statement(&self.tracker, true);
+        let outcome = run_job(client, name, Some(job), &mut monitor, interrupts).await;
         self.monitor.record_intermediate_job(monitor.report());
         outcome?;
         match query.explain_mode() {
@@ -435,10 +475,6 @@ impl QueryRun<'_> {
             _ => self.print_plan(format!("\n{}", describe(monitor.report())))?,
         }
         interrupts.guard(query.add_result(client, name.id)).await
-    }
-
-    fn labelled(&self, job: PreparedJob) -> PreparedJob {
-        job.with_metadata(self.args.request_id.clone(), self.monitor.deadline().map(Into::into))
     }
 
     async fn deliver_rows(&mut self, rows: LocalResult) -> Result<()> {
@@ -454,6 +490,7 @@ impl QueryRun<'_> {
         interrupts: &Interrupts,
     ) -> Result<()> {
         let table = self.save.as_ref().expect("the rows were saved to a table");
+        self.tracker.set_saved();
         let rows = saved.rows();
         note(format!("Saved {} to {table}.", count(rows, "row")));
         self.monitor.succeed_locally(Some(rows));
@@ -468,19 +505,23 @@ impl QueryRun<'_> {
         is_analyzing: bool,
         interrupts: &Interrupts,
     ) -> Result<()> {
-        let prepared = prepared.map(|job| self.labelled(job));
         if self.is_retry {
             note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
         }
         if self.save.is_some() {
             self.monitor.expect_save()?;
         }
+        if !is_analyzing && self.save.is_none() {
+            self.monitor.print_unless_exported(Format::Table);
+        }
+        let needs_client = self.monitor.delivers() && !self.args.detach;
+        let prepared = prepared.map(|job| job.of_statement(&self.tracker, needs_client));
+        if prepared.is_none() {
+            self.tracker.follow_job(client, needs_client);
+        }
         if self.args.detach {
             interrupts.until_second(self.monitor.submit(client, self.name, prepared, interrupts)).await?;
             return Ok(print(self.name.id)?);
-        }
-        if !is_analyzing && self.save.is_none() {
-            self.monitor.print_unless_exported(Format::Table);
         }
         run_job(client, self.name, prepared, &mut self.monitor, interrupts).await?;
         if is_analyzing {

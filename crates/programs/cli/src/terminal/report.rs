@@ -2,7 +2,8 @@
 
 use indicatif::HumanCount;
 use tidewater_types::{
-    ByteCount, CoverageReport, JobReport, JobState, PrunedReport, SlowWorkerReport, WorkerReport,
+    ByteCount, CoverageReport, JobReport, JobState, PrunedReport, SlowWorkerReport, StatementReport,
+    WorkerReport,
 };
 
 use super::text_table::TextTable;
@@ -39,7 +40,22 @@ pub fn summary(report: &JobReport) -> String {
     )
 }
 
-/// Formats the whole report, as `job show` and EXPLAIN ANALYZE print it.
+/// Formats a report as `job show` prints it.
+pub fn describe_statement(StatementReport { report, job_state, late_by_s }: &StatementReport) -> String {
+    let text = describe(report);
+    let remark = match (late_by_s, report.state) {
+        (Some(seconds), _) => format!("\nIt missed its deadline by {}.", duration(*seconds)),
+        (_, state) if state == *job_state => String::new(),
+        (_, JobState::Failed) => {
+            "\nThe workers had finished this job, and any table that it saves is saved.".into()
+        }
+        _ => "\nThe workers have finished this job, but the statement's result has not been delivered yet."
+            .into(),
+    };
+    text + &remark
+}
+
+/// Formats the whole report, as EXPLAIN ANALYZE prints it.
 pub fn describe(report: &JobReport) -> String {
     describe_within(report, screen_width())
 }

@@ -33,4 +33,9 @@ with Browser() as page:
     page.click("header button")
     page.wait_for("form", "Sign in")
     assert not page.get_cookies()
+    assert fetch(f"{URL}/api/overview", {"Cookie": f"tidewater_session={cookie['value']}"})[0] == 401
+
+    page.get(f"{URL}/sign-out")
+    page.sign_in(TOKEN)
+    page.wait_for(".banner")
     assert all("status of 401" in line for line in page.console_messages())

@@ -34,6 +34,11 @@ fn the_page_follows_a_bad_night() {
 }
 
 #[test]
+fn no_statement_is_shown_as_a_success_before_its_result_is_delivered() {
+    drive("outcomes", &Cluster::start(3));
+}
+
+#[test]
 fn every_route_but_the_probes_needs_the_token() {
     drive_encrypted("auth");
 }

@@ -75,12 +75,18 @@ def follows_it_to_a_new_leader(page, job):
     page.click(".back")
     page.wait_for(".banner", "2 workers are down")
     page.wait_for(".jobs .row b.warn", "lost")
+    page.click(".map .up")
+    page.click(".banner a")
+    page.wait_for(".advice", "tidewater cluster remove")
     fits_a_phone(page)
 
 
 def fits_a_phone(page):
     page.emulate(360, 740, "dark")
     assert page.execute_script("return document.documentElement.scrollWidth") <= 360
+    # Text at twice its size leaves half the width.
+    page.emulate(180, 370, "dark", scale=2)
+    assert page.execute_script("return document.querySelector('header button').getBoundingClientRect().right") <= 180
     page.emulate(1280, 1400, "light")
 
 

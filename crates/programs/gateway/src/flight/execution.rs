@@ -9,7 +9,7 @@ use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
     CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, Planner, PlanningTarget,
-    PreparedJob, QueryStep, ReadTarget, Result, StatementKind, TableSnapshot,
+    PreparedJob, QueryStep, ReadTarget, Result, StatementKind, StatementTracker, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination};
 use tokio::runtime::Handle;
@@ -52,11 +52,15 @@ async fn check(gateway: &Gateway, sql: String) -> Result<CheckedQuery> {
 }
 
 /// Returns the columns of a statement's result, and runs nothing. One that changes a table has none, which is
-/// how JDBC recognizes an update.
+/// how JDBC recognizes an update. An INSERT is given a column that it never returns, so that JDBC sends a single one
+/// as a query. As an update it could not be told from a batch, and would be refused.
 pub async fn describe(gateway: &Gateway, sql: String) -> Result<SchemaRef> {
     let mut query = check(gateway, sql).await?;
     query.bind(Some(&gateway.client)).await?;
     let schema = match query.explain_mode() {
+        ExplainMode::No if matches!(query.kind(), StatementKind::Insert { .. }) => {
+            Ok(Schema::new(vec![Field::new("inserted", DataType::Int64, true)]).into())
+        }
         ExplainMode::No if query.kind().target().is_some() => Ok(Schema::empty().into()),
         ExplainMode::No => query.result_schema(),
         _ => Ok(text_schema()),
@@ -66,18 +70,26 @@ pub async fn describe(gateway: &Gateway, sql: String) -> Result<SchemaRef> {
 }
 
 /// Returns early when `abandoned` completes, except during a submission. If that were dropped half way, the
-/// cancellation could overtake it.
+/// cancellation could overtake it. It sets `tracked` if the cluster should hear of the statement's outcome.
 pub async fn execute(
     gateway: &Gateway,
     mut call: StatementCall,
     job: &mut JobGuard,
+    tracked: &mut Option<StatementTracker>,
     abandoned: impl Future<Output = ()>,
 ) -> Result<QueryResult> {
     let client = &gateway.client;
     let mut abandoned = std::pin::pin!(abandoned);
+    let mut final_job = JobIdentity::new(None);
+    let mut tracker = StatementTracker::new(final_job, None, None, None);
+    tracker.set_sql(&call.sql);
     let mut query = cancellable(&mut abandoned, check(gateway, std::mem::take(&mut call.sql))).await?;
     call.check(query.kind(), query.explain_mode())?;
-    cancellable(&mut abandoned, query.bind(Some(client))).await?;
+    // Connection pools send `SELECT 1` all day, and it must not need the cluster.
+    *tracked = (query.has_tables() && query.explain_mode() != ExplainMode::Plan).then(|| tracker.clone());
+    let bound = cancellable(&mut abandoned, query.bind(Some(client))).await;
+    tracker.set_table(query.written_table());
+    bound?;
     let destination = OutputDestination::new(None, RESULT_REPLICAS);
     let options = JobOptions { destination, overrides: Default::default() };
     let explain = query.explain_mode();
@@ -91,6 +103,11 @@ pub async fn execute(
         return Ok(QueryResult::Text(text.concat()));
     }
     let is_update = query.kind().target().is_some();
+    if query.has_jobs() {
+        *tracked = Some(tracker.clone());
+    } else if tracked.is_some() {
+        tracker.start(client);
+    }
     let written_rows = loop {
         let step = match cancellable(&mut abandoned, query.advance(client, &options)).await {
             Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
@@ -113,10 +130,17 @@ pub async fn execute(
                 break 0;
             }
         };
-        let report = match job.run(client, prepared, is_final && is_update, &mut abandoned).await {
+        let changes_table = is_final && is_update;
+        if is_final {
+            job.name = final_job;
+        }
+        let prepared = prepared.of_statement(&tracker, !changes_table);
+        let report = match job.run(client, prepared, changes_table, &mut abandoned).await {
             Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
             Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
                 *job = JobGuard::new();
+                final_job = JobIdentity::new(None);
+                tracker = tracked.insert(tracker.restarted(final_job.id)).clone();
                 cancellable(&mut abandoned, query.restart(client)).await?;
                 continue;
             }

@@ -13,7 +13,8 @@ use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use prost::bytes::Bytes;
-use tidewater_client::{ParameterMessage, Planner, Result, run_blocking};
+use tidewater_client::{Error, ParameterMessage, Planner, Result, run_blocking};
+use tidewater_types::StatementState;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -146,7 +147,16 @@ impl QueryRegistry {
     async fn execute(self: Arc<Self>, call: StatementCall, mut caller: Caller, permit: OwnedSemaphorePermit) {
         let task = self.tasks.subscribe();
         let mut query = RunningQuery { job: JobGuard::new(), permit };
-        let outcome = match execution::execute(&self.gateway, call, &mut query.job, caller.closed()).await {
+        let mut tracker = None;
+        let outcome = match execution::execute(
+            &self.gateway,
+            call,
+            &mut query.job,
+            &mut tracker,
+            caller.closed(),
+        )
+        .await
+        {
             Ok(answer) => self.offer(answer, caller, &mut query).await,
             Err(error) => {
                 let _ = caller.send(Err(error.clone()));
@@ -157,6 +167,16 @@ impl QueryRegistry {
         let RunningQuery { job, permit } = query;
         if let Err(error) = &outcome {
             tracing::info!(job = job.id().map(tracing::field::display), %error, "a Flight SQL query ended early");
+        }
+        if let Some(tracker) = tracker {
+            let state = match outcome {
+                Ok(()) => StatementState::Succeeded,
+                Err(Error::Failed(failure)) => StatementState::Failed(failure),
+                Err(unknown) => StatementState::Unknown(unknown.to_string()),
+            };
+            if let Err(error) = tracker.end(&self.gateway.client, state).await {
+                tracing::warn!(%error, "the cluster could not be told that a result was delivered");
+            }
         }
         drop((permit, task));
         if job.needs_cleanup() {

@@ -16,6 +16,7 @@ use flate2::write::GzEncoder;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidewater_client::{JobSummary, TableSummary, WorkerStatus, unix_ms};
+use tidewater_types::Alert;
 
 use super::auth::header_contains;
 use super::poller::ClusterPoller;
@@ -47,7 +48,7 @@ pub async fn job(
 ) -> Response {
     let view = poller.view();
     match id.parse().ok().and_then(|id| view.job(id)) {
-        Some(job) => Json::new(&json!(job.report)).respond(&headers),
+        Some(job) => Json::new(&json!(job.shown)).respond(&headers),
         None => {
             (StatusCode::NOT_FOUND, "no such job: it was never accepted, or ended long ago\n").into_response()
         }
@@ -57,7 +58,7 @@ pub async fn job(
 fn describe(view: &ClusterView) -> Value {
     let with_stages = |job: &JobView| {
         let mut job_summary = job_summary(job);
-        job_summary["stages"] = json!(job.report.as_ref().map_or(&[][..], |report| &report.stages));
+        job_summary["stages"] = json!(job.report().map_or(&[][..], |report| &report.stages));
         job_summary
     };
     json!({
@@ -70,13 +71,14 @@ fn describe(view: &ClusterView) -> Value {
         "workers": Value::from_iter(view.workers().iter().map(|it| worker(it, view))),
         "open": Value::from_iter(view.open.iter().map(|job| with_stages(job))),
         "ended": Value::from_iter(view.ended.iter().rev().map(|job| job_summary(job))),
+        "unwritten": Value::from_iter(view.alerts.iter().rev().map(alert)),
         "tables": Value::from_iter(view.tables.iter().map(table)),
     })
 }
 
 fn job_summary(job: &JobView) -> Value {
-    let JobSummary { id, state, progress, seconds, sql, table, metadata } = &job.summary;
-    let report = job.report.as_ref();
+    let JobSummary { id, state, progress, seconds, sql, metadata, .. } = &job.summary;
+    let report = job.report();
     json!({
         "id": id.to_string(),
         "state": state,
@@ -84,14 +86,22 @@ fn job_summary(job: &JobView) -> Value {
         "seconds": seconds,
         "seconds_left": job.seconds_left(),
         "sql": sql,
-        "table": table,
+        "table": job.table(),
+        "output": job.output(),
+        "statement": job.statement().map(|statement| statement.id.to_string()),
+        "is_last_job": job.statement().is_none_or(|statement| statement.listed_id() == *id || statement.id == *id),
+        "is_in_client": !state.has_ended() && job.statement().is_some_and(|it| it.jobs.is_empty() || job.finished_work().is_some()),
         "request_id": metadata.request_id,
         "submitted_ms": metadata.submitted_ms,
         "due_ms": metadata.due_ms,
-        "error": report.and_then(|report| report.error.as_ref()),
+        "error": job.error(),
         "input_rows": report.map(|report| report.input.rows),
         "lost_workers": report.map_or(0, |report| report.redone.lost_workers.len()),
     })
+}
+
+fn alert(Alert { destination, job, at_ms, cause }: &Alert) -> Value {
+    json!({"destination": destination.name(), "job": job.to_string(), "at_ms": at_ms, "cause": cause})
 }
 
 fn worker(worker: &WorkerStatus, view: &ClusterView) -> Value {

@@ -1,12 +1,13 @@
 //! Authentication: programs send the bearer token, and browsers sign in with it once and get a session
 //! cookie.
 //!
-//! A browser sends its cookies to every port of a host, so the cookie must not be the token. It is an expiry
-//! time signed with the token, and is accepted only on this read-only port. The gateway stores no sessions,
-//! so they survive a restart and work on any gateway with the same token. Changing the token ends them all.
+//! A browser sends its cookies to every port of a host, so the cookie must not be the token. It is a random number, and is
+//! accepted only on this read-only port. The gateway keeps its sessions in memory, so signing out ends a session for
+//! every copy of its cookie, and a restart ends them all.
 
-use std::sync::LazyLock;
-use std::time::{Duration, SystemTime};
+use std::collections::{HashSet, VecDeque};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::Form;
@@ -19,13 +20,14 @@ use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Redirect, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
-use subtle::ConstantTimeEq;
-use tidewater_client::unix_ms;
+use parking_lot::Mutex;
 
 use crate::BearerToken;
 
-pub const SIGN_OUT: &str = "/sign-out";
+const SIGN_OUT: &str = "/sign-out";
 const SESSION_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// A further sign-in ends the oldest session.
+const MAX_SESSIONS: usize = 4096;
 /// `SameSite=Lax` lets a link in an alert open the job instead of the form. No GET request changes anything.
 const COOKIE_ATTRIBUTES: &str = "Path=/; HttpOnly; SameSite=Lax";
 const COOKIE_NAME: &str = "tidewater_session=";
@@ -46,12 +48,57 @@ struct SignIn {
     token: String,
 }
 
+pub struct Sessions {
+    token: BearerToken,
+    /// The signature of each session's cookie, so that comparing one reveals nothing, with its expiry. Oldest first.
+    open: Mutex<VecDeque<(String, Instant)>>,
+}
+
+impl Sessions {
+    pub fn new(token: BearerToken) -> Arc<Self> {
+        Arc::new(Self { token, open: Mutex::default() })
+    }
+
+    /// Returns the value for the cookie.
+    fn begin(&self, now: Instant) -> String {
+        let session = format!("{:032x}", rand::random::<u128>());
+        let mut open = self.open.lock();
+        if open.len() == MAX_SESSIONS {
+            open.pop_front();
+        }
+        open.push_back((self.token.sign(&session), now + SESSION_LIFETIME));
+        session
+    }
+
+    fn is_open(&self, headers: &HeaderMap, now: Instant) -> bool {
+        let offered = self.offered(headers);
+        self.open.lock().iter().any(|(signature, expiry)| now < *expiry && offered.contains(signature))
+    }
+
+    fn end(&self, headers: &HeaderMap) {
+        let offered = self.offered(headers);
+        self.open.lock().retain(|(signature, _)| !offered.contains(signature));
+    }
+
+    fn offered(&self, headers: &HeaderMap) -> HashSet<String> {
+        let cookies = headers.get_all(COOKIE).iter().filter_map(|header| header.to_str().ok());
+        let offers =
+            cookies.flat_map(|all| all.split(';')).filter_map(|it| it.trim().strip_prefix(COOKIE_NAME));
+        offers.map(|offer| self.token.sign(offer)).collect()
+    }
+}
+
 /// The form is posted to whatever address showed it, so that a link to a job survives signing in.
-pub async fn authenticate(State(token): State<BearerToken>, request: Request, next: Next) -> Response {
+pub async fn authenticate(State(sessions): State<Arc<Sessions>>, request: Request, next: Next) -> Response {
     let headers = request.headers();
-    if request.method() == Method::POST && request.uri().path() != SIGN_OUT {
-        sign_in(&token, request).await
-    } else if token.authenticates(headers) || has_session(&token, headers, unix_ms(SystemTime::now())) {
+    let has_session = sessions.is_open(headers, Instant::now());
+    if request.method() == Method::POST && request.uri().path() == SIGN_OUT && has_session {
+        sessions.end(headers);
+        ([(SET_COOKIE, format!("{COOKIE_NAME}; Max-Age=0; {COOKIE_ATTRIBUTES}"))], Redirect::to("/"))
+            .into_response()
+    } else if request.method() == Method::POST {
+        sign_in(&sessions, request).await
+    } else if has_session || sessions.token.authenticates(headers) {
         next.run(request).await
     } else if header_contains(headers, ACCEPT, "text/html") {
         form("")
@@ -61,19 +108,18 @@ pub async fn authenticate(State(token): State<BearerToken>, request: Request, ne
     }
 }
 
-pub async fn sign_out() -> impl IntoResponse {
-    ([(SET_COOKIE, format!("{COOKIE_NAME}; Max-Age=0; {COOKIE_ATTRIBUTES}"))], Redirect::to("/"))
-}
-
-async fn sign_in(token: &BearerToken, request: Request) -> Response {
+async fn sign_in(sessions: &Sessions, request: Request) -> Response {
     // The browser knows whether it speaks TLS, even to a proxy in front of the gateway.
     let secure = if header_contains(request.headers(), ORIGIN, "https://") { "; Secure" } else { "" };
-    let offer = Form::<SignIn>::from_request(only_the_form(request).await, &()).await;
-    if !offer.is_ok_and(|offer| token.matches(offer.token.trim().as_bytes())) {
+    // Signing out of a session that has ended already offers no token.
+    let Ok(offer) = Form::<SignIn>::from_request(only_the_form(request).await, &()).await else {
+        return form("");
+    };
+    if !sessions.token.matches(offer.token.trim().as_bytes()) {
         tracing::warn!("refused a sign-in with the wrong token");
         return form("That is not this gateway’s token.");
     }
-    let session = session(token, unix_ms(SystemTime::now() + SESSION_LIFETIME));
+    let session = sessions.begin(Instant::now());
     let cookie = format!(
         "{COOKIE_NAME}{session}; Max-Age={}; {COOKIE_ATTRIBUTES}{secure}",
         SESSION_LIFETIME.as_secs()
@@ -106,20 +152,6 @@ fn form(error_message: &'static str) -> Response {
     (StatusCode::UNAUTHORIZED, headers, Html(page)).into_response()
 }
 
-fn session(token: &BearerToken, expiry_ms: u64) -> String {
-    format!("{expiry_ms}.{}", token.sign(&format!("a browser's session until {expiry_ms}")))
-}
-
-fn has_session(token: &BearerToken, headers: &HeaderMap, now_ms: u64) -> bool {
-    let cookies = headers.get_all(COOKIE).iter().filter_map(|header| header.to_str().ok());
-    let mut offers =
-        cookies.flat_map(|all| all.split(';')).filter_map(|it| it.trim().strip_prefix(COOKIE_NAME));
-    offers.any(|offer| {
-        let expiry_ms = offer.split_once('.').and_then(|(expiry_ms, _)| expiry_ms.parse().ok()).unwrap_or(0);
-        now_ms < expiry_ms && bool::from(session(token, expiry_ms).as_bytes().ct_eq(offer.as_bytes()))
-    })
-}
-
 pub fn header_contains(headers: &HeaderMap, name: HeaderName, word: &str) -> bool {
     headers.get(name).and_then(|value| value.to_str().ok()).is_some_and(|value| value.contains(word))
 }
@@ -136,18 +168,19 @@ mod tests {
 
     #[test]
     fn a_session_cannot_be_forged_or_prolonged() {
-        let ours = token("our-token-of-some-length");
-        let theirs = token("their-token-of-some-length");
-        let authenticates = |session: &str, now_ms| {
-            let cookie = format!("other=1; {COOKIE_NAME}{session}").parse().unwrap();
-            has_session(&ours, &HeaderMap::from_iter([(COOKIE, cookie)]), now_ms)
+        let token = token("our-token-of-some-length");
+        let [ours, theirs] = [(); 2].map(|()| Sessions::new(token.clone()));
+        let with = |session: &str| {
+            HeaderMap::from_iter([(COOKIE, format!("other=1; {COOKIE_NAME}{session}").parse().unwrap())])
         };
-        assert!(authenticates(&session(&ours, 5000), 4999));
-        assert!(!authenticates(&session(&ours, 5000), 5000));
-        assert!(!authenticates(&session(&ours, 5000).replacen("5000", "9000", 1), 4999));
-        assert!(!authenticates(&session(&theirs, 5000), 4999));
-        for garbage in ["", ".", "5000", "5000.", "our-token-of-some-length"] {
-            assert!(!authenticates(garbage, 0), "{garbage}");
+        let now = Instant::now();
+        let [first, second] = [(); 2].map(|()| with(&ours.begin(now)));
+        assert!(ours.is_open(&first, now + SESSION_LIFETIME / 2));
+        assert!(!ours.is_open(&first, now + SESSION_LIFETIME));
+        for garbage in ["", ".", "our-token-of-some-length", &theirs.begin(now)] {
+            assert!(!ours.is_open(&with(garbage), now), "{garbage}");
         }
+        ours.end(&first);
+        assert!(!ours.is_open(&first, now) && ours.is_open(&second, now));
     }
 }

@@ -46,7 +46,7 @@ const OPEN_JOB_METRICS: [Metric<JobView>; 5] = [
         Some(it.summary.metadata.due_ms? as f64 / 1e3)
     }),
     ("job_lost_workers", "Workers lost during the job", |it| {
-        Some(it.report.as_ref()?.redone.lost_workers.len() as f64)
+        Some(it.report()?.redone.lost_workers.len() as f64)
     }),
 ];
 
@@ -98,10 +98,12 @@ impl Default for JobCounters {
 
 impl JobCounters {
     pub fn count(&self, job: &JobView) {
-        let Some(report) = &job.report else { return };
-        self.ended.get_or_create(&outcome(report.error.as_ref().map(|failure| failure.kind))).inc();
+        self.ended.get_or_create(&outcome(job.error().map(|failure| failure.kind))).inc();
         self.late.inc_by(job.summary.metadata.due_ms.is_some_and(|due_ms| job.ended_ms() > due_ms).into());
         self.seconds.observe(job.summary.seconds);
+    }
+
+    pub fn count_work(&self, report: &JobReport) {
         for (sum, (.., metric)) in self.sums.iter().zip(ENDED_JOB_METRICS) {
             sum.inc_by(metric(report));
         }
@@ -143,6 +145,8 @@ fn register_view(registry: &mut Registry, view: &ClusterView) {
     let jobs = |state| view.open.iter().filter(|job| job.summary.state == state).count() as f64;
     let open = [JobState::Queued, JobState::Running].map(|it| (vec![("state", variant_name(it))], jobs(it)));
     gauge(registry, "jobs", "Open jobs by state", open);
+    let help = "Tables and outputs that a statement failed to write, and that nothing has written since";
+    gauge(registry, "unwritten_destinations", help, [(vec![], view.alerts.len() as f64)]);
 
     gauges(registry, &WORKER_METRICS, view.workers(), worker_labels);
     let slow = view.workers().iter().filter_map(|it| {
@@ -152,14 +156,13 @@ fn register_view(registry: &mut Registry, view: &ClusterView) {
         Some((labels, slowness.relative_rate()))
     });
     gauge(registry, "worker_slow_ratio", "A slow resource's rate over that of the other workers", slow);
-    let table = |job: &JobView| ("table", job.summary.table.clone().unwrap_or_default());
+    let table = |job: &JobView| ("table", job.table().cloned().unwrap_or_default());
     // Prometheus keeps the label `job` for itself.
     let open = view.open.iter().map(|job| &**job);
     gauges(registry, &OPEN_JOB_METRICS, open, |job| vec![("job_id", job.summary.id.to_string()), table(job)]);
     gauges(registry, &TABLE_METRICS, &*view.tables, |it| vec![("table", it.name.clone())]);
-    let succeeded = view.ended.iter().filter(|job| job.summary.state == JobState::Succeeded);
     let saves: HashMap<_, _> =
-        succeeded.filter_map(|job| Some((job.summary.table.as_ref()?, &**job))).collect();
+        view.ended.iter().chain(&view.open).filter_map(|job| Some((job.saved_table()?, &**job))).collect();
     let last_saves = view.tables.iter().filter_map(|table| saves.get(&table.name).copied());
     gauges(registry, &LAST_SAVE_METRICS, last_saves, |job| vec![table(job)]);
 }

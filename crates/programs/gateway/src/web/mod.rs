@@ -22,7 +22,7 @@ use axum::http::header::{
 };
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
-use axum::routing::{get, post};
+use axum::routing::get;
 use axum::{Extension, Router, middleware};
 use tower_http::limit::RequestBodyLimitLayer;
 use tower_http::set_header::SetResponseHeaderLayer;
@@ -70,10 +70,9 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/api/overview", get(api::overview).layer(Extension(Arc::<api::OverviewCache>::default())))
         .route("/api/jobs/{id}", get(api::job))
         .route("/metrics", get(scrape))
-        .route(auth::SIGN_OUT, post(auth::sign_out))
         .fallback((StatusCode::NOT_FOUND, "there is nothing here: the page is at /\n"))
         // Whatever is routed above this line needs the token, and only the probes are below it.
-        .layer(middleware::from_fn_with_state(gateway.token.clone(), auth::authenticate))
+        .layer(middleware::from_fn_with_state(auth::Sessions::new(gateway.token.clone()), auth::authenticate))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(readiness))
         .layer(RequestBodyLimitLayer::new(MAX_BODY_BYTES))

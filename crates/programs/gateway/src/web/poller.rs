@@ -5,13 +5,13 @@
 //! and visits every file, so it is done less often. While no leader responds, each worker is probed, to tell
 //! a lost majority from an election or from a gateway that is cut off.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_client::{Client, JobSummary, Result};
+use tidewater_client::{Client, JobSummary, Overview, Result};
 use tidewater_types::JobState;
 use tokio::time::sleep;
 
@@ -61,19 +61,26 @@ impl ClusterPoller {
 
     async fn poll_once(&self, tables_due: &mut Instant) -> Result<()> {
         let before = self.view();
-        let summaries = self.client.cached_jobs().await?;
+        let Overview { jobs: summaries, alerts } = self.client.overview().await?;
         let listed: HashSet<_> = summaries.iter().map(|job| job.id).collect();
-        let known: HashSet<_> = before.ended.iter().map(|job| job.summary.id).collect();
+        let known: HashMap<_, _> = before.ended.iter().map(|job| (job.summary.id, job.statement())).collect();
+        // A retry may deliver the result of a statement that had ended. A record that was evicted has no time.
+        let is_news = |job: &JobSummary| {
+            let statement = job.metadata.statement.as_deref().filter(|it| it.updated_ms > 0);
+            known.get(&job.id).is_none_or(|&known| statement.is_some() && statement != known)
+        };
         let vanished =
             before.open.iter().map(|job| job.summary.clone()).filter(|job| !listed.contains(&job.id));
-        let changed: Vec<_> = vanished.chain(summaries).filter(|job| !known.contains(&job.id)).collect();
-        let jobs = stream::iter(changed).map(|job| self.fetch_job(job)).buffered(MAX_CONCURRENT_REPORTS);
-        let jobs: Vec<_> = jobs.try_collect().await?;
+        let changed: Vec<_> =
+            vanished.chain(summaries).filter(is_news).map(|job| (listed.contains(&job.id), job)).collect();
+        let changed_ids: HashSet<_> = changed.iter().map(|(_, job)| job.id).collect();
+        let jobs = stream::iter(changed).map(|(is_listed, job)| self.fetch_job(job, is_listed));
+        let jobs: Vec<_> = jobs.buffered(MAX_CONCURRENT_REPORTS).try_collect().await?;
         let (ended, mut open): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|job| job.has_ended());
         open.retain(|job| listed.contains(&job.summary.id));
 
         let mut tables = before.tables.clone();
-        if Instant::now() >= *tables_due || ended.iter().any(|job| job.summary.table.is_some()) {
+        if Instant::now() >= *tables_due || ended.iter().any(|job| job.table().is_some()) {
             tables = self.client.tables().await?.into();
             *tables_due = Instant::now() + TABLE_POLL_INTERVAL;
         }
@@ -84,28 +91,43 @@ impl ClusterPoller {
         // Jobs that ended before the first poll are neither counted nor logged.
         if before.last_response.is_some() {
             ended.iter().for_each(|job| self.record_end(job));
+            for job in open.iter().chain(&ended) {
+                let was_counted = before.job(job.summary.id).is_some_and(|it| it.finished_work().is_some());
+                job.finished_work()
+                    .filter(|_| !was_counted)
+                    .inspect(|report| self.counters.count_work(report));
+            }
         }
         let last_response = Some((Instant::now(), Arc::new(cluster)));
-        let ended = [&before.ended[..], &ended].concat();
-        let mut view = ClusterView { last_response, open, ended, tables, error: None, reachable: None };
+        let unchanged = before.ended.iter().filter(|job| !changed_ids.contains(&job.summary.id));
+        let mut ended = Vec::from_iter(unchanged.cloned().chain(ended));
+        ended.sort_by_key(|job| job.ended_ms());
+        let mut view =
+            ClusterView { last_response, open, ended, tables, alerts, error: None, reachable: None };
         view.evict_unlisted(&listed);
         *self.view.lock() = Arc::new(view);
         Ok(())
     }
 
-    async fn fetch_job(&self, summary: JobSummary) -> Result<Arc<JobView>> {
+    async fn fetch_job(&self, mut summary: JobSummary, is_listed: bool) -> Result<Arc<JobView>> {
+        let has_no_job = summary.metadata.statement.as_ref().is_some_and(|it| it.jobs.is_empty());
         let report = match summary.state {
             JobState::Queued => None,
+            _ if has_no_job => None,
             _ => self.client.watch(summary.id).await?,
         };
+        if !is_listed {
+            summary.metadata.statement = self.client.statement(summary.id).await?;
+        }
         Ok(Arc::new(JobView::new(summary, report)))
     }
 
     /// The leader logs this too, but on whichever machine happens to lead.
     fn record_end(&self, job: &JobView) {
-        let JobSummary { id, seconds, table, metadata, .. } = &job.summary;
+        let JobSummary { id, seconds, metadata, .. } = &job.summary;
+        let table = job.table();
         let request_id = &metadata.request_id;
-        match job.report.as_ref().and_then(|report| report.error.as_ref()) {
+        match job.error() {
             None => tracing::info!(job = %id, request_id, table, seconds, "job succeeded"),
             Some(failure) => tracing::warn!(job = %id, request_id, table, seconds, %failure, "job failed"),
         }

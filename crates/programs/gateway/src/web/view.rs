@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
-use tidewater_client::{ClusterStatus, JobSummary, TableSummary, WorkerLiveness, WorkerStatus};
-use tidewater_types::{JobId, JobReport, WorkerId};
+use tidewater_client::{ClusterStatus, JobSummary, TableSummary, WorkerLiveness, WorkerStatus, unix_ms};
+use tidewater_types::{Alert, Failure, JobId, JobReport, JobState, Statement, StatementReport, WorkerId};
 
 /// An election takes about 3 s, and should not be reported as an outage.
 pub const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -21,15 +21,17 @@ pub struct ClusterView {
     pub open: Vec<Arc<JobView>>,
     pub ended: Vec<Arc<JobView>>,
     pub tables: Arc<[TableSummary]>,
+    pub alerts: Vec<Alert>,
     /// While no leader responds, these hold the last error and the workers that are reachable.
     pub error: Option<String>,
     pub reachable: Option<BTreeSet<WorkerId>>,
 }
 
+/// A job with the outcome of its statement, or a statement that has no job.
 pub struct JobView {
     pub summary: JobSummary,
     /// This is `None` while the job is queued.
-    pub report: Option<JobReport>,
+    pub shown: Option<StatementReport>,
 }
 
 /// The most severe state that applies to a worker.
@@ -103,7 +105,50 @@ impl JobView {
             (summary.state, summary.progress) = (report.state, report.progress);
             summary.seconds = summary.seconds.max(report.seconds);
         }
-        Self { summary, report }
+        let statement = summary.metadata.statement.as_deref();
+        let shown = match statement.filter(|statement| statement.jobs.is_empty()) {
+            Some(statement) => Some(StatementReport::without_job(statement)),
+            None => report.map(|report| StatementReport::new(report, statement)),
+        };
+        if let Some(statement) = statement.filter(|_| summary.state == JobState::Succeeded) {
+            let until_ms =
+                if statement.has_ended() { statement.updated_ms } else { unix_ms(SystemTime::now()) };
+            let seconds = until_ms.saturating_sub(summary.metadata.submitted_ms) as f64 / 1e3;
+            summary.seconds = summary.seconds.max(seconds);
+        }
+        Self { summary: summary.displayed(), shown }
+    }
+
+    pub fn report(&self) -> Option<&JobReport> {
+        self.shown.as_ref().map(|shown| &shown.report)
+    }
+
+    /// The report, once the workers' part has ended.
+    pub fn finished_work(&self) -> Option<&JobReport> {
+        self.shown.as_ref().filter(|shown| shown.job_state.has_ended()).map(|shown| &shown.report)
+    }
+
+    pub fn statement(&self) -> Option<&Statement> {
+        self.summary.metadata.statement.as_deref()
+    }
+
+    pub fn error(&self) -> Option<Failure> {
+        self.report().map_or_else(|| self.statement()?.error(), |report| report.error.clone())
+    }
+
+    /// The table that the statement is meant to write.
+    pub fn table(&self) -> Option<&String> {
+        self.summary.table.as_ref().or_else(|| self.statement()?.table.as_ref())
+    }
+
+    /// That table, if it has been written. Its export may still have failed.
+    pub fn saved_table(&self) -> Option<&String> {
+        let is_saved = self.statement().map_or(self.summary.state == JobState::Succeeded, |it| it.is_saved);
+        self.table().filter(|_| is_saved)
+    }
+
+    pub fn output(&self) -> Option<&String> {
+        self.statement()?.output.as_ref()
     }
 
     pub fn has_ended(&self) -> bool {
@@ -116,19 +161,17 @@ impl JobView {
     }
 
     pub fn seconds_left(&self) -> Option<f64> {
-        self.report.as_ref()?.seconds_left()
+        self.shown.as_ref().filter(|shown| !shown.job_state.has_ended())?.report.seconds_left()
     }
 
     fn is_notable(&self) -> bool {
-        let JobSummary { table, metadata, .. } = &self.summary;
-        table.is_some() || metadata.request_id.is_some() || metadata.due_ms.is_some()
+        let metadata = &self.summary.metadata;
+        self.table().or(self.output()).is_some() || metadata.request_id.is_some() || metadata.due_ms.is_some()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_types::JobState;
-
     use super::*;
 
     #[test]

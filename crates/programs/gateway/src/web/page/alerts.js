@@ -4,8 +4,8 @@ import { h } from './dom.js';
 import { exclusion, isShortOfDisk } from './workers.js';
 import { clock, count, duration, jobName, number, percent, some } from './format.js';
 
-/** A failure stays at the top of the page for this long, unless a later job has replaced it. */
-const FAILURE_LASTS_MS = 12 * 3600e3;
+/** A missed deadline, or a failure that has no destination, stays at the top of the page for this long. */
+const ALERT_LASTS_MS = 12 * 3600e3;
 const MAX_SHOWN = 5;
 
 export const isOpen = job => job.state === 'queued' || job.state === 'running';
@@ -25,19 +25,20 @@ export function outlook(job, nowMs) {
 /** Returns at least one alert, each as `{level, title, detail, href}`. */
 export function alerts(cluster) {
   if (cluster.isStale) return [outage(cluster)];
-  const all = [...lateJobs(cluster), ...failedJobs(cluster), ...tables(cluster), ...workers(cluster)];
+  const all = [...lateJobs(cluster), ...unwritten(cluster), ...failedJobs(cluster), ...missedDeadlines(cluster), ...tables(cluster), ...workers(cluster)];
   const worstFirst = ['bad', 'warn'].flatMap(level => all.filter(alert => alert.level === level));
   return worstFirst.length ? worstFirst : [allClear(cluster)];
 }
 
-export function banner(all) {
+export function banner(all, choices) {
   const line = ({ level, title, detail, href }, tag) =>
     h('a', { class: level, href }, h(tag, title), ' ', h('span', detail));
-  const [first, ...rest] = all.slice(0, MAX_SHOWN);
+  const isCut = all.length > MAX_SHOWN && !choices.allAlerts;
+  const [first, ...rest] = isCut ? all.slice(0, MAX_SHOWN) : all;
   return h('section.card.banner', { class: first.level },
     line(first, 'h1'),
     rest.map(alert => line(alert, 'b')),
-    all.length > MAX_SHOWN && h('small', `and ${all.length - MAX_SHOWN} more`));
+    isCut && h('button.plain', { 'data-choice': 'allAlerts', value: 'yes' }, `and ${all.length - MAX_SHOWN} more`));
 }
 
 function outage({ workers, error, age_s, now_ms, gatewayIsSilent }) {
@@ -63,18 +64,40 @@ function lateJobs({ open, now_ms }) {
   }));
 }
 
-/** Cancelled jobs and mistakes in ad hoc queries raise no alert. */
-function failedJobs({ open, ended, now_ms }) {
-  const purpose = job => job.table ?? job.sql;
-  const newestFirst = [...open, ...ended];
-  const matters = job => job.error && job.error.kind !== 'cancelled'
+/** The cluster keeps these until their destinations have been written. */
+function unwritten({ unwritten, now_ms }) {
+  return unwritten.map(({ destination, job, at_ms, cause }) => ({
+    level: 'bad',
+    title: `Writing ${destination} failed at ${clock(at_ms, now_ms)}`,
+    detail: cause,
+    href: `#job/${job}`,
+  }));
+}
+
+const isRecent = (job, nowMs) => nowMs - outlook(job, nowMs).endMs < ALERT_LASTS_MS;
+
+/** The failures that the cluster keeps no alert for. Cancelled jobs and mistakes in ad hoc queries raise none. */
+function failedJobs({ ended, now_ms }) {
+  const purpose = job => job.table ?? job.output ?? job.sql;
+  const isMadeGood = (job, index) => ended.slice(0, index).some(later => later.state === 'succeeded' && purpose(later) === purpose(job));
+  const matters = (job, index) => job.error && job.error.kind !== 'cancelled'
+    && !(job.statement && (job.table || job.output))
     && (job.table || job.due_ms || job.request_id || ['faults', 'internal'].includes(job.error.kind))
-    && now_ms - outlook(job, now_ms).endMs < FAILURE_LASTS_MS
-    && newestFirst.find(other => purpose(other) === purpose(job)) === job;
+    && isRecent(job, now_ms) && !isMadeGood(job, index);
   return ended.filter(matters).map(job => ({
     level: 'bad',
     title: `${jobName(job)} failed at ${clock(outlook(job, now_ms).endMs, now_ms)}`,
     detail: job.error.message,
+    href: `#job/${job.id}`,
+  }));
+}
+
+function missedDeadlines({ ended, now_ms }) {
+  const wasLate = job => job.state === 'succeeded' && outlook(job, now_ms).isLate && isRecent(job, now_ms);
+  return ended.filter(wasLate).map(job => ({
+    level: 'warn',
+    title: `${jobName(job)} missed its deadline`,
+    detail: `It was due at ${clock(job.due_ms, now_ms)}, and was ${outlook(job, now_ms).margin}.`,
     href: `#job/${job.id}`,
   }));
 }
@@ -92,7 +115,7 @@ function workers({ workers, open }) {
   const group = (test, state, detail) => {
     const ids = workers.filter(test).map(worker => worker.id);
     const title = `${count(ids.length, 'worker')} ${ids.length === 1 ? 'is' : 'are'} ${state}`;
-    return ids.length ? [{ level: 'warn', title, detail: `${some(ids)}. ${detail}` }] : [];
+    return ids.length ? [{ level: 'warn', title, detail: `${some(ids)}. ${detail}`, href: `#worker/${ids[0]}` }] : [];
   };
   const spare = workers.filter(worker => worker.health !== 'down').length - Math.floor(workers.length / 2) - 1;
   const redone = open.some(job => job.lost_workers) ? 'The others are redoing the lost work. ' : '';

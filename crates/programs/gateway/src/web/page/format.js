@@ -40,4 +40,4 @@ export function some(names, most = 8) {
   return names.slice(0, most).join(', ') + more;
 }
 
-export const jobName = job => job.request_id ?? job.table ?? `Query ${job.id.slice(0, 8)}`;
+export const jobName = job => job.request_id ?? job.table ?? job.output ?? `Query ${job.id.slice(0, 8)}`;

@@ -8,13 +8,31 @@ import { bytes, clock, count, duration, jobName, number, percent, roughly, some 
 
 const MAX_LOSSES = 6;
 
+const back = h('a.back', { href: '#' }, '← All jobs');
+
+/** An alert may outlast the record of its job. */
+export function unknownJobPage(cluster, id) {
+  return [back, card('job', 'No such job', null, h('p', 'The cluster never accepted it, or it ended long ago.')), alertAdvice(cluster, id)];
+}
+
+function alertAdvice({ unwritten }, id) {
+  const own = unwritten.filter(alert => alert.job.startsWith(id));
+  return own.length > 0 && card('unwritten', 'Not written', null,
+    h('p', `The alert stays until something writes ${own.map(alert => alert.destination).join(' and ')}. If nothing should, run `,
+      h('code', `tidewater job dismiss ${own[0].job}`), '.'));
+}
+
+function otherJobs({ open, ended }, job) {
+  const others = [...open, ...ended].filter(other => job.statement && other.statement === job.statement && other !== job);
+  return others.length > 0 && h('small', 'Other jobs of this statement:', others.map(({ id }) => [' ', h('a', { href: `#job/${id}` }, h('code', id))]));
+}
+
 export function jobPage(cluster, job, report, choices) {
-  const back = h('a.back', { href: '#' }, '← All jobs');
-  if (!job) return [back, card('job', 'No such job', null, h('p', 'The cluster never accepted it, or it ended long ago.'))];
   const hasRun = report?.stages.length > 0;
   return [
     back,
-    h('section.card.job', headline(job, cluster), job.error && h('p.error', job.error.message), deadlineBar(job, cluster), hasRun && figures(report)),
+    h('section.card.job', headline(job, cluster), job.error && h('p.error', job.error.message), deadlineBar(job, cluster), hasRun && figures(report), otherJobs(cluster, job)),
+    alertAdvice(cluster, job.id),
     hasRun && stages(job, report),
     h('div.columns',
       h('div.column', workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql)),
@@ -33,9 +51,10 @@ const forecast = (job, { isStale, now_ms }) => outlook(isStale ? { ...job, secon
 
 export function headline(job, cluster) {
   const { margin, isLate } = forecast(job, cluster);
-  const left = job.seconds_left != null && !cluster.isStale && `about ${duration(Math.ceil(job.seconds_left))} left`;
+  const left = job.is_in_client ? 'in its client, not delivered yet'
+    : job.seconds_left != null && !cluster.isStale && `about ${duration(Math.ceil(job.seconds_left))} left`;
   return h('div.headline',
-    h('div', h('h3', h('span', jobName(job)), stateBadge(job)), h('small', h('code', job.id), job.table && ` · saves ${job.table}`)),
+    h('div', h('h3', h('span', jobName(job)), stateBadge(job)), h('small', h('code', job.id), job.table && ` · saves ${job.table}`, job.output && ` · writes ${job.output}`)),
     h('div.standing',
       h('strong', isOpen(job) ? percent(job.progress) : duration(job.seconds)),
       h('span', left, left && margin && ' · ', margin && h('b', { class: isLate ? 'bad' : 'good' }, margin))));
@@ -44,7 +63,6 @@ export function headline(job, cluster) {
 /** Draws the elapsed time, the estimated remaining time and the deadline on one scale. */
 export function deadlineBar(job, cluster) {
   const { now_ms: now } = cluster;
-  if (!isOpen(job) && job.due_ms == null) return null;
   const { endMs, isLate } = forecast(job, cluster);
   const [start, reached] = isOpen(job) ? [now - 1000 * (job.seconds + cluster.age_s), now] : [job.submitted_ms, endMs];
   const last = Math.max(endMs ?? reached, job.due_ms ?? 0);
@@ -52,7 +70,7 @@ export function deadlineBar(job, cluster) {
   const onlyProgress = endMs == null && job.due_ms == null;
   const moment = (mark, name, time) => time != null && h('span', h('i', { class: mark }), name, h('b', clock(time, now)));
   return h('div.deadline-bar', { class: isLate ? 'late' : null },
-    h('div.track',
+    (isOpen(job) || job.due_ms != null) && h('div.track',
       endMs && h('i.expected', { style: `width: ${width(endMs)}` }),
       h('i.spent', { style: `width: ${onlyProgress ? along(job.progress) : width(reached)}` }),
       job.due_ms != null && h('i.due', { style: `left: ${width(job.due_ms)}` })),
@@ -62,18 +80,19 @@ export function deadlineBar(job, cluster) {
       moment('due', 'Due', job.due_ms)));
 }
 
-function figures({ state, input, output, shuffle, stages }) {
+function figures({ state, job_state: jobState, input, output, shuffle, stages }) {
   const spilled = stages.reduce((sum, stage) => sum + stage.spilled_bytes, 0);
   return facts('figures', [
-    ['Read', `${roughly(input.rows)} rows`, `${state === 'succeeded' ? '' : 'of '}${bytes(input.bytes)}`],
+    ['Read', `${roughly(input.rows)} rows`, `${jobState === 'succeeded' ? '' : 'of '}${bytes(input.bytes)}`],
     ['Shuffled', bytes(shuffle.bytes), `over ${count(shuffle.connections, 'connection')}`],
     ['Spilled', bytes(spilled), 'to the workers’ disks'],
     state === 'succeeded' ? ['Result', `${roughly(output.rows)} ${output.rows === 1 ? 'row' : 'rows'}`, `${bytes(output.bytes)}, ${count(output.copies, 'copy', 'copies')}`]
+      : jobState === 'succeeded' ? ['Result', '–', 'computed, but not confirmed as delivered']
       : ['Result', '–', state === 'failed' ? 'nothing was published' : 'appears whole, at the end'],
   ]);
 }
 
-function losses({ redone, input, state, taken_over_at_s: takenOver }) {
+function losses({ redone, input, job_state: state, taken_over_at_s: takenOver }) {
   const { lost_workers: lost, lost_at_s: times, tasks, speculative_attempts: backups, input_bytes: again } = redone;
   if (!lost.length && !tasks && !backups) return card('losses', 'Lost and redone', null, h('small', 'Nothing was lost, and no task ran twice.'));
   const moments = new Map();

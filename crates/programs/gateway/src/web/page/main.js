@@ -4,9 +4,9 @@
 // whatever has happened to the requests.
 
 import { h, patch } from './dom.js';
-import { jobPage } from './job.js';
+import { jobPage, unknownJobPage } from './job.js';
 import { overview } from './overview.js';
-import { alerts, banner } from './alerts.js';
+import { alerts, banner, isOpen } from './alerts.js';
 import { clock, duration } from './format.js';
 
 const POLL_INTERVAL_MS = 1000;
@@ -21,9 +21,21 @@ let isPolling = false;
 let pollingSince = null;
 /** The user's selections, keyed by each button's `data-choice`. */
 const choices = {};
+/** Whether the URL names a worker that has not been scrolled to yet. */
+let mustShowWorker = true;
 
 const jobId = () => location.hash.match(/^#job\/(\w+)$/)?.[1];
-const findJob = ({ open, ended }) => [...open, ...ended].find(job => job.id === jobId());
+const workerId = () => location.hash.match(/^#worker\/(\w+)$/)?.[1];
+
+/** The start of an id is enough, if only one job has it. */
+function findJob({ open, ended }) {
+  const matches = jobId() ? [...open, ...ended].filter(job => job.id.startsWith(jobId())) : [];
+  return matches.length === 1 ? matches[0] : undefined;
+}
+
+/** A statement of several jobs is listed once, under its last. */
+const statements = cluster =>
+  ({ ...cluster, open: cluster.open.filter(job => job.is_last_job), ended: cluster.ended.filter(job => job.is_last_job) });
 
 async function get(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
@@ -40,7 +52,7 @@ async function poll() {
   try {
     const cluster = await get('/api/overview');
     const job = findJob(cluster);
-    const isFinal = report?.id === job?.id && ['succeeded', 'failed'].includes(report?.state);
+    const isFinal = report?.id === job?.id && report?.state === job?.state && !isOpen(job ?? {});
     if (job && !isFinal) report = await get(`/api/jobs/${job.id}`);
     [lastResponse, pollingSince] = [{ cluster, at: Date.now() }, null];
   } catch {
@@ -63,17 +75,23 @@ function present() {
 function draw() {
   if (!lastResponse) return;
   const cluster = present();
-  const all = alerts(cluster);
-  const page = jobId() ? jobPage(cluster, findJob(cluster), report?.id === jobId() ? report : null, choices) : overview(cluster, choices);
+  const all = alerts(statements(cluster));
+  const job = findJob(cluster);
+  const worker = mustShowWorker && workerId();
+  if (worker) choices.worker = worker;
+  const page = job ? jobPage(cluster, job, report?.id === job.id ? report : null, choices)
+    : jobId() ? unknownJobPage(cluster, jobId()) : overview(statements(cluster), choices);
   const isOld = cluster.isStale || cluster.age_s > 2 * cluster.stale_after_s;
   patch(document.querySelector('main'), [
-    h('div.stack', (cluster.isStale || !jobId()) && banner(all)),
+    h('div.stack', (cluster.isStale || !jobId()) && banner(all, choices)),
     cluster.age_s != null && h('div.stack', { class: isOld ? 'stale' : null }, page),
   ]);
   const freshness = !isOld ? `Live · ${clock(cluster.now_ms, cluster.now_ms)}`
     : cluster.age_s == null ? 'No data' : `Stale · ${duration(Math.round(cluster.age_s))} old`;
   patch(document.querySelector('#freshness'), [h('span.badge', { class: isOld ? 'down' : 'live' }, freshness)]);
   document.title = `${all[0].title} · Tidewater`;
+  if (worker) document.querySelector('.details')?.scrollIntoView({ block: 'center' });
+  mustShowWorker = false;
 }
 
 function choose(button) {
@@ -95,6 +113,7 @@ addEventListener('keydown', ({ target, key }) => {
 });
 addEventListener('hashchange', () => {
   scrollTo(0, 0);
+  mustShowWorker = true;
   draw();
   poll();
 });

@@ -10,7 +10,7 @@ import { bytes, clock, count, duration, jobName, number, roughly } from './forma
 /** Open jobs beyond this number are shown as rows of the list. */
 const MAX_CARDS = 3;
 const FIRST_ROWS = 8;
-const FILTERS = { All: () => true, Saves: job => job.table, Failed: job => job.state === 'failed' };
+const FILTERS = { All: () => true, Saves: job => job.table ?? job.output, Failed: job => job.state === 'failed' && job.error?.kind !== 'cancelled' };
 
 export function overview(cluster, choices) {
   const due = job => job.due_ms ?? Number.MAX_VALUE;

@@ -1,0 +1,133 @@
+"""Tests that the page, the metrics, the job commands and --report show the outcome of the whole statement."""
+
+import contextlib
+import json
+import os
+import subprocess
+
+from adbc_driver_flightsql import dbapi
+from browser import Browser
+from fixture import SCRATCH, TOKEN, URL, fetch, kill_workers, trips
+from harness import BINARY, ask, eventually, tidewater
+
+TOTALS = "SELECT city, count(*) AS n FROM trips GROUP BY city"
+FAILS_IN_CLIENT = f"SELECT CAST(lag(city) OVER (ORDER BY n) AS INT) AS n FROM ({TOTALS})"
+ENDLESS = "SELECT misbehave(max(CASE WHEN fare > 0 THEN 'loop' END)) AS n FROM trips"
+# A client that prints this to a pipe cannot finish until the pipe is read.
+LONG_ROWS = "SELECT repeat(city, 5000) AS text, count(*) AS n FROM trips GROUP BY city"
+
+
+def metric(line):
+    eventually(line, lambda: f"\ntidewater_{line}\n" in fetch(f"{URL}/metrics")[2].replace(".0\n", "\n"))
+
+
+def is_shown_as(job, state):
+    eventually(state, lambda: ask("job", "show", job)["state"] == state)
+    assert [it["state"] for it in ask("job", "list", "--all") if it["id"] == job] == [state]
+    eventually(state, lambda: f'"state":"{state}"' in fetch(f"{URL}/api/jobs/{job}")[2])
+
+
+def run(sql, *arguments, code=0):
+    tidewater("run", sql, TRIPS, "--report=report.json", *arguments, code=code)
+    return json.loads((SCRATCH / "report.json").read_text())
+
+
+def a_failure_in_the_client_raises_an_alert_until_its_output_is_written(page):
+    report = run(FAILS_IN_CLIENT, "--output=out", code=1)
+    assert (report["state"], ask("job", "show", report["id"])["job_state"]) == ("failed", "succeeded"), report
+    is_shown_as(report["id"], "failed")
+    tidewater("job", "wait", report["id"], code=1)
+    page.wait_for(".banner", f"Writing {SCRATCH}/out failed")
+    page.wait_for(".banner", report["error"]["message"])
+    metric('jobs_ended_total{outcome="data"} 1')
+    metric('jobs_ended_total{outcome="succeeded"} 0')
+
+    kill_workers(1, leader=True)
+    tidewater("cluster", "up")
+    is_shown_as(run(TOTALS, "--output=elsewhere")["id"], "succeeded")
+    is_shown_as(report["id"], "failed")
+    metric("unwritten_destinations 1")
+    run(TOTALS, "--output=./out/")
+    page.wait_for(".banner", "All is well")
+
+
+def a_killed_client_fails_its_statement_until_a_retry_delivers(page):
+    words = ["run", LONG_ROWS, TRIPS, "--format=csv", "--request-id=long"]
+    with subprocess.Popen([BINARY, *words], stdout=subprocess.PIPE) as client:
+        client.stdout.read(1)
+        job = ask("job", "show", "--request-id=long")["id"]
+        is_shown_as(job, "running")
+        page.wait_for("a.job", "not delivered yet")
+        client.kill()
+    is_shown_as(job, "failed")
+    page.wait_for(".banner", "long failed at")
+    tidewater("job", "wait", job)
+    is_shown_as(job, "failed")
+    tidewater(*words)
+    is_shown_as(job, "succeeded")
+    page.wait_for(".banner", "All is well")
+
+
+def a_detached_job_needs_no_client(page):
+    job = tidewater("run", TOTALS, TRIPS, "--detach")
+    is_shown_as(job, "succeeded")
+    tidewater("job", "wait", job, "--output=days", "--partition-by=no_such_column", code=1)
+    is_shown_as(job, "failed")
+    tidewater("job", "wait", job[:8], "--output=days")
+    is_shown_as(job, "succeeded")
+    page.get(f"{URL}/#job/{job[:8]}")
+    page.wait_for(".headline", job)
+    page.click(".back")
+
+
+def a_statement_without_a_job_has_a_row(page):
+    is_shown_as(run("SELECT 41 + 1")["id"], "succeeded")
+    page.wait_for(".jobs .row", "SELECT 41 + 1")
+    refused = run("SELECT sum(tip) FROM trips", "--deadline=1h", "--save=daily", code=2)["id"]
+    is_shown_as(refused, "failed")
+    page.wait_for(".jobs .row", 'unknown column "tip"')
+
+    cancelled = tidewater("run", ENDLESS, TRIPS, "--save=daily", "--detach")
+    tidewater("job", "cancel", cancelled[:8])
+    page.wait_for(".jobs .badge", "cancelled")
+    page.wait_for(".banner", "Writing daily failed")
+    page.click("button[value=Failed]")
+    assert set(page.texts(".jobs .badge")) == {"failed"}
+    page.click(".banner a")
+    page.wait_for(".unwritten", f"tidewater job dismiss {refused}")
+    tidewater("job", "dismiss", refused)
+    page.click(".back")
+    page.wait_for(".banner", "All is well")
+
+
+def a_missed_deadline_is_shown(page):
+    report = run(f"{TOTALS} -- {'x' * 3000}\nORDER BY n", "--deadline=1ms", "--save=late")
+    assert report["late_by_s"] > 0 and report["sql"].endswith("x…"), report
+    assert "missed its deadline" in tidewater("job", "show", report["id"])
+    page.wait_for(".banner", "late missed its deadline")
+    metric("jobs_late_total 1")
+
+
+def the_gateway_reports_its_own_part():
+    tidewater("table", "put", "trips", "trips.csv")
+    bearer = {"adbc.flight.sql.authorization_header": f"Bearer {TOKEN}"}
+    with dbapi.connect(os.environ["FLIGHT_URL"], bearer, autocommit=True) as connection:
+        for sql, state in [(FAILS_IN_CLIENT, "failed"), (TOTALS, "succeeded")]:
+            with contextlib.suppress(Exception), connection.cursor() as cursor:
+                cursor.execute(sql).fetchall()
+            is_shown_as(ask("job", "list")[-1]["id"], state)
+
+
+TRIPS = trips()
+with Browser() as page:
+    page.emulate(1280, 1400, "light")
+    page.get(URL)
+    page.sign_in(TOKEN)
+    page.wait_for(".banner", "All is well")
+    a_failure_in_the_client_raises_an_alert_until_its_output_is_written(page)
+    a_killed_client_fails_its_statement_until_a_retry_delivers(page)
+    a_detached_job_needs_no_client(page)
+    a_statement_without_a_job_has_a_row(page)
+    a_missed_deadline_is_shown(page)
+    assert all("status of 401" in line for line in page.console_messages())
+the_gateway_reports_its_own_part()

@@ -1,0 +1,26 @@
+# Late retries of writes
+
+The catalog kept the last 8,192 request ids. A retry after that looked like a new request, so an INSERT ran twice. Reads with request ids were enough to push it out.
+
+A request id is any text, and carries no time. So bounded memory cannot tell every old id from every new one, and the choice is only which mistake to make.
+These options were reasoned about, and the last was built.
+
+| Option | Why not, or what it costs |
+|---|---|
+| A second queue of 8,192 for writes | About 1 MiB more in every worker, and write 8,193 brings the fault back |
+| Refuse an id that sorts before the greatest forgotten one | Exact for dates, but it soon refuses nearly every UUID |
+| Keep the ids with their table | They grow without bound, and a compaction or a drop would have to carry them over |
+| Keep 1,024 older writes whole, and a Bloom filter of the rest | **Chosen.** It never repeats a write, and rarely refuses a new id |
+
+Only successful saves leave the first queue for the second, so reads can never push out a write. A failed save published nothing, and may run again.
+Outcomes that 0.2 recorded do not say whether they saved, so they count as writes.
+
+The filter sets 10 bits for each id. It is allocated when first needed, and takes an eighth of the catalog's budget, up to 4 MiB. By the usual formula:
+
+| Smallest worker | Filter | Saves until 1 new id in 10,000 is refused | Until 1 in 100 |
+|---|---|---|---|
+| 64 MiB | 341 KiB | 140,000 | 280,000 |
+| 768 MiB or more | 4 MiB | 1.7 million | 3.4 million |
+
+A unit test checks the first rate. The filter never empties, so a cluster that saves with a request id every minute reaches 1 in 100 after six years.
+Before then, the ids should move out of the catalog into a stored file.
