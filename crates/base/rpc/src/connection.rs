@@ -21,9 +21,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::contention::grace_expired_under_contention;
+use crate::limiter::ConnectionPermit;
 use crate::rate_limit::TrafficMeter;
 use crate::socket::Transport;
-use crate::watchdog::{LastActive, Watchdog};
+use crate::watchdog::Watchdog;
 use crate::{NetError, NetErrorKind, Service};
 
 /// The time for which a server keeps a connection that sends no request.
@@ -53,6 +54,8 @@ pub struct Connection {
     /// This is set during a frame, and stays set if the call fails or is dropped. Such a connection cannot be
     /// reused.
     is_mid_frame: bool,
+    /// An inbound connection has one if its listener has limits.
+    permit: Option<ConnectionPermit>,
 }
 
 impl Connection {
@@ -61,6 +64,7 @@ impl Connection {
         version: FormatVersion,
         watchdog: Watchdog,
         [sent, received]: [TrafficMeter; 2],
+        permit: Option<ConnectionPermit>,
     ) -> Self {
         Self {
             stream,
@@ -71,6 +75,7 @@ impl Connection {
             ahead: [0; READ_AHEAD_BYTES],
             unread: 0..0,
             is_mid_frame: false,
+            permit,
         }
     }
 
@@ -96,10 +101,6 @@ impl Connection {
     /// Whether the connection is between two frames and has no unread bytes, so that it can be reused.
     pub(crate) fn is_clean(&self) -> bool {
         !self.is_mid_frame && self.unread.is_empty() && self.stream.is_reusable()
-    }
-
-    pub(crate) fn activity(&self) -> LastActive {
-        self.watchdog.last_active.clone()
     }
 
     /// Sets `TCP_CORK`. While it is on, the kernel holds back a partial packet for up to 200 ms.
@@ -185,7 +186,7 @@ impl Connection {
     }
 
     /// Receives a server's next request. It returns `None` if the peer has closed the connection or has been idle
-    /// too long.
+    /// too long, or if the connection must make room for another.
     ///
     /// `memory` is shared by all connections. It has one permit for each byte that large requests may take
     /// together, and must have at least `limit` permits.
@@ -204,7 +205,21 @@ impl Connection {
     /// reserves memory in its own way.
     pub async fn next_length(&mut self, limit: usize) -> Result<Option<usize>, NetError> {
         self.watchdog.idle_for(IDLE_TIMEOUT);
-        if self.read_ahead().await.is_err() {
+        let has_request = match self.permit.clone() {
+            Some(permit) => {
+                let arrival = async {
+                    permit.begin_idle().await;
+                    self.read_ahead().await.is_ok() && permit.begin_request()
+                };
+                tokio::select! {
+                    biased;
+                    has_request = arrival => has_request,
+                    () = permit.evicted() => false,
+                }
+            }
+            None => self.read_ahead().await.is_ok(),
+        };
+        if !has_request {
             return Ok(None);
         }
         self.receive_length(limit).await.map(Some)

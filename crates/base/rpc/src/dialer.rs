@@ -16,9 +16,12 @@ use tokio::time::{Instant, sleep};
 use crate::connection::IDLE_TIMEOUT;
 use crate::directory::{Directory, wait_until_dead};
 use crate::hello::{Established, Hello};
+use crate::limiter::ConnectionPermit;
 use crate::rate_limit::{RateLimiter, TrafficMeter};
-use crate::watchdog::{Ping, Watchdog};
-use crate::{Connection, Credentials, IO_TIMEOUT, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service};
+use crate::watchdog::{MAX_QUEUE_TIME, Ping, Watchdog};
+use crate::{
+    Backoff, Connection, Credentials, IO_TIMEOUT, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service,
+};
 
 /// The pool can hold a connection to every worker of the largest cluster. Readers visit their sources in a cycle,
 /// so a smaller pool would evict each connection just before its next use.
@@ -46,6 +49,8 @@ struct DialerState {
     /// The bytes that data connections have sent and received.
     totals: [Arc<AtomicU64>; 2],
     credentials: Option<Credentials>,
+    /// When a listener last answered that it is busy.
+    last_busy: Mutex<Option<Instant>>,
 }
 
 impl Dialer {
@@ -65,6 +70,7 @@ impl Dialer {
         Self(Arc::new(DialerState {
             directory,
             pool: Mutex::default(),
+            last_busy: Mutex::default(),
             rate_limiters: [(); 2].map(|()| rate.map(RateLimiter::new)),
             totals: Default::default(),
             credentials,
@@ -82,6 +88,11 @@ impl Dialer {
 
     pub fn received_bytes(&self) -> u64 {
         self.0.totals[1].load(Ordering::Relaxed)
+    }
+
+    /// Whether a peer has lately been at its limit of connections.
+    pub fn sees_overload(&self) -> bool {
+        self.0.last_busy.lock().is_some_and(|at| at.elapsed() < Backoff::MAX_WAIT)
     }
 
     pub fn worker_id(&self) -> WorkerId {
@@ -139,6 +150,7 @@ impl Dialer {
         Self(Arc::new(DialerState {
             directory: watch::Sender::new(Directory { me: directory.me, addresses, dead: HashSet::new() }),
             pool: Mutex::default(),
+            last_busy: Mutex::default(),
             rate_limiters: self.0.rate_limiters.clone(),
             totals: self.0.totals.clone(),
             credentials: self.0.credentials.clone(),
@@ -155,13 +167,17 @@ impl Dialer {
         service: Service,
         request: &T,
     ) -> Result<Connection, NetError> {
-        if let Some(pooled) = self.take_pooled(peer, service) {
-            match send_request(pooled, request).await {
-                Err(NetError { kind: NetErrorKind::Closed | NetErrorKind::Io(_), .. }) => {}
-                outcome => return outcome,
+        // Each try looks in the pool again, because a busy peer may have admitted another caller of this process.
+        self.retry_while_busy(|| async {
+            if let Some(pooled) = self.take_pooled(peer, service) {
+                match send_request(pooled, request).await {
+                    Err(NetError { kind: NetErrorKind::Closed | NetErrorKind::Io(_), .. }) => {}
+                    outcome => return outcome,
+                }
             }
-        }
-        send_request(self.connect(peer, service).await?, request).await
+            send_request(self.dial_worker(peer, service).await?, request).await
+        })
+        .await
     }
 
     /// Returns a connection to the pool, unless it was left in the middle of a frame.
@@ -185,13 +201,13 @@ impl Dialer {
 
     /// Makes a new connection to a worker in the directory.
     pub async fn connect(&self, peer: WorkerId, service: Service) -> Result<Connection, NetError> {
-        let address = self.address(peer).ok_or(NetErrorKind::UnknownPeer.with(peer))?;
-        Ok(self.dial(&address, Hello { service, from: self.identity(), to: peer }).await?.0)
+        self.retry_while_busy(|| self.dial_worker(peer, service)).await
     }
 
     /// Makes a new connection to whichever worker listens at `host:port`.
     pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, NetError> {
-        Ok(self.dial(address, Hello { service, from: self.identity(), to: NO_WORKER }).await?.0)
+        let hello = Hello { service, from: self.identity(), to: NO_WORKER };
+        Ok(self.retry_while_busy(|| self.dial(address, hello)).await?.0)
     }
 
     /// Connects as a client to a worker of any cluster, and returns that worker's identity for the caller to check.
@@ -199,8 +215,29 @@ impl Dialer {
         &self,
         address: &str,
     ) -> Result<(Connection, PeerIdentity), NetError> {
-        self.dial(address, Hello { service: Service::Client, from: PeerIdentity::UNKNOWN, to: NO_WORKER })
-            .await
+        let hello = Hello { service: Service::Client, from: PeerIdentity::UNKNOWN, to: NO_WORKER };
+        self.retry_while_busy(|| self.dial(address, hello)).await
+    }
+
+    /// Waits for a listener that is at its limit of connections, for as long as a call would wait in its queue.
+    async fn retry_while_busy<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, NetError>
+    where
+        F: Future<Output = Result<T, NetError>>,
+    {
+        let mut backoff = Backoff::default();
+        loop {
+            match attempt().await {
+                Err(NetError { kind: NetErrorKind::Busy, .. }) if !backoff.has_lasted(MAX_QUEUE_TIME) => {}
+                outcome => return outcome,
+            }
+            *self.0.last_busy.lock() = Some(Instant::now());
+            backoff.wait().await;
+        }
+    }
+
+    async fn dial_worker(&self, peer: WorkerId, service: Service) -> Result<Connection, NetError> {
+        let address = self.address(peer).ok_or(NetErrorKind::UnknownPeer.with(peer))?;
+        Ok(self.dial(&address, Hello { service, from: self.identity(), to: peer }).await?.0)
     }
 
     async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, PeerIdentity), NetError> {
@@ -208,7 +245,7 @@ impl Dialer {
         let hello_exchange = async {
             let established = hello.connect(TcpStream::connect(address).await?, self.credentials()).await?;
             let listener = established.hello.from;
-            Ok((self.wrap(service, established), listener))
+            Ok((self.wrap(service, established, None), listener))
         };
         let mut directory = self.watch_for(service);
         let outcome = tokio::select! {
@@ -220,7 +257,12 @@ impl Dialer {
         outcome.map_err(|error_kind| error_kind.with(to))
     }
 
-    pub(crate) fn wrap(&self, service: Service, established: Established) -> Connection {
+    pub(crate) fn wrap(
+        &self,
+        service: Service,
+        established: Established,
+        permit: Option<ConnectionPermit>,
+    ) -> Connection {
         let Established { transport, hello, version } = established;
         let peer = hello.from.worker;
         let meters = [0, 1].map(|direction| match service.is_data() {
@@ -237,6 +279,7 @@ impl Dialer {
             version,
             Watchdog::new(peer, service, self.watch_for(service), pinger),
             meters,
+            permit,
         )
     }
 
@@ -255,7 +298,11 @@ impl Ping for DialerState {
     fn ping(self: Arc<Self>, peer: WorkerId, service: Service) -> Pin<Box<dyn Future<Output = ()> + Send>> {
         Box::pin(async move {
             let dialer = Dialer(self);
-            while dialer.connect(peer, service).await.is_err() {
+            while dialer
+                .dial_worker(peer, service)
+                .await
+                .is_err_and(|error| !matches!(error.kind, NetErrorKind::Busy))
+            {
                 sleep(PING_RETRY_DELAY).await;
             }
         })

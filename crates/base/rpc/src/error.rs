@@ -48,6 +48,8 @@ pub enum NetErrorKind {
     Forbidden,
     #[error("it was too slow while others waited")]
     TooSlow,
+    #[error("it has too many connections")]
+    Busy,
     #[error("it belongs to another cluster")]
     WrongCluster,
     #[error("it has not joined a cluster yet")]

@@ -21,9 +21,10 @@ use tokio::sync::Semaphore;
 use crate::contention::grace_expired_under_contention;
 use crate::credentials::Certificates;
 use crate::credentials::local_key::{LocalKey, Nonce, Proof, random};
+use crate::limiter::ConnectionPermit;
 use crate::socket::{Side, Transport};
 use crate::tls::StandardSession;
-use crate::{Credentials, NO_WORKER, NetErrorKind, PeerIdentity, Service};
+use crate::{ConnectionLimiter, Credentials, NO_WORKER, NetErrorKind, PeerIdentity, Service};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
 /// A preface is the magic bytes, the newest and the oldest format version of its sender, and a kind. The kind is a
@@ -34,6 +35,8 @@ const SECURED: u8 = 0x80;
 const FORBIDDEN: u8 = 0x81;
 /// A nonce follows, and in the listener's answer a proof too.
 const LOCAL_KEY: u8 = 0x82;
+/// The response of a listener that is at its limit of connections.
+const BUSY: u8 = 0x83;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hello {
@@ -80,6 +83,7 @@ impl Hello {
     async fn read(stream: &mut (impl AsyncRead + Unpin), kind: u8) -> Result<Self, NetErrorKind> {
         let service = match kind {
             SECURED | LOCAL_KEY => return Err(other_method(kind)),
+            BUSY => return Err(NetErrorKind::Busy),
             FORBIDDEN => return Err(NetErrorKind::Forbidden),
             _ => *Service::ALL.get(usize::from(kind)).ok_or(NetErrorKind::BadProtocol)?,
         };
@@ -124,14 +128,22 @@ impl Hello {
         me: impl Fn() -> PeerIdentity,
         credentials: Option<&Credentials>,
         handshake_permits: &Semaphore,
-    ) -> Result<Established, NetErrorKind> {
+        limiter_for: impl Fn(Service, WorkerId) -> Option<&'static ConnectionLimiter>,
+    ) -> Result<(Established, Option<ConnectionPermit>), NetErrorKind> {
         tcp.set_nodelay(true)?;
         let Established { transport, hello, version } =
             Self::authenticate(tcp, &me, credentials, handshake_permits).await?;
         let mut transport = transport.configure(hello.service, Side::Listener, credentials)?;
         let me = me();
+        let checked = hello.check(me);
+        let limiter = limiter_for(hello.service, hello.from.worker).filter(|_| checked.is_ok());
+        let permit = limiter.and_then(ConnectionLimiter::try_admit);
+        if limiter.is_some() && permit.is_none() {
+            send(&mut transport, &preface(BUSY)).await?;
+            return Err(NetErrorKind::Busy);
+        }
         send(&mut transport, &Self::of_listener(me).encode()).await?;
-        hello.check(me).map(|()| Established { transport, hello, version })
+        checked.map(|()| (Established { transport, hello, version }, permit))
     }
 
     /// Reads the hello of a dialer that has proved itself. The hello is not answered yet.

@@ -12,6 +12,7 @@
 //!   use only [`Service::Client`], [`Service::Store`] and [`Service::Export`].
 //!   The code above the hello sees the same byte stream either way.
 
+mod backoff;
 mod connection;
 mod contention;
 pub mod credentials;
@@ -27,6 +28,7 @@ mod socket;
 mod tls;
 mod watchdog;
 
+pub use backoff::Backoff;
 pub use connection::{Connection, SMALL_FRAME_BYTES};
 pub use contention::LogThrottle;
 pub use credentials::Credentials;

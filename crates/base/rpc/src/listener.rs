@@ -14,7 +14,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::hello::{Established, Hello};
-use crate::{Connection, Dialer, IO_TIMEOUT, LogThrottle, NetErrorKind, Service};
+use crate::limiter::ConnectionPermit;
+use crate::{Connection, ConnectionLimiter, Dialer, IO_TIMEOUT, LogThrottle, NetErrorKind, Service};
 
 /// After an election, every worker of the largest cluster may connect at once.
 const BACKLOG: i32 = 4096;
@@ -35,6 +36,7 @@ pub struct RpcListener(std::net::TcpListener);
 #[derive(Debug)]
 pub struct IncomingConnection {
     established: Established,
+    permit: Option<ConnectionPermit>,
     dialer: Dialer,
 }
 
@@ -60,6 +62,16 @@ impl RpcListener {
         dialer: Dialer,
         admit: impl Fn(IncomingConnection) + Send + Sync + 'static,
     ) -> io::Result<()> {
+        self.serve_within_limits(dialer, |_, _| None, admit).await
+    }
+
+    /// Like [`Self::serve`], but counts each connection against the limiter for its service and its peer.
+    pub async fn serve_within_limits(
+        self,
+        dialer: Dialer,
+        limiter_for: impl Fn(Service, WorkerId) -> Option<&'static ConnectionLimiter> + Copy + Send + 'static,
+        admit: impl Fn(IncomingConnection) + Send + Sync + 'static,
+    ) -> io::Result<()> {
         let listener = TcpListener::from_std(self.0)?;
         let admit = Arc::new(admit);
         let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKES));
@@ -82,7 +94,7 @@ impl RpcListener {
             let handshake_permits = handshake_permits.clone();
             pending.push_back(tokio::spawn(async move {
                 static WARNING: LogThrottle = LogThrottle::new();
-                match accept_hello(stream, dialer, &handshake_permits).await {
+                match accept_hello(stream, dialer, &handshake_permits, limiter_for).await {
                     Ok(incoming) => admit(incoming),
                     Err(error_kind) if error_kind.is_mismatch() && WARNING.should_log() => {
                         tracing::warn!(%caller, %error_kind, "refused a connection")
@@ -98,11 +110,13 @@ async fn accept_hello(
     tcp: TcpStream,
     dialer: Dialer,
     handshake_permits: &Semaphore,
+    limiter_for: impl Fn(Service, WorkerId) -> Option<&'static ConnectionLimiter>,
 ) -> Result<IncomingConnection, NetErrorKind> {
-    let accepting = Hello::accept(tcp, || dialer.identity(), dialer.credentials(), handshake_permits);
-    let established =
+    let accepting =
+        Hello::accept(tcp, || dialer.identity(), dialer.credentials(), handshake_permits, limiter_for);
+    let (established, permit) =
         timeout(IO_TIMEOUT, accepting).await.unwrap_or(Err(NetErrorKind::TimedOut(IO_TIMEOUT)))?;
-    Ok(IncomingConnection { established, dialer })
+    Ok(IncomingConnection { established, permit, dialer })
 }
 
 impl IncomingConnection {
@@ -117,6 +131,6 @@ impl IncomingConnection {
     /// Registers the connection with the current runtime.
     pub fn open(mut self) -> io::Result<Connection> {
         self.established.transport.move_to_current_runtime()?;
-        Ok(self.dialer.wrap(self.service(), self.established))
+        Ok(self.dialer.wrap(self.service(), self.established, self.permit))
     }
 }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,25 +22,10 @@ pub const IO_TIMEOUT: Duration = Duration::from_secs(15);
 /// the deadline, and a response counts as progress.
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pings do not prove that the connection itself works, so they extend a wait only up to this long.
-const MAX_QUEUE_TIME: Duration = Duration::from_secs(300);
+pub(crate) const MAX_QUEUE_TIME: Duration = Duration::from_secs(300);
 
 /// Fewer bytes do not count as progress. Otherwise a peer could hold a connection forever by sending single bytes.
 const PROGRESS_BYTES: usize = 16 << 10;
-
-/// The time of a connection's last progress, as a sequence number that is shared by all connections.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LastActive(Arc<AtomicU64>);
-
-impl LastActive {
-    pub fn record_progress(&self) {
-        static EVENTS: AtomicU64 = AtomicU64::new(0);
-        self.0.store(EVENTS.fetch_add(1, Relaxed), Relaxed);
-    }
-
-    pub fn sequence_number(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-}
 
 /// Distinguishes a busy peer from an unreachable one.
 pub(crate) trait Ping: Send + Sync {
@@ -55,7 +39,6 @@ pub(crate) struct Watchdog {
     pub peer: WorkerId,
     pub service: Service,
     pub timeout: Duration,
-    pub last_active: LastActive,
     directory: Option<watch::Receiver<Directory>>,
     /// Only data connections are pinged. The reference is weak because the dialer's pool owns connections.
     pinger: Option<Weak<dyn Ping>>,
@@ -73,13 +56,10 @@ impl Watchdog {
         pinger: Option<Weak<dyn Ping>>,
     ) -> Self {
         let now = Instant::now();
-        let last_active = LastActive::default();
-        last_active.record_progress();
         Self {
             peer,
             service,
             timeout: IO_TIMEOUT,
-            last_active,
             directory,
             pinger,
             deadline: now,
@@ -94,10 +74,9 @@ impl Watchdog {
         // A caller that sets a short timeout has an alternative, so pings do not extend its wait.
         self.queue_deadline = if self.timeout < IO_TIMEOUT { now } else { now + MAX_QUEUE_TIME };
         self.bytes_since_reset = 0;
-        self.last_active.record_progress();
     }
 
-    /// Starts a wait that does not count as activity, and that pings do not extend.
+    /// Starts a wait that pings do not extend.
     pub fn idle_for(&mut self, timeout: Duration) {
         self.deadline = Instant::now() + timeout;
         self.queue_deadline = self.deadline;
@@ -112,7 +91,6 @@ impl Watchdog {
                     break;
                 }
                 self.deadline = Instant::now() + self.timeout;
-                self.last_active.record_progress();
             }
             sleep_until(self.deadline).await;
         };

@@ -18,6 +18,11 @@ pub trait ReadAt: Send + Sync {
         false
     }
 
+    /// Whether a read ends by itself, and may rightly spend minutes in the queue of a busy worker.
+    fn has_own_timeout(&self) -> bool {
+        false
+    }
+
     /// Returns the file's object store side, if each read of it is a request with a high latency.
     fn remote(&self) -> Option<&dyn RemoteFile> {
         None

@@ -271,7 +271,8 @@ impl RangeReader {
         }
         let timed_out =
             |_| TaskError::Local(format!("a read of input took over {} s", READ_TIMEOUT.as_secs()));
-        let mut next = self.receiver.recv_timeout(READ_TIMEOUT).map_err(timed_out)??;
+        let timeout = if self.file.file.has_own_timeout() { Duration::MAX } else { READ_TIMEOUT };
+        let mut next = self.receiver.recv_timeout(timeout).map_err(timed_out)??;
         let spare = self.block.take().map(|old| {
             if old.position + old.unread.len() as u64 == next.position {
                 next.unread.start -= old.unread.len();

@@ -31,6 +31,8 @@ pub(crate) struct TransferBuffers {
     permits: Arc<Semaphore>,
     free: Arc<Mutex<Vec<PageBuffer>>>,
     bytes: usize,
+    /// If there is one, callers hold it while they wait for a buffer.
+    turn: Option<tokio::sync::Mutex<()>>,
 }
 
 pub(crate) struct PooledBuffer {
@@ -43,11 +45,30 @@ impl TransferBuffers {
     pub fn with_memory(memory: usize) -> Self {
         const MIN_BUFFERS: usize = 3;
         let bytes = (1 << (memory / MIN_BUFFERS).max(1).ilog2()).clamp(16 << 10, 1 << 20);
-        Self { permits: Arc::new(Semaphore::new((memory / bytes).max(1))), free: Arc::default(), bytes }
+        Self {
+            permits: Arc::new(Semaphore::new((memory / bytes).max(1))),
+            free: Arc::default(),
+            bytes,
+            turn: None,
+        }
+    }
+
+    /// Returns the same pool for a group of callers who together take only one place in its queue.
+    pub fn for_group(&self) -> Self {
+        Self {
+            permits: self.permits.clone(),
+            free: self.free.clone(),
+            bytes: self.bytes,
+            turn: Some(Default::default()),
+        }
     }
 
     /// Waits for a buffer. The wait times out only if a hung disk holds the buffers.
     pub async fn acquire(&self) -> io::Result<PooledBuffer> {
+        let _turn = match &self.turn {
+            Some(turn) => Some(turn.lock().await),
+            None => None,
+        };
         let permit =
             timeout(DISK_TIMEOUT, self.permits.clone().acquire_owned()).await.map_err(disk_timeout)?;
         let pages = self.free.lock().pop().unwrap_or_else(|| PageBuffer::new(self.bytes));

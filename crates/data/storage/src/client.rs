@@ -2,11 +2,12 @@
 //!
 //! A frozen worker looks like a slow one until the leader declares it dead, which takes seconds. So reads use
 //! *hedged requests* (Dean and Barroso, "The Tail at Scale"): after a short delay the next holder is asked too, and
-//! the first response wins. A holder that was slow is asked last for a while.
+//! the first response wins. A holder that was slow is asked last for a while. Overload makes every holder slow, and hedges
+//! would multiply it, so the delay grows with the time that recent responses took.
 //!
 //! A read that every holder has failed is not over yet:
 //!
-//! - A worker at its limit of connections closes some, even during a request. Such a holder is asked again after a backoff.
+//! - An overloaded worker may close a connection just as a request is sent. Such a holder is asked again after a backoff.
 //! - A holder refuses a range, or closes the connection, at its first bad page. The range is then read in smaller pieces,
 //!   so a read succeeds if each page is intact on some holder.
 
@@ -20,7 +21,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, Service};
+use tidewater_rpc::{Backoff, Connection, Dialer, IO_TIMEOUT, Service};
 use tidewater_sys::{ALIGN, DirectFile, align_down};
 use tidewater_types::{FileId, TaskError, WorkerId};
 use tokio::runtime::Handle;
@@ -36,12 +37,12 @@ use crate::upload::Upload;
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// The time for which a holder may stall during a transfer, as long as there are other holders to try.
 const FIRST_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A holder counts as slow only once it has taken this many times the recent response time.
+const SLOW_FACTOR: u32 = 4;
 /// The time for which a holder that failed or was slow is asked last.
 const DEPRIORITIZE_TIME: Duration = Duration::from_secs(30);
 /// The time for which a read that makes no progress goes back to holders that close its connections.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// The least time that holders which are marked dead have to show that they are not.
 const DEAD_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for which a worker reuses its connections to holders that are marked dead, and its copy of their addresses.
@@ -55,6 +56,8 @@ pub struct ReplicaClient {
     pub(crate) dialer: Dialer,
     pub(crate) runtime: Handle,
     deprioritized: Arc<Mutex<HashMap<WorkerId, Instant>>>,
+    /// A moving average of the time that the first holder to respond has taken.
+    response_time: Arc<Mutex<Duration>>,
     /// The client that [`Self::read_from_marked_dead_holders`] has used lately.
     last_resort: Arc<Mutex<Option<Self>>>,
 }
@@ -62,7 +65,13 @@ pub struct ReplicaClient {
 impl ReplicaClient {
     /// `runtime` must be the runtime that owns the dialer's connections.
     pub fn new(dialer: Dialer, runtime: Handle) -> Self {
-        Self { dialer, runtime, deprioritized: Arc::default(), last_resort: Arc::default() }
+        Self {
+            dialer,
+            runtime,
+            deprioritized: Arc::default(),
+            response_time: Arc::default(),
+            last_resort: Arc::default(),
+        }
     }
 
     /// Stores a file on all the holders at once, and returns when each has fsynced it. `read_at` fills a
@@ -94,7 +103,7 @@ impl ReplicaClient {
         mut buffer: &mut [u8],
     ) -> Result<ReplicaMeta, TaskError> {
         let mut pages = DirectFile::buffer_len_for(&(offset..offset + buffer.len() as u64)) / ALIGN;
-        let mut backoff = ReconnectBackoff::default();
+        let mut backoff = Backoff::default();
         loop {
             let end = align_down(offset) + (pages.max(1) * ALIGN) as u64;
             let count = buffer.len().min((end - offset) as usize);
@@ -104,10 +113,12 @@ impl ReplicaClient {
                     buffer = &mut buffer[count..];
                     offset = end;
                     pages *= 2;
-                    backoff = ReconnectBackoff::default();
+                    backoff = Backoff::default();
                 }
                 Err(_) if pages > 1 && candidates.may_have_met_bad_page() => pages /= 2,
-                Err(_) if candidates.was_disconnected() && !backoff.has_expired() => backoff.wait().await,
+                Err(_) if candidates.was_disconnected() && !backoff.has_lasted(RECONNECT_TIMEOUT) => {
+                    backoff.wait().await
+                }
                 Err(error) => return Err(error),
             }
             candidates.restore();
@@ -124,7 +135,7 @@ impl ReplicaClient {
         loop {
             let (mut connection, meta) =
                 self.first_to_answer(candidates, offset..offset + buffer.len() as u64).await?;
-            let stall = if quick_tries > 0 { FIRST_STALL_TIMEOUT } else { IO_TIMEOUT };
+            let stall = if quick_tries > 0 { self.adapted(FIRST_STALL_TIMEOUT) } else { IO_TIMEOUT };
             match receive_body(&mut connection, buffer, stall).await {
                 Ok(true) => {
                     self.dialer.release(connection);
@@ -158,13 +169,24 @@ impl ReplicaClient {
             }
             tokio::select! {
                 answer = asked.next() => match answer {
-                    Some((_, Ok(answer))) => return Ok(answer),
+                    Some((winner, Ok(answer))) => {
+                        if let Some(loser) = latest.filter(|&holder| holder != winner) {
+                            self.deprioritize(loser);
+                            self.deprioritized.lock().remove(&winner);
+                        }
+                        return Ok(answer);
+                    }
                     Some((holder, Err(error))) => candidates.request_failed(holder, &error),
                     None => return Err(candidates.exhausted()),
                 },
-                () = sleep(HEDGE_DELAY), if waiting.len() > 0 => {}
+                () = sleep(self.adapted(HEDGE_DELAY)), if waiting.len() > 0 => {}
             }
         }
+    }
+
+    /// Lengthens the wait for a holder if even the fastest ones have been slow.
+    fn adapted(&self, wait: Duration) -> Duration {
+        (SLOW_FACTOR * *self.response_time.lock()).clamp(wait, IO_TIMEOUT)
     }
 
     async fn ask(
@@ -173,8 +195,11 @@ impl ReplicaClient {
         request: &StoreRequest,
     ) -> (WorkerId, Result<(Connection, ReplicaMeta), TransferError>) {
         let asking = async {
+            let started = Instant::now();
             let mut connection = self.dialer.call(holder, Service::Store, request).await?;
             let meta = receive_response(&mut connection).await?;
+            let mut average = self.response_time.lock();
+            *average = (*average + started.elapsed()) / 2;
             Ok((connection, meta))
         };
         (holder, asking.await)
@@ -277,9 +302,9 @@ impl ReplicaClient {
         first.extend(dead.iter().filter(|worker| !holders.contains(worker)));
         let mut candidates = Candidates::new(file, &first);
         let mut answered = Vec::new();
-        let mut backoff = ReconnectBackoff::default();
+        let mut backoff = Backoff::default();
         loop {
-            let limit = DEAD_HOLDER_TIMEOUT + HEDGE_DELAY * candidates.holders.len() as u32;
+            let limit = DEAD_HOLDER_TIMEOUT + self.adapted(HEDGE_DELAY) * candidates.holders.len() as u32;
             let asking = async {
                 let (mut connection, _) =
                     timeout(limit, self.first_to_answer(&mut candidates, 0..0)).await.ok()?.ok()?;
@@ -290,7 +315,8 @@ impl ReplicaClient {
                 Some(holder)
             };
             let Some(holder) = self.runtime.block_on(asking) else {
-                if !reconnects || !candidates.was_disconnected() || backoff.has_expired() {
+                let is_overloaded = candidates.was_disconnected() || self.dialer.sees_overload();
+                if !reconnects || !is_overloaded || backoff.has_lasted(RECONNECT_TIMEOUT) {
                     return None;
                 }
                 self.runtime.block_on(backoff.wait());
@@ -320,34 +346,17 @@ impl ReplicaClient {
         let mut candidates = Candidates::new(file, &others);
         // The search has its own list of slow holders, because a worker is not slow for lacking this file.
         let searcher = Self::new(self.dialer.clone(), self.runtime.clone());
-        let mut backoff = ReconnectBackoff::default();
+        let mut backoff = Backoff::default();
         loop {
             match searcher.first_to_answer(&mut candidates, 0..0).await {
                 Ok((connection, _)) => return Some(connection.peer()),
-                Err(_) if candidates.was_disconnected() && !backoff.has_expired() => backoff.wait().await,
+                Err(_) if candidates.was_disconnected() && !backoff.has_lasted(RECONNECT_TIMEOUT) => {
+                    backoff.wait().await
+                }
                 Err(_) => return None,
             }
             candidates.restore();
         }
-    }
-}
-
-/// Exponential backoff with jitter, so that readers who were disconnected together do not return together.
-#[derive(Default)]
-struct ReconnectBackoff {
-    since: Option<Instant>,
-    delay: Duration,
-}
-
-impl ReconnectBackoff {
-    fn has_expired(&self) -> bool {
-        self.since.is_some_and(|since| since.elapsed() >= RECONNECT_TIMEOUT)
-    }
-
-    async fn wait(&mut self) {
-        self.since.get_or_insert_with(Instant::now);
-        self.delay = (2 * self.delay).clamp(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
-        sleep(self.delay.mul_f64(rand::random_range(0.5..1.5))).await;
     }
 }
 

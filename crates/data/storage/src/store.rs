@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_memory::{DiskReserve, StoreBudget};
-use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT};
+use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, NO_WORKER};
 use tidewater_sys::{ALIGN, CancellationToken, PageBuffer};
 use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
@@ -61,9 +61,13 @@ pub struct ReplicaStore {
     /// This pool is separate from `incoming`, so that receiving a replica never waits for sending one.
     outgoing: TransferBuffers,
     incoming: TransferBuffers,
+    /// The buffers of `outgoing`, in whose queue all clients count as one reader.
+    outgoing_to_clients: TransferBuffers,
     /// Limits the transfers being served. Requesters hold no permit, so workers cannot wait for each other in a
     /// cycle.
     permits: Semaphore,
+    /// A client's read needs one of these first. There are fewer, so a crowd of clients never keeps a task waiting.
+    client_permits: Semaphore,
     request_memory: Semaphore,
     relocated: Mutex<BTreeMap<FileId, Vec<WorkerId>>>,
 }
@@ -72,6 +76,8 @@ impl ReplicaStore {
     /// Opens the store, and creates its folder if necessary. It blocks.
     pub fn new(config: ReplicaStoreConfig) -> io::Result<Arc<Self>> {
         let budget = StoreBudget::new(config.memory);
+        let outgoing = TransferBuffers::with_memory(budget.buffers_each_way);
+        let transfers = (budget.transfer_state / TRANSFER_BYTES).max(1);
         Ok(Arc::new(Self {
             replicas: ReplicaFolder::open(
                 config.folder,
@@ -80,9 +86,11 @@ impl ReplicaStore {
                 config.on_change,
             )?,
             replica_client: ReplicaClient::new(config.dialer, config.runtime),
-            outgoing: TransferBuffers::with_memory(budget.buffers_each_way),
+            outgoing_to_clients: outgoing.for_group(),
+            outgoing,
             incoming: TransferBuffers::with_memory(budget.buffers_each_way),
-            permits: Semaphore::new((budget.transfer_state / TRANSFER_BYTES).max(1)),
+            permits: Semaphore::new(transfers),
+            client_permits: Semaphore::new(transfers - transfers / 4),
             request_memory: Semaphore::new(MAX_MESSAGE_BYTES),
             relocated: Mutex::default(),
         }))
@@ -290,7 +298,16 @@ impl ReplicaStore {
         id: FileId,
         bytes: Range<u64>,
     ) -> Result<(), TransferError> {
-        let _permit = self.permit().await?;
+        let is_client = connection.peer() == NO_WORKER;
+        let permits = async {
+            (self.client_permits.acquire_many(is_client.into()).await, self.permits.acquire().await)
+        };
+        // The reader decides how long it queues. It closes the connection if another holder answers first.
+        let _permits = tokio::select! {
+            biased;
+            permits = permits => permits,
+            () = connection.closed() => return Err(TransferError::Peer("it gave up waiting".into())),
+        };
         let replicas = self.replicas.clone();
         let status = self.replicas.find(id);
         let opened = match status {
@@ -301,7 +318,8 @@ impl ReplicaStore {
         };
         let (replica, meta) = report_disk_error(connection, opened.map_err(TransferError::Disk)).await?;
         let source = Arc::new(move |bytes, buffer: &mut [u8]| replica.read(bytes, buffer));
-        send_body(connection, &self.outgoing, source, bytes, Some(meta)).await
+        let buffers = if is_client { &self.outgoing_to_clients } else { &self.outgoing };
+        send_body(connection, buffers, source, bytes, Some(meta)).await
     }
 
     async fn serve_upload(

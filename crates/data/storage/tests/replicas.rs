@@ -329,7 +329,6 @@ fn everyone_sends_to_everyone_beside_paused_peers() {
     assert!(resumed == bytes);
 }
 
-/// A worker at its limit of connections closes one for each that arrives, also in the middle of a request.
 #[test]
 fn readers_outlast_a_holder_that_is_at_its_limit_of_connections() {
     let cluster = Cluster::new(1);
@@ -338,15 +337,19 @@ fn readers_outlast_a_holder_that_is_at_its_limit_of_connections() {
     let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
     cluster.client.set_address(WorkerId(1), &listener.address().unwrap().to_string());
     let dialer = Dialer::new(PeerIdentity { cluster: ClusterId(1), worker: WorkerId(1) }, None);
-    let limiter = ConnectionLimiter::new(2);
+    let limiter = &*Box::leak(Box::new(ConnectionLimiter::new(2)));
     let store = cluster.stores[0].clone();
-    cluster.runtime.spawn(listener.serve(dialer, move |arrival| {
-        let store = store.clone();
-        limiter.admit(arrival, &tokio::runtime::Handle::current(), async move |connection| {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-            store.serve(connection).await
-        });
-    }));
+    cluster.runtime.spawn(listener.serve_within_limits(
+        dialer,
+        move |_, _| Some(limiter),
+        move |arrival| {
+            let store = store.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                store.serve(arrival.open().unwrap()).await
+            });
+        },
+    ));
     let client = cluster.replica_client();
     std::thread::scope(|scope| {
         for _ in 0..32 {

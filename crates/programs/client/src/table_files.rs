@@ -49,4 +49,8 @@ impl ReadAt for ReplicaFile {
             self.holders.lock().clone_from(&holders);
         }
     }
+
+    fn has_own_timeout(&self) -> bool {
+        true
+    }
 }

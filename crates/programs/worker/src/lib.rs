@@ -236,7 +236,10 @@ async fn serve(
         // Starting up runs several MiB of code that a worker never needs again.
         process::release_program_text();
     }
-    let listening = tokio::spawn(listener.serve(dialer, move |incoming| server.admit(incoming)));
+    let limiter_for = move |service, peer| Some(server.limiter_for(service, peer));
+    let listening = tokio::spawn(
+        listener.serve_within_limits(dialer, limiter_for, move |incoming| server.admit(incoming)),
+    );
     tokio::select! {
         exit_reason = driver.run(received_events, inbound) => {
             tokio::time::sleep(SHUTDOWN_FLUSH_DELAY).await;

@@ -21,7 +21,7 @@ use tidewater_rpc::{
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
 use tidewater_types::format::{self, FormatError, decode_untrusted};
-use tidewater_types::{ByteCount, Failure};
+use tidewater_types::{ByteCount, Failure, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 
@@ -109,20 +109,25 @@ impl Server {
         self.inbound.clone()
     }
 
+    pub fn limiter_for(&self, service: Service, peer: WorkerId) -> &ConnectionLimiter {
+        match service {
+            Service::Control => &self.peer_limiter,
+            Service::Client => &self.client_limiter,
+            _ if peer == NO_WORKER => &self.client_data_limiter,
+            _ => &self.data_limiter,
+        }
+    }
+
     /// Starts serving a connection. Call it on the control thread.
     pub fn admit(&'static self, incoming: IncomingConnection) {
         let here = &Handle::current();
         let data = &self.data_runtime;
-        let data_limiter =
-            if incoming.peer() == NO_WORKER { &self.client_data_limiter } else { &self.data_limiter };
         match incoming.service() {
-            Service::Control => self.peer_limiter.admit(incoming, here, |it| log_errors(self.serve_peer(it))),
-            Service::Client => {
-                self.client_limiter.admit(incoming, here, |it| log_errors(self.serve_client(it)))
-            }
-            Service::Shuffle => data_limiter.admit(incoming, data, |it| self.executors.serve(it)),
-            Service::Store => data_limiter.admit(incoming, data, |it| self.store.serve(it)),
-            Service::Export => data_limiter.admit(incoming, data, |it| log_errors(self.exports.serve(it))),
+            Service::Control => spawn_on(here, incoming, |it| log_errors(self.serve_peer(it))),
+            Service::Client => spawn_on(here, incoming, |it| log_errors(self.serve_client(it))),
+            Service::Shuffle => spawn_on(data, incoming, |it| self.executors.serve(it)),
+            Service::Store => spawn_on(data, incoming, |it| self.store.serve(it)),
+            Service::Export => spawn_on(data, incoming, |it| log_errors(self.exports.serve(it))),
         }
     }
 
@@ -214,6 +219,17 @@ impl Server {
         if self.must_unmap_code && frame_bytes > HUGE_FRAME_BYTES {
             process::release_program_text();
         }
+    }
+}
+
+fn spawn_on<F>(runtime: &Handle, incoming: IncomingConnection, serve: impl FnOnce(Connection) -> F)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let _inside = runtime.enter();
+    match incoming.open() {
+        Ok(connection) => drop(runtime.spawn(serve(connection))),
+        Err(error) => tracing::warn!(%error, "could not open an accepted connection"),
     }
 }
 

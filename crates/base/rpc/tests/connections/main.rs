@@ -1,5 +1,6 @@
 //! Tests of connections over loopback, with both correct and misbehaving peers.
 
+mod limits;
 mod local_key;
 mod secured;
 
@@ -9,8 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_rpc::{
-    Connection, ConnectionLimiter, Dialer, IO_TIMEOUT, NetError, NetErrorKind, PeerIdentity, RpcListener,
-    Service,
+    Connection, Dialer, IO_TIMEOUT, NetError, NetErrorKind, PeerIdentity, RpcListener, Service,
 };
 use tidewater_types::{ByteCount, ClusterId, WorkerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -224,25 +224,6 @@ async fn a_slow_sender_loses_its_memory_to_a_waiting_one() {
     }
     caller.call(SERVER, Service::Client, &vec![0u8; 50_000]).await.unwrap();
     assert!(matches!(error_kind(slow.receive(0).await), NetErrorKind::Closed));
-}
-
-#[tokio::test]
-async fn the_idlest_connection_is_evicted() {
-    let listener = RpcListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let caller = dialer(7, 2, None);
-    let limiter = ConnectionLimiter::new(2);
-    caller.set_address(SERVER, &listener.address().unwrap().to_string());
-    let admit = move |incoming| limiter.admit(incoming, &tokio::runtime::Handle::current(), echo);
-    tokio::spawn(listener.serve(dialer(7, 1, None), admit));
-    let mut busy = caller.connect(SERVER, Service::Client).await.unwrap();
-    let mut quiet = caller.connect(SERVER, Service::Client).await.unwrap();
-    for _ in 0..10 {
-        busy.send(&[]).await.unwrap();
-        busy.receive(0).await.unwrap();
-        let newcomer = caller.connect(SERVER, Service::Client).await.unwrap();
-        assert!(matches!(error_kind(quiet.receive(0).await), NetErrorKind::Closed));
-        quiet = newcomer;
-    }
 }
 
 #[tokio::test]

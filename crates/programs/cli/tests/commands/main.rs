@@ -9,6 +9,7 @@ mod crashes;
 mod identity;
 mod jobs;
 mod late_requests;
+mod overload;
 mod pipelines;
 #[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
 mod processor;

@@ -20,6 +20,7 @@ use tidewater_types::{ByteCount, Failure, InputFile, TaskError};
 use super::bind_parameters;
 use super::protocol::{PlannerStep, ToChild, ToParent};
 use super::session::{PlannerSession, describe_path, limit_memory, out_of_order};
+use super::tail_cache::TailCache;
 
 /// Runs steps until the parent closes the socket.
 pub fn main() -> ExitCode {
@@ -69,14 +70,16 @@ fn run_step(
         PlannerStep::CountParameters { sql } => reply(Placeholders::find(&sql).map(|found| found.values())),
         PlannerStep::BindParameters { sql, messages } => reply(bind_parameters(&sql, &messages)),
         PlannerStep::DescribePath { path, allowed } => reply(describe_path(&path, allowed)),
-        PlannerStep::Bind(request) => {
-            reply(PlannerSession::bind(request, Arc::new(ParentFileOpener(parent.clone()))).map(
-                |(new, statement)| {
-                    *session = Some(new);
-                    statement
-                },
-            ))
-        }
+        PlannerStep::Bind(request) => reply(
+            PlannerSession::bind(
+                request,
+                Arc::new(ParentFileOpener { parent: parent.clone(), tails: Arc::default() }),
+            )
+            .map(|(new, statement)| {
+                *session = Some(new);
+                statement
+            }),
+        ),
         PlannerStep::FingerprintOutside { table, path, output } => {
             reply(bound.map(|session| session.fingerprint_outside(table, &path, &output)))
         }
@@ -111,23 +114,36 @@ impl Parent {
 }
 
 /// Opens the files of a cluster table.
-struct ParentFileOpener(Arc<Parent>);
+struct ParentFileOpener {
+    parent: Arc<Parent>,
+    tails: Arc<TailCache>,
+}
 
 impl FileOpener for ParentFileOpener {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        Ok(Arc::new(ParentFile { parent: self.0.clone(), file: file.clone() }))
+        Ok(Arc::new(ParentFile {
+            parent: self.parent.clone(),
+            tails: self.tails.clone(),
+            file: file.clone(),
+        }))
     }
 }
 
 struct ParentFile {
     parent: Arc<Parent>,
+    tails: Arc<TailCache>,
     file: InputFile,
 }
 
 impl ReadAt for ParentFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
         let filled = DirectFile::position_in_buffer(&bytes);
-        buffer[filled.clone()].copy_from_slice(&self.parent.read(self.file.clone(), bytes)?);
+        let read = || self.parent.read(self.file.clone(), bytes.clone());
+        buffer[filled.clone()].copy_from_slice(&self.tails.get_or_read(&self.file, &bytes, read)?);
         Ok(filled)
+    }
+
+    fn has_own_timeout(&self) -> bool {
+        true
     }
 }

@@ -14,6 +14,7 @@ mod parameters;
 mod process;
 mod protocol;
 mod session;
+mod tail_cache;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
