@@ -136,6 +136,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 
 | Subject | Decision | Commit |
 |---|---|---|
+| [A graph of stages](stage-graph.md) | An exchange has several producers and one consumer, and shared output is replicated files | |
 | [The task graph](task-graph.md) | Every stage has the same structure, and task state stays out of the replicated log | `004f5c2` |
 | [The structure of the scheduler](scheduler-parts.md) | There is one shared core, and each policy owns its state | `e905172` |
 | [Scheduling the nightly job](scheduling-the-night.md) | Workers form a grid, and idle ones help the columns that lost a member. Its budget of connections was **removed** | `9da6735` |
@@ -221,6 +222,8 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [The simulator](simulator.md) | Run the real control code on virtual time | `aa590fe` |
 | [Checking the promises from outside](audit.md) | Inject real faults, and check a history in which every write is unique | `dc27a19` |
 | [Long runs of the audit](audit-runs.md) | The seeds, faults and results of each run | |
+| [Running the tests side by side](parallel-tests.md) | One pool for all languages, with spare, shared and own cores | |
+| [Format version 12](format-version-12.md) | Old logs are replayed and continued, and old programs are refused | |
 | [Is the growth dead code?](dead-code.md) | No: a search found under a hundred lines. The entry also covers the quick tier of tests | |
 | [Fuzzing](fuzzing.md) | One set of targets serves both the tests and libFuzzer | `0abbeeb` |
 
