@@ -80,13 +80,19 @@ def main():
     parser.add_argument("bugs", nargs="*", type=int, metavar="BUG", help="run only the cases of these bugs")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE), help="cases at a time")
     parser.add_argument("--project", help="test the build in another checkout")
+    parser.add_argument("--list", action="store_true", help="only print each case's script and name")
+    parser.add_argument("--case", help="run only this case, named as --list prints it")
     asked = parser.parse_args()
     cases = listed_cases()
     if not asked.project:
         check_lists(cases)
     cases = [case for case in cases if case.bug in asked.bugs or not asked.bugs]
+    cases = [case for case in cases if asked.case in (None, f"{case.script} {case.name}")]
     if not cases:
-        parser.error("there is no such bug")
+        parser.error("there is no such bug or case")
+    if asked.list:
+        print(*dict.fromkeys(f"{case.script} {case.name}" for case in cases), sep="\n")
+        return
     script_arguments = ["--project", asked.project] if asked.project else []
     with ThreadPoolExecutor(asked.jobs) as pool:
         results = list(pool.map(lambda case: run_case(case, script_arguments), cases))

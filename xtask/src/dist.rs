@@ -4,9 +4,13 @@ use std::env::consts::ARCH;
 use std::fs;
 use std::path::{self, Path};
 
-use crate::{TaskResult, install, run, spark};
+use crate::demands::job;
+use crate::pool::Job;
+use crate::{TaskResult, install, pytest_files, run, spark};
 
 const BINARY: &str = "target/release/tidewater";
+const PYTHON: &str = "target/venv/bin/python";
+const PYTEST: [&str; 5] = ["-B", "-m", "pytest", "-q", "--dist-folder=target/python/dist"];
 /// The wheel's tag for the glibc of RHEL 9. Maturin refuses a binary that needs a newer one.
 const PLATFORM: &str = "manylinux_2_34";
 
@@ -22,18 +26,28 @@ pub fn build() -> TaskResult {
 }
 
 /// Tests the Python package, its wheel and the tarball. The arguments go to pytest.
-///
-/// The wheel gets whichever tag fits, so that the tests also pass on a machine whose glibc is too new for a release.
 pub fn test_python(arguments: &[&str]) -> TaskResult {
-    const FOLDER: &str = "target/python/dist";
-    const PYTHON: &str = "target/venv/bin/python";
-    build_wheel_and_tarball(FOLDER, &["--compression-level=1"])?;
-    run(PYTHON, &["-m", "mypy", "--config-file=python/pyproject.toml", "python/tidewater_engine"])?;
-    run(
-        PYTHON,
-        &[&["-B", "-m", "pytest", "-q", "python/tests", &format!("--dist-folder={FOLDER}")], arguments]
-            .concat(),
-    )
+    prepare_python()?;
+    run(PYTHON, &[&PYTEST[..], &["python/tests"], arguments].concat())
+}
+
+/// As [`test_python`], but returns a job for each file of tests.
+pub fn python_jobs() -> Result<Vec<Job>, String> {
+    prepare_python()?;
+    let job_of = |file| {
+        job(
+            format!("python {file}"),
+            ".",
+            &[&[PYTHON], &PYTEST[..], &[&format!("python/tests/{file}")]].concat(),
+        )
+    };
+    Ok(pytest_files("python/tests")?.into_iter().map(job_of).collect())
+}
+
+/// The wheel gets whichever tag fits, so that the tests also pass on a machine whose glibc is too new for a release.
+fn prepare_python() -> TaskResult {
+    build_wheel_and_tarball("target/python/dist", &["--compression-level=1"])?;
+    run(PYTHON, &["-m", "mypy", "--config-file=python/pyproject.toml", "python/tidewater_engine"])
 }
 
 fn build_wheel_and_tarball(folder: &str, maturin_arguments: &[&str]) -> TaskResult {

@@ -1,19 +1,30 @@
 //! The project's development tasks, run as `cargo xtask TASK`.
 
+mod cache;
+mod demands;
 mod dist;
 mod host;
+mod lint;
 mod next_release;
+mod pool;
 mod reproductions;
+mod setup;
 mod spark;
+mod tiers;
 
 use std::path::Path;
-use std::process::{Command, ExitCode};
-use std::{env, fs};
+use std::process::{Command, ExitCode, Stdio};
+use std::time::Instant;
+use std::{env, fs, thread};
+
+use crate::setup::{apt_install, install, setup};
 
 const USAGE: &str = "\
 Usage: cargo xtask TASK
 
   test [ARGS]   Install what the tests need, and run them all. With ARGS, run only `cargo test ARGS`
+  quick         Run the tests that need no other software
+  ci            Run `lint` and `test` side by side
   dist          Build the Python wheel, the Spark jars and a tarball of the command, in target/dist
   python test [ARGS]
                 Build the wheel, and test the Python package. ARGS go to pytest
@@ -30,18 +41,8 @@ Usage: cargo xtask TASK
                 Fuzz a target of tools/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
   setup         Only install what the tests need: Python packages, Java, Maven, an S3 server, systemd,
                 QEMU, Chromium, Prometheus and tools that inject faults
-  lint          Check the formatting, the documentation and the dependencies' licences, and run clippy
+  lint          Check the formatting, the documentation and the dependencies' licences, and run clippy, ruff and mypy
   advisories    Check the dependencies against the RustSec database, which this downloads";
-
-const SETUP_NOTICE: &str = "\
-The full tests need other software, and whatever is missing is installed now.
-  Under target/: Python environments from xtask/*requirements.txt, jars for Spark, an S3 server and Prometheus.
-  On the system, with apt-get, which needs root: python3-venv, Java, Maven, systemd, QEMU, Chromium,
-  nftables, iproute2, strace, bindfs and e2fsprogs.
-A plain `cargo test` runs a quick tier that needs none of these.";
-
-/// Selects every crate, with the tests that a plain `cargo test` leaves out.
-const ALL_TESTS: [&str; 2] = ["--workspace", "--features=slow-tests"];
 
 type TaskResult = Result<(), String>;
 
@@ -52,7 +53,13 @@ fn main() -> ExitCode {
     let started_in = env::current_dir().unwrap_or_else(|_| root.clone());
     let outcome = enter(&root).and_then(|()| match arguments[..] {
         ["bench", ref rest @ ..] => bench(&root, &started_in, rest),
-        ["test", ref rest @ ..] => test(rest),
+        ["ci"] => in_parallel(vec![
+            Box::new(|| timed("lint", lint::lint)),
+            Box::new(|| timed("testing", tiers::full)),
+        ]),
+        ["quick"] => tiers::quick(),
+        ["test"] => tiers::full(),
+        ["test", ref rest @ ..] => tiers::selected(rest),
         ["fuzz", target, ref rest @ ..] => fuzz(target, rest),
         ["spark"] => {
             build().and_then(|()| spark::build_jars(Path::new("target/release/tidewater")).map(drop))
@@ -66,8 +73,8 @@ fn main() -> ExitCode {
         ["next-release"] => build().and_then(|()| next_release::build(false)),
         ["next-release", "--quick"] => next_release::build(true),
         ["setup"] => setup(),
-        ["lint"] => lint(),
-        ["advisories"] => deny(&["advisories"]),
+        ["lint"] => lint::lint(),
+        ["advisories"] => lint::deny(&["advisories"]),
         _ => Err(USAGE.into()),
     });
     match outcome {
@@ -77,26 +84,6 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
-}
-
-fn test(arguments: &[&str]) -> TaskResult {
-    setup()?;
-    let mut words = vec!["test", "--release", "--config=.cargo/checks.toml", "--no-fail-fast"];
-    words.extend(ALL_TESTS);
-    words.extend(arguments);
-    if !arguments.contains(&"--") {
-        words.push("--");
-    }
-    let skipped = host::tests_to_skip();
-    words.extend(skipped.iter().flat_map(|&(test, _)| ["--skip", test]));
-    let outcome = run("cargo", &words);
-    for (test, feature) in skipped {
-        eprintln!("SKIPPED {test}: this host does not allow {feature}");
-    }
-    if !arguments.is_empty() {
-        return outcome;
-    }
-    outcome.and(dist::test_python(&[])).and(spark::test(&[])).and(reproductions::test(&[]))
 }
 
 fn build() -> TaskResult {
@@ -130,123 +117,37 @@ fn fuzz(target: &str, arguments: &[&str]) -> TaskResult {
     run("env", &[&settings[..], &build, &["targets", &corpus, "--"], &limits, arguments].concat())
 }
 
-fn lint() -> TaskResult {
-    for (subcommand, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
-        if !succeeds("cargo", &[subcommand, "--version"]) {
-            run("rustup", &["component", "add", component])?;
-        }
-    }
-    run("cargo", &["fmt", "--all", "--check"])?;
-    run(
-        "cargo",
-        &[&["clippy", "--release", "--all-targets"], &ALL_TESTS[..], &["--", "-D", "warnings"]].concat(),
-    )?;
-    let doc = ["cargo", "doc", "--release", "--no-deps", "--document-private-items", "--workspace"];
-    run("env", &[&["RUSTDOCFLAGS=-D warnings"], &doc[..]].concat())?;
-    deny(&["bans", "licenses", "sources"])
+/// Runs all the tasks to their ends, and returns the errors of those that failed.
+fn in_parallel(tasks: Vec<Box<dyn FnOnce() -> TaskResult + Send + '_>>) -> TaskResult {
+    let errors: Vec<String> = thread::scope(|scope| {
+        let threads: Vec<_> = tasks.into_iter().map(|task| scope.spawn(task)).collect();
+        threads.into_iter().filter_map(|thread| thread.join().expect("a task does not panic").err()).collect()
+    });
+    if errors.is_empty() { Ok(()) } else { Err(errors.join("\n")) }
 }
 
-/// Checks the dependencies against deny.toml.
-fn deny(checks: &[&str]) -> TaskResult {
-    const PROGRAM: &str = "target/tools/bin/cargo-deny";
-    if !Path::new(PROGRAM).exists() {
-        run(
-            "cargo",
-            &["install", "--root", "target/tools", "cargo-deny", "--version", "0.22.3", "--locked"],
-        )?;
-    }
-    run(PROGRAM, &[&["check"], checks].concat())
+fn timed(name: &str, task: impl FnOnce() -> TaskResult) -> TaskResult {
+    let started = Instant::now();
+    let outcome = task();
+    eprintln!(
+        "== {name} {} after {} s",
+        if outcome.is_ok() { "ended" } else { "FAILED" },
+        started.elapsed().as_secs()
+    );
+    outcome
 }
 
-fn setup() -> TaskResult {
-    eprintln!("{SETUP_NOTICE}");
-    install("target/venv", "xtask/requirements.txt")?;
-    install("target/spark-4.1-venv", "xtask/spark-4.1-requirements.txt")?;
-    install_for_storage()?;
-    spark::install()?;
-    install_lake_jars()?;
-    install_for_deployment()?;
-    reproductions::install()?;
-    install_for_monitoring()
+fn own_crates() -> Result<Vec<String>, String> {
+    let lock = fs::read_to_string("Cargo.lock").map_err(|error| format!("Cargo.lock: {error}"))?;
+    let names = lock.lines().filter_map(|line| line.strip_prefix("name = \"")?.strip_suffix('"'));
+    Ok(names.filter(|name| name.starts_with("tidewater")).map(String::from).collect())
 }
 
-/// Installs Java for Spark, and an S3 server. Later versions of the server need a newer Rust.
-fn install_for_storage() -> TaskResult {
-    if !succeeds("java", &["-version"]) {
-        apt_install(&["default-jre-headless"])?;
-    }
-    if Path::new("target/tools/bin/s3s-fs").exists() {
-        return Ok(());
-    }
-    let server = ["s3s-fs", "--version", "0.14.1", "--locked", "--features", "binary"];
-    run("cargo", &[&["install", "--root", "target/tools"], &server[..]].concat())
-}
-
-/// Installs the libraries with which Spark writes Delta and Iceberg tables. Spark itself has their other dependencies.
-fn install_lake_jars() -> TaskResult {
-    const JARS: &str = "target/tools/lake-jars";
-    if Path::new(JARS).exists() {
-        return Ok(());
-    }
-    let groups = "-DincludeGroupIds=io.delta,io.unitycatalog,org.apache.iceberg";
-    let output = format!("-DoutputDirectory=../{JARS}");
-    run(
-        "mvn",
-        &["--quiet", "--file", "xtask/lake-jars.pom.xml", "dependency:copy-dependencies", groups, &output],
-    )
-}
-
-fn install_for_deployment() -> TaskResult {
-    if !succeeds("systemd-analyze", &["--version"]) {
-        apt_install(&["systemd"])?;
-    }
-    if cfg!(target_arch = "x86_64") && !succeeds("qemu-x86_64", &["--version"]) {
-        apt_install(&["qemu-user"])?;
-    }
-    install("target/airflow-venv", "xtask/airflow-requirements.txt")
-}
-
-fn install_for_monitoring() -> TaskResult {
-    if !succeeds("chromedriver", &["--version"]) || !succeeds("chromium", &["--version"]) {
-        apt_install(&["chromium", "chromium-driver"])?;
-    }
-    unpack_prometheus()
-}
-
-/// Installing Debian's package would start a service, so it is only unpacked.
-fn unpack_prometheus() -> TaskResult {
-    if succeeds("target/prometheus/usr/bin/promtool", &["--version"]) {
-        return Ok(());
-    }
-    let script = "mkdir -p target/prometheus && cd target/prometheus && apt-get download prometheus \
-        && dpkg-deb --extract prometheus_*.deb . && rm prometheus_*.deb";
-    run("sh", &["-c", script])
-        .or_else(|_| run("apt-get", &["update"]).and_then(|()| run("sh", &["-c", script])))
-}
-
-fn apt_install(packages: &[&str]) -> TaskResult {
-    run("apt-get", &["update"])
-        .and_then(|()| run("apt-get", &[&["install", "--yes", "--no-install-recommends"], packages].concat()))
-        .map_err(|error| format!("{error}\nPlease install {}.", packages.join(" and ")))
-}
-
-/// Creates a virtual environment. It needs no network once the requirements are installed.
-fn install(venv: &str, requirements: &str) -> TaskResult {
-    let python = format!("{venv}/bin/python");
-    if !succeeds(&python, &["-m", "pip", "--version"]) {
-        install_python()?;
-        fs::create_dir_all("target").map_err(|error| format!("target: {error}"))?;
-        run("python3", &["-m", "venv", "--clear", venv])?;
-    }
-    run(&python, &["-m", "pip", "install", "--quiet", "--disable-pip-version-check", "-r", requirements])
-}
-
-/// Debian and Ubuntu ship Python without the module that makes virtual environments.
-fn install_python() -> TaskResult {
-    if succeeds("python3", &["-c", "import ensurepip, venv"]) {
-        return Ok(());
-    }
-    apt_install(&["python3-venv"])
+/// Returns the files in a folder that pytest would collect.
+fn pytest_files(folder: &str) -> Result<Vec<String>, String> {
+    let entries = fs::read_dir(folder).map_err(|error| format!("{folder}: {error}"))?;
+    let names = entries.flatten().filter_map(|entry| entry.file_name().into_string().ok());
+    Ok(names.filter(|name| name.starts_with("test_") && name.ends_with(".py")).collect())
 }
 
 fn enter(folder: &Path) -> TaskResult {
@@ -257,9 +158,7 @@ fn succeeds(program: &str, arguments: &[&str]) -> bool {
     Command::new(program).args(arguments).output().is_ok_and(|output| output.status.success())
 }
 
-fn run(program: &str, arguments: &[&str]) -> TaskResult {
-    let line = format!("{program} {}", arguments.join(" "));
-    eprintln!("$ {line}");
+fn command(program: &str) -> Command {
     let mut command = Command::new(program);
     // Cargo sets these for the program that it runs. Some build scripts watch them, and would run again.
     let is_from_cargo = |name: &str| {
@@ -268,9 +167,30 @@ fn run(program: &str, arguments: &[&str]) -> TaskResult {
     for (name, _) in env::vars_os().filter(|(name, _)| is_from_cargo(&name.to_string_lossy())) {
         command.env_remove(name);
     }
-    match command.args(arguments).status() {
-        Ok(status) if status.success() => Ok(()),
-        Ok(status) => Err(format!("`{line}` failed: {status}")),
+    command
+}
+
+fn run(program: &str, arguments: &[&str]) -> TaskResult {
+    eprintln!("$ {program} {}", arguments.join(" "));
+    finish(program, arguments, Stdio::inherit()).map(drop)
+}
+
+/// Returns what a program prints.
+fn output(program: &str, arguments: &[&str]) -> Result<String, String> {
+    finish(program, arguments, Stdio::piped())
+}
+
+fn finish(program: &str, arguments: &[&str], stdout: Stdio) -> Result<String, String> {
+    let line = format!("{program} {}", arguments.join(" "));
+    match command(program)
+        .args(arguments)
+        .stdin(Stdio::inherit())
+        .stdout(stdout)
+        .stderr(Stdio::inherit())
+        .output()
+    {
+        Ok(ended) if ended.status.success() => Ok(String::from_utf8_lossy(&ended.stdout).into()),
+        Ok(ended) => Err(format!("`{line}` failed: {}", ended.status)),
         Err(error) => Err(format!("`{line}` could not be started: {error}")),
     }
 }

@@ -10,7 +10,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::{TaskResult, run};
+use crate::{TaskResult, own_crates, run};
 
 const COPY: &str = "target/next-release";
 const RELEASE: &str = "99.0.0";
@@ -71,7 +71,7 @@ pub fn build(is_quick: bool) -> TaskResult {
         read_tree(Path::new(source), &mut files).map_err(|error| format!("{source}: {error}"))?;
     }
     EDITS.iter().try_for_each(|&(anchor, text)| insert(&mut files, anchor, text))?;
-    set_release(&mut files, is_quick);
+    set_release(&mut files, &if is_quick { own_crates()? } else { Vec::new() });
     write_copy(&files).map_err(|error| format!("{COPY}: {error}"))?;
     let manifest = format!("--manifest-path={COPY}/Cargo.toml");
     let mut arguments = vec!["build", "--release", &manifest, "--target-dir=target", "--bin=tidewater-next"];
@@ -101,23 +101,18 @@ fn insert(files: &mut BTreeMap<PathBuf, String>, anchor: &str, text: &str) -> Ta
     Ok(())
 }
 
-fn set_release(files: &mut BTreeMap<PathBuf, String>, is_quick: bool) {
-    let lock = &files[Path::new("Cargo.lock")];
-    let own_crates = lock
-        .lines()
-        .filter_map(|line| line.strip_prefix("name = "))
-        .filter(|name| name.starts_with("\"tidewater"));
-    let profiles: String =
-        own_crates.map(|name| format!("\n[profile.release.package.{name}]\nopt-level = 0\n")).collect();
+fn set_release(files: &mut BTreeMap<PathBuf, String>, unoptimised: &[String]) {
+    let profiles: String = unoptimised
+        .iter()
+        .map(|name| format!("\n[profile.release.package.{name}]\nopt-level = 0\n"))
+        .collect();
     let manifest = files.get_mut(Path::new("Cargo.toml")).expect("the workspace has a manifest");
     *manifest = manifest.replacen(
         concat!("\nversion = \"", env!("CARGO_PKG_VERSION")),
         &format!("\nversion = \"{RELEASE}"),
         1,
     );
-    if is_quick {
-        *manifest += &profiles;
-    }
+    *manifest += &profiles;
 }
 
 /// Writes only the files that have changed, so that Cargo does not rebuild the others.

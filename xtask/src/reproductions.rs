@@ -2,7 +2,12 @@
 
 use std::path::Path;
 
-use crate::{TaskResult, apt_install, build, host, run, spark, succeeds};
+use crate::demands::job;
+use crate::pool::Job;
+use crate::{TaskResult, apt_install, build, host, output, run, spark, succeeds};
+
+const PYTHON: &str = "target/venv/bin/python";
+const RUNNER: &str = "tools/reproductions/run.py";
 
 /// Each program that the cases need, and the Debian package that has it.
 const PROGRAMS: [(&str, &str); 5] = [
@@ -22,11 +27,23 @@ pub fn install() -> TaskResult {
 
 /// Some cases measure the program's memory, so they run on the build that users get, and not on that of the other tests.
 pub fn test(arguments: &[&str]) -> TaskResult {
-    if let Some(feature) = host::missing_feature() {
-        eprintln!("SKIPPED tools/reproductions: this host does not allow {feature}");
+    if is_skipped() {
         return Ok(());
     }
     build()?;
     spark::build_jars(Path::new("target/release/tidewater"))?;
-    run("target/venv/bin/python", &[&["-B", "tools/reproductions/run.py"], arguments].concat())
+    run(PYTHON, &[&["-B", RUNNER], arguments].concat())
+}
+
+/// Returns a job for each case. The command and the jars must have been built.
+pub fn jobs() -> Result<Vec<Job>, String> {
+    let cases = if is_skipped() { String::new() } else { output(PYTHON, &["-B", RUNNER, "--list"])? };
+    let job_of = |case| job(format!("reproductions {case}"), ".", &[PYTHON, "-B", RUNNER, "--case", case]);
+    Ok(cases.lines().map(job_of).collect())
+}
+
+fn is_skipped() -> bool {
+    let explain =
+        |feature: &&str| eprintln!("SKIPPED tools/reproductions: this host does not allow {feature}");
+    host::missing_feature().inspect(explain).is_some()
 }

@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::{self, Path, PathBuf};
 
-use crate::{TaskResult, apt_install, run, succeeds};
+use crate::demands::job;
+use crate::pool::Job;
+use crate::{TaskResult, apt_install, pytest_files, run, succeeds};
 
 /// Each supported version of Spark, and the Python environment that has it.
 const VERSIONS: [(&str, &str); 2] = [("4.1", "target/spark-4.1-venv"), ("4.3", "target/venv")];
@@ -37,6 +39,19 @@ pub fn test(arguments: &[&str]) -> TaskResult {
         run(&format!("{venv}/bin/python"), &[&pytest, arguments].concat())
     };
     VERSIONS.map(test).into_iter().collect()
+}
+
+/// Builds the jars, and returns a job for each file of tests and version of Spark.
+pub fn jobs() -> Result<Vec<Job>, String> {
+    build_jars(Path::new("target/release/tidewater"))?;
+    let jobs_of = |file: String| {
+        VERSIONS.map(|(version, venv)| {
+            let (python, path) = (format!("{venv}/bin/python"), format!("spark/tests/{file}"));
+            let jar = format!("--jar={}", jar(version));
+            job(format!("spark-{version} {file}"), ".", &[&python, "-B", "-m", "pytest", "-q", &path, &jar])
+        })
+    };
+    Ok(pytest_files("spark/tests")?.into_iter().flat_map(jobs_of).collect())
 }
 
 /// Installs a Java compiler and Maven. Maven fetches the rest when it first builds.

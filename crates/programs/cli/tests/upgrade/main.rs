@@ -7,6 +7,7 @@ mod common;
 
 mod golden;
 mod load;
+mod released;
 
 use std::fs;
 use std::path::Path;
@@ -20,11 +21,9 @@ use crate::load::Load;
 
 const OLD: &str = BINARY;
 static NEW: LazyLock<String> = LazyLock::new(|| {
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["xtask", "next-release", "--quick"]).current_dir(in_repository(""));
-    let output = cargo.output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    in_repository("target/release/tidewater-next").to_str().unwrap().into()
+    let path = in_repository("target/release/tidewater-next");
+    assert!(path.exists(), "these tests need a second build: run `cargo xtask next-release --quick`");
+    path.to_str().unwrap().into()
 });
 const NEW_RELEASE: &str = "99.0.0";
 

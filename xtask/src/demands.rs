@@ -1,0 +1,56 @@
+//! What each test needs of the machine, and about how long it takes.
+//!
+//! A job is named by its package or language, its suite, and its test if the suite's tests run as separate processes.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::pool::{Demand, Job, LOGS, Outcome};
+
+/// The first prefix that a job's name has decides. Any other job is one ordinary test.
+const DEMANDS: [(&str, Demand); 19] = [
+    ("sim ", Demand::Spare(8)),
+    ("consensus ", Demand::Spare(8)),
+    ("control ", Demand::Spare(8)),
+    ("scheduler ", Demand::Spare(8)),
+    ("cli promises ", Demand::Own(2)),
+    ("cli isolation ", Demand::Own(2)),
+    ("cli commands client_memory::", Demand::Own(4)),
+    ("cli commands slow::", Demand::Own(4)),
+    ("cli security flood::", Demand::Own(4)),
+    ("cli differential ", Demand::Shared(4)),
+    ("cli hostile ", Demand::Shared(3)),
+    ("cli input ", Demand::Shared(2)),
+    ("python ", Demand::Shared(2)),
+    ("spark-", Demand::Shared(3)),
+    ("reproductions engine the_", Demand::Own(4)),
+    ("reproductions engine a_job_of_many_tasks", Demand::Own(4)),
+    ("reproductions engine a_sort_holds", Demand::Own(4)),
+    ("reproductions history_cases wide_queries", Demand::Own(4)),
+    ("reproductions clients ", Demand::Shared(2)),
+];
+
+/// Only the order of the jobs depends on these. To update them, copy the file of that name from [`LOGS`].
+const DURATIONS: &str = include_str!("../durations.txt");
+const MIN_RECORDED: Duration = Duration::from_secs(30);
+
+pub fn job(name: String, folder: impl Into<PathBuf>, words: &[&str]) -> Job {
+    let demand = DEMANDS.iter().find(|(prefix, _)| name.starts_with(prefix));
+    let recorded =
+        DURATIONS.lines().filter_map(|line| line.split_once(' ')).find(|&(_, other)| other == name);
+    Job {
+        words: words.iter().map(|&word| word.into()).collect(),
+        folder: folder.into(),
+        demand: demand.map_or(Demand::Shared(1), |&(_, demand)| demand),
+        expected: Duration::from_secs(recorded.and_then(|(seconds, _)| seconds.parse().ok()).unwrap_or(0)),
+        name,
+    }
+}
+
+pub fn record_durations(outcomes: &[Outcome]) -> std::io::Result<()> {
+    let mut long: Vec<_> = outcomes.iter().filter(|outcome| outcome.took >= MIN_RECORDED).collect();
+    long.sort_by_key(|outcome| &outcome.name);
+    let lines = long.iter().map(|outcome| format!("{} {}\n", outcome.took.as_secs(), outcome.name));
+    fs::write(format!("{LOGS}/durations.txt"), String::from_iter(lines))
+}
