@@ -12,7 +12,7 @@ use std::sync::{Arc, LazyLock};
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
-use tidewater_types::format::{self, Build, FormatVersion};
+use tidewater_types::format::{self, Build, FormatVersion, Since};
 use tidewater_types::{Member, WorkerId};
 
 /// A random number that identifies one run of a worker's process.
@@ -40,6 +40,8 @@ pub struct Membership {
     /// entry which only updates the details of members, because restart markers stay valid across it.
     version: u64,
     cluster_version: FormatVersion,
+    #[serde(with = "Since::<12>")]
+    is_temporary: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
