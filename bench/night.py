@@ -6,7 +6,8 @@ needed. Each command prints one line of JSON. Times of day are Unix seconds.
 
     on every machine   night.py start DATA --listen 10.0.0.7:7440 --peers A,B,C
                        night.py pin DATA
-    on a client        night.py wait --cluster A,B,C --workers 800
+    on a client        night.py found --cluster A,B,C          (once, and not with releases before 0.3)
+                       night.py wait --cluster A,B,C --workers 800
                        night.py table --cluster A,B,C --rows 38400000000
                        night.py run clean --cluster A,B,C
                        night.py victims --cluster A,B,C --count 8
@@ -174,6 +175,11 @@ def workers_up(args):
     return [worker for worker in workers if worker["state"] == "up"]
 
 
+def found(args):
+    """Found the cluster, once these workers have started. The others join by themselves."""
+    return {"cluster_id": json.loads(tidewater(args, "cluster", "init", "--json", "--leader-timeout", "300s"))["cluster_id"]}
+
+
 def wait(args):
     """Wait until enough workers are up, and every table has three replicas. A death takes 3 s to be declared."""
     since, give_up = args.since or time.time(), time.time() + args.limit_s
@@ -308,6 +314,7 @@ def parser():
     add_command(usage, "data", sample_s=0.0)
     for action in [revive, stop]:
         add_command(action, "data")
+    add_command(found, cluster=[str])
     add_command(wait, cluster=[str], workers=[int], since=float, limit_s=300)
     add_command(table, cluster=[str], name="scans", **night)
     add_command(victims, cluster=[str], count=[int], seed=1, leader=False)

@@ -186,6 +186,10 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Encryption in little memory](encryption.md) | rustls does the handshake, and only its ciphers are kept afterwards. **Partly superseded** by [standard-tls.md](standard-tls.md) | `19aed7e` |
 | [tokio-rustls wherever it fits](standard-tls.md) | Our own record layer carries only the connections that a small worker has no buffers for | |
 | [Who is trusted with what](trust.md) | Each role has a key, and everything from a client is validated | `40a11b4` |
+| [Founding a cluster](cluster-init.md) | Only a client's command founds one, and the workers pledge to one attempt | |
+| [The smallest cluster that may change](three-members.md) | One or two members for ever, or never fewer than three | |
+| [The default failure domain](kernel-failure-domains.md) | The kernel's boot id, in place of the host's name | |
+| [When a recovery has succeeded](recover-success.md) | Only if the missing logs cannot have a later save | |
 | [Addresses of two clusters](cluster-identity.md) | Compare all the addresses before the first request | `f803f7e` |
 | [Identifying a local cluster's processes](local-cluster-processes.md) | Each process holds a lock, instead of writing a pid file | `8a5ff81` |
 | [Flags, variables and the settings file](settings.md) | The file's settings are added to the command line as flags | `4ec83d0` |
@@ -277,8 +281,8 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 32 | [A malformed plan of 81 bytes took each leader over its cap](bug-plan-with-many-parts.md) |
 | 33 | [A job older than an hour failed at a new leader that had none of its output](bug-old-job-failed-at-a-new-leader.md) |
 | 34, 144 | [A leader behind a bad link declared healthy workers dead until the job failed](bug-leader-behind-a-bad-link.md), of which 144 is partly open |
-| 35 | [Founders with empty disks founded a second cluster, or waited for ever](bug-second-cluster.md), which is partly open |
-| 36 | [A backup from when the cluster had one worker led a cluster of its own](bug-copy-of-a-sole-member-led-alone.md), which is partly open |
+| 35 | [Founders with empty disks founded a second cluster, or waited for ever](bug-second-cluster.md), which [`cluster init`](cluster-init.md) ended |
+| 36 | [A backup from when the cluster had one worker led a cluster of its own](bug-copy-of-a-sole-member-led-alone.md), which [fixed sizes](three-members.md) ended |
 | 37 | [Two builds with one version number shared a job, which gave a wrong answer](bug-builds-of-one-release-mixed.md) |
 | 38 | [The retry of a job that had replaced one of its inputs was refused, with advice to run it again](bug-retry-of-an-incremental-rollup-refused.md) |
 | 39 | [A replica that the file system reported as corrupt still counted](bug-unreadable-replica-still-counts.md) |
@@ -525,7 +529,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 103, 142 | [A full catalog stopped queries of the tables that exist](bug-full-catalog.md) |
 | 136 | [A cluster whose workers all had new addresses waited for ever](bug-all-workers-moved.md) |
 | 145 | [A worker that could not read its log did not say what to do](bug-unreadable-log.md) |
-| 146 | [A disk that is lost just as two workers become three stops the cluster](bug-disk-lost-as-two-become-three.md), which is partly open |
+| 146 | [A disk that is lost just as two workers become three stops the cluster](bug-disk-lost-as-two-become-three.md), which [fixed sizes](three-members.md) ended |
 |  | [Without TLS, a message that was corrupted on its way was believed](bug-messages-without-checksums.md) |
 |  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](bug-instants-converted-again.md) |
 |  | [`unix_timestamp` read a timestamp without a zone in the session's zone](bug-seconds-of-a-local-time.md) |

@@ -1,5 +1,5 @@
 # Five workers and a gateway. It needs the image from deploy/Dockerfile, and a Secret with the files from
-# `tidewater credentials new`. See docs/deploying.md.
+# `tidewater credentials new`. Nothing here founds the cluster, which you do once, by hand. See docs/deploying.md.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -16,7 +16,7 @@ data:
     runtime-dir = "/run/tidewater"
     listen = "0.0.0.0:7440"
     health = "0.0.0.0:7443"
-    # The founders. Keep this list as it is when replicas are added.
+    # The workers through which the others join. Keep this list as it is when replicas are added.
     peers = ["tidewater-0.tidewater:7440", "tidewater-1.tidewater:7440", "tidewater-2.tidewater:7440"]
     grace = "50s"
 
@@ -45,7 +45,7 @@ spec:
   serviceName: tidewater
   # Five workers survive the replacement of one pod while another is down. Three do not.
   replicas: 5
-  # No founder is ready until all of them run. Updates still go one pod at a time.
+  # No worker is ready until a majority runs. Updates still go one pod at a time.
   podManagementPolicy: Parallel
   selector:
     matchLabels: {app.kubernetes.io/name: tidewater, app.kubernetes.io/component: worker}

@@ -70,6 +70,8 @@ def record(args):
     )
     for n in range(args.workers):
         lab.start(n)
+    # This fails with release 0.2, whose workers found a cluster by themselves.
+    subprocess.run([args.binary, "cluster", "init", "--cluster", ",".join(cluster.addresses)], capture_output=True)
     if not until(lambda: [worker["state"] for worker in lab.status()] == ["up"] * args.workers, 60):
         raise RuntimeError("the workers did not start")
     first = Client(lab, reference, "first", is_rough=False)

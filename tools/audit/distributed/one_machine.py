@@ -167,6 +167,8 @@ def run_round(options):
                 for number, host in enumerate(layout.hosts)]
     for machine in machines:
         machine.boot()
+    # This fails with release 0.2, whose workers found a cluster by themselves.
+    subprocess.run([layout.program, "cluster", "init", f"--cluster={layout.founders}"])
     faults = OutsideFaults(options, layout, machines, start)
     threads = [threading.Thread(target=inject, args=[faults], daemon=True) for inject in OUTSIDE_FAULTS.get(options.round, [])]
     for thread in threads:

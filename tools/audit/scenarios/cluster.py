@@ -164,6 +164,7 @@ class Cluster(Client):
     def __enter__(self):
         for worker in range(self.founders):
             self.start(worker)
+        self.call("cluster", "init")
         self.await_recovery()
         return self
 

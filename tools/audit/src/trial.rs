@@ -23,6 +23,7 @@ impl Trial {
         let history = folder.join("history.jsonl");
         let mut testbed = Testbed::new(layout, folder, &history)?;
         (0..testbed.founders()).try_for_each(|machine| testbed.start(machine))?;
+        testbed.target().found()?;
         let caller = CallRecorder::new(testbed.target(), &folder.join("clients"), &history)?;
         await_recovery(&mut testbed, &caller)?;
         Ok(Self {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tidewater_consensus::ConsensusConfig;
 use tidewater_control::protocol::{
-    CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest,
+    CatalogVersion, ClientReply, ClientRequest, FoundingRequest, JobSubmission, ReadTarget, ReaderId,
+    UploadRequest,
 };
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
 use tidewater_types::format::{self, FormatVersion, decode_untrusted};
@@ -43,6 +44,9 @@ impl Cluster {
         };
         let mut cluster =
             Self { workers: (0..3).map(worker).collect(), now: Duration::ZERO, frames: Vec::new() };
+        let founders = (0..3).map(|at| at.to_string()).collect();
+        let request = ClientRequest::Found(FoundingRequest { founders, is_temporary: false });
+        cluster.workers[0].handle(cluster.now, ControlEvent::Request { call_id: CallId(0), request });
         (0..30).for_each(|_| cluster.tick());
         cluster
     }

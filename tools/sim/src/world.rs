@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidewater_consensus::{Consensus, ConsensusConfig, FOUNDING_DELAY, LogWrite, PersistentState};
+use tidewater_consensus::{Consensus, ConsensusConfig, LogWrite, PersistentState};
 use tidewater_control::protocol::ClientReply;
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
 use tidewater_types::format::FormatVersion;
@@ -235,10 +235,6 @@ impl World {
         // A founder always has the same peers. A later machine lists all the machines before it.
         let peers = (0..at.max(self.scenario.workers)).map(|peer| peer.to_string()).collect();
         let mut config = ConsensusConfig::new(self.machines[at].member.clone(), peers, pid.incarnation);
-        // Only the first processes know that the cluster is new, as those of a local cluster do.
-        if !self.now.is_zero() {
-            config.founding_delay = FOUNDING_DELAY;
-        }
         config.trust_disk = self.has_bug(InjectedBug::OldDiskVotes);
         let last_write = self.machines[at].disk.log.as_ref().map(PersistentState::last_write);
         config.is_log_current =
@@ -418,6 +414,8 @@ impl World {
                 assert!(process.writing.replace(write).is_none(), "one write at a time");
                 self.operations.push((pid, Operation::WriteLog));
             }
+            // The request that founds the cluster has no client.
+            ControlAction::Reply { reply: ClientReply::Affiliation(_), .. } => {}
             ControlAction::Reply { call_id, reply } => {
                 let (call, _) = process.call_ids.remove(&call_id).expect("one reply to a request");
                 self.transmit(pid.at, || SimEvent::Reply { call, reply: Box::new(reply.clone()) });
@@ -466,6 +464,7 @@ impl World {
                 }
             }
             ControlAction::Diverged => unreachable!("no backup is of a cluster of one that has grown since"),
+            ControlAction::CannotGrow => unreachable!("every cluster has at least three members"),
             ControlAction::Unsupported(_) => unreachable!("every build supports the cluster version"),
             ControlAction::Membership(_) | ControlAction::Stop | ControlAction::Removed { .. } => {}
         }

@@ -52,7 +52,9 @@ pub enum NetErrorKind {
     Busy,
     #[error("it belongs to another cluster")]
     WrongCluster,
-    #[error("it has not joined a cluster yet")]
+    #[error(
+        "it has not joined a cluster. If its data folder is rightly empty and there is none yet, see `tidewater cluster init`"
+    )]
     NotJoined,
     #[error("another worker now has its address")]
     WrongWorker,

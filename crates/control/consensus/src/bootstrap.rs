@@ -1,36 +1,29 @@
-//! How a worker with an empty disk joins a cluster or founds one.
+//! How a worker with an empty disk joins a cluster.
 //!
 //! Such a worker cannot know whether it is new or has lost a disk, so it never chooses its own id. It sends
 //! join requests to its peers, is redirected to the leader, and is admitted under an id that has never been
 //! used.
 //!
-//! The *founder* is the worker whose address sorts first among its peers. It creates a cluster only after
-//! every peer has told this very process that its disk is empty too. A majority would not be enough: a
-//! founder that lost its disk, together with peers that had never started, would found a second cluster
-//! beside the first.
+//! A cluster calls the addresses of its members all the time. So if its peers do not lead the worker to a cluster, it
+//! sends its join requests to such a caller too. If there is no cluster, it waits to be [a founder](crate::founding).
 //!
-//! All the founders may have lost their disks while later members kept theirs. Those members call the founders'
-//! addresses all the time, even if the founders have been retired. So a worker listens for
-//! [`ConsensusConfig::founding_delay`] before it founds a cluster or says that it is empty, and does neither once it has
-//! been called. If its peers do not lead it to a cluster, it sends its join requests to the caller too.
-//!
-//! A worker that has lost only its log still knows its cluster's id. It does not found a cluster or count as
-//! empty for a founder. No other cluster admits it, because that cluster would delete its files.
+//! A worker that has lost only its log still knows its cluster's id. It is never a founder, and no other cluster admits
+//! it, because that cluster would delete its files.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidewater_types::{ClusterId, Member, WorkerId};
+use tidewater_types::{ClusterId, WorkerId};
 
+use crate::founding::{AffiliationState, FoundingAttempt, FoundingRequest, PLEDGE_DURATION};
 use crate::membership::{IncarnationId, MemberRecord};
 use crate::message::{
     ConsensusMessage, JoinRequest, JoinToken, MessageBody, PeerMessage, RecoveryQuery, Transmit,
 };
-use crate::state::{HardState, LogPosition, NodeIdentity, PersistentState, Snapshot};
-use crate::{ConsensusConfig, ConsensusEvent, Membership, Output};
+use crate::state::{HardState, PersistentState, Snapshot};
+use crate::{ConsensusConfig, ConsensusEvent, Output};
 
 /// Join requests start at this interval, for a quick start, and back off to [`MAX_JOIN_INTERVAL`].
 const MIN_JOIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -39,7 +32,7 @@ const MAX_JOIN_INTERVAL: Duration = Duration::from_millis(500);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Bootstrap {
-    config: ConsensusConfig,
+    pub config: ConsensusConfig,
     random: SmallRng,
     started: Duration,
     next_join_request_at: Duration,
@@ -47,33 +40,18 @@ pub(crate) struct Bootstrap {
     seed_address: Option<String>,
     /// When a member of a cluster last answered a join request, or else when this process started.
     answered_at: Duration,
-    /// The address of the latest worker that sent a message for a former member at this address.
-    caller: Option<String>,
-    /// At the founder, every peer by address, with its record once it has confirmed that its disk is empty.
-    founders: Option<BTreeMap<String, Option<MemberRecord>>>,
+    /// The address and the cluster of the latest worker that sent a message for a former member at this address.
+    caller: Option<(String, ClusterId)>,
+    /// The founding that this worker was asked to carry out.
+    attempt: Option<FoundingAttempt>,
+    /// The address of the founder that this worker has pledged to, and when the pledge ends.
+    pledge: Option<(String, Duration)>,
     record: Option<PersistentState>,
 }
 
 impl Bootstrap {
-    pub fn new(mut config: ConsensusConfig, now: Duration) -> Self {
-        let me = config.me.address.clone();
-        if config.peers.is_empty() {
-            config.peers.push(me.clone());
-        }
+    pub fn new(config: ConsensusConfig, now: Duration) -> Self {
         let seed_address = config.peers.iter().min().cloned();
-        let is_founder = seed_address.as_ref() == Some(&me) && config.former_cluster.is_none();
-        let founders = is_founder.then(|| {
-            let mut founders: BTreeMap<_, _> = config.peers.iter().map(|peer| (peer.clone(), None)).collect();
-            founders.insert(
-                me,
-                Some(MemberRecord {
-                    member: config.me.clone(),
-                    incarnation: IncarnationId(config.seed),
-                    build: config.build,
-                }),
-            );
-            founders
-        });
         let random = SmallRng::seed_from_u64(config.seed);
         Self {
             config,
@@ -83,8 +61,32 @@ impl Bootstrap {
             seed_address,
             answered_at: now,
             caller: None,
-            founders,
+            attempt: None,
+            pledge: None,
             record: None,
+        }
+    }
+
+    pub fn state(&self) -> AffiliationState {
+        let cluster = self.config.former_cluster.or(self.caller.as_ref().map(|&(_, cluster)| cluster));
+        cluster.map_or(AffiliationState::Free, AffiliationState::Awaiting)
+    }
+
+    pub fn found(&mut self, now: Duration, request: FoundingRequest) {
+        self.expire(now);
+        let is_idle =
+            self.state() == AffiliationState::Free && self.attempt.is_none() && self.pledge.is_none();
+        if is_idle && request.founders.contains(&self.config.me.address) {
+            let mut attempt = FoundingAttempt::new(request, self.config.seed ^ now.as_nanos() as u64, now);
+            attempt.record_pledge(MemberRecord {
+                member: self.config.me.clone(),
+                incarnation: self.incarnation(),
+                build: self.config.build,
+            });
+            self.attempt = Some(attempt);
+            // The next timeout challenges the others, and must not wait for the end of a long backoff.
+            self.next_join_request_at =
+                self.next_join_request_at.min(self.started + MIN_JOIN_INTERVAL).max(now);
         }
     }
 
@@ -103,7 +105,7 @@ impl Bootstrap {
             .peers
             .choose(&mut self.random)
             .filter(|peer| Some(*peer) != self.seed_address.as_ref());
-        let caller = self.caller.as_ref().filter(|&caller| {
+        let caller = self.caller.as_ref().map(|(caller, _)| caller).filter(|&caller| {
             now >= self.answered_at + PEER_TIMEOUT && Some(caller) != self.seed_address.as_ref()
         });
         for seed_address in self
@@ -114,6 +116,9 @@ impl Bootstrap {
             .filter(|seed_address| **seed_address != self.config.me.address)
         {
             self.send_join_request(seed_address, None, output);
+        }
+        for founder in self.attempt.iter().flat_map(FoundingAttempt::silent_founders) {
+            self.challenge(founder, output);
         }
     }
 
@@ -132,9 +137,10 @@ impl Bootstrap {
             {
                 self.handle_founder_request(*request, output)
             }
-            // Only a founder has admitted nobody yet. It repeats its challenge at this worker's next request.
-            MessageBody::JoinChallenge { token: Some(token), .. }
-                if token.last_id == WorkerId(0) && !self.may_found(now) => {}
+            // Only a founder has admitted nobody yet.
+            MessageBody::JoinChallenge { at, token: Some(token) } if token.last_id == WorkerId(0) => {
+                self.pledge_to(now, at, token, output)
+            }
             MessageBody::JoinChallenge { at, token } => {
                 self.answered_at = now;
                 // A redirect without a token does not come from the leader. To follow a repeated one at once
@@ -153,6 +159,9 @@ impl Bootstrap {
                 if incarnation == self.incarnation() =>
             {
                 output.events.push_back(ConsensusEvent::Unsupported(cluster_version));
+            }
+            MessageBody::CannotGrow { incarnation } if incarnation == self.incarnation() => {
+                output.events.push_back(ConsensusEvent::CannotGrow);
             }
             MessageBody::Peer {
                 to,
@@ -173,60 +182,57 @@ impl Bootstrap {
 
     /// Returns the state to start Raft from, once this worker has been admitted or can found the cluster.
     pub fn take_initial_state(&mut self, now: Duration) -> Option<(ConsensusConfig, PersistentState)> {
-        let state =
-            self.record.take().or_else(|| self.may_found(now).then(|| self.bootstrap_cluster())?)?;
+        self.expire(now);
+        let state = self.record.take().or_else(|| {
+            let attempt = self.attempt.take_if(|attempt| attempt.silent_founders().next().is_none())?;
+            Some(attempt.into_state(ClusterId(self.random.random()), &self.config.me.address))
+        })?;
         Some((self.config.clone(), state))
     }
 
-    fn may_found(&self, now: Duration) -> bool {
-        self.caller.is_none() && now >= self.started.saturating_add(self.config.founding_delay)
+    fn expire(&mut self, now: Duration) {
+        self.attempt.take_if(|attempt| attempt.expires_at <= now);
+        self.pledge.take_if(|(_, until)| *until <= now);
+    }
+
+    fn pledge_to(&mut self, now: Duration, founder: String, token: JoinToken, output: &mut Output) {
+        self.expire(now);
+        if self.state() != AffiliationState::Free
+            || self.pledge.as_ref().is_some_and(|(to, _)| *to != founder)
+        {
+            return;
+        }
+        // The challenger's address sorts before this one, so two founders never give way to each other.
+        self.attempt = None;
+        self.send_join_request(&founder, Some(token), output);
+        self.pledge = Some((founder.clone(), now + PLEDGE_DURATION));
+        self.seed_address = Some(founder);
+        self.answered_at = now;
     }
 
     fn record_call(&mut self, cluster: ClusterId, caller: &str) {
         if self.config.former_cluster.is_some_and(|own| own != cluster) {
             return;
         }
-        if self.caller.replace(caller.into()).is_none() {
-            tracing::info!(%cluster, caller, "a running cluster has a member at this address, so this worker founds none");
+        self.attempt = None;
+        if self.caller.replace((caller.into(), cluster)).is_none() {
+            tracing::info!(%cluster, caller, "a running cluster has a member at this address");
         }
     }
 
     fn handle_founder_request(&mut self, request: JoinRequest, output: &mut Output) {
-        let token = JoinToken { issuer: self.incarnation(), last_id: WorkerId(0) };
-        let Some(slot) = self.founders.as_mut().and_then(|all| all.get_mut(&request.member.address)) else {
-            return;
-        };
-        if request.token == Some(token) {
-            *slot = Some(MemberRecord {
-                member: request.member,
-                incarnation: request.incarnation,
-                build: request.build,
-            });
-        } else if slot.as_ref().is_none_or(|record| record.incarnation != request.incarnation) {
-            let challenge =
-                MessageBody::JoinChallenge { at: self.config.me.address.clone(), token: Some(token) };
-            self.send(&request.member.address, challenge, output);
+        let Some(attempt) = &mut self.attempt else { return };
+        let JoinRequest { member, incarnation, build, token, .. } = request;
+        if token == Some(attempt.token) {
+            attempt.record_pledge(MemberRecord { member, incarnation, build });
+        } else if attempt.awaits(&member.address, incarnation) {
+            self.challenge(&member.address, output);
         }
     }
 
-    fn bootstrap_cluster(&mut self) -> Option<PersistentState> {
-        let founders = self.founders.as_mut().filter(|all| all.values().all(Option::is_some))?;
-        let listed = self.config.peers.iter().filter_map(|peer| founders.remove(peer).flatten());
-        let number = |(id, record): (u64, MemberRecord)| MemberRecord {
-            member: Member { id: WorkerId(id), ..record.member },
-            ..record
-        };
-        let records: Vec<MemberRecord> = (1..).zip(listed).map(number).collect();
-        let id = records.iter().find(|record| record.member.address == self.config.me.address)?.member.id;
-        Some(PersistentState::new(
-            NodeIdentity { cluster: ClusterId(self.random.random()), id },
-            HardState { term: 1, vote: 0, commit: 1 },
-            Snapshot::pack(
-                LogPosition { term: 1, index: 1 },
-                &Membership::bootstrap_cluster(id, records),
-                &[],
-            ),
-        ))
+    fn challenge(&self, founder: &str, output: &mut Output) {
+        let token = self.attempt.as_ref().map(|attempt| attempt.token);
+        self.send(founder, MessageBody::JoinChallenge { at: self.config.me.address.clone(), token }, output);
     }
 
     fn incarnation(&self) -> IncarnationId {

@@ -3,7 +3,8 @@
 //! The algorithm is Raft (Ongaro and Ousterhout, "In Search of an Understandable Consensus Algorithm", 2014),
 //! as implemented by `raft-rs`. This crate adds what a cluster of whole machines needs around it:
 //!
-//! - `bootstrap`: a worker with an empty disk founds a cluster or joins one, always under a new id.
+//! - `bootstrap`: a worker with an empty disk joins a cluster, always under a new id.
+//! - `founding`: workers with empty disks found a cluster, but only when an operator asks them to.
 //! - `node::reconfiguration`: the leader admits, promotes and removes workers in batches.
 //! - `node::election`: election timers that keep elections short and cheap at any cluster size.
 //! - `node::recovery`: a restarted worker finds out what its disk may have lost before it votes.
@@ -19,6 +20,7 @@
 
 mod bootstrap;
 mod epoch;
+mod founding;
 mod log;
 mod membership;
 mod message;
@@ -35,31 +37,24 @@ use tidewater_types::format::{Build, FormatVersion};
 use tidewater_types::{ByteCount, ClusterId, Member, WorkerId};
 
 use bootstrap::Bootstrap;
-pub use membership::Membership;
+pub use founding::{Affiliation, AffiliationState, FoundingRequest};
+pub use membership::{MIN_MEMBERS_TO_RESIZE, Membership};
 pub use message::{ConsensusMessage, MAX_CONSENSUS_MESSAGE_BYTES, Transmit};
 use node::RaftNode;
 pub use state::{LogWrite, PersistentState, WriteId};
 
 /// The limit on one command, and on the total size of the uncommitted commands.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
-/// A running cluster calls each member's address within this time, even if it must first replace its leader.
-pub const FOUNDING_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct ConsensusConfig {
     /// This worker. The id in it is ignored, because the cluster assigns ids.
     pub me: Member,
-    /// The addresses to send join requests to. Workers that are listed in their own `peers` found a cluster
-    /// together if all of them have empty disks. If the list is empty, this worker founds a cluster alone.
+    /// The addresses to send join requests to.
     pub peers: Vec<String>,
     /// The cluster that a worker with no log belonged to, if its disk or its operator says so. Such a
     /// worker joins only that cluster, and never takes part in founding one.
     pub former_cluster: Option<ClusterId>,
-    /// How long a worker with an empty disk listens for a cluster that calls its address, before it takes part in
-    /// founding one. It must be at least [`FOUNDING_DELAY`] unless the caller knows that no such cluster exists.
-    /// With [`Duration::MAX`], the worker only joins. A sole member with no restart marker listens for as long, up to
-    /// [`FOUNDING_DELAY`].
-    pub founding_delay: Duration,
     /// The random seed. It must differ at every start, because it is also the id of this incarnation.
     pub seed: u64,
     /// The operator asserts that the disk is not an old copy, so the worker may vote without a recovery
@@ -82,7 +77,6 @@ impl ConsensusConfig {
             me,
             peers,
             former_cluster: None,
-            founding_delay: Duration::ZERO,
             seed,
             trust_disk: false,
             is_log_current: false,
@@ -127,9 +121,11 @@ pub enum ConsensusEvent {
     ReadConfirmed(ReadId),
     /// This id has been removed permanently. The worker can rejoin only with an empty log.
     Removed,
-    /// This worker has led alone from an old copy of its log, and the cluster has a different history. The process must
-    /// stop at once. The worker can rejoin only with an empty log.
+    /// This worker has led alone from a copy of its log that was made before release 0.2 grew its cluster. The process
+    /// must stop at once. The worker can rejoin only with an empty log.
     Diverged,
+    /// The cluster that this worker asked to join has fewer than [`MIN_MEMBERS_TO_RESIZE`] members, and will never admit it.
+    CannotGrow,
     /// The cluster has this format version, which this build does not support. The process must stop. No entry from
     /// that point of the log on is delivered.
     Unsupported(FormatVersion),
@@ -204,6 +200,23 @@ impl Consensus {
         self.process_ready(now);
     }
 
+    /// Begins to found a cluster, if this worker is one of the founders and belongs to no cluster. Call it at the founder
+    /// whose address sorts first, and repeat the call until that worker is a member.
+    pub fn found(&mut self, now: Duration, request: FoundingRequest) {
+        if let Lifecycle::Bootstrap(bootstrap) = &mut self.phase {
+            bootstrap.found(now, request);
+        }
+        self.process_ready(now);
+    }
+
+    pub fn affiliation(&self) -> Affiliation {
+        let (config, state) = match &self.phase {
+            Lifecycle::Bootstrap(bootstrap) => (&bootstrap.config, bootstrap.state()),
+            Lifecycle::Joined(node) => (&node.cx.config, AffiliationState::Member(node.cx.identity.cluster)),
+        };
+        Affiliation { address: config.me.address.clone(), peers: config.peers.clone(), state }
+    }
+
     /// Appends a command to the log. Returns the index that the command will have if it is committed.
     pub fn propose(&mut self, now: Duration, command: Bytes) -> Result<u64, ConsensusError> {
         self.as_leader(now, |node| node.propose(command))
@@ -226,8 +239,8 @@ impl Consensus {
         self.as_leader(now, RaftNode::read)
     }
 
-    /// Removes a worker as soon as the others have a quorum without it. The request does not survive a change
-    /// of leader. A leader that is asked to remove itself transfers leadership instead.
+    /// Removes a worker as soon as the others have a quorum without it, and are not too few. The request does not
+    /// survive a change of leader. A leader that is asked to remove itself transfers leadership instead.
     pub fn remove(&mut self, now: Duration, id: WorkerId) -> Result<(), ConsensusError> {
         self.as_leader(now, |node| node.remove(id))
     }

@@ -15,6 +15,12 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::format::{self, Build, FormatVersion, Since};
 use tidewater_types::{Member, WorkerId};
 
+/// A cluster with fewer members keeps them for ever, and a larger one never shrinks below this.
+///
+/// A sole member leads without asking anyone, which is safe only if no copy of its log can be from a cluster that has grown
+/// since. And two members do not survive the loss of a disk, even for a moment after a third has begun to vote.
+pub const MIN_MEMBERS_TO_RESIZE: usize = 3;
+
 /// A random number that identifies one run of a worker's process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct IncarnationId(pub u64);
@@ -64,12 +70,24 @@ impl Membership {
 
     /// Only the founder votes at first, so it is elected at once. The others start as learners and are
     /// promoted.
-    pub(crate) fn bootstrap_cluster(founder: WorkerId, records: Vec<MemberRecord>) -> Self {
+    pub(crate) fn bootstrap_cluster(
+        founder: WorkerId,
+        records: Vec<MemberRecord>,
+        is_temporary: bool,
+    ) -> Self {
         let last_id = records.len() as u64;
         let newest = records.iter().map(|record| record.build.formats.newest);
         let cluster_version = newest.min().expect("the founder has a record");
         let records = records.into_iter().map(|record| (record.member.id, record)).collect();
-        Self { records, voters: [founder].into(), last_id, version: 1, cluster_version, ..Self::default() }
+        Self {
+            records,
+            voters: [founder].into(),
+            last_id,
+            version: 1,
+            cluster_version,
+            is_temporary,
+            ..Self::default()
+        }
     }
 
     /// Returns the members in the order of their ids, without those that are being removed.
@@ -90,6 +108,16 @@ impl Membership {
         self.cluster_version
     }
 
+    /// Whether the cluster was founded to hold only what can be recomputed. It saves no tables, so it may have any size.
+    pub fn is_temporary(&self) -> bool {
+        self.is_temporary
+    }
+
+    /// Whether the cluster is too small ever to gain or lose a member.
+    pub fn has_fixed_size(&self) -> bool {
+        !self.is_temporary && self.len() < MIN_MEMBERS_TO_RESIZE
+    }
+
     /// A member that is not a voter is a learner, which is still catching up.
     pub fn is_voter(&self, id: WorkerId) -> bool {
         self.voters.contains(&id)
@@ -106,6 +134,11 @@ impl Membership {
     /// Whether the cluster is not in joint consensus.
     pub fn is_stable(&self) -> bool {
         self.outgoing.is_empty()
+    }
+
+    /// Whether these workers can commit an entry without the others, now or once joint consensus has ended.
+    pub fn is_majority(&self, includes: impl Fn(WorkerId) -> bool) -> bool {
+        self.voter_sets().any(|voters| 2 * voters.iter().filter(|&&id| includes(id)).count() > voters.len())
     }
 
     pub(crate) fn record(&self, id: WorkerId) -> Option<&MemberRecord> {

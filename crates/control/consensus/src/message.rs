@@ -62,6 +62,10 @@ pub(crate) enum MessageBody {
         incarnation: IncarnationId,
         cluster_version: FormatVersion,
     },
+    /// Answers a join request that would add a member to a cluster whose size is fixed.
+    CannotGrow {
+        incarnation: IncarnationId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -45,7 +45,7 @@ pub use crate::event::{CallId, ControlAction, ControlEvent, LINK_CHECK_TIMEOUT};
 use crate::leader::Leader;
 pub use crate::message::{ControlMessage, WorkerResources};
 use crate::message::{Envelope, MessageKind, SessionMessage};
-use crate::protocol::CatalogVersion;
+use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 pub use crate::replay::ReplayedCatalog;
 use crate::worker::Worker;
 
@@ -97,6 +97,13 @@ impl ControlPlane {
             ControlEvent::Message(ControlMessage(MessageKind::Session(envelope))) => self.deliver(envelope),
             ControlEvent::Backlog => self.leader.iter_mut().for_each(Leader::record_backlog),
             ControlEvent::LogWritten => cx.consensus.handle_written(cx.now),
+            ControlEvent::Request { call_id, request: ClientRequest::Affiliation } => {
+                cx.reply(call_id, ClientReply::Affiliation(cx.consensus.affiliation()))
+            }
+            ControlEvent::Request { call_id, request: ClientRequest::Found(request) } => {
+                cx.consensus.found(cx.now, request);
+                cx.reply(call_id, ClientReply::Affiliation(cx.consensus.affiliation()))
+            }
             ControlEvent::Request { call_id, request } => match &mut self.leader {
                 Some(leader) => leader.handle_request(cx, call_id, request),
                 None => cx.redirect(call_id),
@@ -288,6 +295,7 @@ impl ControlPlane {
                 self.set_leader(self.cx.term, None);
                 self.cx.act(ControlAction::Diverged);
             }
+            ConsensusEvent::CannotGrow => cx.act(ControlAction::CannotGrow),
             ConsensusEvent::Unsupported(version) => cx.act(ControlAction::Unsupported(version)),
         }
     }

@@ -1,12 +1,13 @@
 //! The protocol between clients and the leader.
 //!
-//! Each request gets one reply. Only the leader serves requests. Any other worker answers
+//! Each request gets one reply. Only the leader serves requests, except the two of `cluster init`. Any other worker answers
 //! [`ClientReply::NotLeader`] at once, and so does a leader that is deposed while a request waits. After that
 //! reply, as after a timeout, the outcome of a change is unknown. Every request is safe to retry.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+pub use tidewater_consensus::{Affiliation, AffiliationState, FoundingRequest, MIN_MEMBERS_TO_RESIZE};
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{Build, FormatVersion, Since};
 use tidewater_types::{
@@ -102,6 +103,10 @@ pub enum ClientRequest {
     Overview,
     /// Ends the alerts that name this job. Returns [`ClientReply::Done`].
     DismissAlerts(JobId),
+    /// Returns [`ClientReply::Affiliation`] from any worker.
+    Affiliation,
+    /// Asks a worker that belongs to no cluster to found one. Returns [`ClientReply::Affiliation`] at once.
+    Found(FoundingRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,6 +138,7 @@ pub enum ClientReply {
     Fingerprint(RequestFingerprint),
     Statement(Option<Box<Statement>>),
     Overview(Overview),
+    Affiliation(Affiliation),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

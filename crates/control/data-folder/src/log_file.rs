@@ -204,7 +204,7 @@ fn read_record(reader: &mut impl Read, left: u64) -> io::Result<Option<Vec<u8>>>
 mod tests {
     use std::time::Duration;
 
-    use tidewater_consensus::{Consensus, ConsensusConfig};
+    use tidewater_consensus::{Consensus, ConsensusConfig, FoundingRequest};
     use tidewater_types::{ByteCount, Member, WorkerId};
 
     use super::*;
@@ -217,6 +217,8 @@ mod tests {
         let config =
             ConsensusConfig { snapshot_threshold: ByteCount::kib(1), ..ConsensusConfig::new(me, vec![], 1) };
         let mut consensus = Consensus::new(config, None, Duration::ZERO);
+        consensus
+            .found(Duration::ZERO, FoundingRequest { founders: vec!["here".into()], is_temporary: false });
         let mut writes = Vec::new();
         for now in (1..=20).map(Duration::from_secs) {
             consensus.handle_timeout(now);

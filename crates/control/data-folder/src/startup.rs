@@ -16,7 +16,6 @@ use std::cell::OnceCell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
 use tidewater_storage::{ReplicaName, list_replicas};
@@ -67,9 +66,12 @@ pub fn open_log(
     let departure_marker = Some(layout.departure_marker()).filter(|path| path.exists());
     match (cluster, config.former_cluster) {
         (None, Some(pinned)) => {
-            tracing::warn!(cluster = %pinned, "this worker waits to join. To found a new cluster, remove --cluster-id")
+            tracing::info!(cluster = %pinned, "the data folder is empty, so this worker waits to join")
         }
-        (None, None) if departure_marker.is_some() => forbid_founding(config)?,
+        (None, None) => tracing::info!(
+            "the data folder is empty, so this worker waits to join its peers' cluster. If there is none yet, found it with \
+             `tidewater cluster init`"
+        ),
         _ => {}
     }
     let was_discarded = layout.discarded_log_marker().exists();
@@ -129,22 +131,6 @@ fn explain_read_error(layout: &DataFolderLayout, error: io::Error) -> io::Error 
     ))
 }
 
-/// A cluster no longer calls the address of a worker that it has drained. If that worker was a founder, and is restarted
-/// with its usual peers, then only its folder shows that the cluster exists.
-fn forbid_founding(config: &mut ConsensusConfig) -> io::Result<()> {
-    if config.peers.iter().all(|peer| *peer == config.me.address) {
-        return Err(io::Error::other(
-            "its worker was drained from a cluster. To join again, name running workers with --peers. To found a new \
-             cluster, use an empty folder",
-        ));
-    }
-    tracing::warn!(
-        "this worker was drained, so it waits to join its peers. To found a new cluster, use an empty folder"
-    );
-    config.founding_delay = Duration::MAX;
-    Ok(())
-}
-
 /// Returns the cluster that the log, the folder's marker and the replicas name. It fails if they disagree.
 fn cluster_of(
     layout: &DataFolderLayout,
@@ -201,37 +187,4 @@ fn quarantine(
         LogImage::read(&layout.log())?.copy_to(&folder, QUARANTINED_LOG_PREFIX)?;
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_types::{ByteCount, Member, WorkerId};
-
-    use super::*;
-    use crate::DataFolder;
-
-    /// Opens the folder of a drained worker at the address "a", and returns how long it would wait to found a cluster.
-    fn founding_delay_after_a_drain(peers: &[&str]) -> io::Result<Duration> {
-        let data = tempfile::tempdir()?;
-        DataFolder::lock(data.path()).unwrap().mark_departure().unwrap();
-        let folder = DataFolder::lock(data.path()).unwrap();
-        let me = Member {
-            id: WorkerId(0),
-            address: "a".into(),
-            failure_domain: "rack".into(),
-            memory: ByteCount::mib(64),
-            cores: 1,
-        };
-        let mut config = ConsensusConfig::new(me, peers.iter().map(|&peer| peer.into()).collect(), 1);
-        open_log(&folder.layout, data.path(), &mut config)?;
-        assert!(folder.layout.departure_marker().exists(), "a further restart must find it too");
-        Ok(config.founding_delay)
-    }
-
-    #[test]
-    fn a_drained_founder_never_founds_another_cluster() {
-        assert_eq!(founding_delay_after_a_drain(&["a", "b"]).unwrap(), Duration::MAX);
-        let refusal = founding_delay_after_a_drain(&["a"]).unwrap_err();
-        assert!(refusal.to_string().contains("was drained"), "{refusal}");
-    }
 }

@@ -16,6 +16,9 @@ pub enum Error {
     /// No leader answered. If the call asked for a change, that change may or may not have been made.
     #[error("no majority of the workers could be reached in {leader_timeout:.0?} ({detail})")]
     NoMajority { leader_timeout: Duration, detail: String },
+    /// `cluster init` ran out of time, and may be repeated.
+    #[error("the cluster was not ready after {limit:.0?} ({detail}). It is safe to run the command again")]
+    FoundingUnfinished { limit: Duration, detail: String },
     /// The cluster refused a change, but an earlier attempt at it may still take effect.
     #[error("an attempt got no answer and may still take effect, although its retry was refused: {0}")]
     RetryRefused(Failure),

@@ -16,6 +16,7 @@ mod client;
 mod environment;
 mod error;
 mod fingerprint;
+mod founding;
 mod leader;
 mod lease;
 mod long_lists;
@@ -38,6 +39,7 @@ mod written_types;
 pub use client::Client;
 pub use environment::{QueryEnvironment, UTC, time_zone_of};
 pub use error::{Error, Result, run_blocking};
+pub use founding::InitializedCluster;
 pub use options::JobOptions;
 pub use output::{ExportSummary, OutputLocation, OutputOptions, OutputRequest};
 pub use planner::{
@@ -50,8 +52,8 @@ pub use snapshot::TableSnapshot;
 pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
-    ClusterStatus, InputFingerprint, JobSummary, Overview, ReadTarget, RequestFingerprint, TableSummary,
-    WorkerLiveness, WorkerStatus, listed,
+    ClusterStatus, InputFingerprint, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,
+    RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, listed,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::{ExplainMode, StatementKind, split_script};

@@ -5,7 +5,8 @@
 //! 1. *Collect.* Each folder's logs, and each table file whose checksums verify, are copied into the
 //!    output folder. Their names there depend only on their contents.
 //! 2. *Assemble.* The collected log with the highest commit index is replayed, and each table whose files
-//!    have all been collected is laid out as a folder of Parquet files.
+//!    have all been collected is laid out as a folder of Parquet files. If the missing logs could have a later
+//!    save, no table counts as recovered, and all are laid out as unconfirmed.
 //!
 //! So the folders need not be on one machine. Runs that share an output folder add up, in any order, and
 //! so do output folders that are copied into one another.
@@ -78,33 +79,28 @@ fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<
     let latest = logs.latest_catalog();
     output.clear_tables()?;
 
-    let mut tables = Vec::new();
-    let mut committed_files = BTreeMap::new();
-    for (name, version, manifest) in committed.tables() {
-        committed_files.insert(version, manifest.files.len());
-        tables.push(assemble_table(
-            output,
-            CommitStatus::Committed,
-            name,
-            version,
-            &manifest,
-            &mut warnings,
-        )?);
-    }
+    let committed_files =
+        BTreeMap::from_iter(committed.tables().map(|(_, version, manifest)| (version, manifest.files.len())));
     // An insert adds files to a table, and keeps its version.
     let is_newer = |(_, version, manifest): &(&str, CatalogVersion, TableManifest)| {
         version.0 > logs.commit_index()
             || committed_files.get(version).is_some_and(|&files| files < manifest.files.len())
     };
+    let has_every_confirmed_save = logs.have_every_confirmed_save();
+    let changing = BTreeSet::from_iter(latest.tables().filter(is_newer).map(|(name, ..)| name));
+    let mut tables = Vec::new();
+    for (name, version, manifest) in committed.tables() {
+        let status = match (has_every_confirmed_save, changing.contains(name)) {
+            (true, _) => CommitStatus::Committed,
+            (false, true) => CommitStatus::Previous,
+            (false, false) => CommitStatus::Unconfirmed,
+        };
+        tables.push(assemble_table(output, status, name, version, &manifest, &mut warnings)?);
+    }
+    let mut uncommitted = Vec::new();
     for (name, version, manifest) in latest.tables().filter(is_newer) {
-        tables.push(assemble_table(
-            output,
-            CommitStatus::Unconfirmed,
-            name,
-            version,
-            &manifest,
-            &mut warnings,
-        )?);
+        let status = CommitStatus::Unconfirmed;
+        uncommitted.push(assemble_table(output, status, name, version, &manifest, &mut warnings)?);
     }
     if logs.has_uncommitted_entries() {
         for (name, ..) in committed.tables().filter(|(name, ..)| !latest.has_table(name)) {
@@ -120,7 +116,19 @@ fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<
         let path = output.folder_of(job);
         (!is_accounted_for).then(|| UnlistedFiles { job: job.to_string(), was_running, files, path })
     });
-    Ok(RecoveryReport::new(output.cluster(), logs.workers(), tables, unlisted.collect(), warnings))
+    let mut report = RecoveryReport {
+        cluster: output.cluster().to_string(),
+        has_every_confirmed_save,
+        workers: logs.workers(),
+        tables,
+        unlisted: unlisted.collect(),
+        warnings,
+        errors: Vec::new(),
+    };
+    report.explain_missing_files();
+    report.explain_logs();
+    uncommitted.into_iter().for_each(|table| report.add_uncommitted(table));
+    Ok(report)
 }
 
 fn assemble_table(

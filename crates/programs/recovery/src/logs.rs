@@ -1,9 +1,11 @@
-//! Chooses which of the collected logs to replay.
+//! Chooses which of the collected logs to replay, and decides whether they can be behind.
+
+use std::collections::BTreeSet;
 
 use tidewater_consensus::PersistentState;
 use tidewater_control::ReplayedCatalog;
 use tidewater_data_folder::LogContents;
-use tidewater_types::Member;
+use tidewater_types::{Member, WorkerId};
 
 use crate::report::{LogState, WorkerLog};
 
@@ -51,16 +53,34 @@ impl CollectedLogs {
         let Some(membership) = self.furthest_committed().map(PersistentState::committed_membership) else {
             return Vec::new();
         };
-        let describe = |member: &Member| {
-            let is_own = |log: &&LogContents| log.saved.as_ref().is_some_and(|saved| saved.id() == member.id);
-            let state = |log: &LogContents| if log.is_damaged { LogState::Damaged } else { LogState::Intact };
-            WorkerLog {
-                id: member.id.to_string(),
-                address: member.address.clone(),
-                failure_domain: member.failure_domain.clone(),
-                log: self.0.iter().filter(is_own).map(state).max().unwrap_or(LogState::Absent),
-            }
+        let describe = |member: &Member| WorkerLog {
+            id: member.id.to_string(),
+            address: member.address.clone(),
+            failure_domain: member.failure_domain.clone(),
+            log: self.state_of(member.id),
         };
         membership.members().map(describe).collect()
     }
+
+    /// Whether the members without an intact log cannot have confirmed a save among themselves. That takes a majority, and
+    /// two failure domains unless the cluster has only one.
+    pub fn have_every_confirmed_save(&self) -> bool {
+        let Some(membership) = self.furthest_committed().map(PersistentState::committed_membership) else {
+            return false;
+        };
+        let is_lost = |id| self.state_of(id) != LogState::Intact;
+        let domains = count_domains(membership.members());
+        let lost_domains = count_domains(membership.members().filter(|member| is_lost(member.id)));
+        !membership.is_empty() && (lost_domains < domains.min(2) || !membership.is_majority(is_lost))
+    }
+
+    fn state_of(&self, id: WorkerId) -> LogState {
+        let is_own = |log: &&LogContents| log.saved.as_ref().is_some_and(|saved| saved.id() == id);
+        let state = |log: &LogContents| if log.is_damaged { LogState::Damaged } else { LogState::Intact };
+        self.0.iter().filter(is_own).map(state).max().unwrap_or(LogState::Absent)
+    }
+}
+
+fn count_domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
+    members.map(|member| &member.failure_domain).collect::<BTreeSet<_>>().len()
 }

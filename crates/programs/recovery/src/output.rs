@@ -38,8 +38,12 @@ const MAX_FOLDER_NAME_BYTES: usize = 200;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CommitStatus {
+    /// The last confirmed save of the table.
     Committed,
+    /// The newest version in the logs, which may never have been committed, or may have been replaced since.
     Unconfirmed,
+    /// The version before that, if the logs cannot show that it is the last confirmed one either.
+    Previous,
 }
 
 pub(crate) struct OutputFolder {
@@ -224,7 +228,9 @@ impl OutputFolder {
             writer.finish().map_err(io::Error::other)?.sync_all()?;
         }
         sync_folder(temp.path())?;
-        let target = self.parent_of(status).join(folder_name(name));
+        // No table's folder has a dot in its name.
+        let suffix = if status == CommitStatus::Previous { ".previous" } else { "" };
+        let target = self.parent_of(status).join(folder_name(name) + suffix);
         fs::rename(temp.path(), &target)?;
         temp.disable_cleanup(true);
         sync_folder(&self.parent_of(status))?;
@@ -234,7 +240,7 @@ impl OutputFolder {
     fn parent_of(&self, status: CommitStatus) -> PathBuf {
         self.root.join(match status {
             CommitStatus::Committed => "tables",
-            CommitStatus::Unconfirmed => "unconfirmed",
+            CommitStatus::Unconfirmed | CommitStatus::Previous => "unconfirmed",
         })
     }
 }

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use serde::Serialize;
-use tidewater_types::{ClusterId, StoredFile};
+use tidewater_types::StoredFile;
 
 #[derive(Debug, Serialize)]
 pub struct RecoveryReport {
     pub cluster: String,
-    /// Whether the intact logs cover every failure domain but one, so that no confirmed save can be missing
-    /// from them. This assumes that no data folder is an old backup, and that the cluster gained no worker
-    /// after those in `workers`. Recovery cannot check either assumption.
+    /// Whether the intact logs cover half of the workers, or every failure domain but one, so that no confirmed save
+    /// can be missing from them. This assumes that no data folder is an old backup, and that the cluster gained no
+    /// worker after those in `workers`. Recovery cannot check either assumption.
     pub has_every_confirmed_save: bool,
     pub workers: Vec<WorkerLog>,
     pub tables: Vec<RecoveredTable>,
@@ -43,7 +43,8 @@ pub struct RecoveredTable {
     pub name: String,
     /// The index of the log entry that published the table.
     pub version: u64,
-    /// False if a log has that entry, but none records whether it was committed.
+    /// Whether this is the table's last confirmed save. It is false if no log records that the entry was committed, or if
+    /// a missing log may have a later one.
     pub committed: bool,
     pub rows: u64,
     pub files: usize,
@@ -79,39 +80,18 @@ impl MissingFile {
 }
 
 impl RecoveryReport {
-    pub(crate) fn new(
-        cluster: ClusterId,
-        workers: Vec<WorkerLog>,
-        tables: Vec<RecoveredTable>,
-        unlisted: Vec<UnlistedFiles>,
-        warnings: Vec<String>,
-    ) -> Self {
-        let domains = count_domains(workers.iter());
-        let lost_domains = count_domains(workers.iter().filter(|worker| worker.log != LogState::Intact));
-        let mut report = Self {
-            cluster: cluster.to_string(),
-            // A confirmed save is in logs in two failure domains, or in the only one that the cluster has.
-            has_every_confirmed_save: lost_domains < domains.min(2),
-            workers,
-            tables,
-            unlisted,
-            warnings,
-            errors: Vec::new(),
-        };
-        report.explain_tables();
-        report.explain_logs();
-        report
+    pub(crate) fn add_uncommitted(&mut self, table: RecoveredTable) {
+        self.warnings.push(format!(
+            "version {} of table {}, with {} rows, is in a log, but no log says whether it was committed. \
+             Use it only if you know that its save or insert succeeded",
+            table.version, table.name, table.rows
+        ));
+        self.tables.push(table);
     }
 
-    fn explain_tables(&mut self) {
+    pub(crate) fn explain_missing_files(&mut self) {
         for table in &self.tables {
-            if !table.committed {
-                self.warnings.push(format!(
-                    "version {} of table {}, with {} rows, is in a log, but no log says whether it was committed. \
-                     Use it only if you know that its save or insert succeeded",
-                    table.version, table.name, table.rows
-                ));
-            } else if !table.missing_files.is_empty() {
+            if !table.missing_files.is_empty() {
                 let holders: BTreeSet<_> =
                     table.missing_files.iter().flat_map(|file| &file.holders).collect();
                 self.errors.push(format!(
@@ -125,16 +105,16 @@ impl RecoveryReport {
         }
     }
 
-    fn explain_logs(&mut self) {
+    pub(crate) fn explain_logs(&mut self) {
         if self.has_every_confirmed_save {
             return;
         }
         if self.workers.is_empty() {
             self.errors.push("no log could be read, so no table's name or list of files is known".into());
         } else {
-            self.warnings.push(format!(
-                "tables may have been saved, replaced or dropped after these logs end. There is no intact log \
-                 of {}",
+            self.errors.push(format!(
+                "tables may have been saved, replaced or dropped after these logs end, so all are under unconfirmed/. \
+                 There is no intact log of {}",
                 describe(self.workers.iter().filter(|worker| worker.log != LogState::Intact))
             ));
         }
@@ -146,10 +126,6 @@ impl RecoveryReport {
                 .push("there are table files of jobs that no log mentions, so the logs are behind".into());
         }
     }
-}
-
-fn count_domains<'a>(workers: impl Iterator<Item = &'a WorkerLog>) -> usize {
-    workers.map(|worker| &worker.failure_domain).collect::<BTreeSet<_>>().len()
 }
 
 fn describe<'a>(workers: impl Iterator<Item = &'a WorkerLog>) -> String {

@@ -22,18 +22,14 @@ pub struct WorkerConfig {
     pub health: Option<SocketAddr>,
     /// Where others reach this worker, as `host:port`, if not at `listen`.
     pub advertise: Option<String>,
-    /// The seeds of the cluster to join, which are used while the data folder is empty. Workers that appear in
-    /// their own list found a cluster together if all their folders are empty. Without seeds, a worker founds a
-    /// cluster alone. After a reboot, a sole member also asks them whether its cluster has grown.
+    /// The seeds of the cluster to join, which are used while the data folder is empty.
     pub peers: Vec<String>,
-    /// The only cluster that this worker may belong to. With it, the worker never founds one.
+    /// The only cluster that this worker may belong to. With it, the worker is never a founder.
     pub cluster_id: Option<ClusterId>,
-    /// Whether no cluster can have a member at this address yet, so that founding one need not wait.
-    pub is_new_cluster: bool,
     /// The memory cap, which covers the worker and its executors.
     pub memory: ByteCount,
     pub cores: u32,
-    /// The machine or rack. The default is the host's name.
+    /// The machine or rack. By default, the workers that share a kernel share a failure domain.
     pub failure_domain: Option<String>,
     /// The limit on data bytes per second, in each direction.
     pub network_rate: Option<ByteCount>,
@@ -61,6 +57,11 @@ pub enum WorkerError {
     Folder(#[from] DataFolderError),
     #[error("this worker was removed from its cluster, and needs --peers to join again")]
     Removed,
+    #[error(
+        "this worker cannot join, because a cluster of fewer than three workers keeps its size. Found a cluster of three or \
+         more with `tidewater cluster init`, and copy the tables with `table get` and `table put`"
+    )]
+    CannotGrow,
     #[error("{}", Build::CURRENT.refusal(*.0))]
     Unsupported(FormatVersion),
     #[error("the worker failed: {0}")]
@@ -80,9 +81,23 @@ impl WorkerConfig {
         }
         let failure_domain = match &self.failure_domain {
             Some(failure_domain) => failure_domain.clone(),
-            None => std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().into(),
+            None => kernel_name()?,
         };
         let address = self.advertise.clone().unwrap_or(bound.to_string());
         Ok(Member { id: NO_WORKER, address, failure_domain, memory: self.memory, cores: self.cores.max(1) })
     }
+}
+
+/// Names the running kernel. Containers have host names of their own, but share their machine's boot id. A reboot changes
+/// the name for all of a machine's workers, and none of them is up again until its record has the new one.
+fn kernel_name() -> Result<String, Failure> {
+    const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+    /// Two of 4,000 machines have the same 48 bits once in 35 million times, and would then only count as one.
+    const DIGITS: usize = 12;
+    let boot_id = std::fs::read_to_string(BOOT_ID).map_err(|error| {
+        Failure::invalid(format!(
+            "{BOOT_ID} cannot be read ({error}): name this machine with --failure-domain"
+        ))
+    })?;
+    Ok("kernel-".chars().chain(boot_id.chars().filter(char::is_ascii_hexdigit).take(DIGITS)).collect())
 }

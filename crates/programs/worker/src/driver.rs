@@ -38,6 +38,8 @@ pub(crate) enum ExitReason {
     Removed,
     /// The worker has led alone from an old copy of its data folder, and has now heard from the real cluster.
     Diverged,
+    /// The cluster is too small ever to admit the worker.
+    CannotGrow,
     /// The cluster has a format version that this build does not support.
     Unsupported(FormatVersion),
 }
@@ -182,6 +184,7 @@ impl Driver {
             ControlAction::Membership(membership) => self.update_members(membership),
             ControlAction::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
             ControlAction::Diverged => return Some(ExitReason::Diverged),
+            ControlAction::CannotGrow => return Some(ExitReason::CannotGrow),
             ControlAction::Unsupported(version) => return Some(ExitReason::Unsupported(version)),
             ControlAction::Stop => return Some(ExitReason::Stopped),
             ControlAction::Removed { drained } => {

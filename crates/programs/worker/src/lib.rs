@@ -189,9 +189,6 @@ async fn serve(
         tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.trust_disk = config.trust_disk;
     raft_config.former_cluster = config.cluster_id;
-    if !config.is_new_cluster {
-        raft_config.founding_delay = tidewater_consensus::FOUNDING_DELAY;
-    }
     let (log, saved) = open_log(&folder.layout, &config.runtime_dir, &mut raft_config).map_err(unusable)?;
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
     previous_note.into_iter().for_each(|found| send_event(&events, found));
@@ -332,7 +329,10 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder)
             let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
             Err(WorkerError::Unsupported(version))
         }
-        // With no peers it would found a second cluster.
+        ExitReason::CannotGrow => {
+            let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
+            Err(WorkerError::CannotGrow)
+        }
         ExitReason::Removed if config.peers.is_empty() => {
             let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
             Err(WorkerError::Removed)

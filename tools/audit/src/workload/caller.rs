@@ -47,6 +47,15 @@ impl ClusterTarget {
         Ok(command)
     }
 
+    pub(crate) fn found(&self) -> io::Result<()> {
+        let init = ["cluster", "init", "--cluster", &self.addresses.join(",")];
+        let output = self.command(&self.program)?.args(init).output()?;
+        match output.status.success() {
+            true => Ok(()),
+            false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr))),
+        }
+    }
+
     pub(super) fn place(&self) -> [String; 2] {
         [
             format!("--cluster={}", self.addresses.join(",")),

@@ -14,7 +14,6 @@ mod leader;
 mod raft_internals;
 mod reconfiguration;
 mod recovery;
-mod seeds;
 mod write_queue;
 
 use std::sync::Arc;
@@ -34,7 +33,6 @@ use self::leader::Leadership;
 use self::raft_internals::RaftInternals;
 use self::reconfiguration::RecordUpdater;
 use self::recovery::Recovery;
-use self::seeds::SeedCaller;
 use crate::epoch::{CrashVector, RecoveryEpoch};
 use crate::log::{self, Log};
 use crate::membership::MembershipChange;
@@ -56,7 +54,6 @@ pub(crate) struct RaftNode {
     leadership: Option<Leadership>,
     recovery: Recovery,
     record_updater: RecordUpdater,
-    seed_caller: SeedCaller,
 }
 
 impl RaftNode {
@@ -104,7 +101,6 @@ impl RaftNode {
             election: ElectionTimer::new(state.hard_state.term),
             leadership: None,
             record_updater: RecordUpdater::new(now, eligibility.has_unconfirmed_claim()),
-            seed_caller: SeedCaller::new(now),
             recovery: Recovery::new(eligibility, crash_vector, now),
             cx: RaftContext::new(config, state, membership, now),
             applied_bytes_since_snapshot: 0,
@@ -177,7 +173,7 @@ impl RaftNode {
             .poll_timeout()
             .into_iter()
             .chain(self.record_updater.poll_timeout(&self.cx))
-            .fold(role.min(self.seed_caller.poll_timeout()), Duration::min)
+            .fold(role, Duration::min)
     }
 
     /// This runs before every input, so that an expired vote or entry is never used, even after a long pause.
@@ -208,7 +204,6 @@ impl RaftNode {
         }
         self.recovery.advance(&mut self.cx, &mut self.election);
         self.record_updater.handle_timeout(&mut self.cx);
-        self.seed_caller.handle_timeout(&mut self.cx);
     }
 
     pub fn handle_message(&mut self, now: Duration, ConsensusMessage { reply_to, body }: ConsensusMessage) {
@@ -226,7 +221,9 @@ impl RaftNode {
             {
                 self.check_version(cluster_version)
             }
-            MessageBody::JoinAccepted { .. } | MessageBody::JoinRefused { .. } => {}
+            MessageBody::JoinAccepted { .. }
+            | MessageBody::JoinRefused { .. }
+            | MessageBody::CannotGrow { .. } => {}
             MessageBody::NotAMember { round, id } => {
                 self.recovery.handle_response(&mut self.cx, &mut self.election, id, round, None, &[])
             }
@@ -244,8 +241,8 @@ impl RaftNode {
             MessageBody::Peer { from, to, payload, .. } if to == self.cx.id() && from != to => {
                 self.handle_peer_message(from, reply_to, payload)
             }
-            MessageBody::Peer { from, to, payload: PeerMessage::RecoveryQuery(query), .. } => {
-                recovery::handle_query_for_other(&mut self.cx, from, reply_to, to, &query)
+            MessageBody::Peer { to, payload: PeerMessage::RecoveryQuery(query), .. } => {
+                recovery::handle_query_for_other(&mut self.cx, reply_to, to, &query)
             }
             MessageBody::Peer { .. } => {}
         }
@@ -259,8 +256,8 @@ impl RaftNode {
     }
 
     /// A sole leader has applied every admission of its history, so a member that it does not know is from another
-    /// history, and this log is an old copy. It cannot simply follow that member's leader: the entries that it has
-    /// committed alone may have the terms and indexes of other entries, and Raft would keep them.
+    /// history, and this log is a copy from before release 0.2 grew the cluster. It cannot simply follow that member's
+    /// leader: the entries that it has committed alone may have the terms and indexes of others, and Raft would keep them.
     ///
     /// Until it leads, the admission may be among the entries that it has not applied, so it ignores the member.
     fn handle_unknown_member(&mut self) {

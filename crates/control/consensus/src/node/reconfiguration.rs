@@ -3,7 +3,7 @@
 //! The leader collects pending changes and makes as many as it can in one joint consensus, so a thousand
 //! joins cost only a few entries. A new worker gets a new id as a learner, and is promoted to a voter once it
 //! holds the log. A worker with an empty disk at a member's address is that member after losing its disk, so
-//! the old id is removed.
+//! the old id is removed. No other change takes a cluster from or to fewer than [`MIN_MEMBERS_TO_RESIZE`] members.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tidewater_types::{Member, WorkerId};
 
 use super::context::{ELECTION_TIMEOUT, RaftContext};
 use super::recovery::MAX_ROUND_DURATION;
-use crate::membership::{MemberRecord, MembershipChange};
+use crate::membership::{MIN_MEMBERS_TO_RESIZE, MemberRecord, MembershipChange};
 use crate::message::{JoinRequest, JoinToken, MessageBody};
 use crate::state::NodeIdentity;
 
@@ -107,6 +107,12 @@ impl PendingChanges {
             return accept_join(cx, id);
         }
         let address = request.member.address.clone();
+        if cx.membership.has_fixed_size()
+            && request.identity.is_none()
+            && cx.membership.members().all(|member| member.address != address)
+        {
+            return cx.send_to(address, MessageBody::CannotGrow { incarnation: request.incarnation });
+        }
         let token = JoinToken { issuer: cx.incarnation(), last_id: cx.membership.last_id() };
         if is_recent(cx, &request) && self.applicants.len() < MAX_APPLICANTS {
             self.applicants.insert(address, request);
@@ -132,8 +138,14 @@ impl PendingChanges {
         }
         let records = admit_applicants(cx, applicants, &mut remove);
         let promote = promotable_learners(cx, &remove);
+        let is_displaced = |id: &WorkerId| records.iter().any(|record| displaces(cx, record, *id));
+        while leaves_too_few_voters(cx, &remove)
+            && let Some(&postponed) = remove.iter().rfind(|id| !is_displaced(id))
+        {
+            remove.remove(&postponed);
+        }
         if !has_quorum_without(cx, &remove) {
-            remove.retain(|id| records.iter().any(|record| displaces(cx, record, *id)));
+            remove.retain(is_displaced);
         }
         let is_supported_by_all = |version: &FormatVersion| {
             cx.membership.records().chain(&records).all(|record| record.build.formats.contains(*version))
@@ -263,8 +275,10 @@ fn admit_applicants(
             _ => continue,
         };
         let displaces_leader = displaces(cx, &record, cx.id());
-        if !displaces_leader && cx.membership.record(record.member.id) != Some(&record) {
-            let occupant = cx.membership.members().find(|member| member.address == record.member.address);
+        let occupant = cx.membership.members().find(|member| member.address == record.member.address);
+        // The occupant of the address may have moved since the request arrived.
+        let lacks_room = cx.membership.has_fixed_size() && request.identity.is_none() && occupant.is_none();
+        if !displaces_leader && !lacks_room && cx.membership.record(record.member.id) != Some(&record) {
             remove.extend(occupant.map(|member| member.id).filter(|id| displaces(cx, &record, *id)));
             records.push(record);
         }
@@ -285,6 +299,14 @@ fn promotable_learners(cx: &RaftContext, remove: &BTreeSet<WorkerId>) -> Vec<Wor
         .filter(|id| !cx.membership.is_voter(*id) && !remove.contains(id) && is_active(cx, *id))
         .filter(|id| cx.raw_node.raft.prs().get(id.0).is_some_and(holds_log))
         .collect()
+}
+
+/// A cluster that is too small already is asked to remove a worker only to end a drain that release 0.2 began.
+fn leaves_too_few_voters(cx: &RaftContext, remove: &BTreeSet<WorkerId>) -> bool {
+    let staying = cx.membership.voter_sets().flatten().filter(|id| !remove.contains(id));
+    !cx.membership.is_temporary()
+        && !cx.membership.has_fixed_size()
+        && staying.take(MIN_MEMBERS_TO_RESIZE).count() < MIN_MEMBERS_TO_RESIZE
 }
 
 fn has_quorum_without(cx: &RaftContext, remove: &BTreeSet<WorkerId>) -> bool {

@@ -19,9 +19,8 @@
 //! in a cluster of three, a worker that reboots while another is down cannot vote until that one returns (an
 //! empty disk will do), or until the operator passes `--trust-disk`.
 //!
-//! A log with one member may be a copy from before the cluster grew. Without a claim, that worker also asks its
-//! `--peers`, and waits for those that were never members to answer that they have empty disks. It also listens for as
-//! long as a founder does, and leaves its recovery to any member that it hears from and has never admitted.
+//! A sole member is its own recovery quorum, because a cluster of one never grows. Release 0.2 did grow such clusters, so a
+//! log in its format first waits for signs of that (see `Recovery::seems_alone`).
 //!
 //! One coordinator serves all requesters. It is the leader if there is one, and otherwise the worker whose
 //! election timer fires first. So recovery from a power cut costs a few messages per worker, not per pair of
@@ -34,6 +33,7 @@ use bytes::Bytes;
 use raft::StateRole;
 use rand::Rng;
 use tidewater_types::WorkerId;
+use tidewater_types::format::FormatVersion;
 
 use super::context::{QUORUM_TIMEOUT, RaftContext};
 use super::election::ElectionTimer;
@@ -54,6 +54,8 @@ const ROUND_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a round stays open if it has too few responses.
 pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
 const MAX_REQUESTERS: usize = 4096;
+/// A running cluster calls each member's address within this time, even if it must first replace its leader.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A worker's three roles in recovery: requester, responder and coordinator.
 pub(super) struct Recovery {
@@ -82,10 +84,8 @@ struct RecoveryRound {
     answers: BTreeMap<WorkerId, Option<RecoveryResponse>>,
     /// Whether any responder may have been the leader since the round began.
     may_have_leader: bool,
-    /// Whether a sole member coordinates its own recovery, and so may be a copy from before the cluster grew.
+    /// Whether a sole member coordinates its own recovery, from a log that release 0.2 may have added members to.
     may_be_sole_copy: bool,
-    /// The placeholder ids of the seeds that a sole member has asked, and that have not answered.
-    silent_seeds: BTreeSet<WorkerId>,
 }
 
 /// What a round's responses show, which is the same for all its requesters.
@@ -182,11 +182,11 @@ impl Recovery {
             crash_vector_checksum: self.crash_vector.checksum(),
         };
         let has_no_claim = |own: &Requester| !matches!(own.status, RecoveryStatus::Claimed(_));
-        let may_be_sole_copy = cx.is_sole_member() && requesters.get(&cx.id()).is_some_and(has_no_claim);
-        let silent_seeds = if may_be_sole_copy { query_seeds(cx, &query) } else { BTreeSet::new() };
+        let may_be_sole_copy = cx.is_sole_member()
+            && cx.membership.cluster_version() <= FormatVersion::V11
+            && requesters.get(&cx.id()).is_some_and(has_no_claim);
         self.round = Some(RecoveryRound {
             may_be_sole_copy,
-            silent_seeds,
             id: query.round,
             began: cx.now,
             decide_at: cx.now + ROUND_TIMEOUT,
@@ -246,9 +246,6 @@ impl Recovery {
         response: Option<RecoveryResponse>,
         crash_vector: &[u8],
     ) {
-        if self.round.as_mut().is_some_and(|round| round.id == id && round.silent_seeds.remove(&from)) {
-            return self.advance(cx, election);
-        }
         if let Some(round) = self.round.as_mut().filter(|round| round.id == id)
             && cx.membership.record(from).is_some()
         {
@@ -266,7 +263,7 @@ impl Recovery {
             let records = || cx.membership.records().map(|record| record.member.id);
             let is_complete = round.answers.len() >= records().len()
                 && records().all(|id| round.answers.contains_key(&id))
-                && (!round.may_be_sole_copy || self.seems_alone(cx, &round));
+                && (!round.may_be_sole_copy || self.seems_alone(cx));
             if !is_complete && cx.now < round.decide_at {
                 self.round = Some(round);
             } else if !self.decide_round(cx, election, &mut round, is_complete)
@@ -282,14 +279,16 @@ impl Recovery {
     }
 
     /// Whether a sole member has waited long enough, and has had no sign that its cluster has grown.
-    fn seems_alone(&self, cx: &RaftContext, round: &RecoveryRound) -> bool {
+    fn seems_alone(&self, cx: &RaftContext) -> bool {
         // This worker may have admitted the caller, and have restarted before it recorded the commit.
         let mut unapplied = cx.raw_node.store().entries_from(cx.applied.index + 1);
         let may_know_callers = self.newest_caller <= cx.membership.last_id()
             || unapplied.any(|entry| entry.is_membership_change);
+        // The log does not keep the addresses of removed members, so each of those explains any one peer.
+        let peers = BTreeSet::from_iter(cx.config.peers.iter().filter(|peer| **peer != cx.config.me.address));
         may_know_callers
-            && cx.now >= self.following_since + cx.config.founding_delay.min(crate::FOUNDING_DELAY)
-            && round.silent_seeds.len() <= cx.membership.removed_count()
+            && cx.now >= self.following_since + CALL_TIMEOUT
+            && peers.len() <= cx.membership.removed_count()
     }
 
     /// Sends the results that the responses allow. Returns whether the round is over.
@@ -440,21 +439,6 @@ impl RecoveryRound {
     }
 }
 
-/// Sends a query to each of this worker's other seeds, under an id that no member has, and returns those ids.
-///
-/// The log does not keep the addresses of removed members, so any seed may be one, and may never answer. A round
-/// therefore tolerates as many silent seeds as members have been removed.
-fn query_seeds(cx: &mut RaftContext, query: &RecoveryQuery) -> BTreeSet<WorkerId> {
-    let mut seeds = BTreeSet::from_iter(cx.config.peers.iter().cloned());
-    seeds.remove(&cx.config.me.address);
-    let mut ids = BTreeSet::new();
-    for (seed, id) in seeds.into_iter().zip((0..=u64::MAX).rev().map(WorkerId)) {
-        cx.send_to(seed, cx.body(id, PeerMessage::RecoveryQuery(query.clone())));
-        ids.insert(id);
-    }
-    ids
-}
-
 /// Answers a query that was meant for another member, which had this worker's address.
 ///
 /// The answer counts as that member's, and says that its log is gone. It is withheld if the member may have moved
@@ -463,16 +447,13 @@ fn query_seeds(cx: &mut RaftContext, query: &RecoveryQuery) -> BTreeSet<WorkerId
 /// recovers through a leader, or through a round of a better informed worker.
 pub(super) fn handle_query_for_other(
     cx: &mut RaftContext,
-    coordinator: WorkerId,
     reply_to: String,
     id: WorkerId,
     query: &RecoveryQuery,
 ) {
     let has_same_membership = query.commit.index >= cx.membership.version();
     let is_displaced = id <= cx.membership.last_id() && cx.membership.member(id).is_none();
-    // A seed may be another name for the coordinator's own address.
-    let is_own_seed = coordinator == cx.id() && cx.is_sole_member();
-    if cx.membership.is_empty() || is_own_seed || (has_same_membership && is_displaced) {
+    if cx.membership.is_empty() || (has_same_membership && is_displaced) {
         cx.send_to(reply_to, MessageBody::NotAMember { round: query.round, id });
     }
 }

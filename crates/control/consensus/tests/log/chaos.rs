@@ -115,7 +115,7 @@ fn check(seed: u64, removes: bool, keeps_markers: bool) {
 fn check_with_disks(seed: u64, removes: bool, keeps_markers: bool, has_slow_disks: bool) {
     let size = 2 + seed as usize % 6;
     let mut chaos = Chaos {
-        cluster: RaftCluster::bootstrap(size, seed),
+        cluster: RaftCluster::growable(size, seed),
         backups: vec![None; size + 3],
         originals: vec![None; size + 3],
         stale_machine: None,

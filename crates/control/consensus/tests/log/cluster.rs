@@ -7,7 +7,8 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidewater_consensus::{
-    Consensus, ConsensusConfig, ConsensusEvent, ConsensusMessage, LogWrite, PersistentState, ReadId, WriteId,
+    Consensus, ConsensusConfig, ConsensusEvent, ConsensusMessage, FoundingRequest, LogWrite, PersistentState,
+    ReadId, WriteId,
 };
 use tidewater_types::format::{Build, FormatVersion};
 use tidewater_types::{ByteCount, Member, WorkerId};
@@ -31,6 +32,7 @@ pub struct RaftMachine {
     pub state: Vec<u64>,
     pub removed: bool,
     pub has_diverged: bool,
+    pub was_refused: bool,
     writing: Option<(Duration, LogWrite)>,
     /// The pending reads, each with the number of commands that had been committed when it began.
     reads: Vec<(ReadId, usize)>,
@@ -61,7 +63,7 @@ pub struct RaftCluster {
     pub messages: u64,
     pub reads_answered: u64,
     pub founders: usize,
-    pub founding_delay: Duration,
+    pub is_temporary: bool,
     /// A machine's address is its index plus this. Nothing answers at a lower address.
     pub first_address: usize,
     commands: u64,
@@ -72,10 +74,35 @@ pub struct RaftCluster {
 impl RaftCluster {
     /// Starts a new cluster, and returns once every worker votes.
     pub fn bootstrap(size: usize, seed: u64) -> Self {
-        let mut cluster = Self::switched_off(size, seed);
-        (0..size).for_each(|index| cluster.start(index));
-        cluster.run_until("founded", ms(5000), Self::is_healthy);
+        Self::switched_off(size, seed).found()
+    }
+
+    /// Like [`Self::bootstrap`], but a cluster of one or two is temporary, because no other can grow.
+    pub fn growable(size: usize, seed: u64) -> Self {
+        Self { is_temporary: size < 3, ..Self::switched_off(size, seed) }.found()
+    }
+
+    /// Starts a cluster, and then adds workers that list only its founders.
+    pub fn grown(founders: usize, size: usize, seed: u64) -> Self {
+        let mut cluster = Self::growable(founders, seed);
+        (founders..size).for_each(|_| _ = cluster.add());
+        cluster.run_until("grown", ms(5000), Self::is_healthy);
         cluster
+    }
+
+    pub fn found(mut self) -> Self {
+        (0..self.machines.len()).for_each(|index| self.start(index));
+        self.init(0..self.machines.len());
+        self.run_until("founded", ms(5000), Self::is_healthy);
+        self
+    }
+
+    /// Asks the first of these workers to found a cluster with the others.
+    pub fn init(&mut self, founders: impl IntoIterator<Item = usize>) {
+        let indexes = Vec::from_iter(founders);
+        let founders = indexes.iter().map(|index| (self.first_address + index).to_string()).collect();
+        let request = FoundingRequest { founders, is_temporary: self.is_temporary };
+        self.call(indexes[0], |process, now| process.found(now, request));
     }
 
     pub fn switched_off(size: usize, seed: u64) -> Self {
@@ -91,7 +118,7 @@ impl RaftCluster {
             messages: 0,
             reads_answered: 0,
             founders: size,
-            founding_delay: Duration::ZERO,
+            is_temporary: false,
             first_address: 0,
             commands: 0,
             leaders: BTreeMap::new(),
@@ -114,7 +141,6 @@ impl RaftCluster {
         let peers = (0..self.founders).map(address_of).collect();
         let mut config = ConsensusConfig::new(me, peers, self.random.random());
         (config.trust_disk, config.snapshot_threshold) = (self.trust_disks, ByteCount::kib(2));
-        config.founding_delay = self.founding_delay;
         config.build = machine.build.unwrap_or(config.build);
         config.is_log_current =
             self.keeps_markers && machine.marker == machine.disk.as_ref().map(PersistentState::last_write);
@@ -149,12 +175,6 @@ impl RaftCluster {
         self.kill(index);
         self.machines[index].marker = marker;
         self.restart_with(index, disk);
-    }
-
-    /// Lets a second cluster reuse the terms and the log positions of the first.
-    pub fn forget_history(&mut self) {
-        self.committed.clear();
-        self.leaders.clear();
     }
 
     pub fn isolate(&mut self, index: usize) {
@@ -366,6 +386,7 @@ impl RaftCluster {
             ConsensusEvent::Unsupported(_) => unreachable!("every worker runs the same build"),
             ConsensusEvent::Removed => machine.removed = true,
             ConsensusEvent::Diverged => machine.has_diverged = true,
+            ConsensusEvent::CannotGrow => machine.was_refused = true,
             ConsensusEvent::Joined(_) | ConsensusEvent::Membership(_) => {}
         }
     }

@@ -4,5 +4,6 @@
 mod chaos;
 mod cluster;
 mod elections;
+mod founding;
 mod membership;
 mod restarts;

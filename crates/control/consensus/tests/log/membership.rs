@@ -1,19 +1,8 @@
-//! Tests of founding a cluster, joining it and leaving it.
+//! Tests of joining a cluster and leaving it.
 
-use tidewater_consensus::FOUNDING_DELAY;
 use tidewater_types::WorkerId;
 
 use crate::cluster::{RaftCluster, ms};
-
-#[test]
-fn founders_take_their_ids_from_the_list_and_are_ready_at_once() {
-    for size in [1, 2, 3, 12, 200] {
-        let cluster = RaftCluster::bootstrap(size, 1);
-        println!("{size} founded in {:?}", cluster.now);
-        assert!(cluster.now < ms(1000));
-        assert!((0..size).all(|index| cluster.id(index) == WorkerId(index as u64 + 1)));
-    }
-}
 
 #[test]
 fn a_wiped_founder_joins_under_a_fresh_id() {
@@ -35,15 +24,10 @@ fn wiped_founders_never_found_a_second_cluster() {
     assert_eq!((cluster.process(0).id(), cluster.process(1).id()), (None, None));
 }
 
-/// Starts a cluster as real workers do, and then adds workers that list only its founders.
-fn grown_cluster(founders: usize, size: usize, seed: u64) -> RaftCluster {
-    let mut cluster = RaftCluster::switched_off(founders, seed);
-    cluster.founding_delay = FOUNDING_DELAY;
-    (0..founders).for_each(|index| cluster.start(index));
-    cluster.run_until("founded", FOUNDING_DELAY + ms(2000), RaftCluster::is_healthy);
-    (founders..size).for_each(|_| _ = cluster.add());
-    cluster.run_until("grown", ms(5000), RaftCluster::is_healthy);
-    cluster
+fn temporary_cluster(size: usize) -> RaftCluster {
+    let mut cluster = RaftCluster::switched_off(size, 1);
+    cluster.is_temporary = true;
+    cluster.found()
 }
 
 fn retire(cluster: &mut RaftCluster, index: usize) {
@@ -60,7 +44,7 @@ fn retire(cluster: &mut RaftCluster, index: usize) {
 #[test]
 fn founders_that_all_lose_their_disks_rejoin_the_cluster_that_still_runs() {
     for (founders, size, seed) in (0..20).flat_map(|seed| [(1, 3, seed), (3, 7, seed)]) {
-        let mut cluster = grown_cluster(founders, size, seed);
+        let mut cluster = RaftCluster::grown(founders, size, seed);
         let id = cluster.process(0).cluster();
         (0..founders).for_each(|index| cluster.restart_with(index, None));
         cluster.run_until("healthy", ms(20_000), RaftCluster::is_healthy);
@@ -70,7 +54,7 @@ fn founders_that_all_lose_their_disks_rejoin_the_cluster_that_still_runs() {
 
 #[test]
 fn founders_found_nothing_while_a_cluster_without_a_majority_calls_any_of_them() {
-    let mut cluster = grown_cluster(3, 4, 1);
+    let mut cluster = RaftCluster::grown(3, 4, 1);
     retire(&mut cluster, 0);
     (0..3).for_each(|index| cluster.restart_with(index, None));
     cluster.run(ms(60_000));
@@ -79,42 +63,33 @@ fn founders_found_nothing_while_a_cluster_without_a_majority_calls_any_of_them()
 
 #[test]
 fn a_wiped_member_rejoins_after_every_founder_was_retired() {
-    let mut cluster = grown_cluster(3, 6, 1);
+    let mut cluster = RaftCluster::grown(3, 6, 1);
     (0..3).for_each(|index| retire(&mut cluster, index));
     cluster.restart_with(4, None);
     cluster.run_until("healthy", ms(20_000), RaftCluster::is_healthy);
 }
 
 #[test]
-fn founders_that_were_all_retired_and_emptied_rejoin_the_cluster() {
+fn founders_that_were_all_retired_and_emptied_wait_until_a_member_is_their_peer() {
     for (founders, size, seed) in (0..10).flat_map(|seed| [(1, 2, seed), (1, 4, seed), (3, 6, seed)]) {
-        let mut cluster = grown_cluster(founders, size, seed);
+        let mut cluster = RaftCluster::grown(founders, size, seed);
         let id = cluster.process(0).cluster();
         (0..founders).for_each(|index| retire(&mut cluster, index));
         cluster.run(ms(10_000));
         (0..founders).for_each(|index| cluster.restart_with(index, None));
+        cluster.run(ms(20_000));
+        assert!((0..founders).all(|index| cluster.process(index).id().is_none()));
+        cluster.founders = size;
+        (0..founders).for_each(|index| cluster.start(index));
         cluster.run_until("healthy", ms(20_000), RaftCluster::is_healthy);
         assert!((0..size).all(|index| cluster.process(index).cluster() == id));
     }
 }
 
-/// This shows what is left of a known bug, for which no fix exists. See journal/bug-second-cluster.md.
-#[test]
-fn expected_failure_emptied_founders_found_nothing_while_every_other_member_is_off() {
-    let mut cluster = grown_cluster(3, 7, 1);
-    let id = cluster.process(0).cluster();
-    (0..7).for_each(|index| cluster.kill(index));
-    cluster.run(ms(1000));
-    cluster.forget_history();
-    (0..3).for_each(|index| cluster.restart_with(index, None));
-    cluster.run_until("founded", FOUNDING_DELAY + ms(2000), |cluster| cluster.process(0).id().is_some());
-    assert_ne!(cluster.process(0).cluster(), id);
-}
-
 #[test]
 fn a_cluster_whose_workers_all_have_new_addresses_elects_a_leader_and_records_them() {
     for (founders, size, seed) in (0..10).flat_map(|seed| [(3, 3, seed), (1, 5, seed), (3, 20, seed)]) {
-        let mut cluster = grown_cluster(founders, size, seed);
+        let mut cluster = RaftCluster::grown(founders, size, seed);
         // The seeds miss the last entry, so none of them can be elected.
         if founders < size {
             (0..founders).for_each(|index| cluster.kill(index));
@@ -130,28 +105,39 @@ fn a_cluster_whose_workers_all_have_new_addresses_elects_a_leader_and_records_th
     }
 }
 
-/// This shows a known bug. See journal/bug-disk-lost-as-two-become-three.md.
 #[test]
-fn expected_failure_three_workers_survive_a_lost_disk_as_soon_as_the_third_votes() {
-    for (wait_ms, survives) in [(0, false), (100, true)] {
-        let mut cluster = RaftCluster::bootstrap(2, 1);
-        let leader = cluster.leader().unwrap();
-        cluster.add();
-        cluster.run_until("grown", ms(5000), |cluster| {
-            let membership = cluster.process(leader).membership();
-            let voters = membership.members().filter(|member| membership.is_voter(member.id));
-            membership.is_stable() && voters.count() == 3
-        });
-        cluster.run(ms(wait_ms));
-        // The power fails, and takes the leader's disk.
-        cluster.isolate(leader);
-        (0..3).for_each(|index| cluster.kill(index));
-        cluster.run(ms(1000));
-        cluster.cuts.clear();
-        cluster.machines[leader].disk = None;
-        (0..3).for_each(|index| cluster.start(index));
-        assert_eq!(cluster.try_commit(ms(60_000)).is_some(), survives, "{wait_ms}");
+fn a_cluster_of_one_or_two_admits_nobody() {
+    for size in [1, 2] {
+        let mut cluster = RaftCluster::bootstrap(size, 1);
+        let joiners = [cluster.add(), cluster.add()];
+        cluster.run(ms(10_000));
+        assert!(
+            joiners.iter().all(|&it| cluster.machines[it].was_refused && cluster.process(it).id().is_none())
+        );
+        assert_eq!(cluster.process(0).membership().len(), size);
+        cluster.commit(ms(100));
     }
+}
+
+#[test]
+fn removals_wait_while_they_would_leave_fewer_than_three_voters() {
+    let mut cluster = RaftCluster::bootstrap(5, 1);
+    let leader = cluster.leader().unwrap();
+    let leavers = &cluster.followers()[..3];
+    for &index in leavers {
+        let id = cluster.id(index);
+        cluster.call(leader, |process, now| process.remove(now, id));
+    }
+    let removed =
+        |cluster: &RaftCluster| leavers.iter().filter(|&&index| cluster.machines[index].removed).count();
+    cluster.run(ms(20_000));
+    assert_eq!((removed(&cluster), cluster.process(leader).membership().len()), (2, 3));
+    cluster.add();
+    cluster.run_until("removed", ms(10_000), |cluster| {
+        let membership = cluster.process(leader).membership();
+        assert!(membership.members().filter(|member| membership.is_voter(member.id)).count() >= 3);
+        removed(cluster) == 3
+    });
 }
 
 #[test]
@@ -167,8 +153,8 @@ fn many_join_at_once_through_a_snapshot() {
 }
 
 #[test]
-fn a_cluster_shrinks_to_one_by_removing_its_leaders() {
-    let mut cluster = RaftCluster::bootstrap(4, 1);
+fn a_temporary_cluster_shrinks_to_one_by_removing_its_leaders() {
+    let mut cluster = temporary_cluster(4);
     for _ in 0..3 {
         let leaver = cluster.leader().unwrap();
         let id = cluster.id(leaver);
@@ -189,7 +175,7 @@ fn a_cluster_shrinks_to_one_by_removing_its_leaders() {
 
 #[test]
 fn a_worker_that_the_majority_needs_is_not_removed() {
-    let mut cluster = RaftCluster::bootstrap(3, 1);
+    let mut cluster = temporary_cluster(3);
     let (leader, followers) = (cluster.leader().unwrap(), cluster.followers());
     cluster.kill(followers[0]);
     cluster.run(ms(5000));

@@ -1,7 +1,7 @@
 //! Tests of workers that restart with their own disk, an old copy of it, or an empty one.
 
-use tidewater_consensus::FOUNDING_DELAY;
-use tidewater_types::format::{Build, Release};
+use tidewater_consensus::PersistentState;
+use tidewater_types::format::{Build, FormatVersion, Release, VersionRange};
 
 use crate::cluster::{RaftCluster, ms};
 
@@ -180,11 +180,30 @@ fn every_worker_may_restart_at_any_point_of_the_replacement_of_a_disk() {
     }
 }
 
+/// Starts a cluster of one as release 0.2.1 did. The program is upgraded at its next start.
+fn sole_member_of_release_0_2() -> RaftCluster {
+    let formats = VersionRange { oldest: FormatVersion::FIRST, newest: FormatVersion::V11 };
+    let mut cluster = RaftCluster::switched_off(1, 1);
+    cluster.machines[0].build = Some(Build { formats, ..Build::CURRENT });
+    let mut cluster = cluster.found();
+    cluster.machines[0].build = None;
+    cluster
+}
+
+/// Returns a cluster of one that can grow, as those of release 0.2 could, and a copy of its disk in that release's format.
+/// Both are founded from one seed, so they have the same id and the same log.
+fn sole_member_and_its_backup() -> (RaftCluster, Option<PersistentState>) {
+    let mut cluster = RaftCluster::growable(1, 1);
+    let mut twin = sole_member_of_release_0_2();
+    cluster.commit(ms(100));
+    twin.commit(ms(100));
+    assert_eq!(cluster.process(0).cluster(), twin.process(0).cluster());
+    (cluster, twin.machines[0].disk.take())
+}
+
 /// Grows a cluster from one worker to three, and gives the first its disk from before. It is stopped and cut off.
 fn first_worker_with_its_first_disk() -> RaftCluster {
-    let mut cluster = RaftCluster::bootstrap(1, 1);
-    cluster.commit(ms(100));
-    let old = cluster.machines[0].disk.clone();
+    let (mut cluster, old) = sole_member_and_its_backup();
     (0..2).for_each(|_| _ = cluster.add());
     cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
     cluster.kill(0);
@@ -207,36 +226,34 @@ fn a_copy_of_a_sole_member_waits_for_its_seeds() {
 }
 
 #[test]
-fn a_sole_member_goes_on_once_its_seeds_show_empty_disks() {
+fn a_sole_member_that_can_never_have_grown_leads_at_once_whatever_its_seeds() {
     let mut cluster = RaftCluster::bootstrap(1, 1);
     cluster.commit(ms(100));
-    cluster.kill(0);
     cluster.founders = 3;
-    (0..2).for_each(|_| _ = cluster.add());
     cluster.start(0);
-    cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
+    cluster.commit(ms(100));
 }
 
 #[test]
 fn a_copy_of_a_sole_member_that_has_no_seeds_stops_when_it_hears_from_the_cluster() {
     let mut cluster = first_worker_with_its_first_disk();
-    // The others have not elected a leader yet, so the copy leads a term that nobody else does.
+    // The others cannot elect a leader yet, so the copy leads a term that nobody else does.
+    cluster.isolate(1);
+    cluster.run(ms(100));
     cluster.start(0);
-    cluster.run_until("elected", ms(100), |cluster| cluster.process(0).leader().is_some());
+    cluster.run_until("elected", ms(7000), |cluster| cluster.process(0).leader().is_some());
     cluster.cuts.clear();
     cluster.run_until("stopped", ms(5000), |cluster| cluster.machines[0].has_diverged);
 }
 
-/// This shows what is left of a known bug, for which no fix exists. See journal/bug-copy-of-a-sole-member-led-alone.md.
 #[test]
-fn expected_failure_a_copy_of_a_sole_member_that_has_no_seeds_waits_while_every_other_member_is_off() {
-    let mut cluster = first_worker_with_its_first_disk();
-    cluster.commit(ms(5000));
-    cut_power(&mut cluster);
-    cluster.forget_history();
-    cluster.founding_delay = FOUNDING_DELAY;
+fn a_sole_member_of_release_0_2_leads_if_nobody_calls_it_and_grows_no_more() {
+    let mut cluster = sole_member_of_release_0_2();
+    cluster.commit(ms(100));
     cluster.start(0);
-    cluster.commit(FOUNDING_DELAY + ms(2000));
+    cluster.commit(ms(7000));
+    let joiner = cluster.add();
+    cluster.run_until("refused", ms(2000), |cluster| cluster.machines[joiner].was_refused);
 }
 
 #[test]
@@ -345,6 +362,7 @@ fn a_worker_that_is_upgraded_while_another_is_down_keeps_its_marker() {
         cluster.machines[index].build = Some(Build { release: Release([0, 0, 1]), ..Build::CURRENT });
         cluster.start(index);
     }
+    cluster.init(0..5);
     cluster.run_until("founded", ms(5000), RaftCluster::is_healthy);
     cluster.commit(ms(100));
     cluster.kill(4);
@@ -397,14 +415,13 @@ fn five_of_nine_elect_a_leader_if_the_longest_logs_die_just_after_a_restart() {
 #[test]
 fn a_copy_of_a_sole_member_does_not_lead_if_it_is_cut_off_before_it_has_caught_up() {
     for founders in [1, 2] {
-        let mut cluster = RaftCluster::bootstrap(1, 1);
-        let old = cluster.machines[0].disk.clone();
+        let (mut cluster, old) = sole_member_and_its_backup();
         cluster.add();
         cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
         cluster.commit(ms(100));
         cluster.kill(0);
         cluster.run(ms(10_000));
-        (cluster.founders, cluster.founding_delay) = (founders, FOUNDING_DELAY);
+        cluster.founders = founders;
         cluster.restart_with(0, old);
         cluster.run_until("answered", ms(15_000), |cluster| !cluster.process(0).is_recovering());
         cluster.isolate(0);
@@ -420,12 +437,10 @@ fn a_copy_of_a_sole_member_does_not_lead_if_it_is_cut_off_before_it_has_caught_u
 #[test]
 fn a_copy_of_a_sole_member_that_has_no_seeds_catches_up_if_the_cluster_calls_it() {
     for size in 2..=4 {
-        let mut cluster = RaftCluster::bootstrap(1, 1);
-        let old = cluster.machines[0].disk.clone();
+        let (mut cluster, old) = sole_member_and_its_backup();
         (1..size).for_each(|_| _ = cluster.add());
         cluster.run_until("healthy", ms(5000), RaftCluster::is_healthy);
         cluster.commit(ms(100));
-        cluster.founding_delay = FOUNDING_DELAY;
         cluster.restart_with(0, old);
         cluster.run(ms(15_000));
         assert!(cluster.is_healthy() && !cluster.machines[0].has_diverged);
@@ -435,10 +450,9 @@ fn a_copy_of_a_sole_member_that_has_no_seeds_catches_up_if_the_cluster_calls_it(
 #[test]
 fn a_sole_member_comes_back_from_a_reboot_at_any_point_of_an_admission() {
     for delay in 0..40 {
-        let mut cluster = RaftCluster::bootstrap(1, delay);
+        let mut cluster = RaftCluster::growable(1, delay);
         cluster.add();
         cluster.run(ms(5 * delay));
-        cluster.founding_delay = FOUNDING_DELAY;
         cluster.start(0);
         cluster.run_until("healthy", ms(20_000), RaftCluster::is_healthy);
         assert!(!cluster.machines[0].has_diverged);

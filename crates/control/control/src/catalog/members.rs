@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_consensus::Membership;
+use tidewater_consensus::{MIN_MEMBERS_TO_RESIZE, Membership};
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, StoredFile, WorkerId};
 
@@ -65,13 +65,26 @@ impl Members {
         domains(self.iter()) > 1
     }
 
-    /// Returns the only member that is not draining, if no other failure domain is left to take a second replica.
-    pub fn last_worker(&self) -> Option<WorkerId> {
-        let mut active = self.active();
-        active
-            .next()
-            .filter(|_| active.next().is_none() && !self.span_failure_domains())
-            .map(|member| member.id)
+    pub fn is_temporary(&self) -> bool {
+        self.membership.as_ref().is_some_and(|membership| membership.is_temporary())
+    }
+
+    /// Refuses to drain or remove a worker if too few would stay.
+    pub fn check_enough_without(&self, id: WorkerId) -> Result<(), Failure> {
+        let staying = self.active().filter(|member| member.id != id).count();
+        if staying >= MIN_MEMBERS_TO_RESIZE || self.is_temporary() {
+            Ok(())
+        } else if self.count() >= MIN_MEMBERS_TO_RESIZE {
+            Err(refusal(format!(
+                "without {id}, the cluster would have fewer than three workers: first add another. A new worker with an \
+                 empty folder at the address of a dead one replaces it"
+            )))
+        } else {
+            Err(refusal(format!(
+                "{id} cannot leave, because a cluster of fewer than three workers keeps its size: found another cluster, \
+                 and copy the tables with `table get` and `table put`"
+            )))
+        }
     }
 
     /// Returns the first of a file's `holders` in each failure domain. The others add nothing to its safety.
@@ -91,7 +104,8 @@ impl Members {
         let Some(domain) = only_domain(self.active()) else { return Ok(()) };
         Err(refusal(format!(
             "a saved table needs replicas in two failure domains, and all the workers are in \
-             \"{domain}\": start each with a --failure-domain that names its machine or rack"
+             \"{domain}\": add a worker on another machine. If they are on separate machines already, start each \
+             with a --failure-domain that names its machine or rack"
         )))
     }
 
@@ -117,6 +131,10 @@ impl Members {
     pub(super) fn drain(&mut self, id: WorkerId, at: CatalogVersion) -> Result<(), Failure> {
         if self.get(id).is_none() {
             return Err(Failure::invalid(format!("{id} is not a member of the cluster")));
+        }
+        // The leader has checked this, but another drain may have been on its way. Release 0.2 had no such rule.
+        if self.cluster_version() > FormatVersion::V11 {
+            self.check_enough_without(id)?;
         }
         if self.active().all(|member| member.id == id) {
             return Err(Failure::invalid(format!("{id} is the last worker: add another before draining it")));

@@ -14,13 +14,18 @@ use std::collections::BTreeSet;
 
 use tidewater_types::{Member, QuorumRisk};
 
+use super::sessions::{Session, Sessions};
 use crate::context::ControlContext;
 use crate::protocol::ClientReply;
 
 /// Whether the barrier is fsynced in two failure domains, or in the only one that the cluster has.
-pub(super) fn is_replicated(cx: &ControlContext, barrier: u64) -> bool {
+///
+/// A worker counts only once it is up. After a reboot, its record names its former kernel until then, and it would seem to be
+/// on another machine than its neighbours.
+pub(super) fn is_replicated(cx: &ControlContext, sessions: &Sessions, barrier: u64) -> bool {
     let needed = count_domains(cx.catalog.members.iter()).clamp(1, 2);
-    count_domains(cx.consensus.members_holding(barrier)) >= needed
+    let is_up = |member: &&Member| sessions.get(member.id).is_some_and(Session::is_up);
+    count_domains(cx.consensus.members_holding(barrier).filter(is_up)) >= needed
 }
 
 pub(super) fn reply(cx: &ControlContext) -> ClientReply {

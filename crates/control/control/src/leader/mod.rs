@@ -268,7 +268,7 @@ impl Leader {
             self.jobs.advance(cx, &mut self.sessions);
             let (waiting, mut handler) = self.clients();
             waiting.publish_uploads(cx, &mut handler);
-            self.waiting.answer_barriers(cx);
+            self.waiting.answer_barriers(cx, &self.sessions);
         }
         self.sessions.flush(cx);
     }

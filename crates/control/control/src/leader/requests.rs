@@ -82,6 +82,9 @@ impl RequestHandler<'_> {
             ClientRequest::Cluster => {
                 RequestAction::Reply(ClientReply::Cluster(reports::cluster(cx, self.sessions, self.jobs)))
             }
+            ClientRequest::Affiliation | ClientRequest::Found(_) => {
+                unreachable!("the control plane answers these at every worker")
+            }
             ClientRequest::Submit(submission) => self.submit(cx, submission, is_submitting(submission.id))?,
             ClientRequest::CheckRetry { id, fingerprint } => {
                 match cx.catalog.check_retry(*id, Some(fingerprint))? {
@@ -139,7 +142,7 @@ impl RequestHandler<'_> {
             }
             ClientRequest::Upload(upload) => self.upload(cx, upload)?,
             ClientRequest::Publish { id, name, manifest, mode } => {
-                name.as_deref().map(check_name).transpose()?;
+                name.as_deref().map(|name| check_save(&cx.catalog, name)).transpose()?;
                 check_files(&manifest.files)?;
                 // A retry of a published upload must not be refused.
                 if let Some(name) = name.as_deref().filter(|_| cx.catalog.jobs.is_open(*id)) {
@@ -169,7 +172,10 @@ impl RequestHandler<'_> {
             {
                 RequestAction::IfCurrent(ClientReply::NotFound)
             }
-            &ClientRequest::Drain(worker) => propose(cx, &CatalogCommand::Drain(worker), None, None),
+            &ClientRequest::Drain(worker) => {
+                cx.catalog.members.check_enough_without(worker)?;
+                propose(cx, &CatalogCommand::Drain(worker), None, None)
+            }
             &ClientRequest::Remove(worker) => self.remove(cx, worker)?,
             &ClientRequest::Finalize(version) => match upgrade::finalize(cx, version)? {
                 true => RequestAction::Reply(ClientReply::Done),
@@ -396,6 +402,7 @@ impl RequestHandler<'_> {
         if self.sessions.liveness.down_since(worker).is_none() {
             return Err(Failure::invalid(format!("{worker} is not down: drain it instead")));
         }
+        cx.catalog.members.check_enough_without(worker)?;
         let tables = &cx.catalog.tables;
         let sessions = &self.sessions;
         // Another holder that is down does not count, because its replica may be corrupt or gone.
@@ -450,7 +457,7 @@ fn check_submission(
     catalog: &Catalog,
     JobSubmission { plan, reads, .. }: &JobSubmission,
 ) -> Result<JobPlan, Failure> {
-    plan.destination.table.as_deref().map(check_name).transpose()?;
+    plan.destination.table.as_deref().map(|name| check_save(catalog, name)).transpose()?;
     check_replicas(plan.destination.replicas)?;
     plan.all_inputs().try_for_each(JobInput::check)?;
     // An input may pin its table and its stored list of files, and the job may pin the table that it replaces.
@@ -460,6 +467,13 @@ fn check_submission(
     let mut with_files = plan.clone();
     catalog.list_files(&mut with_files, reads)?;
     Ok(with_files)
+}
+
+fn check_save(catalog: &Catalog, name: &str) -> Result<(), Failure> {
+    if catalog.members.is_temporary() {
+        return Err(Failure::invalid("a temporary cluster saves no tables: give --cluster a standing one"));
+    }
+    check_name(name)
 }
 
 fn check_name(name: &str) -> Result<(), Failure> {

@@ -11,6 +11,7 @@ use tidewater_consensus::ReadId;
 use tidewater_types::JobId;
 
 use super::requests::{RequestAction, RequestHandler, WaitFor, propose};
+use super::sessions::Sessions;
 use super::{chunked_proposal, confirm_save};
 use crate::catalog::{CatalogCommand, listing};
 use crate::context::ControlContext;
@@ -133,9 +134,9 @@ impl PendingRequests {
         }
     }
 
-    pub fn answer_barriers(&mut self, cx: &mut ControlContext) {
+    pub fn answer_barriers(&mut self, cx: &mut ControlContext, sessions: &Sessions) {
         let is_replicated = |wait: &mut WaitFor, _| match wait {
-            WaitFor::Barrier(index) => confirm_save::is_replicated(cx, *index),
+            WaitFor::Barrier(index) => confirm_save::is_replicated(cx, sessions, *index),
             _ => false,
         };
         for (call_id, _) in self.take(is_replicated) {
@@ -231,6 +232,7 @@ fn listed_items(reply: &ClientReply) -> usize {
         | ClientReply::Refused(_)
         | ClientReply::NotFound
         | ClientReply::Done
+        | ClientReply::Affiliation(_)
         | ClientReply::Fingerprint(_)
         | ClientReply::Statement(_)
         | ClientReply::SaveConfirmed(_) => 0,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_consensus::{ConsensusConfig, LogWrite, PersistentState};
-use tidewater_control::protocol::ClientReply;
+use tidewater_control::protocol::{ClientReply, ClientRequest, FoundingRequest};
 use tidewater_control::{CallId, ControlAction, ControlEvent, ControlMessage, ControlPlane, WorkerResources};
 use tidewater_types::format::{self, Build, FormatVersion, Release, VersionRange};
 use tidewater_types::{
@@ -97,6 +97,7 @@ pub struct TestCluster {
     /// Messages from the first machine to the second are held until this time.
     pub stalled_links: BTreeMap<(usize, usize), Duration>,
     founders: usize,
+    is_temporary: bool,
     /// The program of a machine whose disk names none, if it is not this one.
     default_build: Option<Build>,
     /// If set, each worker has its own host name, and this many share each failure domain.
@@ -108,6 +109,10 @@ pub struct TestCluster {
 impl TestCluster {
     pub fn new(workers: usize) -> Self {
         Self::with_containers(workers, None)
+    }
+
+    pub fn temporary(workers: usize) -> Self {
+        Self { founders: workers, is_temporary: true, ..Self::default() }.found()
     }
 
     pub fn with_containers(workers: usize, containers_per_machine: Option<usize>) -> Self {
@@ -131,6 +136,10 @@ impl TestCluster {
         let workers = self.founders;
         let mut cluster = self;
         (0..workers).for_each(|_| _ = cluster.add());
+        let first = cluster.machines[0].control.as_mut().unwrap();
+        let founders = first.consensus().affiliation().peers;
+        let request = ClientRequest::Found(FoundingRequest { founders, is_temporary: cluster.is_temporary });
+        first.handle(cluster.now, ControlEvent::Request { call_id: CallId(0), request });
         cluster.run_until(10 * SECOND, |cluster| cluster.leader().is_some());
         cluster.wait_until_up(workers);
         cluster
@@ -419,7 +428,7 @@ impl TestCluster {
                 (machine.unsupported, machine.control) = (Some(version), None)
             }
             ControlAction::Removed { drained } => (machine.removed, machine.control) = (Some(drained), None),
-            ControlAction::Stop => self.crash(index),
+            ControlAction::Stop | ControlAction::CannotGrow => self.crash(index),
             ControlAction::CancelAttempt { .. }
             | ControlAction::Probe(_)
             | ControlAction::CheckLinks(_)

@@ -159,9 +159,9 @@ fn a_cluster_that_has_just_said_it_is_up_survives_its_founder() {
 }
 
 #[test]
-fn a_cluster_that_has_just_grown_to_three_survives_a_power_cut_that_takes_a_disk() {
+fn a_temporary_cluster_that_has_just_grown_to_three_survives_a_power_cut_that_takes_a_disk() {
     for lost in 0..3 {
-        let mut cluster = TestCluster::new(2);
+        let mut cluster = TestCluster::temporary(2);
         cluster.add();
         cluster.machines.iter_mut().for_each(|machine| machine.write_delay = 500 * MS);
         cluster.wait_until_up(3);
@@ -366,13 +366,12 @@ fn all_the_holders_of_a_file_can_be_removed_once_its_table_is_dropped() {
 }
 
 #[test]
-fn a_job_outlives_a_drain_that_leaves_one_worker() {
-    for (table, is_joined_later) in [(None, false), (Some("totals"), false), (Some("totals"), true)] {
-        let mut cluster = TestCluster::new(2);
-        cluster.put("scans", 100);
+fn a_job_outlives_a_drain_that_leaves_one_worker_of_a_temporary_cluster() {
+    for is_joined_later in [false, true] {
+        let mut cluster = TestCluster::temporary(2);
         let drained = cluster.follower();
         assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
-        let job = cluster.submit(plan(8, 1000, table));
+        let job = cluster.submit(plan(8, 1000, None));
         cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
         assert_eq!(cluster.report(ClientRequest::Job(job)).state, JobState::Running);
         if is_joined_later {
@@ -384,37 +383,39 @@ fn a_job_outlives_a_drain_that_leaves_one_worker() {
             cluster.add();
         }
         cluster.finish(job);
-        if let Some(name) = table {
-            let (_, manifest) = cluster.open(name).unwrap();
-            assert!(manifest.files.iter().all(|file| file.holders.len() == 1 + usize::from(is_joined_later)));
-        }
     }
 }
 
 #[test]
-fn a_job_outlives_the_drain_of_the_other_failure_domain_and_of_a_worker_with_its_runs() {
-    let mut cluster = TestCluster::with_containers(3, Some(2));
-    let (with_runs, elsewhere) = (cluster.id(1), cluster.id(2));
-    cluster.crash(2);
-    cluster.run_for(10 * SECOND);
-    let job = cluster.submit(plan(8, 100, Some("totals")));
-    cluster.run_for(10 * SECOND);
-    assert!(!cluster.machines[1].runs.is_empty());
-    for worker in [with_runs, elsewhere] {
-        assert_eq!(cluster.request(ClientRequest::Drain(worker)), ClientReply::Done);
-    }
-    cluster.finish(job);
-    cluster.run_until(20 * SECOND, |cluster| cluster.machines[1].removed == Some(true));
+fn no_drain_or_removal_leaves_fewer_than_three_workers() {
+    let is_refused =
+        |reply| matches!(reply, ClientReply::Refused(it) if it.message.contains("fewer than three"));
+    let mut cluster = TestCluster::new(4);
+    let index = cluster.follower();
+    let (dead, other) = (cluster.id(index), cluster.id((index + 1) % 4));
+    assert_eq!(cluster.request(ClientRequest::Drain(other)), ClientReply::Done);
+    assert!(is_refused(cluster.request(ClientRequest::Drain(dead))));
+    cluster.run_until(20 * SECOND, |cluster| cluster.machines[(index + 1) % 4].removed == Some(true));
+    cluster.crash(index);
+    cluster.run_for(20 * SECOND);
+    assert!(is_refused(cluster.request(ClientRequest::Remove(dead))));
+    cluster.add();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.request(ClientRequest::Remove(dead)), ClientReply::Done);
 }
 
 #[test]
 fn a_running_save_needs_a_replica_on_a_worker_that_has_joined_but_is_not_up_yet() {
-    let mut cluster = TestCluster::new(1);
+    let mut cluster = TestCluster::with_containers(4, Some(3));
+    let elsewhere = cluster.id(3);
+    cluster.crash(3);
+    cluster.run_for(10 * SECOND);
     let job = cluster.submit(plan(8, 1000, Some("totals")));
+    assert_eq!(cluster.request(ClientRequest::Remove(elsewhere)), ClientReply::Done);
     let joiner = cluster.add();
     cluster.run_until(5 * SECOND, |cluster| cluster.machines[joiner].disk.log.is_some());
     cluster.machines[joiner].is_paused = true;
-    assert_eq!(cluster.cluster_status().workers.len(), 2);
+    assert_eq!(cluster.cluster_status().workers.len(), 4);
     assert_eq!(cluster.report(ClientRequest::Job(job)).state, JobState::Running);
     cluster.run_for(30 * SECOND);
     cluster.machines[joiner].is_paused = false;
@@ -423,7 +424,7 @@ fn a_running_save_needs_a_replica_on_a_worker_that_has_joined_but_is_not_up_yet(
 
 #[test]
 fn a_query_outlives_changes_that_leave_several_workers_in_one_failure_domain() {
-    let mut cluster = TestCluster::new(2);
+    let mut cluster = TestCluster::temporary(2);
     let drained = cluster.follower();
     assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
     let job = cluster.submit(plan(20, 1000, None));
@@ -437,10 +438,10 @@ fn a_query_outlives_changes_that_leave_several_workers_in_one_failure_domain() {
 }
 
 #[test]
-fn after_the_removal_of_the_other_failure_domain_only_a_save_waits_until_one_worker_is_left() {
-    let mut cluster = TestCluster::with_containers(3, Some(2));
-    let (with_runs, elsewhere) = (cluster.id(1), cluster.id(2));
-    cluster.crash(2);
+fn after_the_removal_of_the_other_failure_domain_only_a_save_waits_for_a_new_one() {
+    let mut cluster = TestCluster::with_containers(4, Some(3));
+    let elsewhere = cluster.id(3);
+    cluster.crash(3);
     cluster.run_for(10 * SECOND);
     let [query, save] = [None, Some("totals")].map(|table| cluster.submit(plan(8, 100, table)));
     cluster.run_for(10 * SECOND);
@@ -449,8 +450,8 @@ fn after_the_removal_of_the_other_failure_domain_only_a_save_waits_until_one_wor
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.report(ClientRequest::Job(save)).state, JobState::Running);
     assert!(!cluster.machines[1].runs.is_empty());
-    assert_eq!(cluster.request(ClientRequest::Drain(with_runs)), ClientReply::Done);
-    cluster.finish(save);
+    cluster.add();
+    assert_eq!(cluster.finish(save).output.copies, 2);
 }
 
 #[test]

@@ -53,6 +53,14 @@ Examples:
     tidewater cluster up --cluster night --workers 8 --memory 64MiB
     tidewater cluster up --cluster night";
 
+pub const CLUSTER_INIT: &str = "\
+Example:
+  tidewater cluster init --cluster 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440
+
+A cluster of one or two workers can never grow. Keep this command out of
+anything that runs at every start: if the workers' volumes were missing, it
+would found a new, empty cluster.";
+
 pub const CLUSTER_STATUS: &str = "\
 Examples:
   tidewater cluster status --cluster night
@@ -127,13 +135,13 @@ Example:
 
 pub const NODE: &str = "\
 Examples:
-  On each of three machines, with its own address after --listen. The cluster
-  is founded once all three run:
+  On each of three machines, with its own address after --listen. Then found
+  the cluster, once, with `tidewater cluster init`:
     tidewater node --data /var/lib/tidewater --memory 16GB \\
         --credentials /etc/tidewater/keys --allow-path /data \\
         --listen 10.0.0.1:7440 --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440
 
-  A fourth joins later, and is not among its own peers:
+  A fourth joins later, by itself:
     tidewater node --data /var/lib/tidewater --memory 16GB \\
         --credentials /etc/tidewater/keys --allow-path /data \\
         --listen 10.0.0.4:7440 --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440

@@ -439,6 +439,16 @@ pub enum ClusterCommand {
         #[command(flatten)]
         access: AccessArgs,
     },
+    /// Found a cluster from the workers at these addresses, and their --peers. Run it once, by hand. It waits for them to
+    /// start, for up to --leader-timeout, and changes nothing if any of them already belongs to a cluster
+    #[command(after_help = examples::CLUSTER_INIT)]
+    Init {
+        #[command(flatten)]
+        target: ClusterArgs,
+        /// Found a cluster that saves no tables. Unlike others, it can grow from or shrink to fewer than three workers
+        #[arg(long)]
+        temporary: bool,
+    },
     /// List the workers
     #[command(after_help = examples::CLUSTER_STATUS)]
     Status(ClusterArgs),

@@ -63,10 +63,10 @@ pub struct NodeArgs {
     /// The host:port at which others reach this worker [default: that of --listen]
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_ADVERTISE")]
     pub advertise: Option<String>,
-    /// The addresses of the cluster's founding workers. Without any, this worker founds a cluster alone
+    /// The addresses of some of the cluster's workers, through which this one joins it. `cluster init` founds a cluster
     #[arg(long, value_name = "ADDR,...", env = "TIDEWATER_PEERS", value_delimiter = ',')]
     pub peers: Vec<String>,
-    /// Belong only to the cluster with this id, and never found one
+    /// Belong only to the cluster with this id, and never take part in founding one
     #[arg(long, value_name = "ID", env = "TIDEWATER_CLUSTER_ID")]
     pub cluster_id: Option<ClusterId>,
     #[command(flatten)]
@@ -77,7 +77,8 @@ pub struct NodeArgs {
     /// The maximum number of tasks to run at once [default: one for each core]
     #[arg(long, value_name = "N", env = "TIDEWATER_CORES", value_parser = value_parser!(u32).range(1..))]
     pub cores: Option<u32>,
-    /// The worker's machine or rack. Two replicas of a file never share one [default: the host's name]
+    /// The worker's machine or rack. Two replicas of a file never share one [default: one for each running
+    /// kernel, so the containers of a machine share it]
     #[arg(long, alias = "label", value_name = "NAME", env = "TIDEWATER_FAILURE_DOMAIN")]
     pub failure_domain: Option<String>,
     /// Limit the bytes that the worker sends, and receives, each second
@@ -99,9 +100,6 @@ pub struct NodeArgs {
     pub health: Option<SocketAddr>,
     #[command(flatten)]
     pub logging: LoggingArgs,
-    /// In a local cluster, found it without first listening for one that is running
-    #[arg(long, hide = true)]
-    pub new_cluster: bool,
     /// In a local cluster, the file to keep locked while running
     #[arg(long, hide = true)]
     pub lock_file: Option<PathBuf>,

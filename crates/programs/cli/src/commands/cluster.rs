@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use serde::Serialize;
-use tidewater_client::{ClusterStatus, WorkerLiveness, WorkerStatus};
+use tidewater_client::{
+    ClusterStatus, InitializedCluster, MIN_MEMBERS_TO_RESIZE, WorkerLiveness, WorkerStatus,
+};
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, ClusterId, IoLimits, QuorumRisk, Resource, WorkerId};
 
@@ -23,6 +25,7 @@ const SHARED_MACHINE: &str =
 pub async fn execute(command: ClusterCommand) -> Result<()> {
     match command {
         ClusterCommand::Up { folder, size, access } => up(&folder.cluster, size, &access).await?,
+        ClusterCommand::Init { target, temporary } => init(&target, temporary).await?,
         ClusterCommand::Status(target) => status(&target).await?,
         ClusterCommand::Down(folder) => {
             let stopped = count(LocalCluster::open(&folder.cluster)?.down()? as u64, "worker");
@@ -58,6 +61,34 @@ async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<()>
             "These workers are paused by a signal, and were left alone: {}.",
             started.paused.join(", ")
         ));
+    }
+    Ok(())
+}
+
+async fn init(target: &ClusterArgs, is_temporary: bool) -> Result<()> {
+    let location = ClusterLocation::of(&target.cluster)?;
+    let client = location.connect(target.pin, &target.keys, target.leader_timeout)?;
+    let InitializedCluster { is_new, status } = match &location {
+        ClusterLocation::Addresses(addresses) => {
+            client.init(addresses, is_temporary, target.leader_timeout.leader_timeout).await?
+        }
+        // The first `cluster up` has founded it.
+        ClusterLocation::Local(_) => InitializedCluster { is_new: false, status: client.cluster().await? },
+    };
+    let id = client.cluster_id().expect("its leader has answered");
+    let workers = count(status.workers.len() as u64, "worker");
+    note(match is_new {
+        true => format!("Founded cluster {id}, with {workers}."),
+        false => format!("Nothing was changed, because cluster {id} exists already. It has {workers}."),
+    });
+    if is_new && !is_temporary {
+        warn_of_quorum_risk(status.quorum_risk());
+        if status.workers.len() < MIN_MEMBERS_TO_RESIZE {
+            note("warning: a cluster of fewer than three workers can never grow.");
+        }
+    }
+    if target.json {
+        print_json(&Status::new(Some(id), Some(&status), Vec::new()))?;
     }
     Ok(())
 }

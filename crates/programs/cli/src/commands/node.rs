@@ -29,7 +29,6 @@ pub fn serve(node: NodeArgs) -> Result<()> {
         advertise: node.advertise,
         peers: node.peers,
         cluster_id: node.cluster_id,
-        is_new_cluster: node.new_cluster,
         memory: node.memory,
         cores: node.cores.unwrap_or(local::usable_cores() as u32),
         failure_domain: node.failure_domain,

@@ -10,7 +10,7 @@ use tidewater_rpc::credentials::LocalKey;
 use tidewater_sys::make_private_folder;
 use tidewater_types::Failure;
 
-use super::{CONFIG_FILE, KEYS_FOLDER, LocalCluster, SUBFOLDERS};
+use super::{CONFIG_FILE, KEYS_FOLDER, LocalCluster, SUBFOLDERS, UNFOUNDED_MARKER};
 use crate::args::security::{AccessArgs, CredentialArgs};
 use crate::error::Result;
 
@@ -70,7 +70,8 @@ impl LocalCluster {
         for name in SUBFOLDERS {
             make_private_folder(&self.folder.join(name))?;
         }
-        let is_ours = |name| name == CONFIG_FILE || SUBFOLDERS.iter().any(|&subfolder| name == subfolder);
+        let is_ours =
+            |name| [CONFIG_FILE, UNFOUNDED_MARKER].iter().chain(&SUBFOLDERS).any(|&own| name == own);
         if fs::read_dir(&self.folder)?.flatten().map(|entry| entry.file_name()).all(is_ours) {
             make_private_folder(&self.folder)?;
         }

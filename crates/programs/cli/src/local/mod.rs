@@ -7,6 +7,7 @@
 //! DIR/logs/3.log
 //! DIR/locks/3        locked for as long as that worker's process lives
 //! DIR/locks/supervisors
+//! DIR/tidewater-unfounded   exists until the cluster has been founded, which happens only once for a folder
 //! ```
 //!
 //! A [`LocalWorker`] keeps its number and its address permanently, but gets a new worker id whenever its data
@@ -29,7 +30,7 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
-use tidewater_client::Client;
+use tidewater_client::{Client, MIN_MEMBERS_TO_RESIZE};
 use tidewater_data_folder::{
     DEFAULT_RUNTIME_DIR, DataFolderLayout, departure_marker, mark_departure, remove_restart_markers,
 };
@@ -49,6 +50,7 @@ const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);
 const CONFIG_FILE: &str = "cluster.json";
 const KEYS_FOLDER: &str = "local-keys";
 const SUBFOLDERS: [&str; 4] = ["workers", "logs", "locks", KEYS_FOLDER];
+const UNFOUNDED_MARKER: &str = "tidewater-unfounded";
 /// These ports are below the kernel's ephemeral range.
 const PORTS: std::ops::Range<u16> = 20_000..32_000;
 /// A killed process exits at once, unless it is blocked in the disk's driver.
@@ -62,7 +64,7 @@ pub struct LocalCluster {
 #[derive(Default, Serialize, Deserialize)]
 struct ClusterConfig {
     memory: ByteCount,
-    /// The number of workers that founded the cluster. They come first, and the rest joined later.
+    /// The number of workers that the cluster was created with.
     founders: usize,
     addresses: Vec<SocketAddr>,
     credentials: Option<PathBuf>,
@@ -87,6 +89,12 @@ impl LocalWorker {
         process::holder(&self.lock)
     }
 
+    fn has_joined(&self) -> bool {
+        let layout = DataFolderLayout::new(&self.data);
+        // A folder that cannot be read is left for the worker to report.
+        layout.log().exists() || !layout.marked_clusters().is_ok_and(|clusters| clusters.is_empty())
+    }
+
     fn is_removed(&self) -> bool {
         departure_marker(&self.data).exists()
     }
@@ -108,12 +116,16 @@ impl LocalCluster {
             read => read.map_err(invalid_path(&path))?,
         };
         let config = serde_json::from_slice(&text).map_err(|error| invalid_path(&path)(error.into()))?;
-        Ok(Some(Self { folder, config }))
+        let cluster = Self { folder, config };
+        cluster.record_founding().map_err(invalid_path(&cluster.folder))?;
+        Ok(Some(cluster))
     }
 
     /// Creates the cluster's folder, or adds workers to its configuration. It starts no process.
     fn create_or_grow(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<Self> {
-        let mut cluster = match Self::find(folder)? {
+        let found = Self::find(folder)?;
+        let is_new = found.as_ref().is_none_or(Self::is_unfounded);
+        let mut cluster = match found {
             Some(cluster) => cluster,
             None => {
                 check_unclaimed(folder)?;
@@ -122,6 +134,9 @@ impl LocalCluster {
                 Self { folder: path::absolute(folder)?, config }
             }
         };
+        if !is_new {
+            cluster.check_not_emptied()?;
+        }
         cluster.update_access(access)?;
         let (empty, filled): (Vec<_>, Vec<_>) =
             cluster.workers().into_iter().partition(LocalWorker::is_removed);
@@ -136,10 +151,21 @@ impl LocalCluster {
             ))
             .into());
         }
+        if !is_new && wanted > present && present < MIN_MEMBERS_TO_RESIZE {
+            let message = format!(
+                "the cluster in {} has fewer than three workers, so it keeps its size: start a larger one in another \
+                 folder, and copy the tables with `table get` and `table put`",
+                folder.display()
+            );
+            return Err(Failure::new(FailureKind::Refused, message).into());
+        }
         config.memory = size.memory.unwrap_or(config.memory);
         config.network_rate = size.network_rate.or(config.network_rate);
         config.cores = size.cores.or(config.cores);
         config.grow_to(wanted.max(config.addresses.len()))?;
+        if is_new {
+            File::create(folder.join(UNFOUNDED_MARKER)).map_err(invalid_path(folder))?;
+        }
         for worker in empty.iter().take(wanted - present) {
             fs::remove_file(departure_marker(&worker.data)).map_err(invalid_path(&worker.data))?;
         }
@@ -184,6 +210,35 @@ impl LocalCluster {
         // The configuration is written first, because it marks these folders as belonging to the cluster.
         self.make_private_folders()?;
         tidewater_sys::sync_folder(&self.folder)
+    }
+
+    /// Whether the folder is new, or every `cluster up` so far was interrupted before it founded the cluster.
+    fn is_unfounded(&self) -> bool {
+        self.folder.join(UNFOUNDED_MARKER).exists()
+    }
+
+    /// Removes the marker of a new folder once a worker has joined. Every command does this, in case the one that founded
+    /// the cluster was killed.
+    fn record_founding(&self) -> std::io::Result<()> {
+        if !self.is_unfounded() || !self.workers().iter().any(LocalWorker::has_joined) {
+            return Ok(());
+        }
+        match fs::remove_file(self.folder.join(UNFOUNDED_MARKER)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => tidewater_sys::sync_folder(&self.folder),
+        }
+    }
+
+    fn check_not_emptied(&self) -> Result<(), Failure> {
+        if self.workers().iter().any(LocalWorker::has_joined) {
+            return Ok(());
+        }
+        let message = format!(
+            "{0} had a cluster, but no folder in {0}/workers has its log any more, so no worker was started. Mount or \
+             restore those folders. To start a new, empty cluster, use another folder or delete this one",
+            self.folder.display()
+        );
+        Err(Failure::new(FailureKind::Refused, message))
     }
 
     pub fn workers(&self) -> Vec<LocalWorker> {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use rustix::process::Pid;
 use tidewater_client::WorkerLiveness;
 use tidewater_types::{Failure, FailureKind, QuorumRisk};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{LocalCluster, LocalWorker, kill, lock_cluster, process};
 use crate::args::ClusterSize;
@@ -24,6 +24,8 @@ use crate::error::{Error, Result};
 const START_TIMEOUT: Duration = Duration::from_secs(45);
 /// How long each search for the leader lasts, before the processes are checked again.
 const LEADER_POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often the processes are checked while the cluster is being founded.
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a supervisor gets to reap its workers after they have been killed.
 const REAP_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -39,8 +41,8 @@ pub struct StartedCluster {
     pub paused: Vec<String>,
     /// The risk that the leader last reported.
     pub quorum_risk: Option<QuorumRisk>,
-    /// Whether the workers end when this process does.
-    dies_with_client: bool,
+    /// Whether the cluster saves no tables, and its workers end when this process does.
+    is_temporary: bool,
 }
 
 impl LocalCluster {
@@ -49,7 +51,7 @@ impl LocalCluster {
         folder: &Path,
         size: ClusterSize,
         access: &AccessArgs,
-        dies_with_client: bool,
+        is_temporary: bool,
     ) -> Result<StartedCluster> {
         let _lock = lock_cluster(folder)?;
         let cluster = Self::create_or_grow(folder, size, access)?;
@@ -61,7 +63,7 @@ impl LocalCluster {
             exits: mpsc::channel(),
             paused: Vec::new(),
             quorum_risk: None,
-            dies_with_client,
+            is_temporary,
         };
         match started.start_and_wait().await {
             Err(error) if was_stopped => {
@@ -92,6 +94,9 @@ impl StartedCluster {
         let client = self.cluster.connect(None, &CredentialArgs::default(), LEADER_POLL_TIMEOUT)?;
         let limit = START_TIMEOUT * (1 + self.cluster.config.addresses.len() as u32 / 250);
         let began = Instant::now();
+        if self.cluster.is_unfounded() {
+            self.found(limit).await?;
+        }
         loop {
             let workers = self.cluster.active_workers();
             // This is checked in every round, because a worker that was just killed may not have exited yet.
@@ -124,6 +129,22 @@ impl StartedCluster {
             // Polling is fast at first, for a small cluster, and then slows down to spare a large cluster's
             // leader.
             sleep((began.elapsed() / 50).clamp(Duration::from_millis(2), Duration::from_millis(200))).await;
+        }
+    }
+
+    /// Starts the workers of a new folder, and founds their cluster.
+    async fn found(&mut self, limit: Duration) -> Result<()> {
+        let client = self.cluster.connect(None, &CredentialArgs::default(), limit)?;
+        let workers = self.cluster.workers();
+        let addresses = self.cluster.addresses();
+        let mut founding = std::pin::pin!(client.init(&addresses, self.is_temporary, limit));
+        loop {
+            self.start_missing(&workers)?;
+            let outcome = timeout(EXIT_POLL_INTERVAL, &mut founding).await;
+            self.cluster.record_founding()?;
+            if let Ok(outcome) = outcome {
+                return Ok(outcome.map(drop)?);
+            }
         }
     }
 
@@ -164,7 +185,7 @@ impl StartedCluster {
     fn start_supervisor(&mut self, workers: &[usize]) -> Result<()> {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("supervise").arg(&self.cluster.folder).args(workers.iter().map(usize::to_string));
-        command.args(self.dies_with_client.then(|| format!("--die-with={}", std::process::id())));
+        command.args(self.is_temporary.then(|| format!("--die-with={}", std::process::id())));
         command.env_remove(crate::args::settings::VARIABLE);
         // The supervisor gets its own process group, so that Ctrl-C at the terminal does not reach it.
         command.process_group(0).current_dir("/");

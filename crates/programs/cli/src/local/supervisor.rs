@@ -14,7 +14,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, WaitOptions};
-use tidewater_data_folder::DataFolderLayout;
 use tidewater_sys::crash::FATAL_SIGNALS;
 
 use super::{LocalCluster, LocalWorker, cores_per_worker, failure_domain, process};
@@ -39,8 +38,8 @@ struct Supervisor {
     /// The path is resolved once, because the file may be replaced while the cluster runs.
     program: PathBuf,
     cluster: LocalCluster,
-    /// The addresses of the workers whose folders name a cluster. There are none until it has been founded.
-    members: Vec<String>,
+    /// The addresses of the workers. Those whose folders belong to the cluster come first.
+    seeds: Vec<String>,
     running: HashMap<Pid, SupervisedWorker>,
     /// The workers that have crashed, ordered by the time of their restart and then by their number.
     crashed: BTreeMap<(Instant, usize), SupervisedWorker>,
@@ -54,9 +53,9 @@ pub fn supervise(folder: &Path, numbers: &[usize], die_with: Option<i32>) -> Res
     let cluster = LocalCluster::open(folder)?;
     let _held = process::lock_shared(&cluster.supervisors_lock())?;
     let program = std::env::current_exe()?;
-    let members = member_addresses(&cluster);
+    let seeds = seed_addresses(&cluster);
     let mut supervisor =
-        Supervisor { program, cluster, members, running: HashMap::new(), crashed: BTreeMap::new() };
+        Supervisor { program, cluster, seeds, running: HashMap::new(), crashed: BTreeMap::new() };
     for local in supervisor.cluster.workers().into_iter().filter(|local| numbers.contains(&local.number)) {
         supervisor.start(local, Duration::ZERO);
     }
@@ -95,7 +94,7 @@ impl Supervisor {
             let SupervisedWorker { local, backoff, .. } = due.remove();
             // Meanwhile another command may have changed the settings, or have started or removed this worker.
             let Ok(cluster) = LocalCluster::open(&self.cluster.folder) else { continue };
-            self.members = member_addresses(&cluster);
+            self.seeds = seed_addresses(&cluster);
             self.cluster = cluster;
             if local.pid().is_none() && !local.is_removed() {
                 self.start(local, backoff);
@@ -139,36 +138,22 @@ impl Supervisor {
         command.args(config.allow_paths.iter().flat_map(|prefix| ["--allow-path", prefix]));
         command.args(["--die-with", &std::process::id().to_string()]);
         command.args(["--peers", &self.peers(local).join(",")]);
-        command.args(self.members.is_empty().then_some("--new-cluster"));
         command.process_group(0).current_dir("/").stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         Ok(Pid::from_child(&command.spawn()?))
     }
 
-    /// A worker that is among its own peers is a founder. None is once another worker's folder shows that the
-    /// cluster exists.
+    /// The list is never empty, so that it overrides the environment.
     fn peers(&self, local: &LocalWorker) -> Vec<String> {
-        let others = self.members.iter().filter(|&address| *address != local.address);
-        let seeds = Vec::from_iter(others.take(MAX_SEEDS).cloned());
-        if !seeds.is_empty() {
-            return seeds;
-        }
-        let mut addresses = self.cluster.addresses();
-        let founders = self.cluster.config.founders;
-        if local.number <= founders {
-            addresses.truncate(founders);
-        } else {
-            addresses.retain(|address| *address != local.address);
-            addresses.truncate(MAX_SEEDS);
-        }
-        addresses
+        let others = self.seeds.iter().filter(|&address| *address != local.address);
+        let peers = Vec::from_iter(others.take(MAX_SEEDS).cloned());
+        if peers.is_empty() { vec![local.address.clone()] } else { peers }
     }
 }
 
-fn member_addresses(cluster: &LocalCluster) -> Vec<String> {
-    let names_a_cluster = |worker: &LocalWorker| {
-        DataFolderLayout::new(&worker.data).marked_clusters().is_ok_and(|clusters| !clusters.is_empty())
-    };
-    cluster.active_workers().into_iter().filter(names_a_cluster).map(|worker| worker.address).collect()
+fn seed_addresses(cluster: &LocalCluster) -> Vec<String> {
+    let mut workers = cluster.active_workers();
+    workers.sort_by_cached_key(|worker| !worker.has_joined());
+    workers.into_iter().map(|worker| worker.address).collect()
 }
 
 /// Errors are ignored, because nothing reads this output once the starting command has exited.

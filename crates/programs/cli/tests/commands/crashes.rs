@@ -137,6 +137,7 @@ fn a_task_whose_worker_is_twice_killed_for_lack_of_memory_fails_its_job() {
     ];
 
     let mut worker = in_cgroup(&node);
+    tidewater(&["cluster", "init", "--cluster", &address]).succeeded();
     let job = submit_one_long_task(&address, &endless(folder.path()));
     for _ in 0..2 {
         busy_address(vec![address.clone()], None);

@@ -37,7 +37,7 @@ fn replace_with_other_cluster(ours: &Cluster, worker: &Worker) -> Running {
     worker.kill();
     let node = ["node", "--data", &ours.path("stranger"), "--listen", &worker.address, "--memory", "64MiB"];
     let node = Running::start(&mut ours.command_with_key(&node));
-    finish(&mut list_tables(ours, &[&worker.address])).succeeded();
+    finish(&mut ours.command_with_key(&["cluster", "init", "--cluster", &worker.address])).succeeded();
     node
 }
 

@@ -6,6 +6,7 @@ mod common;
 mod client_memory;
 mod cluster;
 mod crashes;
+mod founding;
 mod identity;
 mod jobs;
 mod late_requests;

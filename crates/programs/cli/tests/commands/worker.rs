@@ -72,34 +72,22 @@ fn a_worker_waits_a_moment_for_its_last_process_to_let_go() {
 
 #[test]
 fn workers_that_share_a_label_refuse_to_save() {
-    let cluster = Cluster::start(1);
-    let (table, first) = (trips(cluster.path("")), cluster.leader());
-    let save = || cluster.run(&["run", TOTALS, "--table", &table, "--save", "totals"]);
-    let put = || cluster.run(&["table", "put", "t", &cluster.path("trips.csv")]);
-    let join = |name: &str, label: &str, count: usize| {
-        let (data, peers) = (cluster.path(name), &first.address);
-        let node =
-            ["node", "--data", &data, "--listen", "127.0.0.1:0", "--memory", "64MiB", "--peers", peers];
-        let node = Running::start(cluster.command_with_key(&node).args(["--failure-domain", label]));
-        let workers = || cluster.run_json(&["cluster", "status"])["workers"].as_array().unwrap().clone();
-        eventually("a worker to join", || {
-            (workers().iter().filter(|worker| worker["state"] == "up").count() == count).then_some(())
-        });
-        (node, workers()[count - 1]["id"].as_str().unwrap().to_owned())
-    };
-    for outcome in [save(), put()] {
-        outcome.ended_with(0, "only one replica, because the cluster has only one worker");
+    for (labels, code, words) in [
+        (&["a"][..], 0, "only one replica, because the cluster has only one worker"),
+        (&["a", "a"], 3, "--failure-domain"),
+        (&["a", "a", "a", "b"], 0, "in 2 replicas"),
+    ] {
+        let machines = Machines::start(labels);
+        let table = trips(machines.path(""));
+        machines.run(&["run", TOTALS, "--table", &table, "--save", "totals"]).ended_with(code, words);
+        let put = machines.run(&["table", "put", "t", &machines.path("trips.csv")]);
+        put.ended_with(code, if labels.len() == 4 { "Stored" } else { words });
+        let query = machines.run(&["run", TOTALS, "--table", &table, "--format", "csv"]);
+        assert_eq!(query.succeeded().stdout, TOTALS_CSV);
+        if labels.len() == 4 {
+            machines.run(&["cluster", "drain", "w4"]).ended_with(3, "--failure-domain");
+        }
     }
-
-    let _twin = join("twin", "local-1", 2);
-    for outcome in [save(), put()] {
-        outcome.ended_with(3, "--failure-domain");
-    }
-    assert_eq!(cluster.run(&["run", TOTALS, "--format", "csv"]).succeeded().stdout, TOTALS_CSV);
-
-    let (_other, id) = join("other", "elsewhere", 3);
-    save().ended_with(0, "in 2 replicas");
-    cluster.run(&["cluster", "drain", &id]).ended_with(3, "--failure-domain");
 }
 
 /// Opens a connection and completes the handshake, as a client of the same version would.

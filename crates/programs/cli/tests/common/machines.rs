@@ -43,8 +43,15 @@ impl Machines {
     }
 
     pub fn with_memory(labels: &[&str], memory_cap: &'static str) -> Self {
+        let mut machines = Self::stopped(labels, memory_cap);
+        (0..labels.len()).for_each(|worker| machines.restart(worker));
+        machines.run(&["cluster", "init"]).succeeded();
+        machines
+    }
+
+    pub fn stopped(labels: &[&str], memory_cap: &'static str) -> Self {
         let network = own_network();
-        let mut machines = Self {
+        Self {
             processes: labels.iter().map(|_| None).collect(),
             addresses: (1..=labels.len()).map(|host| format!("{network}{host}:7440")).collect(),
             labels: labels.iter().map(|label| label.to_string()).collect(),
@@ -52,10 +59,7 @@ impl Machines {
             memory_cap,
             root: scratch(),
             memory: tempfile::tempdir_in(tidewater_data_folder::DEFAULT_RUNTIME_DIR).unwrap(),
-        };
-        (0..labels.len()).for_each(|worker| machines.restart(worker));
-        machines.await_all_up();
-        machines
+        }
     }
 
     pub fn path(&self, name: &str) -> String {

@@ -177,6 +177,7 @@ fn a_rolling_restart_under_load_fails_no_job_and_keeps_every_member() {
     let cluster = Kubernetes::new();
     let mut pods: Vec<_> =
         (0..cluster.replicas()).chain([GATEWAY]).map(|pod| (pod, cluster.start(pod))).collect();
+    cluster.exec(&["cluster", "init"]).succeeded();
     pods.iter_mut().for_each(|(pod, process)| cluster.await_ready(*pod, process));
     cluster.exec(&["scans", "save", "scans", "--rows", ROWS, "--rows-per-file", "100000"]).succeeded();
     let (members, rollup, expected) = (cluster.members(), rollup(), expected_digest());

@@ -67,6 +67,8 @@ fn three_machines_with_the_units_make_a_cluster_and_a_gateway() {
         root
     });
     let mut processes = Vec::from(machines.each_ref().map(|root| start(UNITS[0], root, &keys)));
+    tidewater(&["cluster", "init", "--config", machines[0].join("tidewater.toml").to_str().unwrap()])
+        .succeeded();
     for (number, worker) in (1..).zip(&mut processes) {
         await_probe(&format!("http://{network}{number}:7443/readyz"), worker);
     }

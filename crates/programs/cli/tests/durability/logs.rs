@@ -89,6 +89,7 @@ fn workers_that_have_all_lost_their_logs_do_not_found_a_new_cluster() {
     flip(&machines.data(2).join("log/log"), |_| IN_FIRST_RECORD);
     let before = [1, 2].map(|worker| contents(machines.data(worker).join("files")));
     (0..3).for_each(|worker| machines.restart(worker));
+    machines.run(&["cluster", "init"]).ended_with(3, "waits to join cluster");
     machines.run(&["table", "list", "--leader-timeout", "4s"]).ended_with(4, "no majority");
     assert!([1, 2].map(|worker| contents(machines.data(worker).join("files"))) == before);
 }
@@ -101,13 +102,14 @@ fn a_worker_that_is_pinned_to_a_cluster_neither_founds_nor_serves_another() {
     start_pinned().wait().ended_with(1, "--cluster-id is 0123456789abcdef");
     fs::remove_dir_all(machines.data(0)).unwrap();
     let _waiting = start_pinned();
+    machines.run(&["cluster", "init"]).ended_with(3, "waits to join cluster 0123456789abcdef");
     machines.run(&["table", "list", "--leader-timeout", "9s"]).ended_with(4, "no majority");
 }
 
 #[test]
 fn a_folder_that_is_pointed_at_another_cluster_is_not_admitted_and_loses_nothing() {
     let mut ours = Machines::start(&["a"]);
-    let theirs = Machines::start(&["b"]);
+    let theirs = Machines::start(&["b", "c", "d"]);
     ours.put("t", 10);
     ours.kill(0);
     fs::remove_dir_all(ours.data(0).join("log")).unwrap();
@@ -117,7 +119,7 @@ fn a_folder_that_is_pointed_at_another_cluster_is_not_admitted_and_loses_nothing
         let stray = ours.spawn(0, &theirs.addresses);
         sleep(OBSERVATION_TIME);
         let status = theirs.run(&["cluster", "status", "--json"]).json();
-        assert_eq!(status["workers"].as_array().unwrap().len(), 1);
+        assert_eq!(status["workers"].as_array().unwrap().len(), 3);
         drop(stray);
         assert!(contents(ours.data(0).join("files")) == before);
         for mark in

@@ -126,6 +126,28 @@ fn a_save_is_not_confirmed_while_its_log_entry_is_on_one_machine() {
     }
 }
 
+#[test]
+fn a_folder_that_may_have_missed_a_save_gives_only_unconfirmed_tables() {
+    let mut machines = Machines::start(&["a", "b", "c", "d"]);
+    machines.put("t", 10);
+    let has_table = |report: &str| !serde_json::from_str::<Value>(report).unwrap()["tables"][0].is_null();
+    let data = machines.data(3);
+    eventually("the first save to reach the last log", || {
+        let words =
+            ["recover", "--json", "--data", data.to_str().unwrap(), "--output", &machines.path("probe")];
+        has_table(&tidewater(&words).stdout).then_some(())
+    });
+    machines.kill(3);
+    machines.put("t", 20);
+    stop_all(&mut machines);
+    let stale = recover(&machines, &[3], "out").ended_with(1, "all are under unconfirmed/");
+    assert!(has_table(&stale.stdout) && !stale.stdout.contains("\"committed\": true"));
+    assert!(contents(machines.path("out/tables")).is_empty());
+    // Two of four logs meet every majority.
+    recover(&machines, &[0, 3], "out").ended_with(0, "Every confirmed save");
+    assert_eq!(rows_in(&machines.path("out/tables/t")), 20);
+}
+
 /// Only the leader knows of a commit until its followers have written their next entry.
 #[test]
 fn a_confirmed_save_is_recovered_without_any_one_of_three_machines() {
@@ -261,9 +283,8 @@ fn folders_on_separate_machines_add_up_in_any_order() {
     let collected = contents(machines.path("out-0/files")).into_keys().next().unwrap();
     flip(&PathBuf::from(machines.path("merged/files")).join(collected), |length| length / 2);
     recover(&machines, &[], "merged").ended_with(1, "table scans lacks 1 of");
-    let outcome =
-        recover(&machines, &[0], "merged").ended_with(0, "may have been saved, replaced or dropped");
-    assert_eq!(outcome.json()["has_every_confirmed_save"], false);
+    // The two missing workers are no majority of five.
+    assert_eq!(recover(&machines, &[0], "merged").json()["has_every_confirmed_save"], true);
     recover(&machines, &[], "merged").succeeded();
     assert!(
         contents(machines.path("merged/tables/scans"))
@@ -304,8 +325,8 @@ fn the_newest_log_wins_and_a_stale_one_alone_is_not_passed_off_as_current() {
     machines.put("t", 20);
     commit_more(&machines);
     stop_all(&mut machines);
-    let stale = recover(&machines, &[2], "out").ended_with(0, "may have been saved, replaced or dropped");
-    assert_eq!(stale.json()["has_every_confirmed_save"], false);
+    recover(&machines, &[2], "out").ended_with(1, "may have been saved, replaced or dropped");
+    assert_eq!(rows_in(&machines.path("out/unconfirmed/t")), 10);
     assert_eq!(recover(&machines, &[0], "out").json()["has_every_confirmed_save"], true);
     assert_eq!(rows_in(&machines.path("out/tables/t")), 20);
 }
@@ -478,8 +499,9 @@ fn a_cluster_that_one_machine_could_stop_says_so() {
     let local = Cluster::start(2);
     local.run(&["cluster", "up"]).ended_with(0, WARNING);
     assert!(local.run_json(&["cluster", "status"])["warnings"][0].as_str().unwrap().contains(WARNING));
-    let grown = local.run(&["cluster", "up", "--workers", "3"]).succeeded();
+    let local = Cluster::start(3);
+    let up = local.run(&["cluster", "up"]).succeeded();
     let stored = local.run(&["table", "put", "t", &machines.numbers(10)]).succeeded();
-    assert!(!grown.stderr.contains(WARNING) && !stored.stderr.contains(WARNING));
+    assert!(!up.stderr.contains(WARNING) && !stored.stderr.contains(WARNING));
     assert_eq!(local.run_json(&["cluster", "status"])["warnings"], json!([]));
 }

@@ -39,12 +39,8 @@ fn a_worker_is_ready_only_while_it_can_vote_for_a_leader() {
     let mut first = found(20001, &["--health", &health]);
     answers("/healthz", "200", "ok");
     answers("/readyz", "503", "has not joined");
-    // The first leads alone until the second votes, so both must be ready.
-    let other_health = format!("{host}:20020");
-    let second = found(20002, &["--health", &other_health]);
-    eventually("the second to be ready", || {
-        ask(&other_health, b"GET /readyz HTTP/1.0\r\n\r\n").contains("200 OK").then_some(())
-    });
+    let second = found(20002, &[]);
+    tidewater(&["cluster", "init", "--cluster", &format!("{host}:20001")]).succeeded();
     answers("/readyz", "200", "ok");
 
     let _silent: Vec<_> = (0..100).map(|_| TcpStream::connect(&health).unwrap()).collect();

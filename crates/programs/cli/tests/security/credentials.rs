@@ -58,6 +58,8 @@ fn beyond_loopback_a_worker_reads_no_path_until_it_is_allowed() {
         let node =
             ["node", "--data", &data, "--memory", "64MiB", "--listen", &listen, "--advertise", &address];
         let _node = Running::start(command(&node).args(credentials));
+        // This fails where the query must, for the same reason.
+        tidewater(&[&["cluster", "init", "--cluster", &address], client].concat());
         tidewater(
             &[&["run", TOTALS, "--table", &table, "--format", "csv", "--cluster", &address], client].concat(),
         )

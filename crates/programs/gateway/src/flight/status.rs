@@ -15,6 +15,7 @@ pub fn status(error: impl Into<Error>) -> Status {
     let code = match &error {
         Error::NoMajority { .. }
         | Error::RetryRefused(_)
+        | Error::FoundingUnfinished { .. }
         | Error::SaveUnconfirmed { .. }
         | Error::CommitUnknown(_)
         | Error::OutputUnknown(_) => Code::Unavailable,

@@ -95,13 +95,12 @@ impl JobManager {
 
     /// Tells the jobs how many failure domains their results need. Call it also when a member begins to drain.
     pub fn membership_changed(&mut self, cx: &ControlContext) {
-        let last = cx.catalog.members.last_worker();
         let has_two_domains = cx.catalog.members.span_failure_domains();
         for (&id, job) in &mut self.running {
             let needs_two = match (saves(cx, id), has_two_domains) {
                 (true, true) => Some(true),
                 // Several workers in one failure domain cannot save, so the job's only hope is another worker.
-                (true, false) => last.map(|_| false),
+                (true, false) => (cx.catalog.members.count() == 1).then_some(false),
                 (false, true) => None,
                 (false, false) => Some(false),
             };

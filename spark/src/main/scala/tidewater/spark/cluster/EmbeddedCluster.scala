@@ -18,10 +18,10 @@ import tidewater.spark.TidewaterException
 /**
  * The driver's view of the workers that run beside the executors.
  *
- * The first worker to register founds the cluster, and the others join it. When an executor is lost, its worker is
- * removed from the cluster, so that losses over a long application do not add up to a majority. If a majority is lost
- * all the same, a new *generation* begins: every worker starts again with an empty folder and a new port. The cluster
- * holds nothing that cannot be computed again.
+ * The driver founds a temporary cluster with the first worker to register, and the others join it. When an executor is
+ * lost, its worker is removed from the cluster, so that losses over a long application do not add up to a majority. If
+ * a majority is lost all the same, a new *generation* begins: every worker starts again with an empty folder and a new
+ * port. The cluster holds nothing that cannot be computed again.
  */
 private final class EmbeddedCluster(conf: SparkConf) {
   import EmbeddedCluster._
@@ -59,6 +59,7 @@ private final class EmbeddedCluster(conf: SparkConf) {
     removeWorker(executorId)
     val peers = workers.values.take(MaxSeeds).toList
     workers(executorId) = address
+    if (peers.isEmpty) scheduleFounding(snapshot)
     Assignment(generation, peers, workerCredentials)
   }
 
@@ -107,6 +108,14 @@ private final class EmbeddedCluster(conf: SparkConf) {
     }
   }
 
+  /** `first` has only the founder's address. The command is repeated, because that worker may be slow to start. */
+  private def scheduleFounding(first: Snapshot, delay: FiniteDuration = Duration.Zero): Unit = {
+    val found: Runnable = () =>
+      if (currentGeneration == first.generation && Try(run(first, FoundingTimeout, "init", "--temporary")).isFailure)
+        scheduleFounding(first, PollInterval)
+    Try(repairs.schedule(found, delay.toMillis, TimeUnit.MILLISECONDS))
+  }
+
   private def scheduleRepair(delay: FiniteDuration): Unit =
     Try(repairs.schedule((() => repair()): Runnable, delay.toMillis, TimeUnit.MILLISECONDS))
 
@@ -147,6 +156,7 @@ private object EmbeddedCluster {
   private val log = LoggerFactory.getLogger(classOf[EmbeddedCluster])
   /** The number of addresses that a client or a new worker is given. Any one that is alive is enough. */
   private val MaxSeeds = 8
+  private val FoundingTimeout = 5.seconds
   private val MajorityTimeout = 15.seconds
   private val PollInterval = 100.millis
   private val RepairInterval = 1.second

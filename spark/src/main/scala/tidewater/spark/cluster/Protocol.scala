@@ -3,7 +3,7 @@ package tidewater.spark.cluster
 import org.apache.spark.api.plugin.PluginContext
 
 /**
- * @param peers       the workers to join, or none if this one founds the cluster
+ * @param peers       the workers to join, or none if the driver founds the cluster with this one
  * @param credentials the files of a worker's credentials, by name
  */
 private final case class Assignment(generation: Int, peers: Seq[String], credentials: Map[String, String])

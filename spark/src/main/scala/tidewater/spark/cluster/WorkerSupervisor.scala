@@ -133,8 +133,7 @@ private object WorkerSupervisor {
         "--allow-path=s3://*") ++
         size.cores.map("--cores=" + _) ++
         runtimeFolder.map("--runtime-dir=" + _) ++
-        // The driver chooses the one founder, so that worker need not listen for a running cluster first.
-        Seq(if (assignment.peers.isEmpty) "--new-cluster" else assignment.peers.mkString("--peers=", ",", ""))
+        Option.when(assignment.peers.nonEmpty)(assignment.peers.mkString("--peers=", ",", ""))
       val process = binary.command(arguments).redirectErrorStream(true).start()
       startThread("tidewater-log")(Try(process.inputReader.lines.forEach(line => log.info(line))))
       process
