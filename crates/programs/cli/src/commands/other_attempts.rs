@@ -39,13 +39,9 @@ impl OtherAttempts<'_> {
         if let Error::Failed(failure) = &error
             && self.monitor.has_partly_written_output()
         {
-            let message = format!(
-                "{failure}.\nAn earlier attempt with this id has replaced some partitions, so the output is half replaced"
-            );
-            return match failure.kind {
-                FailureKind::Invalid if self.monitor.request().is_none() => Failure::invalid(message).into(),
-                _ => Error::Unknown(message),
-            };
+            return Error::Unknown(format!(
+                "{failure}.\nAn earlier attempt with this id has left the output half replaced"
+            ));
         }
         // A retry would meet the same failure and the same output, so the message must not ask for one.
         if let Error::Failed(failure) = &error

@@ -99,6 +99,7 @@ impl Intent {
     pub fn prepare(&self, receipts: &[String], staging: &StagingFolder) -> io::Result<PathBuf> {
         let draft = staging.unused_path();
         let mut leaves = Vec::from_iter(receipts.iter().map(|name| draft.join(name)));
+        leaves.push(draft.join(&self.staging));
         for (partition, files) in &self.partitions {
             let folder = draft.join(&self.staging).join(partition);
             leaves
@@ -166,7 +167,9 @@ fn has_names(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
 }
 
 fn holds_exactly(partition: &Path, files: &PartitionFiles) -> io::Result<bool> {
-    if partition.is_symlink() || entries_of(partition)?.len() != files.len() || !has_names(partition, files)?
+    if partition.is_symlink()
+        || visible_children(partition)?.len() != files.len()
+        || !has_names(partition, files)?
     {
         return Ok(false);
     }
