@@ -130,6 +130,8 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Atomic output without a rename](output-to-s3.md) | The folder has one owner, and `_SUCCESS` is written last | `f85f17f` |
 | [The workers write the output](workers-write-output.md) | Workers stage the files, and the client commits one attempt of each. The entry also covers partitioned output | |
 | [Committing to a Delta table](delta-commits.md) | An ordinary export to a new folder, and one commit with a transaction id | |
+| [Replacing partitions](replacing-partitions.md) | One intent record that is always rolled forward, and no rewrite of a plain folder from itself. It supersedes the entries on such rewrites | |
+| [The types of written columns](types-of-written-columns.md) | Trace each column to its source and keep a UUID or JSON. Refuse to flatten a struct | |
 | [Storing a table](table-put.md) | Copy Parquet files whole, and rewrite other formats | `d72160c` |
 
 ## Scheduling and recovery
@@ -415,7 +417,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 347 | [A worker that returned with less memory could fail a running job](bug-leader-applied-a-record-last.md) |
 | 363 | [A running job kept the old failure domain of a worker](bug-job-kept-a-failure-domain.md) |
 | 364 | [A test expected a short job to exclude workers that had not tried a task](bug-test-expected-an-exclusion-too-soon.md) |
-| 140 | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md), which is partly open |
+| 140 | [A slow export to S3 took another job's folder for its own](bug-slow-export-to-a-removed-folder.md), since [closed](replacing-partitions.md) |
 |  | [The workers' umask made an export unreadable](bug-export-hidden-by-umask.md) |
 |  | [The lengths of a Delta table's strings were not enforced](bug-delta-string-lengths.md) |
 | 155 | [A Delta table whose path had a percent escape could not be read](bug-delta-path-with-an-escape.md) |
@@ -437,10 +439,10 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 298 | [A rewrite that lost a race for its version was reported as in doubt](bug-refused-rewrite-was-in-doubt.md) |
 | 299 | [`job wait` made the export that had been refused as outdated](bug-job-wait-after-a-refused-rewrite.md) |
 | 244 | [A script erased commits to an output that an earlier statement had read](bug-script-erased-commits.md) |
-| 245 | [A rewrite of a plain folder can undo what another program does just before the swap](bug-late-writer-of-a-plain-folder.md), which is open |
+| 245 | [A rewrite of a plain folder can undo what another program does just before the swap](bug-late-writer-of-a-plain-folder.md), since [closed](replacing-partitions.md) |
 | 340 | [`job wait` did not recognize its input behind a link](bug-job-wait-behind-a-link.md) |
 | 341 | [A file that was written just before a swap was lost after a kill, or counted twice](bug-late-file-of-a-killed-rewrite.md) |
-| 342 | [The retry of a half-done rewrite was refused](bug-retry-of-a-half-done-rewrite.md), which is partly open |
+| 342 | [The retry of a half-done rewrite was refused](bug-retry-of-a-half-done-rewrite.md), since [closed](replacing-partitions.md) |
 | 369 | [The rest of a half-done rewrite could erase a newer file](bug-retry-after-a-link-to-a-swapped-file.md) |
 | 370 | [A retry exited with 1 although its request had written the output](bug-exit-code-1-beside-a-written-output.md) |
 | 371 | [The rest of a half-done rewrite could erase a folder that had been moved in](bug-retry-after-a-folder-was-moved-in.md) |
@@ -449,7 +451,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 374 | [The late file of a killed rewrite was deleted after a copy or a move](bug-late-file-after-a-move.md) |
 | 375 | [Undoing a swap erased a file that another program had added](bug-undone-swap-erased-a-file.md) |
 | 376 | [Only the same user removed the folder of a killed rewrite](bug-staging-folder-of-another-user.md) |
-| 377 | [A killed rewrite's folder stays while it has the only copy of some rows](bug-staging-folder-that-is-still-needed.md), which is open |
+| 377 | [A killed rewrite's folder stays while it has the only copy of some rows](bug-staging-folder-that-is-still-needed.md), since [closed](replacing-partitions.md) |
 | 490 | [A rewrite brought back a partition that had been removed](bug-rewrite-of-a-removed-partition.md) |
 | 491 | [The retry of a rewrite copied whatever stood in the staging folder](bug-retry-copied-a-planted-file.md) |
 | 492 | [The clean-up of staging folders followed a link](bug-clean-up-followed-a-link.md) |
@@ -466,8 +468,8 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 518 | [A rewrite brought back a folder that had been removed or moved](bug-rewrite-of-a-removed-folder.md) |
 | 519 | [A linked partition was refused for a mount point in its target](bug-mount-point-behind-a-linked-partition.md) |
 | 520 | [What was mounted in a partition just before its swap was deleted](bug-mount-just-before-a-swap.md) |
-| 521 | [A partition with a mounted file is replaced, and its staging folder stays](bug-mounted-file-in-a-partition.md), which is open |
-| 522 | [An output that cannot be renamed over fails only after the job](bug-output-that-cannot-be-renamed-over.md), which is open |
+| 521 | [A partition with a mounted file is replaced, and its staging folder stays](bug-mounted-file-in-a-partition.md), since [closed](replacing-partitions.md) |
+| 522 | [An output that cannot be renamed over fails only after the job](bug-output-that-cannot-be-renamed-over.md), since [closed](replacing-partitions.md) |
 |  | [`table get` appended to a Delta table](bug-table-get-appended.md) |
 |  | [A Delta commit in doubt was called safe to repeat without a request id](bug-unsafe-advice-to-repeat.md) |
 |  | [An Iceberg manifest list that was cut short was taken as whole](bug-truncated-iceberg-manifest-list.md) |

@@ -45,7 +45,14 @@ struct Client {
 
 #[async_trait]
 impl HttpService for Client {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        // No upload replaces an object, and a bucket may refuse any write without a condition. The library cannot set
+        // one on the completion of an upload, and this header need not be signed.
+        if request.method() == http::Method::POST
+            && request.uri().query().is_some_and(|it| it.starts_with("uploadId="))
+        {
+            request.headers_mut().insert(http::header::IF_NONE_MATCH, http::HeaderValue::from_static("*"));
+        }
         let (&longest, shorter) = self.timeouts.split_last().expect("there is a timeout");
         if request.method().is_safe() {
             for &max_silence in shorter {

@@ -79,7 +79,7 @@ impl S3Url {
         })
     }
 
-    /// Makes an upload's object appear. The arguments come from [`MultipartWriter::finish`].
+    /// Makes an upload's object appear, unless it exists. The arguments come from [`MultipartWriter::finish`].
     pub fn complete_upload(&self, id: &String, parts: &[String]) -> Result<()> {
         let parts = parts.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
         match self.call(TransferDirection::Upload, async |store| {

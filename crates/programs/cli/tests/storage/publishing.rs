@@ -501,6 +501,22 @@ fn a_store_that_ignores_conditional_writes_is_refused() {
 }
 
 #[test]
+fn a_bucket_that_requires_conditional_writes_takes_every_export() {
+    let writer = Writer::new();
+    writer.server.proxy.set(|head| {
+        let creates_object = is_completion(head) || head.starts_with("PUT") && !head.contains("partNumber=");
+        match creates_object && !head.contains("if-none-match") && !head.contains("if-match") {
+            true => Fault::error("403 Forbidden", "AccessDenied"),
+            false => Fault::None,
+        }
+    });
+    for (name, flags) in [("a", ""), ("b", "--request-id night"), ("c", "--output-format delta")] {
+        writer.write("SELECT day, n FROM t", &format!("s3://lake/{name}"), flags).succeeded();
+        assert_eq!(writer.totals(&format!("s3://lake/{name}")), ["1,10"]);
+    }
+}
+
+#[test]
 fn an_attempt_that_was_overtaken_changes_nothing_in_s3() {
     let writer = Writer::new();
     let moments: [fn(&str) -> bool; 3] = [
