@@ -99,7 +99,7 @@ impl Intent {
     pub fn prepare(&self, receipts: &[String], staging: &StagingFolder) -> io::Result<PathBuf> {
         let draft = staging.unused_path();
         let mut leaves = Vec::from_iter(receipts.iter().map(|name| draft.join(name)));
-        leaves.push(draft.join(&self.staging));
+        leaves.extend([draft.join(&self.staging), self.staged()]);
         for (partition, files) in &self.partitions {
             let folder = draft.join(&self.staging).join(partition);
             leaves
