@@ -77,6 +77,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [INSERT INTO](inserting-rows.md) | Add the files to the table's current version, and check the save's mode at its commit | |
 | [Spark's arithmetic, casts and comparisons](spark-semantics.md) | Use our own type tables, and test them against Spark with random expressions | |
 | [The meaning of operators and functions](scalar-semantics.md) | Follow what Spark and DuckDB agree on, and refuse the rest. **Partly superseded** by [spark-semantics.md](spark-semantics.md) | `06cae0e` |
+| [One reference engine for each function](one-reference-engine.md) | Parse every pattern by its engine's grammar, refuse the rest, and declare each function once | |
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routing first, so that a wrong estimate costs only time. **Partly superseded** by [estimating-groups.md](estimating-groups.md) | `01ac276` |
 | [Estimating groups and bytes](estimating-groups.md) | Fit a finite Zipf law, count pairs instead of rows, and measure compression | `9361bd1` |
 | [The cost model](cost-model.md) | One roofline model with stated limits both plans and sizes. It replaced two models | `c7915b2` |
