@@ -107,8 +107,7 @@ fn the_objects_of_an_explicit_list_are_pinned_with_few_requests() {
     std::fs::write(cluster.path("list.json"), json!({"format": "csv", "files": files}).to_string()).unwrap();
     let table = format!("t=@{}#header=true", cluster.path("list.json"));
     // The server's own listing has no ETags.
-    let version =
-        "<ETag>\"e4f091c6cdb66907c6fa318d8fa27299\"</ETag><LastModified>2027-01-01T00:00:00Z</LastModified>";
+    let version = "<ETag>\"118cac35f4a192c1e89698cd7771064f-1\"</ETag><LastModified>2027-01-01T00:00:00Z</LastModified>";
     let entry = |n| format!("<Contents><Key>t/{n:03}.csv</Key><Size>4</Size>{version}</Contents>");
     let page = format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter((0..OBJECTS).map(entry)));
     let lookups = Arc::new(AtomicUsize::new(0));
