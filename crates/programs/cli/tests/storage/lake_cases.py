@@ -671,8 +671,16 @@ def a_delta_char_is_padded_as_in_spark():
     grouped = "SELECT c, st.x, st.y, p, count(*) FROM {} GROUP BY ALL"
     groups = [(code, code, "b", "p ", count) for code, count in [("a  ", 4), ("é😀 ", 2), ("long", 2), (None, 2)]]
     check(grouped.format("t"), "t", groups)
-    harness.tidewater("table", "put", "stored", "t")
+    harness.tidewater("run", 'SELECT c, st.x AS "st.x", st.y AS "st.y", p FROM t', "--table", "t=t", "--save", "stored")
     check(grouped.format("stored"), "t", groups)
+    # `table put` takes no struct, so it gets a copy of the table without one.
+    log = Path(shutil.copytree("t", "flat"), f"_delta_log/{0:020}.json")
+    actions = list(map(json.loads, log.read_text().splitlines()))
+    schema = json.loads(actions[1]["metaData"]["schemaString"])
+    actions[1]["metaData"]["schemaString"] = json.dumps({**schema, "fields": [it for it in schema["fields"] if it["name"] != "st"]})
+    log.write_text("\n".join(map(json.dumps, actions)))
+    harness.tidewater("table", "put", "flat", "flat")
+    check("SELECT c, p, count(*) FROM flat GROUP BY ALL", "t", [(c, p, count) for c, _, _, p, count in groups])
     for condition in [
         "c = 'a'", "'a     ' = c", "c <= 'a'", "c IN ('a', 'b')", "c IN (lower('A    '), 'b')", "c = d", "c IN (d, p)", "c <=> 'a'",
         "CASE c WHEN s THEN false WHEN 'a' THEN true END", "p = 'p' AND c = 'a  '", "st.x = 'a  '", "c LIKE 'a  '",

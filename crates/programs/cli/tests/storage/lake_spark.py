@@ -92,7 +92,7 @@ def check_delta():
         check(FIRST, f"{path}#version=0", f"{table} VERSION AS OF 0")
 
     # A cluster table gets the current rows.
-    harness.tidewater("table", "put", "saved", "delta name")
+    harness.tidewater("run", 'SELECT address.code AS "address.code" FROM t', "--table", "t=delta name", "--save", "saved")
     totals = "SELECT count(*), sum(address.code) FROM {}"
     wanted = ",".join(map(str, sql(totals.format(f"delta.`{os.path.abspath('delta name')}`")).first()))
     assert harness.tidewater("run", totals.format("saved"), "--format", "csv").endswith(f"\n{wanted}")
