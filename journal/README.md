@@ -548,10 +548,10 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 233 | [A drain trusted an old replica on the move's target](bug-move-trusted-an-old-replica.md) |
 | 239 | [A move was reported although its fetch had failed](bug-failed-fetch-was-reported.md) |
 | 248 | [Jobs could not read a file whose last replicas were unlisted and had different bad pages](bug-corrupt-unlisted-replicas.md) |
-| 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md), which is partly open |
+| 249 | [A drained worker can leave with replicas](bug-drained-folder-keeps-replicas.md) |
 | 380 | [A drain that moved nothing trusted replicas that no one had read](bug-drain-that-moves-nothing.md) |
 | 381 | [A drained worker deleted a replica between its removal and its exit](bug-deletion-after-leaving.md) |
-| 382 | [Fetches that keep failing starve the others of their worker](bug-failing-fetches-starve-others.md), which is open |
+| 382 | [Fetches that keep failing starve the others of their worker](bug-failing-fetches-starve-others.md) |
 | 383 | [A job can fail at its time bound while every worker keeps losing runs](bug-every-worker-loses-runs.md), which is open |
 | 384 | [A job failed if a drain left one worker while it ran](bug-drain-to-one-worker.md) |
 | 385 | [A save kept one replica although a second worker had joined](bug-save-while-a-second-worker-joins.md) |

@@ -1,6 +1,6 @@
 # A drained worker can leave with replicas
 
-Bug 249, which is partly open. The fix of [bug 232](bug-surplus-replica-was-the-last-intact.md) made it more likely.
+Bug 249, whose rest [a later design](one-rule-for-replicas.md) has closed. The fix of [bug 232](bug-surplus-replica-was-the-last-intact.md) made it more likely.
 
 **How it showed.** A worker returned after its replicas had been replaced, and was drained. It left with some of them. Each replica names its cluster, so the folder then joined no
 other, although [the guide](../docs/using.md) says that it can join a cluster again. A restart during the drain could do the same. Nothing was deleted.

@@ -1,6 +1,6 @@
 # Fetches that keep failing starve the others of their worker
 
-Bug 382, found by random drains among damaged replicas. It is open.
+Bug 382, found by random drains among damaged replicas. It stayed open until [the reconciler was redesigned](one-rule-for-replicas.md).
 
 **How it shows.** A worker lacks a file that two others have intact, and several files whose every copy is corrupt. It does not fetch the first, and a drain that needs it does not end, until the lost table is dropped.
 That breaks promise 2.9. Nothing is deleted.

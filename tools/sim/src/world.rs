@@ -343,6 +343,10 @@ impl World {
         let machine = &mut self.machines[at];
         if let Some(replica) = machine.disk.files.remove(&file) {
             machine.unsynced.push((self.now + WRITE_BACK, Undo::File(file, Some(replica))));
+            if machine.disk.files.is_empty() {
+                // The store fsyncs its folder when that becomes empty.
+                machine.unsynced.retain(|(_, undo)| !matches!(undo, Undo::File(..)));
+            }
             if replica.is_intact {
                 self.checker().record_deletion(file);
             }
@@ -480,7 +484,10 @@ impl World {
         machine.unsynced.clear();
         if drained {
             machine.is_gone = true;
-            machine.disk.files.clear();
+            if let Some(file) = machine.disk.files.keys().next() {
+                self.recorder
+                    .violate(Invariant::NoLeaks, format!("machine {at} was drained, and left with {file}"));
+            }
         }
         self.start(at);
     }
@@ -522,7 +529,7 @@ impl World {
     pub fn read_replica(&mut self, at: usize, file: FileId) -> bool {
         let is_intact = self.machines.has_intact_replica(at, file);
         if !is_intact && self.machines[at].disk.files.contains_key(&file) {
-            self.deliver(at, ControlEvent::FileCorrupted(file));
+            self.deliver(at, ControlEvent::FileDamaged(file));
         }
         is_intact
     }

@@ -49,14 +49,12 @@ pub enum ControlEvent {
         file: FileId,
         owner: JobId,
     },
-    /// A stored file could not be read, for a reason that may pass. It is treated as corrupt, but a drain waits for it.
-    FileUnreadable(FileId),
-    /// A stored file has failed its checksums. It stays until it is fetched again or deleted.
-    FileCorrupted(FileId),
+    /// A stored file has failed its checksums, or could not be read. It stays until it is fetched again or deleted.
+    FileDamaged(FileId),
     /// A file has been deleted, or has been found missing.
     FileDeleted(FileId),
-    /// The driver must send this once for each [`ControlAction::FetchReplica`]. If the file was copied, it follows
-    /// [`ControlEvent::FileStored`].
+    /// The driver must send this once for each [`ControlAction::FetchReplica`] and [`ControlAction::RebuildReplica`]. If
+    /// the file was copied, it follows [`ControlEvent::FileStored`].
     FetchEnded {
         file: FileId,
         /// Whether every page of the replica has just been read or copied. A failure need not mark it as damaged.
@@ -65,11 +63,8 @@ pub enum ControlEvent {
     /// The driver must send this once for each [`ControlAction::VerifyHolders`].
     VerificationEnded {
         file: FileId,
-        is_readable: bool,
+        are_intact: bool,
     },
-    /// The driver must send this once for each [`ControlAction::RebuildReplica`]. On success it follows
-    /// [`ControlEvent::FileStored`].
-    RebuildEnded(FileId),
     Resources(WorkerResources),
     /// The measurements of the window that has just ended.
     Load(WorkerLoad),
@@ -143,11 +138,10 @@ pub enum ControlAction {
     /// Copy a file to this disk from its `holders`, replacing any corrupt replica. A replica that seems intact is read
     /// first, and kept if it is. Only one fetch runs at a time.
     FetchReplica(StoredFile),
-    /// Read every page of a file from its `holders`, store nothing, and deliver [`ControlEvent::VerificationEnded`].
-    /// Only one such read runs at a time.
+    /// Have each of a file's `holders` read every page of its own replica, and deliver
+    /// [`ControlEvent::VerificationEnded`]. Only one verification runs at a time.
     VerifyHolders(StoredFile),
-    /// Replace this disk's corrupt replica if each page is intact on some worker, listed or not, and deliver
-    /// [`ControlEvent::RebuildEnded`]. Only one rebuild runs at a time.
+    /// Replace this disk's corrupt replica if each page is intact on some worker, listed or not. It counts as a fetch.
     RebuildReplica(StoredFile),
     /// Saturate a resource briefly, and then deliver [`ControlEvent::ProbeEnded`].
     Probe(ResourceProbe),

@@ -111,17 +111,15 @@ impl ControlPlane {
             ControlEvent::AttemptEnded { job, attempt, result } => {
                 self.worker.attempt_ended(cx, job, attempt, result)
             }
-            ControlEvent::FileStored { file, owner } => self.worker.file_stored(cx, file, owner),
-            ControlEvent::FileUnreadable(file) => self.worker.reconciler.damaged(file),
-            ControlEvent::FileCorrupted(file) => self.worker.reconciler.corrupted(file),
+            ControlEvent::FileStored { file, owner } => self.worker.reconciler.stored(file, owner),
+            ControlEvent::FileDamaged(file) => self.worker.reconciler.damaged(file),
             ControlEvent::FileDeleted(file) => self.worker.reconciler.gone(file),
             ControlEvent::FetchEnded { file, has_succeeded } => {
                 self.worker.reconciler.fetch_ended(cx, file, has_succeeded)
             }
-            ControlEvent::VerificationEnded { file, is_readable } => {
-                self.worker.reconciler.verification_ended(cx, file, is_readable)
+            ControlEvent::VerificationEnded { file, are_intact } => {
+                self.worker.reconciler.verification_ended(cx, file, are_intact)
             }
-            ControlEvent::RebuildEnded(file) => self.worker.reconciler.rebuild_ended(cx, file),
             ControlEvent::CrashNoteFound { note, cause, in_data_thread } => {
                 self.worker.recover_crash_note(&note, cause, in_data_thread)
             }

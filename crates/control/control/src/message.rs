@@ -210,18 +210,14 @@ pub(crate) enum WorkerEvent {
     MissingReplicas(Vec<FileId>),
     /// An earlier process of this worker crashed while it ran tasks.
     Crashed(CrashReport),
-    /// All the intact replicas that the worker holds without being listed for them, and keeps because fewer than two
-    /// of their listed holders are up. They are sorted.
+    /// All the intact replicas that the worker holds without being listed for them, and keeps because their listed
+    /// holders could not verify theirs. They are sorted.
     UnlistedReplicas(Vec<FileId>),
     /// The peers of a [`WorkerCommand::CheckLinks`] that did not answer.
     #[serde(serialize_with = "Since::<11>::variant")]
     SilentPeers(Vec<WorkerId>),
-    /// Those of a draining worker's missing replicas that are corrupt or gone, and not merely unreadable. They are sorted.
-    #[serde(serialize_with = "Since::<11>::variant")]
-    LostReplicas(Vec<FileId>),
-    /// Whether a draining worker is free to leave the replicas that it still has. It is false until reported.
-    #[serde(serialize_with = "Since::<11>::variant")]
-    SurplusSettled(bool),
+    /// Whether the worker is draining, and has no replica left. It is false until reported.
+    Drained(bool),
 }
 
 /// A worker's disk and memory, as last measured.

@@ -37,8 +37,6 @@ pub struct ReplicaStatus {
     pub meta: ReplicaMeta,
     /// A damaged replica is still served, because its valid pages may exist nowhere else.
     pub is_damaged: bool,
-    /// Whether the damage is known to be in its bytes. Any other error may pass.
-    pub is_corrupt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +45,6 @@ pub enum ReplicaEvent {
     Stored(ReplicaMeta),
     /// A replica could not be read.
     Damaged(FileId),
-    /// A damaged replica has failed a checksum, or is too short.
-    Corrupt(FileId),
     Deleted(FileId),
 }
 
@@ -89,7 +85,7 @@ impl ReplicaFolder {
                     let message = format!("it holds table files of two clusters, {first} and {cluster}");
                     return Err(io::Error::other(message));
                 }
-                inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false, is_corrupt: false });
+                inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false });
             }
         }
         // The last process may have died between a rename and its fsync.
@@ -124,17 +120,22 @@ impl ReplicaFolder {
         self.inventory.lock().get(&id).copied()
     }
 
+    /// Reports the deletion only once the file is gone. The last one is fsynced, because it can end a drain, and a
+    /// replica that came back after a loss of power would tie the folder to this cluster.
     pub fn delete(&self, id: FileId) -> io::Result<()> {
-        let unlisted = {
-            let mut inventory = self.inventory.lock();
-            (self.on_change)(ReplicaEvent::Deleted(id));
-            inventory.remove(&id)
+        let unlisted = self.inventory.lock().remove(&id);
+        let removed = match unlisted.map(|status| fs::remove_file(self.path_of(status.meta))) {
+            Some(Err(error)) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
         };
-        let Some(inventory) = unlisted else { return Ok(()) };
-        match fs::remove_file(self.path_of(inventory.meta)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed,
+        let is_empty = self.inventory.lock().is_empty();
+        let synced = if is_empty { sync_folder(&self.folder) } else { Ok(()) };
+        let inventory = self.inventory.lock();
+        (self.on_change)(ReplicaEvent::Deleted(id));
+        if let Some(stored_again) = inventory.get(&id) {
+            (self.on_change)(ReplicaEvent::Stored(stored_again.meta));
         }
+        removed.and(synced)
     }
 
     /// Creates a temporary replica, which is invisible until it is committed. `job` is `None` for repair.
@@ -164,7 +165,7 @@ impl ReplicaFolder {
     pub fn record_intact(&self, id: FileId) {
         let mut inventory = self.inventory.lock();
         if let Some(replica) = inventory.get_mut(&id).filter(|replica| replica.is_damaged) {
-            (replica.is_damaged, replica.is_corrupt) = (false, false);
+            replica.is_damaged = false;
             tracing::info!(file = %id, "a replica that could not be read is intact after all");
             (self.on_change)(ReplicaEvent::Stored(replica.meta));
         }
@@ -180,12 +181,6 @@ impl ReplicaFolder {
             self.is_suspect.store(true, Ordering::Relaxed);
             tracing::warn!(file = %id, %error, "a replica is damaged");
             (self.on_change)(ReplicaEvent::Damaged(id));
-        }
-        if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-            && let Some(replica) = inventory.get_mut(&id).filter(|replica| !replica.is_corrupt)
-        {
-            replica.is_corrupt = true;
-            (self.on_change)(ReplicaEvent::Corrupt(id));
         }
     }
 }
@@ -219,7 +214,7 @@ impl TempReplica {
         fs::rename(&self.path, &path)?;
         sync_folder(&self.replicas.folder)?;
         let mut inventory = self.replicas.inventory.lock();
-        inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false, is_corrupt: false });
+        inventory.insert(meta.id, ReplicaStatus { meta, is_damaged: false });
         (self.replicas.on_change)(ReplicaEvent::Stored(meta));
         Ok(())
     }

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_memory::{DiskReserve, StoreBudget};
-use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, NO_WORKER};
+use tidewater_rpc::{Connection, Dialer, IO_TIMEOUT, NO_WORKER, Service};
 use tidewater_sys::{ALIGN, CancellationToken, PageBuffer};
 use tidewater_types::{ByteCount, FileId, JobId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
@@ -26,14 +27,17 @@ use crate::client::ReplicaClient;
 use crate::folder::{ReplicaEvent, ReplicaFolder, ReplicaMeta, ReplicaStatus, TempReplica};
 use crate::local::LocalReplica;
 use crate::transfer::{
-    MAX_MESSAGE_BYTES, Section, StoreRequest, StoreResponse, TransferError, receive_into_replica, send_body,
+    MAX_MESSAGE_BYTES, Section, StoreRequest, StoreResponse, TransferError, receive_into_replica,
+    receive_response, send_body,
 };
 use crate::writer::ReplicatedWriter;
 
 /// What a transfer holds between blocks: a page of checksums, and less than a page of data.
 const TRANSFER_BYTES: usize = 2 * ALIGN;
-/// The buffer for assembling or verifying a file from several replicas. It is held while waiting for peers, so it is not pooled.
+/// The buffer for assembling a file from several replicas. It is held while waiting for peers, so it is not pooled.
 const ASSEMBLY_BYTES: usize = 64 << 10;
+/// A holder verifies this much for one request, so that even a slow disk answers before the request times out.
+const VERIFIED_PIECE_BYTES: u64 = 4 << 20;
 
 const SCRUB_BYTES_PER_S: f64 = (4 << 20) as f64;
 /// Damage tends to come in clusters, so a disk that has shown any is scrubbed at this rate until a pass finds none.
@@ -175,7 +179,10 @@ impl ReplicaStore {
     /// Copies a file from its holders and fsyncs it, unless this worker already has a replica whose every page it can read.
     pub async fn fetch(&self, file: &StoredFile) -> Result<(), TaskError> {
         if let Some(status) = self.replicas.find(file.id).filter(|status| !status.is_damaged)
-            && self.read_whole(status.meta, || f64::INFINITY).await.is_ok_and(|is_whole| is_whole)
+            && self
+                .read_through(status.meta, 0..status.meta.size.0, || f64::INFINITY)
+                .await
+                .is_ok_and(|is_whole| is_whole)
         {
             return Ok(());
         }
@@ -193,14 +200,28 @@ impl ReplicaStore {
         }
     }
 
-    /// Reads every page of a file from its holders, and stores nothing. A holder that meets a bad page reports it.
+    /// Has each holder read every page of its own replica, and fails unless all are intact. A holder that meets a bad
+    /// page reports it.
     pub async fn verify_holders(&self, file: &StoredFile) -> Result<(), TaskError> {
-        let mut candidates = Candidates::new(file.id, &file.holders);
-        let mut buffer = PageBuffer::new(ASSEMBLY_BYTES);
-        for offset in (0..file.size.0).step_by(ASSEMBLY_BYTES) {
-            let count = (file.size.0 - offset).min(ASSEMBLY_BYTES as u64) as usize;
-            self.replica_client.read(&mut candidates, offset, &mut buffer[..count]).await?;
-            candidates.restore();
+        let dialer = &self.replica_client.dialer;
+        for offset in (0..file.size.0.max(1)).step_by(VERIFIED_PIECE_BYTES as usize) {
+            let request = &StoreRequest::Verify { file: file.id, offset };
+            let answers = file.holders.iter().map(async |&holder| {
+                let asking = async {
+                    let mut connection = dialer.call(holder, Service::Store, request).await?;
+                    let meta: ReplicaMeta = receive_response(&mut connection).await?;
+                    dialer.release(connection);
+                    let has_size = meta.size == file.size;
+                    has_size
+                        .then_some(())
+                        .ok_or_else(|| TransferError::Peer("its replica has another size".into()))
+                };
+                let failed =
+                    |error| TaskError::FileUnreadable { file: file.id, detail: format!("{holder}: {error}") };
+                asking.await.map_err(failed)
+            });
+            // Every holder is heard out, so that all of them find their damage at once.
+            join_all(answers.collect::<Vec<_>>()).await.into_iter().collect::<Result<(), _>>()?;
         }
         Ok(())
     }
@@ -280,6 +301,9 @@ impl ReplicaStore {
                     Box::pin(self.serve_read(&mut connection, file, bytes)).await
                 }
                 StoreRequest::Upload(meta) => Box::pin(self.serve_upload(&mut connection, meta)).await,
+                StoreRequest::Verify { file, offset } => {
+                    Box::pin(self.serve_verify(&mut connection, file, offset)).await
+                }
             };
             if let Err(error) = served {
                 return tracing::debug!(peer = %connection.peer(), %error, "a transfer failed");
@@ -320,6 +344,23 @@ impl ReplicaStore {
         let source = Arc::new(move |bytes, buffer: &mut [u8]| replica.read(bytes, buffer));
         let buffers = if is_client { &self.outgoing_to_clients } else { &self.outgoing };
         send_body(connection, buffers, source, bytes, Some(meta)).await
+    }
+
+    async fn serve_verify(
+        &self,
+        connection: &mut Connection,
+        id: FileId,
+        offset: u64,
+    ) -> Result<(), TransferError> {
+        let _permit = self.permit().await?;
+        let verifying = async {
+            let not_held = || io::Error::other("it holds no intact replica");
+            let meta = self.replicas.find(id).filter(|status| !status.is_damaged).ok_or_else(not_held)?.meta;
+            let bytes = offset..offset.saturating_add(VERIFIED_PIECE_BYTES).min(meta.size.0);
+            self.read_through(meta, bytes, || f64::INFINITY).await?.then_some(meta).ok_or_else(not_held)
+        };
+        let meta = report_disk_error(connection, verifying.await.map_err(TransferError::Disk)).await?;
+        Ok(connection.send_message(&StoreResponse::Ok(meta)).await?)
     }
 
     async fn serve_upload(
@@ -408,25 +449,32 @@ impl ReplicaStore {
 
     async fn read_slowly(&self, meta: ReplicaMeta, was_suspect: bool) -> io::Result<bool> {
         let is_suspect = || was_suspect || self.replicas.is_suspect.load(Ordering::Relaxed);
-        self.read_whole(meta, || if is_suspect() { SUSPECT_SCRUB_BYTES_PER_S } else { SCRUB_BYTES_PER_S })
-            .await
+        self.read_through(meta, 0..meta.size.0, || {
+            if is_suspect() { SUSPECT_SCRUB_BYTES_PER_S } else { SCRUB_BYTES_PER_S }
+        })
+        .await
     }
 
-    /// Returns whether it read the whole replica. It stops if the replica is deleted.
-    async fn read_whole(&self, meta: ReplicaMeta, bytes_per_s: impl Fn() -> f64) -> io::Result<bool> {
+    /// Returns whether it read all of these bytes. It stops if the replica is deleted.
+    async fn read_through(
+        &self,
+        meta: ReplicaMeta,
+        bytes: Range<u64>,
+        bytes_per_s: impl Fn() -> f64,
+    ) -> io::Result<bool> {
         let replicas = self.replicas.clone();
         let mut replica = run_blocking(move || replicas.read(meta, 1)).await?;
-        let mut offset = 0;
-        while offset < meta.size.0 && self.replicas.find(meta.id).is_some() {
+        let mut offset = bytes.start;
+        while offset < bytes.end && self.replicas.find(meta.id).is_some() {
             let mut buffer = self.outgoing.acquire().await?;
-            let count = (meta.size.0 - offset).min(buffer.len() as u64);
+            let count = (bytes.end - offset).min(buffer.len() as u64);
             replica =
                 run_blocking(move || replica.read(offset..offset + count, &mut buffer).map(|_| replica))
                     .await?;
             offset += count;
             sleep(Duration::from_secs_f64(count as f64 / bytes_per_s())).await;
         }
-        Ok(offset == meta.size.0)
+        Ok(offset == bytes.end)
     }
 }
 

@@ -5,6 +5,8 @@
 //!     <- StoreResponse<ReplicaMeta>                <- StoreResponse<()>
 //!     <- body, digest                          Section, body, digest ->     until the last section
 //!                                                  <- StoreResponse<()>     after the fsync
+//! Verify(file, offset) ->
+//!     <- StoreResponse<ReplicaMeta>
 //! ```
 //!
 //! A body is not framed, so either end can stop at any byte and return its buffer to the pool when the other end
@@ -38,8 +40,16 @@ const MAX_STALLS: u32 = 32;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum StoreRequest {
-    Read { file: FileId, bytes: Range<u64> },
+    Read {
+        file: FileId,
+        bytes: Range<u64>,
+    },
     Upload(ReplicaMeta),
+    /// Checks the pages of one piece of a replica, from this offset on, and sends none of them.
+    Verify {
+        file: FileId,
+        offset: u64,
+    },
 }
 
 /// Announces the next body of an upload. Uploads have sections because a file's size is unknown while it is

@@ -489,7 +489,6 @@ fn a_replica_whose_error_has_passed_is_intact_again_and_a_corrupt_one_is_not() {
     fs::rename(&folder, &elsewhere).unwrap();
     cluster.runtime.block_on(store.scrub_once());
     assert_eq!(cluster.damage.try_iter().count(), 2);
-    assert!(store.inventory().iter().all(|status| !status.is_corrupt));
     fs::rename(&elsewhere, &folder).unwrap();
 
     let scrubbed = store.clone();
@@ -502,5 +501,18 @@ fn a_replica_whose_error_has_passed_is_intact_again_and_a_corrupt_one_is_not() {
     }
     cluster.runtime.block_on(store.recheck_damaged());
     assert!(is_damaged(corrupt.id));
-    assert!(store.inventory().iter().all(|status| status.is_corrupt == (status.meta.id == corrupt.id)));
+}
+
+#[test]
+fn a_verification_fails_unless_every_holder_has_every_page() {
+    let cluster = Cluster::new(3);
+    let file = save(&cluster.stores[0], &content(SEGMENT + 100_000), &[2]).unwrap();
+    let verify = |holders| {
+        let file = StoredFile { holders: workers(holders), ..file.clone() };
+        cluster.runtime.block_on(cluster.stores[2].verify_holders(&file))
+    };
+    assert!(verify(&[1, 2]).is_ok() && verify(&[1, 3]).is_err());
+    cluster.flip_a_bit(2, SEGMENT as u64 + 50_000);
+    assert!(verify(&[1, 2]).unwrap_err().to_string().contains("w2"));
+    assert_eq!(cluster.damage.try_iter().collect::<Vec<_>>(), [(WorkerId(2), file.id)]);
 }

@@ -293,8 +293,7 @@ fn open_store(
         ReplicaEvent::Stored(tag) => {
             send_event(&events, ControlEvent::FileStored { file: tag.id, owner: tag.owner })
         }
-        ReplicaEvent::Damaged(file) => send_event(&events, ControlEvent::FileUnreadable(file)),
-        ReplicaEvent::Corrupt(file) => send_event(&events, ControlEvent::FileCorrupted(file)),
+        ReplicaEvent::Damaged(file) => send_event(&events, ControlEvent::FileDamaged(file)),
         ReplicaEvent::Deleted(file) => send_event(&events, ControlEvent::FileDeleted(file)),
     };
     ReplicaStore::new(ReplicaStoreConfig {

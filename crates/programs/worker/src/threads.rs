@@ -157,13 +157,15 @@ impl WorkerThreads {
     pub fn rebuild(&self, file: StoredFile) {
         let shared = self.shared.clone();
         self.data_runtime.spawn(async move {
-            match shared.store.rebuild(&file).await {
+            let outcome = shared.store.rebuild(&file).await;
+            match &outcome {
                 Ok(()) => tracing::info!(file = %file.id, "rebuilt a corrupt surplus replica"),
                 Err(error) => {
                     tracing::warn!(file = %file.id, %error, "could not rebuild a corrupt surplus replica")
                 }
             }
-            send_event(&shared.events, ControlEvent::RebuildEnded(file.id));
+            let ended = ControlEvent::FetchEnded { file: file.id, has_succeeded: outcome.is_ok() };
+            send_event(&shared.events, ended);
         });
     }
 
@@ -172,9 +174,9 @@ impl WorkerThreads {
         self.data_runtime.spawn(async move {
             let outcome = shared.store.verify_holders(&file).await;
             if let Err(error) = &outcome {
-                tracing::warn!(file = %file.id, %error, "keeping a surplus replica, because its holders did not serve it");
+                tracing::warn!(file = %file.id, %error, "keeping a surplus replica, because a holder could not verify its own");
             }
-            let ended = ControlEvent::VerificationEnded { file: file.id, is_readable: outcome.is_ok() };
+            let ended = ControlEvent::VerificationEnded { file: file.id, are_intact: outcome.is_ok() };
             send_event(&shared.events, ended);
         });
     }

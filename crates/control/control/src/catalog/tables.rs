@@ -150,6 +150,11 @@ impl TableVersion {
         usize::from(self.replicas).min(domains).clamp(1, MAX_REPLICAS)
     }
 
+    /// No replica is given up unless this many others remain.
+    pub fn fewest_replicas(&self) -> usize {
+        self.wanted_replicas(2)
+    }
+
     pub fn footprint(&self) -> usize {
         VERSION_BYTES + self.schema.len() + self.files.len() * FILE_BYTES
     }

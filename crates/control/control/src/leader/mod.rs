@@ -10,6 +10,7 @@
 
 mod chunked_proposal;
 mod confirm_save;
+mod drain;
 mod graceful_shutdown;
 mod jobs;
 mod leases;
@@ -242,7 +243,7 @@ impl Leader {
             self.leases.expire(cx);
             let placement = self.placement.get(cx);
             self.repair.run_pass(cx, &self.sessions, placement);
-            repair::finish_drains(cx, &self.sessions, &self.jobs, placement);
+            drain::finish(cx, &self.sessions, &self.jobs);
         }
     }
 
@@ -333,8 +334,7 @@ impl Leader {
             WorkerEvent::UnlistedReplicas(files) => self.repair.set_unlisted(worker, files),
             WorkerEvent::SilentPeers(peers) => self.jobs.link_check.record(worker, peers),
             WorkerEvent::Crashed(report) => self.jobs.crash_reports.add(cx, worker, report),
-            WorkerEvent::LostReplicas(files) => self.sessions.set_lost(worker, files),
-            WorkerEvent::SurplusSettled(is_settled) => self.sessions.set_surplus_settled(worker, is_settled),
+            WorkerEvent::Drained(is_drained) => self.sessions.set_drained(worker, is_drained),
             WorkerEvent::MissingReplicas(files) => {
                 self.sessions.set_missing(worker, files);
                 self.repair.mark_dirty();

@@ -7,7 +7,8 @@
 //! replacement.
 //!
 //! A worker may hold a replica that the catalog does not list, as when it returns under a new id. If no listed holder can
-//! be read, the leader plans a move to that worker, which copies nothing because the data is already there.
+//! be read, the leader plans a move to that worker, which copies nothing because the data is already there. In the same
+//! way, a draining holder whose replica is one too many is taken off the list by a move to a holder that stays.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,13 +16,11 @@ use std::mem;
 use std::time::Duration;
 
 use tidewater_scheduler::ReplicaPlacement;
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{ByteCount, FileId, WorkerId};
 
-use super::jobs::JobManager;
 use super::rebalance::Rebalancer;
 use super::sessions::Sessions;
-use crate::catalog::{CatalogCommand, FileRef, ReplicaMove, TableFile, TableVersion};
+use crate::catalog::{CatalogCommand, ReplicaMove, TableFile, TableVersion};
 use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
@@ -162,9 +161,17 @@ impl Repair {
         let targets = Targets::of(cx, sessions, &load);
         let mut urgent = Vec::new();
         let mut others = Vec::new();
+        let mut moves = Vec::new();
         for (at, table, file) in tables.files() {
             let health = ReplicaHealth::of(cx, sessions, placement, table, file);
             if health.intact.len() >= health.wanted {
+                if let Some(from) = health.redundant_draining_holder(cx, table, file) {
+                    self.has_changed = true;
+                    if moves.len() < MAX_MOVES_IN_ENTRY && !self.is_moving(cx, sessions, file, &health) {
+                        let planned = CatalogVersion::default();
+                        moves.push(ReplicaMove { file: at, from: Some(from), to: health.intact[0], planned });
+                    }
+                }
                 continue;
             }
             self.has_changed = true;
@@ -177,7 +184,6 @@ impl Repair {
                 under_replicated.push((at, file, health));
             }
         }
-        let mut moves = Vec::new();
         for under_replicated in [urgent, others] {
             let mut failures = 0;
             for (at, file, health) in under_replicated {
@@ -309,6 +315,17 @@ impl ReplicaHealth {
         }
     }
 
+    /// Returns a draining holder, if the file is as safe without its replica. Otherwise the drain waits for a target.
+    fn redundant_draining_holder(
+        &self,
+        cx: &ControlContext,
+        table: &TableVersion,
+        file: &TableFile,
+    ) -> Option<WorkerId> {
+        let needed = table.wanted_replicas(self.readable).max(table.fewest_replicas());
+        file.holders().find(|&holder| cx.catalog.members.is_draining(holder) && self.intact.len() >= needed)
+    }
+
     fn choose_target(
         &self,
         sessions: &Sessions,
@@ -335,50 +352,4 @@ impl ReplicaHealth {
             || not_intact().min_by_key(|&holder| sessions.has_replica(holder, file.id)).filter(|_| is_full);
         not_intact().find(|&holder| domain(holder) == domain(to)).or_else(least_useful)
     }
-}
-
-/// Asks consensus to remove each draining worker that no file, job or upload needs. Consensus then waits
-/// until the others have a quorum without it.
-pub(super) fn finish_drains(
-    cx: &mut ControlContext,
-    sessions: &Sessions,
-    jobs: &JobManager,
-    placement: &ReplicaPlacement,
-) {
-    let members = &cx.catalog.members;
-    let tables = &cx.catalog.tables;
-    let may_leave = |&(worker, since): &(WorkerId, CatalogVersion)| {
-        let is_missed = |(_, table, file): (FileRef, &TableVersion, &TableFile)| {
-            // A read error may pass, so only a replica that is corrupt or gone may leave, and the file must keep a holder.
-            let is_useless = || sessions.get(worker).is_some_and(|session| session.has_lost(file.id));
-            let keeps_a_holder = || file.holders().any(|holder| !members.is_draining(holder));
-            file.is_held_by(worker) && !(is_useless() && is_lost(sessions, file) && keeps_a_holder()) && {
-                let health = ReplicaHealth::of(cx, sessions, placement, table, file);
-                let confirmed =
-                    health.intact.iter().filter(|&&it| sessions.has_confirmed_replica(it, file.id));
-                confirmed.count() < health.wanted
-            }
-        };
-        // A target may have the last replica of a file that no holder can read. Older versions cannot report that it has not.
-        let may_have_last_replica = |(_, table, file): (FileRef, &TableVersion, &TableFile)| {
-            tables.move_of(file.id).is_some_and(|planned| planned.to == worker)
-                && cx.consensus.cluster_version() >= FormatVersion::V11
-                && sessions.get(worker).is_some_and(|session| !session.has_lost(file.id))
-                && ReplicaHealth::of(cx, sessions, placement, table, file).readable == 0
-        };
-        cx.catalog.jobs.oldest_upload().is_none_or(|began| began > since)
-            && !jobs.depends_on(worker)
-            && !sessions.awaits_surplus(cx, worker)
-            && !tables.files().any(|file| is_missed(file) || may_have_last_replica(file))
-    };
-    let leaving: Vec<_> = members.draining().filter(may_leave).collect();
-    for (worker, _) in leaving {
-        // After an error, the next maintenance pass tries again.
-        let _ = cx.consensus.remove(cx.now, worker);
-    }
-}
-
-/// Whether every holder is up, and has reported that it has no replica, or a damaged one that it cannot replace.
-fn is_lost(sessions: &Sessions, file: &TableFile) -> bool {
-    file.holders().all(|holder| sessions.get(holder).is_some_and(|session| session.is_missing(file.id)))
 }

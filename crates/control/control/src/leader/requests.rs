@@ -174,6 +174,7 @@ impl RequestHandler<'_> {
             }
             &ClientRequest::Drain(worker) => {
                 cx.catalog.members.check_enough_without(worker)?;
+                super::drain::check(cx, self.sessions, worker)?;
                 propose(cx, &CatalogCommand::Drain(worker), None, None)
             }
             &ClientRequest::Remove(worker) => self.remove(cx, worker)?,

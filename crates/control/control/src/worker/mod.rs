@@ -2,14 +2,14 @@
 
 mod attempts;
 mod crashes;
+mod file_queue;
 mod reconciler;
 mod stop;
-mod surplus;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, FileId, JobId, TaskError, TaskOutput, WorkerId, WorkerLoad};
+use tidewater_types::{AttemptId, JobId, TaskError, TaskOutput, WorkerId, WorkerLoad};
 
 use self::attempts::LocalAttempts;
 use self::crashes::CrashReporter;
@@ -113,12 +113,6 @@ impl Worker {
                 }
             }
         }
-    }
-
-    pub fn file_stored(&mut self, cx: &ControlContext, file: FileId, owner: JobId) {
-        // The files that are found at startup come before any session, and may be of any age.
-        let is_during_drain = self.is_in_session(cx) && cx.catalog.members.is_draining(cx.me);
-        self.reconciler.stored(file, owner, is_during_drain);
     }
 
     pub fn attempt_ended(
@@ -227,7 +221,7 @@ impl Worker {
         let starting = self.attempts.start(cx, &mut self.channel, self.reconciler.replica_count());
         self.crashes.update(cx, self.attempts.suspects());
         cx.actions.extend(starting);
-        self.reconciler.fetch_next(cx, &self.down);
+        self.reconciler.start_next(cx, &self.down);
         if !self.votes && cx.consensus.is_durable_voter() {
             (self.votes, self.next_heartbeat) = (true, Duration::ZERO);
         }

@@ -164,6 +164,11 @@ impl TestCluster {
         }
     }
 
+    pub fn drop_table(&mut self, name: &str) {
+        let request = self.drop_request(name);
+        assert_eq!(self.request(request), ClientReply::Done);
+    }
+
     /// Submits a job with one split for each file of a table.
     pub fn scan(&mut self, name: &str, task_ms: u32) -> JobId {
         let (version, manifest) = self.open(name).unwrap();

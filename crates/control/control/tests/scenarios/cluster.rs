@@ -462,38 +462,41 @@ impl TestCluster {
         }
     }
 
-    /// Reads from one holder after another. Those whose replicas are damaged find that out.
+    /// The holders whose replicas are damaged find that out.
     fn verify_holders(&mut self, index: usize, file: &StoredFile) {
-        let mut is_readable = false;
+        let mut intact = 0;
         for holder in 0..self.machines.len() {
             let machine = &self.machines[holder];
-            if is_readable
-                || machine.control.is_none()
-                || machine.id.is_none_or(|id| !file.holders.contains(&id))
-            {
+            if machine.control.is_none() || machine.id.is_none_or(|id| !file.holders.contains(&id)) {
                 continue;
             }
             match machine.disk.files.get(&file.id) {
-                Some((_, true)) => is_readable = true,
+                Some((_, true)) => intact += 1,
                 Some(_) => self.schedule(
                     holder,
                     MS,
-                    Pending::ControlEvent(ControlEvent::FileCorrupted(file.id).into()),
+                    Pending::ControlEvent(ControlEvent::FileDamaged(file.id).into()),
                 ),
                 None => {}
             }
         }
-        let ended = ControlEvent::VerificationEnded { file: file.id, is_readable };
+        let ended =
+            ControlEvent::VerificationEnded { file: file.id, are_intact: intact == file.holders.len() };
         self.schedule(index, 10 * MS, Pending::ControlEvent(ended.into()));
     }
 
     fn rebuild(&mut self, index: usize, file: FileId) {
         let running = self.machines.iter().filter(|it| it.control.is_some());
         let found: Vec<_> = running.filter_map(|it| it.disk.files.get(&file).copied()).collect();
-        if found.iter().any(|held| held.1) || (self.bad_pages_differ && found.len() > 1) {
+        let has_succeeded = found.iter().any(|held| held.1) || (self.bad_pages_differ && found.len() > 1);
+        if has_succeeded {
             self.store(index, file, found[0].0);
         }
-        self.schedule(index, 10 * MS, Pending::ControlEvent(ControlEvent::RebuildEnded(file).into()));
+        self.schedule(
+            index,
+            10 * MS,
+            Pending::ControlEvent(ControlEvent::FetchEnded { file, has_succeeded }.into()),
+        );
     }
 
     fn fetch(&mut self, index: usize, file: &StoredFile) {

@@ -234,19 +234,6 @@ fn a_drain_waits_until_its_target_has_read_an_old_replica() {
 }
 
 #[test]
-fn a_drain_does_not_wait_for_a_file_whose_every_copy_is_corrupt() {
-    let mut cluster = TestCluster::new(5);
-    let file = cluster.put("scans", 1).files.remove(0);
-    let holders: Vec<_> = file.holders.iter().map(|&holder| cluster.index_of(holder)).collect();
-    for &index in &holders {
-        cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
-        cluster.inject(index, tidewater_control::ControlEvent::FileCorrupted(file.id));
-    }
-    assert_eq!(cluster.request(ClientRequest::Drain(file.holders[0])), ClientReply::Done);
-    cluster.run_until(20 * SECOND, |cluster| cluster.machines[holders[0]].removed == Some(true));
-}
-
-#[test]
 fn the_last_holders_of_an_unreadable_file_stay_until_it_has_been_copied() {
     let mut cluster = TestCluster::new(6);
     let table = cluster.put("scans", 1);
@@ -254,7 +241,7 @@ fn the_last_holders_of_an_unreadable_file_stay_until_it_has_been_copied() {
     let holders: Vec<_> = file.holders.iter().map(|&holder| cluster.index_of(holder)).collect();
     for &index in &holders {
         cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
-        cluster.inject(index, tidewater_control::ControlEvent::FileCorrupted(file.id));
+        cluster.inject(index, tidewater_control::ControlEvent::FileDamaged(file.id));
     }
     for &holder in &file.holders {
         assert_eq!(cluster.request(ClientRequest::Drain(holder)), ClientReply::Done);
@@ -271,8 +258,7 @@ fn the_last_holders_of_an_unreadable_file_stay_until_it_has_been_copied() {
 }
 
 #[test]
-fn a_drain_waits_for_an_unreadable_replica_until_it_is_copied_or_proves_corrupt() {
-    use tidewater_control::ControlEvent::{FileCorrupted, FileUnreadable};
+fn a_drain_waits_for_a_file_whose_every_copy_is_damaged_until_it_is_copied_or_dropped() {
     for error_passes in [true, false] {
         let mut cluster = TestCluster::new(5);
         let table = cluster.put("scans", 1);
@@ -281,10 +267,7 @@ fn a_drain_waits_for_an_unreadable_replica_until_it_is_copied_or_proves_corrupt(
         let leaver = holders[0];
         for &index in &holders {
             cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
-            cluster.inject(
-                index,
-                if index == leaver { FileUnreadable(file.id) } else { FileCorrupted(file.id) },
-            );
+            cluster.inject(index, tidewater_control::ControlEvent::FileDamaged(file.id));
         }
         assert_eq!(cluster.request(ClientRequest::Drain(file.holders[0])), ClientReply::Done);
         cluster.run_for(60 * SECOND);
@@ -294,7 +277,7 @@ fn a_drain_waits_for_an_unreadable_replica_until_it_is_copied_or_proves_corrupt(
             cluster.machines[leaver].disk.files.get_mut(&file.id).unwrap().1 = true;
             cluster.restart(leaver);
         } else {
-            cluster.inject(leaver, FileCorrupted(file.id));
+            cluster.drop_table("scans");
         }
         cluster.run_until(60 * SECOND, |cluster| cluster.machines[leaver].removed == Some(true));
         assert!(!error_passes || cluster.is_fully_replicated(&table));
@@ -310,7 +293,7 @@ fn a_dead_worker_cannot_be_removed_if_the_other_holders_have_lost_their_replicas
     cluster.crash(holders[0]);
     for &index in &holders[1..] {
         cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
-        cluster.inject(index, tidewater_control::ControlEvent::FileCorrupted(file.id));
+        cluster.inject(index, tidewater_control::ControlEvent::FileDamaged(file.id));
     }
     cluster.run_for(60 * SECOND);
     let reply = cluster.request(ClientRequest::Remove(file.holders[0]));

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_types::{FileId, JobId, TableManifest};
+use tidewater_control::{ControlEvent, WorkerResources};
+use tidewater_types::{ByteCount, FileId, JobId, TableManifest};
 
 use crate::client::plan;
 use crate::cluster::{FREE_DISK, SECOND, TestCluster};
@@ -70,9 +70,7 @@ fn moves_that_keep_failing_do_not_hold_up_the_repair_of_others() {
     cluster.run_until(30 * SECOND, |cluster| cluster.is_fully_replicated(&intact));
 }
 
-/// This is bug 382, which is open.
 #[test]
-#[should_panic(expected = "the condition did not hold after 400s")]
 fn fetches_that_keep_failing_do_not_hold_up_the_others_of_their_worker() {
     for (before, after) in [(1, 20), (300, 1)] {
         let mut cluster = TestCluster::new(3);
@@ -133,35 +131,36 @@ fn a_new_leader_does_not_count_replicas_before_their_holder_has_reported() {
 
 #[test]
 fn a_new_leader_ends_no_drain_before_the_other_holders_have_reported() {
-    let mut cluster = TestCluster::new(3);
-    cluster.put("scans", 5);
+    let mut cluster = TestCluster::new(4);
+    cluster.put("scans", 20);
     let leader = cluster.leader().unwrap();
-    let [drained, restored] = [1, 2].map(|step| (leader + step) % 3);
-    cluster.machines[restored].disk.files.clear();
-    cluster.fetch_delay = 600 * SECOND;
-    cluster.restart(restored);
+    let [drained, restored] = [1, 2].map(|step| (leader + step) % 4);
+    let restart_without_files = |cluster: &mut TestCluster, workers: std::ops::Range<usize>| {
+        cluster.machines[restored].disk.files.clear();
+        workers.for_each(|index| cluster.restart(index));
+        cluster.machines[restored].fails_fetches = true;
+    };
+    restart_without_files(&mut cluster, restored..restored + 1);
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
     for _ in 0..5 {
         cluster.run_for(10 * SECOND);
-        assert_eq!(cluster.cluster_status().workers.len(), 3);
-        cluster.machines[restored].disk.files.clear();
-        (0..3).for_each(|index| cluster.restart(index));
+        assert_eq!(cluster.cluster_status().workers.len(), 4);
+        restart_without_files(&mut cluster, 0..4);
     }
     cluster.run_for(10 * SECOND);
     // The holder's report arrives after the new leader's first pass, and before it would be declared dead.
     for delay in (4..10).map(|tenths| tenths * SECOND / 10) {
         // Neither of the others would do as the leader: one knows what it lacks, and one cannot remove itself.
         let is_elected = |_| {
-            cluster.machines[restored].disk.files.clear();
-            (0..3).for_each(|index| cluster.restart(index));
+            restart_without_files(&mut cluster, 0..4);
             cluster.run_until(30 * SECOND, |cluster| cluster.leader().is_some());
             cluster.leader() == Some(leader)
         };
         assert!((0..50).any(is_elected));
         cluster.stalled_links.insert((restored, leader), cluster.now + delay);
         cluster.run_for(10 * SECOND);
-        assert_eq!(cluster.cluster_status().workers.len(), 3, "{delay:?}");
+        assert_eq!(cluster.cluster_status().workers.len(), 4, "{delay:?}");
     }
 }
 
@@ -191,12 +190,12 @@ fn a_draining_worker_keeps_the_last_intact_replica_if_a_move_to_it_is_given_up()
     assert_eq!(cluster.machines[drained].disk.files.get(&file.id), Some(&(owner, true)));
 
     cluster.machines[drained].fails_fetches = false;
-    cluster.inject(stale, ControlEvent::FileCorrupted(file.id));
+    cluster.inject(stale, ControlEvent::FileDamaged(file.id));
     cluster.run_until(60 * SECOND, |cluster| cluster.is_fully_replicated(&table));
 }
 
 #[test]
-fn a_drain_waits_until_the_last_replica_is_listed_again_or_proves_corrupt() {
+fn a_drain_waits_until_the_last_replica_is_listed_again_or_its_table_is_dropped() {
     for is_corrupt in [false, true] {
         let mut cluster = TestCluster::new(5);
         let table = cluster.put("scans", 1);
@@ -218,7 +217,10 @@ fn a_drain_waits_until_the_last_replica_is_listed_again_or_proves_corrupt() {
         cluster.machines[drained].fails_fetches = false;
         if is_corrupt {
             cluster.machines[drained].disk.files.insert(file.id, (owner, false));
-            cluster.inject(drained, ControlEvent::FileCorrupted(file.id));
+            cluster.inject(drained, ControlEvent::FileDamaged(file.id));
+            cluster.run_for(30 * SECOND);
+            assert_eq!(cluster.machines[drained].removed, None);
+            cluster.drop_table("scans");
         }
         cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
         assert_eq!(cluster.replicas(file.id), if is_corrupt { 0 } else { 3 });
@@ -290,13 +292,15 @@ fn a_drain_waits_for_a_surplus_replica_that_is_the_last_intact_one() {
     }
     cluster.store(drained, file, owner);
     assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
-    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
-    assert_eq!(cluster.replicas(file), 3);
+    finish_drain(&mut cluster, drained);
+    // A former holder may have rebuilt its corrupt replica, and has yet to delete it.
+    assert!(cluster.replicas(file) >= 3);
+    cluster.run_until(10 * SECOND, |cluster| cluster.replicas(file) == 3 && cluster.files() == 3);
 }
 
 #[test]
-fn a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use() {
-    for ending in ["corruption", "drop", "removal"] {
+fn a_surplus_replica_of_a_lost_file_holds_up_a_drain_until_a_drop_or_a_removal() {
+    for ending in ["drop", "removal"] {
         let mut cluster = TestCluster::new(5);
         let table = cluster.put("scans", 1);
         let file = table.files[0].id;
@@ -307,13 +311,12 @@ fn a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use
         }
         cluster.store(drained, file, owner);
         cluster.machines[drained].disk.files.insert(file, (owner, false));
-        cluster.inject(drained, ControlEvent::FileUnreadable(file));
+        cluster.inject(drained, ControlEvent::FileDamaged(file));
         assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
         cluster.run_for(30 * SECOND);
         assert_eq!(cluster.machines[drained].removed, None);
 
         match ending {
-            "corruption" => cluster.inject(drained, ControlEvent::FileCorrupted(file)),
             "removal" => {
                 cluster.crash(drained);
                 cluster.run_for(60 * SECOND);
@@ -330,7 +333,7 @@ fn a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use
 }
 
 #[test]
-fn a_drain_ends_although_a_surplus_replica_is_kept_for_a_file_with_one_live_holder() {
+fn a_drain_waits_while_a_surplus_replica_is_kept_for_a_file_with_one_live_holder() {
     let mut cluster = TestCluster::new(7);
     let table = cluster.put("scans", 1);
     let file = table.files[0].id;
@@ -340,8 +343,13 @@ fn a_drain_ends_although_a_surplus_replica_is_kept_for_a_file_with_one_live_hold
     cluster.run_for(10 * SECOND);
     cluster.store(drained, file, owner);
     assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
-    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.machines[drained].removed, None);
     assert!(cluster.machines[drained].disk.files.contains_key(&file));
+
+    cluster.machines.iter_mut().for_each(|machine| machine.fails_fetches = false);
+    finish_drain(&mut cluster, drained);
+    assert!(cluster.replicas(file) >= 2);
 }
 
 #[test]
@@ -363,8 +371,10 @@ fn a_drain_waits_for_a_worker_that_is_down_with_the_last_intact_replica() {
     assert_eq!(cluster.cluster_status().workers.len(), 5);
 
     cluster.restart(drained);
-    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
-    assert_eq!(cluster.replicas(file), 3);
+    finish_drain(&mut cluster, drained);
+    // A former holder may have rebuilt its corrupt replica, and has yet to delete it.
+    assert!(cluster.replicas(file) >= 3);
+    cluster.run_until(10 * SECOND, |cluster| cluster.replicas(file) == 3 && cluster.files() == 3);
 }
 
 #[test]
@@ -381,50 +391,133 @@ fn the_drain_of_a_worker_that_is_down_ends_once_no_table_is_left() {
     cluster.run_until(60 * SECOND, |cluster| cluster.cluster_status().workers.len() == 4);
 }
 
-#[test]
-fn a_drain_waits_for_a_replica_that_has_nowhere_to_go_and_is_the_last_intact_one() {
-    // With four workers, the replicas of the first that is drained have somewhere to go until the second is.
-    for workers in [3, 4] {
-        for delay in (0..10).map(|step| step * SECOND / 20) {
-            let mut cluster = TestCluster::new(workers);
-            let table = cluster.put("scans", 1);
-            let file = &table.files[0];
-            let drained = cluster.index_of(file.holders[0]);
-            for &holder in &file.holders[1..] {
-                let index = cluster.index_of(holder);
-                cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
-            }
-            let other = (0..workers).find(|&index| !file.holders.contains(&cluster.id(index)));
-            other.iter().for_each(|&index| cluster.machines[index].fails_fetches = true);
-            for index in [drained].into_iter().chain(other) {
-                cluster.run_for(3 * SECOND + delay);
-                assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(index))), ClientReply::Done);
-            }
-            cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
-            let is_intact = |&holder| cluster.machines[cluster.index_of(holder)].disk.files[&file.id].1;
-            assert!(file.holders[1..].iter().any(is_intact), "{workers} workers, {delay:?}");
-        }
+#[track_caller]
+fn drain(cluster: &mut TestCluster, index: usize) {
+    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(index))), ClientReply::Done);
+}
+
+#[track_caller]
+fn refusal_of_drain(cluster: &mut TestCluster, index: usize) -> String {
+    match cluster.request(ClientRequest::Drain(cluster.id(index))) {
+        ClientReply::Refused(refusal) => refusal.message,
+        other => panic!("{other:?}"),
     }
 }
 
-/// Saves a table with a job, and returns its file, which every worker holds.
-fn save_everywhere(cluster: &mut TestCluster, name: &str) -> FileId {
-    let job = cluster.submit(plan(1, 10, Some(name)));
-    cluster.finish(job);
-    let file = cluster.open(name).unwrap().1.files.remove(0);
-    assert_eq!(file.holders.len(), cluster.machines.len());
-    file.id
+/// Waits until the worker has left, with an empty folder.
+#[track_caller]
+fn finish_drain(cluster: &mut TestCluster, index: usize) {
+    cluster.run_until(60 * SECOND, |cluster| cluster.machines[index].removed == Some(true));
+    assert_eq!(cluster.machines[index].disk.files.len(), 0);
+}
+
+/// Saves a table of one file, and returns that file and its holders.
+fn put_one_file(cluster: &mut TestCluster) -> (FileId, [usize; 3]) {
+    let file = cluster.put("scans", 1).files.remove(0);
+    (file.id, [0, 1, 2].map(|at| cluster.index_of(file.holders[at])))
+}
+
+fn damage_unnoticed(cluster: &mut TestCluster, file: FileId, holders: &[usize]) {
+    holders.iter().for_each(|&index| cluster.machines[index].disk.files.get_mut(&file).unwrap().1 = false);
 }
 
 #[test]
-fn the_drain_of_one_of_two_workers_ends_while_jobs_keep_ending() {
+fn a_drain_is_refused_if_a_table_would_lose_a_failure_domain() {
+    let mut cluster = TestCluster::with_containers(5, Some(2));
+    let table = cluster.put("scans", 10);
+    let message = refusal_of_drain(&mut cluster, 4);
+    assert!(message.contains("\"scans\" needs replicas in 3 failure domains"), "{message}");
+
+    cluster.add();
+    cluster.wait_until_up(6);
+    drain(&mut cluster, 4);
+    finish_drain(&mut cluster, 4);
+    assert!(cluster.is_fully_replicated(&table));
+}
+
+#[test]
+fn a_drain_is_refused_if_its_replicas_do_not_fit_on_the_other_disks() {
+    let mut cluster = TestCluster::new(4);
+    let (file, holders) = put_one_file(&mut cluster);
+    let target = (0..4).find(|index| !holders.contains(index)).unwrap();
+    let set_free_disk = |cluster: &mut TestCluster, free_disk| {
+        let resources = WorkerResources { device: target as u64, free_disk, ..WorkerResources::default() };
+        cluster.inject(target, ControlEvent::Resources(resources));
+        cluster.run_for(SECOND);
+    };
+    set_free_disk(&mut cluster, ByteCount::mib(1));
+    let message = refusal_of_drain(&mut cluster, holders[0]);
+    assert!(message.contains("too little free disk"), "{message}");
+
+    set_free_disk(&mut cluster, FREE_DISK);
+    drain(&mut cluster, holders[0]);
+    finish_drain(&mut cluster, holders[0]);
+    assert_eq!(cluster.replicas(file), 3);
+}
+
+#[test]
+fn a_drain_gives_up_a_replica_that_is_one_too_many() {
+    let mut cluster = TestCluster::new(4);
+    let (upload, mut table) = cluster.upload(1);
+    let (drained, ..) = a_worker_and_the_holders(&cluster, &table);
+    cluster.store(drained, table.files[0].id, upload);
+    table.files[0].holders.push(cluster.id(drained));
+    assert_eq!(cluster.publish(upload, "scans", table.clone()), ClientReply::Done);
+    drain(&mut cluster, drained);
+    finish_drain(&mut cluster, drained);
+    assert!(cluster.is_fully_replicated(&table));
+}
+
+#[test]
+fn a_drain_waits_for_a_replica_that_has_nowhere_to_go_and_is_the_last_intact_one() {
+    for delay in (0..10).map(|step| step * SECOND / 20) {
+        let mut cluster = TestCluster::new(4);
+        let (file, holders) = put_one_file(&mut cluster);
+        damage_unnoticed(&mut cluster, file, &holders[1..]);
+        let target = (0..4).find(|index| !holders.contains(index)).unwrap();
+        cluster.machines[target].fails_fetches = true;
+        cluster.run_for(3 * SECOND + delay);
+        drain(&mut cluster, holders[0]);
+        cluster.run_for(3 * SECOND + delay);
+        refusal_of_drain(&mut cluster, target);
+        cluster.run_for(20 * SECOND);
+        assert_eq!((cluster.machines[holders[0]].removed, cluster.replicas(file)), (None, 1));
+
+        cluster.machines[target].fails_fetches = false;
+        finish_drain(&mut cluster, holders[0]);
+        assert_eq!(cluster.replicas(file), 3, "{delay:?}");
+    }
+}
+
+#[test]
+fn a_drain_never_deletes_the_last_intact_replica_while_messages_are_lost() {
+    for (period, delay) in (3..8).flat_map(|period| (0..20).map(move |step| (period, step * SECOND / 50))) {
+        let mut cluster = TestCluster::new(4);
+        let (file, holders) = put_one_file(&mut cluster);
+        damage_unnoticed(&mut cluster, file, &holders[1..]);
+        // Collecting another table's file also confirms that the catalog knows of this one.
+        cluster.put("other", 1);
+        cluster.drop_table("other");
+        cluster.run_until(60 * SECOND, |cluster| cluster.files() == 3);
+        cluster.run_for(delay);
+        drain(&mut cluster, holders[0]);
+        // The worker exits only once a message tells it to, which can be long after it has applied its removal.
+        cluster.network_fault_period = Some(period);
+        finish_drain(&mut cluster, holders[0]);
+        assert_eq!(cluster.replicas(file), 3, "{period}, {delay:?}");
+    }
+}
+
+#[test]
+fn a_drain_ends_while_jobs_keep_ending() {
     for restarts in [false, true] {
-        let mut cluster = TestCluster::new(2);
+        let mut cluster = TestCluster::new(4);
         cluster.put("old", 3);
         let drained = cluster.follower();
         let id = cluster.id(drained);
-        assert_eq!(cluster.request(ClientRequest::Drain(id)), ClientReply::Done);
-        save_everywhere(&mut cluster, "first");
+        drain(&mut cluster, drained);
+        let first = cluster.submit(plan(1, 10, Some("first")));
+        cluster.finish(first);
         if restarts {
             cluster.restart(drained);
         }
@@ -438,67 +531,56 @@ fn the_drain_of_one_of_two_workers_ends_while_jobs_keep_ending() {
 }
 
 #[test]
-fn a_worker_that_restarts_during_its_drain_reads_the_files_that_it_finds() {
-    let mut cluster = TestCluster::new(2);
-    let drained = cluster.follower();
-    // An open upload holds the drain up, until it is in the snapshot that the restart loads.
-    let (upload, manifest) = cluster.upload(1);
-    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
-    (0..50).for_each(|_| _ = cluster.put("other", 1));
-    let file = save_everywhere(&mut cluster, "scans");
-    cluster.machines[1 - drained].disk.files.get_mut(&file).unwrap().1 = false;
-    cluster.restart(drained);
-    assert_eq!(cluster.publish(upload, "late", manifest), ClientReply::Done);
-    cluster.run_until(60 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
-    assert_eq!(cluster.replicas(file), 1);
+fn a_worker_that_restarts_during_its_drain_has_the_files_that_it_finds_verified() {
+    for delay in (0..20).map(|step| step * SECOND / 10) {
+        let mut cluster = TestCluster::new(4);
+        let (file, holders) = put_one_file(&mut cluster);
+        damage_unnoticed(&mut cluster, file, &holders[1..]);
+        drain(&mut cluster, holders[0]);
+        // The drain is then in the snapshot that the restart loads.
+        (0..50).for_each(|_| _ = cluster.put("other", 1));
+        cluster.run_for(delay);
+        cluster.restart(holders[0]);
+        finish_drain(&mut cluster, holders[0]);
+        assert_eq!(cluster.replicas(file), 3, "{delay:?}");
+    }
 }
 
 #[test]
 fn a_drain_waits_for_holders_that_are_replacing_their_corrupt_replicas() {
-    for (workers, is_new) in [(2, false), (2, true), (3, false)] {
-        let mut cluster = TestCluster::new(workers);
-        let drained = cluster.follower();
-        let old = cluster.put("old", 1).files[0].id;
-        // An open upload holds the drain up, until it has read the file.
-        let (upload, manifest) = cluster.upload(1);
-        assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
-        cluster.run_for(SECOND);
-        let file = if is_new { save_everywhere(&mut cluster, "new") } else { old };
-        cluster.run_for(3 * SECOND);
+    for damaged in [1, 2] {
+        let mut cluster = TestCluster::new(4);
+        let (file, holders) = put_one_file(&mut cluster);
+        drain(&mut cluster, holders[0]);
+        cluster.run_until(10 * SECOND, |cluster| cluster.replicas(file) == 4);
         // These fetches store nothing, and report that only after the delay.
         cluster.fetch_delay = 20 * SECOND;
-        for index in (0..workers).filter(|&index| index != drained) {
+        damage_unnoticed(&mut cluster, file, &holders[1..=damaged]);
+        for &index in &holders[1..=damaged] {
             cluster.machines[index].fails_fetches = true;
-            cluster.machines[index].disk.files.get_mut(&file).unwrap().1 = false;
-            cluster.inject(index, ControlEvent::FileCorrupted(file));
+            cluster.inject(index, ControlEvent::FileDamaged(file));
         }
-        cluster.run_for(SECOND);
-        assert_eq!(cluster.publish(upload, "late", manifest), ClientReply::Done);
-        cluster.run_for(10 * SECOND);
-        assert_eq!(cluster.machines[drained].removed, None, "{workers} workers, new: {is_new}");
+        cluster.run_for(11 * SECOND);
+        assert!(cluster.machines[holders[0]].disk.files.contains_key(&file), "{damaged} damaged");
         cluster.machines.iter_mut().for_each(|machine| machine.fails_fetches = false);
-        cluster.run_until(90 * SECOND, |cluster| cluster.machines[drained].removed == Some(true));
-        assert!(
-            cluster.machines.iter().all(|machine| machine.disk.files.get(&file).is_none_or(|held| held.1))
-        );
+        finish_drain(&mut cluster, holders[0]);
+        assert_eq!(cluster.replicas(file), 3);
     }
 }
 
-/// This is part of bug 249, and is expected to fail. The last fetch may need a page of the draining worker's replica.
+/// The last fetch may need a page of the draining worker's replica.
 #[test]
-#[should_panic(expected = "left during the fetch")]
 fn a_drain_waits_for_the_first_fetch_of_the_last_of_three_corrupt_replicas() {
-    let mut cluster = TestCluster::new(3);
-    let drained = cluster.follower();
-    let file = cluster.put("scans", 1).files[0].id;
+    let mut cluster = TestCluster::new(4);
+    let (file, holders) = put_one_file(&mut cluster);
     cluster.run_for(SECOND);
-    cluster.machines.iter_mut().for_each(|machine| machine.disk.files.get_mut(&file).unwrap().1 = false);
-    cluster.inject(drained, ControlEvent::FileCorrupted(file));
-    cluster.inject((drained + 1) % 3, ControlEvent::FileCorrupted(file));
+    damage_unnoticed(&mut cluster, file, &holders);
+    holders[..2].iter().for_each(|&index| cluster.inject(index, ControlEvent::FileDamaged(file)));
     cluster.run_for(SECOND);
     cluster.fetch_delay = 20 * SECOND;
-    cluster.inject((drained + 2) % 3, ControlEvent::FileCorrupted(file));
-    assert_eq!(cluster.request(ClientRequest::Drain(cluster.id(drained))), ClientReply::Done);
+    cluster.inject(holders[2], ControlEvent::FileDamaged(file));
+    drain(&mut cluster, holders[0]);
     cluster.run_for(10 * SECOND);
-    assert_eq!(cluster.machines[drained].removed, None, "left during the fetch");
+    assert_eq!(cluster.machines[holders[0]].removed, None, "left during the fetch");
+    assert!(cluster.machines[holders[0]].disk.files.contains_key(&file));
 }

@@ -171,7 +171,7 @@ fn a_corrupt_copy_is_fetched_again() {
     let table = cluster.put("scans", 1);
     let (file, index) = (table.files[0].id, cluster.index_of(table.files[0].holders[0]));
     cluster.machines[index].disk.files.get_mut(&file).unwrap().1 = false;
-    cluster.inject(index, ControlEvent::FileCorrupted(file));
+    cluster.inject(index, ControlEvent::FileDamaged(file));
     cluster.run_until(SECOND, |cluster| cluster.is_fully_replicated(&table));
 }
 
@@ -183,7 +183,7 @@ fn small_files_are_repaired_promptly_on_a_busy_disk() {
     cluster.fetch_delay = SECOND;
     for file in &table.files {
         cluster.machines[index].disk.files.get_mut(&file.id).unwrap().1 = false;
-        cluster.inject(index, ControlEvent::FileCorrupted(file.id));
+        cluster.inject(index, ControlEvent::FileDamaged(file.id));
     }
     cluster.run_until(25 * SECOND, |cluster| cluster.is_fully_replicated(&table));
 }
@@ -334,7 +334,7 @@ fn a_corrupt_surplus_replica_is_kept_until_the_holders_can_serve_the_file() {
     let file = table.files[0].id;
     cluster.machines[away].disk.files.get_mut(&file).unwrap().1 = false;
     cluster.restart(away);
-    cluster.inject(away, tidewater_control::ControlEvent::FileCorrupted(file));
+    cluster.inject(away, tidewater_control::ControlEvent::FileDamaged(file));
     cluster.run_for(30 * SECOND);
     assert!(cluster.machines[away].disk.files.contains_key(&file));
 
@@ -346,9 +346,7 @@ fn a_corrupt_surplus_replica_is_kept_until_the_holders_can_serve_the_file() {
 
 #[test]
 fn corrupt_unlisted_replicas_are_listed_again_only_once_one_has_been_rebuilt() {
-    use tidewater_control::ControlEvent::{FileCorrupted, FileUnreadable};
-    // A bad sector gives a read error, and not a wrong checksum.
-    for (are_holders_up, is_bad_sector) in [(false, false), (true, false), (false, true), (true, true)] {
+    for are_holders_up in [false, true] {
         let mut cluster = TestCluster::new(7);
         let table = cluster.put("scans", 1);
         let file = &table.files[0];
@@ -363,8 +361,7 @@ fn corrupt_unlisted_replicas_are_listed_again_only_once_one_has_been_rebuilt() {
         for &index in &others {
             cluster.store(index, file.id, owner);
             cluster.machines[index].disk.files.insert(file.id, (owner, false));
-            cluster
-                .inject(index, if is_bad_sector { FileUnreadable(file.id) } else { FileCorrupted(file.id) });
+            cluster.inject(index, tidewater_control::ControlEvent::FileDamaged(file.id));
         }
         cluster.run_for(30 * SECOND);
         assert_eq!(

@@ -14,7 +14,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_memory::DiskReserve;
-use tidewater_types::format::FormatVersion;
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
 use self::congestion::{Congestion, Lateness};
@@ -85,10 +84,8 @@ pub(super) struct Session {
     pub stopping: BTreeSet<(JobId, AttemptId)>,
     /// The files that the worker should hold and does not, sorted by id.
     missing: Vec<FileId>,
-    /// Those of them that a draining worker knows to be corrupt or gone, sorted by id.
-    lost: Vec<FileId>,
-    /// The latest [`WorkerEvent::SurplusSettled`].
-    is_surplus_settled: bool,
+    /// The latest [`WorkerEvent::Drained`].
+    is_drained: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -134,8 +131,8 @@ impl Session {
         self.missing.binary_search(&file).is_ok()
     }
 
-    pub fn has_lost(&self, file: FileId) -> bool {
-        self.lost.binary_search(&file).is_ok()
+    pub fn is_drained(&self) -> bool {
+        self.is_drained
     }
 }
 
@@ -285,24 +282,10 @@ impl Sessions {
         }
     }
 
-    pub fn set_lost(&mut self, worker: WorkerId, files: Vec<FileId>) {
+    pub fn set_drained(&mut self, worker: WorkerId, is_drained: bool) {
         if let Some(session) = self.sessions.get_mut(&worker) {
-            session.lost = files;
+            session.is_drained = is_drained;
         }
-    }
-
-    pub fn set_surplus_settled(&mut self, worker: WorkerId, is_settled: bool) {
-        if let Some(session) = self.sessions.get_mut(&worker) {
-            session.is_surplus_settled = is_settled;
-        }
-    }
-
-    /// Whether a draining worker has yet to say that it can leave its surplus replicas. One that is down may have the
-    /// last intact replica of any file, so only its return or its removal ends the wait while there are files.
-    pub fn awaits_surplus(&self, cx: &ControlContext, worker: WorkerId) -> bool {
-        cx.consensus.cluster_version() >= FormatVersion::V11
-            && (self.liveness.down_since(worker).is_none() || cx.catalog.tables.files().next().is_some())
-            && self.get(worker).is_none_or(|session| !session.is_surplus_settled)
     }
 
     pub fn handle_heartbeat(
@@ -535,8 +518,7 @@ impl Sessions {
             attempts: BTreeSet::new(),
             stopping: BTreeSet::new(),
             missing: Vec::new(),
-            lost: Vec::new(),
-            is_surplus_settled: false,
+            is_drained: false,
         };
         self.sessions.insert(worker, session);
         self.send(worker, WorkerCommand::Open { down: self.liveness.reported_dead().collect() });
