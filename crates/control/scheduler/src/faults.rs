@@ -426,7 +426,22 @@ impl FaultTracker {
                 self.retries.record_lost_input(task, worker);
                 let holders = self.holders_of_lost_inputs.entry(task).or_default();
                 holders.insert(holder);
-                if is_widespread || holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS {
+                let inputs = execution.graph.input_runs(task).count() as u32;
+                let slots = execution.usable_slots();
+                let waves = if crate::off("w0") {
+                    0
+                } else if crate::off("w1") {
+                    1
+                } else if crate::off("w2") {
+                    2
+                } else if crate::off("w4") {
+                    4
+                } else if crate::off("w8") {
+                    8
+                } else {
+                    100000
+                };
+                if (is_widespread && inputs <= waves * slots) || holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS {
                     holders.clear();
                     lineage::invalidate_inputs(execution, task, now);
                 }

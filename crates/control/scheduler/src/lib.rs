@@ -25,6 +25,7 @@
 //! | | `execution` | The graph, the workers, and the running attempts that connect them |
 //! | Data flow | `batching` | Which batch an accepted run joins, and when its readers can start |
 //! | | `materialized` | When the readers of a stage's files can start |
+//! | | `spreading` | Where a job wants its slots beside other jobs |
 //! | | `preemption` | Which attempt gives up its slot |
 //! | | `lineage` | What is recomputed after a loss |
 //! | | `adoption` | Which runs from earlier leaders are kept |
@@ -35,6 +36,7 @@
 //! | | `faults` | What each error is evidence of |
 //! | | `slow` | Excluding slow workers, and whether to fetch or recompute their runs |
 //! | | `balance`, `dispatch` | Which workers help other groups, and which task a worker gets next |
+//! | | `remapping` | When splits are mapped again, to spread their runs over more workers |
 //! | | `splitting` | When a task is split into fragments |
 //! | | `placement`, `result` | The files that stages write, and their replicas |
 //! | | `metrics` | The counts for the coverage check, the report and the progress bar |
@@ -64,12 +66,14 @@ mod metrics;
 mod placement;
 mod preemption;
 mod reduce_side;
+mod remapping;
 mod result;
 mod retry;
 mod scheduler;
 mod slow;
 mod speculation;
 mod splitting;
+mod spreading;
 mod transitions;
 mod workers;
 
@@ -77,3 +81,9 @@ pub use action::SchedulerAction;
 pub use crashes::CrashRecord;
 pub use placement::ReplicaPlacement;
 pub use scheduler::{CompletedJob, JobScheduler};
+
+pub fn off(name: &str) -> bool {
+    static OFF: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
+    OFF.split(',').any(|it| it == name)
+}

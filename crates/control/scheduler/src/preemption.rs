@@ -2,16 +2,18 @@
 //! priority.
 //!
 //! An attempt that is only waiting for lost input has a lower priority than any ready task. An attempt that
-//! is working yields only to a job that has no working attempt, and only if its own job has another, or
-//! a few times to a small job. Every job therefore has an attempt that is allowed to finish.
+//! is working yields only to another job, and only while its own job has more than its share of the slots. The oldest
+//! attempts, which make up that share, yield at most once for each task. So every job has attempts that finish.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_types::WorkerId;
 
 use crate::execution::Execution;
-use crate::ids::{TaskId, WorkerIdx};
+use crate::ids::{GroupMembership, TaskId, WorkerIdx};
+use crate::spreading;
 
 /// Preempts attempts that wait for lost input, in favour of this job's own ready tasks.
 pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
@@ -29,19 +31,33 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
     }
 }
 
-/// Preempts an attempt on one of `workers` in favour of another job that has no working attempt. Returns
-/// whether it found one.
-pub fn yield_slot(execution: &mut Execution, workers: &[WorkerId], may_be_last: bool, now: Duration) -> bool {
-    let has_spare_attempt = may_be_last || execution.working_attempts().nth(1).is_some();
+/// Preempts an attempt on one of `workers` in favour of another job, but keeps `share` working attempts. Returns
+/// whether it found one. `yielded` has the tasks that have been preempted so before.
+pub fn yield_slot(
+    execution: &mut Execution,
+    yielded: &mut BTreeSet<TaskId>,
+    workers: &[WorkerId],
+    share: usize,
+    now: Duration,
+) -> bool {
+    let Execution { graph, attempts, .. } = &*execution;
+    let working = attempts.iter().filter(|&(task, _, attempt)| !attempt.is_queued && graph.has_inputs(task));
+    let mut sequences = Vec::from_iter(working.map(|(.., attempt)| attempt.sequence));
+    sequences.sort_unstable();
+    let may_yield = |&(task, worker): &(TaskId, WorkerIdx)| {
+        let attempt = attempts.get(task, worker);
+        let is_spare = |&first_spare: &u64| attempt.sequence >= first_spare || !yielded.contains(&task);
+        !attempt.is_queued && (!graph.has_inputs(task) || sequences.get(share).is_some_and(is_spare))
+    };
     let workers = workers.iter().filter_map(|&worker| execution.workers.find(worker));
     let victim = workers
-        .flat_map(|worker| execution.attempts.tasks_on(worker).map(move |task| (task, worker)))
-        .filter(|&(task, worker)| !execution.attempts.get(task, worker).is_queued)
-        .filter(|&(task, _)| has_spare_attempt || !execution.graph.has_inputs(task))
-        .max_by_key(|&(task, worker)| {
-            (!execution.graph.has_inputs(task), execution.attempts.get(task, worker).started)
-        });
-    victim.inspect(|&(task, worker)| preempt(execution, task, worker, now)).is_some()
+        .flat_map(|worker| attempts.tasks_on(worker).map(move |task| (task, worker)))
+        .filter(may_yield)
+        .max_by_key(|&(task, worker)| (!graph.has_inputs(task), attempts.get(task, worker).started));
+    let Some((task, worker)) = victim else { return false };
+    yielded.insert(task);
+    preempt(execution, task, worker, now);
+    true
 }
 
 /// Returns sorted lists of workers, each with the number of ready tasks that those workers could run.
@@ -82,17 +98,32 @@ fn preempt(execution: &mut Execution, task: TaskId, worker: WorkerIdx, now: Dura
     }
 }
 
-/// Returns the workers that could start one of the job's tasks if they had a free slot. The list is empty
-/// while any of the job's attempts can make progress.
-pub fn wanted_workers(execution: &Execution, open_stages: usize) -> Vec<WorkerId> {
+/// Returns the workers on which the job wants another slot. The list is empty while `share` of its attempts can make
+/// progress.
+pub fn wanted_workers(
+    execution: &Execution,
+    open_stages: usize,
+    share: usize,
+    now: Duration,
+) -> Vec<WorkerId> {
     let Execution { graph, workers, .. } = execution;
-    if execution.working_attempts().next().is_some() {
+    if execution.working_attempts().count() >= share {
         return Vec::new();
     }
-    let stages = &graph.stages()[..open_stages];
-    let group = stages.iter().flat_map(|stage| &stage.groups).find(|group| group.ready() > 0);
-    let has_fragments = graph.fragments().ready().first().is_some_and(|task| task.stage < stages.len());
-    let members = group.into_iter().flat_map(|group| group.workers()).map(|worker| &workers[worker]);
-    let others = workers.iter().filter(|worker| has_fragments || !worker.pinned.is_empty());
-    members.chain(others).filter(|worker| worker.is_usable()).map(|worker| worker.id).collect()
+    let has_fragments = graph.fragments().ready().first().is_some_and(|task| task.stage < open_stages);
+    let is_wanted = |&worker: &WorkerIdx| {
+        // A merge is left to the owner of its slice.
+        let has_task = |&membership: &GroupMembership| {
+            let stage = usize::from(membership.stage);
+            let group = graph.group(membership);
+            stage < open_stages
+                && group.ready() > 0
+                && (!graph[stage].is_merge() || group.has_tasks_for(membership.member))
+        };
+        let info = &workers[worker];
+        let has_tasks = info.memberships().iter().any(has_task)
+            && !spreading::prefers_other_workers(execution, worker, now);
+        has_fragments || !info.pinned.is_empty() || has_tasks
+    };
+    workers.usable().filter(is_wanted).map(|worker| workers[worker].id).collect()
 }

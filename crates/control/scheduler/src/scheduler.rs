@@ -1,5 +1,6 @@
 //! [`JobScheduler`], which receives a job's events and passes each one to the parts that it concerns.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,9 +22,10 @@ use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
 use crate::layout::GridLayout;
 use crate::metrics::JobMetrics;
+use crate::remapping::Remapper;
 use crate::result::ResultTracker;
 use crate::slow::SlowExclusions;
-use crate::{batching, layout, lineage, preemption, speculation, splitting, transitions};
+use crate::{batching, layout, lineage, preemption, speculation, splitting, spreading, transitions};
 
 /// The result of a job that has passed every check and is ready to commit.
 #[derive(Clone, Debug, PartialEq)]
@@ -43,10 +45,13 @@ pub struct JobScheduler {
     layout: GridLayout,
     adoption: Adoption,
     balancer: LoadBalancer,
+    remapper: Remapper,
     faults: FaultTracker,
     slow: SlowExclusions,
     result: ResultTracker,
     metrics: JobMetrics,
+    /// The tasks that have given up a slot to another job.
+    yielded: BTreeSet<TaskId>,
     /// The time that does not count towards the bound.
     extension: Duration,
     outcome: Option<Result<CompletedJob, Failure>>,
@@ -73,10 +78,12 @@ impl JobScheduler {
             layout: GridLayout::default(),
             adoption: Adoption::default(),
             balancer: LoadBalancer::default(),
+            remapper: Remapper::default(),
             faults: FaultTracker::new(job.clone()),
             slow: SlowExclusions::default(),
             result: ResultTracker::new(&job.plan.destination, last_stage),
             metrics: JobMetrics::new(&job.plan.inputs),
+            yielded: BTreeSet::new(),
             extension: Duration::ZERO,
             job,
             outcome,
@@ -332,6 +339,7 @@ impl JobScheduler {
         }
         self.assign_retries(now);
         batching::close_idle_batches(&mut self.execution, now);
+        self.remapper.tick(&mut self.execution, now);
         preemption::preempt_waiting_readers(&mut self.execution, now);
         let open_stages = self.open_stages();
         self.balancer.rebalance(&mut self.execution, open_stages, now);
@@ -355,23 +363,36 @@ impl JobScheduler {
         groups.any(|group| group.ready() > 0) || !graph.fragments().ready().is_empty()
     }
 
-    /// Returns the workers that could start one of the job's tasks if they had a free slot. The list is empty
-    /// while any of the job's attempts can make progress.
-    pub fn wanted_workers(&self) -> Vec<WorkerId> {
+    /// Returns the slots of the workers that may take the job's tasks.
+    pub fn usable_slots(&self) -> u32 {
+        self.execution.usable_slots()
+    }
+
+    /// Estimates how many tasks the job has in all.
+    pub fn expected_tasks(&self) -> u64 {
+        self.execution.graph.stages().iter().map(|stage| u64::from(stage.expected_tasks())).sum()
+    }
+
+    /// Returns whether the job should get a slot of this worker only if no other job wants it.
+    pub fn prefers_other_workers(&self, worker: WorkerId, now: Duration) -> bool {
+        self.find_if_running(worker)
+            .is_some_and(|it| spreading::prefers_other_workers(&self.execution, it, now))
+    }
+
+    /// Returns the workers on which the job wants another slot. The list is empty while `share` of its attempts can
+    /// make progress.
+    pub fn wanted_workers(&self, share: usize, now: Duration) -> Vec<WorkerId> {
         match self.outcome {
             Some(_) => Vec::new(),
-            None => preemption::wanted_workers(&self.execution, self.open_stages()),
+            None => preemption::wanted_workers(&self.execution, self.open_stages(), share, now),
         }
     }
 
-    /// Preempts an attempt on one of `workers` for a job that has no slot, and returns whether it found one.
-    pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
-        self.outcome.is_none() && preemption::yield_slot(&mut self.execution, workers, false, now)
-    }
-
-    /// Like [`Self::yield_slot`], even if that leaves this job no slot. The caller must limit how often it asks.
-    pub fn yield_last_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
-        self.outcome.is_none() && preemption::yield_slot(&mut self.execution, workers, true, now)
+    /// Preempts an attempt on one of `workers` for another job, and returns whether it found one. The job keeps `share`
+    /// attempts that can make progress. If that is zero, the caller must limit how often it asks.
+    pub fn yield_slot(&mut self, workers: &[WorkerId], share: usize, now: Duration) -> bool {
+        self.outcome.is_none()
+            && preemption::yield_slot(&mut self.execution, &mut self.yielded, workers, share, now)
     }
 
     /// Returns the next pending action. The caller must drain the actions after every other call.
@@ -591,6 +612,7 @@ impl JobScheduler {
             return;
         }
         let is_recomputation = execution.graph[task.stage].metrics.was_accepted(task.index);
+        self.yielded.remove(&task);
         execution.cancel_all(task, now);
         execution.mark_done(task, worker, output.attempt.serial, age);
         self.metrics.count_accepted(execution, task, worker, &output.stats);

@@ -89,6 +89,46 @@ fn a_large_job_gets_its_share_beside_more_small_jobs_than_there_are_slots() {
 }
 
 #[test]
+fn fifty_clients_that_never_pause_neither_starve_a_large_job_nor_are_starved() {
+    for (splits, task_ms) in [(240, 100), (36, 2000)] {
+        let mut cluster = TestCluster::new(6);
+        cluster.cancels_at_once = true;
+        let large = cluster.submit(plan(splits, task_ms, None));
+        let alone = cluster.finish(large).seconds;
+        let mut small = [(); 50].map(|()| cluster.submit(plan(1, 50, None)));
+        let large = cluster.submit(plan(splits, task_ms, None));
+        loop {
+            let report = cluster.report(ClientRequest::Job(large));
+            assert!(report.seconds < 4.0 * alone, "{:.0}% done", 100.0 * report.progress);
+            if report.state.has_ended() {
+                break;
+            }
+            for job in &mut small {
+                let report = cluster.report(ClientRequest::Job(*job));
+                assert!(report.seconds < 6.0);
+                if report.state.has_ended() {
+                    assert_eq!(report.state, JobState::Succeeded);
+                    *job = cluster.submit(plan(1, 50, None));
+                }
+            }
+        }
+        assert_eq!(cluster.finish(large).redone.tasks, 0);
+    }
+}
+
+#[test]
+fn a_large_job_takes_its_share_from_a_job_of_long_tasks_and_no_more() {
+    let mut cluster = TestCluster::new(6);
+    cluster.cancels_at_once = true;
+    let first = cluster.submit(plan(6, 60_000, None));
+    cluster.run_for(20 * SECOND);
+    // It has 60 s of tasks, and a third or more of the weight.
+    let second = cluster.submit(plan(200, 300, None));
+    assert!(cluster.finish(second).seconds < 35.0);
+    assert!(maps_started(&cluster, first) <= 6 + 3);
+}
+
+#[test]
 fn small_jobs_beside_a_large_one_end_within_two_seconds_when_a_worker_is_lost() {
     for (loss_at_ms, task_ms) in [(1000, 300), (3000, 300), (2000, 3000), (7000, 3000)] {
         let mut cluster = TestCluster::new(8);

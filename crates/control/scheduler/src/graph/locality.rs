@@ -151,6 +151,11 @@ impl LocalityGroup {
         self.shared.len() > 0
     }
 
+    /// Whether a member has a task to take without stealing it from another.
+    pub fn has_tasks_for(&self, member: u32) -> bool {
+        self.members[member as usize].queue.len() > 0 || self.has_shared_tasks() || self.has_recomputations()
+    }
+
     pub fn workers(&self) -> impl Iterator<Item = WorkerIdx> + '_ {
         self.members.iter().map(|member| member.worker)
     }

@@ -10,6 +10,7 @@ mod graphs;
 mod losses;
 #[path = "../../../../../tools/sim/src/random_stages.rs"]
 mod random_stages;
+mod remapping;
 mod slow;
 mod splitting;
 

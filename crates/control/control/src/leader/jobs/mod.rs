@@ -1,9 +1,6 @@
 //! The leader's job manager. It decides which jobs run, which job gets a free slot, and when a job ends.
 //!
-//! Each running job has its own scheduler, which knows nothing of other jobs. Slots are shared fairly: a free
-//! slot goes to the job with the fewest running attempts, and ties go to the job that was served least
-//! recently. That holds even when there are more jobs than slots. A job that has waited too long for its
-//! first slot preempts an attempt of a larger job.
+//! Each running job has its own scheduler, which knows nothing of other jobs. [`sharing`] divides the slots.
 
 mod admission;
 mod completion;
@@ -13,9 +10,9 @@ mod exclusions;
 mod link_check;
 mod losses;
 mod running;
+mod sharing;
 mod waiters;
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
@@ -45,13 +42,6 @@ use crate::message::WorkerCommand;
 
 /// A log entry costs an fsync on every worker, so a job's redone work is recorded at most this often.
 const REDONE_RECORD_INTERVAL: Duration = Duration::from_secs(2);
-
-/// How long a job with runnable tasks may have no slot before it preempts another job.
-const PREEMPTION_DELAY: Duration = Duration::from_millis(200);
-/// A job that has used less slot time than this may preempt even the only attempt of a job that has used more.
-const MAX_SMALL_JOB_SLOT_TIME: Duration = Duration::from_secs(2);
-/// A job gives up its only slot at most this often between two successes, so it still ends.
-const MAX_LAST_SLOTS_YIELDED: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct JobManager {
@@ -265,7 +255,7 @@ impl JobManager {
         job.attempts = job.attempts.saturating_sub(1);
         match result {
             Ok(output) => {
-                job.last_slots_yielded = 0;
+                job.share.attempt_succeeded();
                 job.update_schedule(|schedule| schedule.attempt_succeeded(worker, output, cx.uptime))
             }
             Err(error) if job.crowding.may_explain(&error) && crowding::has_typical_memory(cx, worker) => {
@@ -338,8 +328,7 @@ impl JobManager {
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
-        self.defer_jobs_that_lose_runs();
-        self.preempt_for_starved_jobs(cx);
+        sharing::rebalance(&mut self.jobs_that_may_start_tasks(), cx.uptime);
         self.record_redone(cx);
         self.running.iter().for_each(|(&id, job)| self.exclusions.sync(id, &job.schedule, cx.uptime));
         let overdue = cx
@@ -392,57 +381,6 @@ impl JobManager {
                 job.time_behind_others += crate::TICK * (all - job.attempts) as u32 / all as u32;
             }
             job.schedule.extend_time_bound(job.time_lost_to_others(cx.uptime));
-        }
-    }
-
-    /// Jobs that keep losing their runs take turns, oldest first. With a share of the slots, each might lose its runs as
-    /// fast as it makes them, and none would end.
-    fn defer_jobs_that_lose_runs(&mut self) {
-        self.running.values_mut().for_each(|job| job.is_deferred = job.schedule.keeps_losing_runs());
-        let losing = self.running.values_mut().filter(|job| job.is_deferred);
-        if let Some(oldest) = losing.min_by_key(|job| job.accepted) {
-            oldest.is_deferred = false;
-        }
-    }
-
-    fn preempt_for_starved_jobs(&mut self, cx: &ControlContext) {
-        let mut wanted_slots = Vec::new();
-        for (id, job) in &mut self.running {
-            job.slot_time += crate::TICK * job.attempts as u32;
-            let may_preempt = !self.ending.contains(id) && !job.is_deferred && !job.crowding.is_held();
-            let workers = if may_preempt { job.schedule.wanted_workers() } else { Vec::new() };
-            if workers.is_empty() {
-                job.starved_since = None;
-            } else if cx.uptime >= *job.starved_since.get_or_insert(cx.uptime) + PREEMPTION_DELAY {
-                job.starved_since = None;
-                wanted_slots.push((*id, workers));
-            }
-        }
-        for (id, workers) in wanted_slots {
-            self.preempt_for(cx, id, &workers);
-        }
-    }
-
-    fn preempt_for(&mut self, cx: &ControlContext, id: JobId, workers: &[WorkerId]) {
-        let (own, mut others): (Vec<_>, Vec<_>) =
-            self.running.iter_mut().partition(|(other, _)| **other == id);
-        others.sort_by_key(|(_, job)| Reverse(job.attempts));
-        if others.iter_mut().any(|(_, job)| job.schedule.yield_slot(workers, cx.uptime)) {
-            return;
-        }
-        let is_small = |job: &RunningJob| job.slot_time < MAX_SMALL_JOB_SLOT_TIME;
-        let Some((_, starved)) = own.into_iter().find(|(_, job)| is_small(job) && !job.has_claim) else {
-            return;
-        };
-        others.retain(|(_, job)| !is_small(job) && job.last_slots_yielded < MAX_LAST_SLOTS_YIELDED);
-        // The attempt that started last has the least work to lose.
-        others.sort_by_key(|(_, job)| Reverse(job.served_at));
-        for (_, job) in others {
-            if job.schedule.yield_last_slot(workers, cx.uptime) {
-                job.last_slots_yielded += 1;
-                starved.has_claim = true;
-                return;
-            }
         }
     }
 
@@ -521,6 +459,11 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         }
     }
 
+    fn jobs_that_may_start_tasks(&mut self) -> Vec<&mut RunningJob> {
+        let open = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
+        open.map(|(_, job)| job).filter(|job| !job.crowding.is_held()).collect()
+    }
+
     /// Fills a worker's slots. A job that runs alone also queues one extra task there, to hide the round
     /// trip. With several jobs there is no extra task, because it would delay a small job that needs the next
     /// free slot.
@@ -530,21 +473,19 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         };
         let slots = tidewater_memory::slots(member) as usize;
         let room = slots + usize::from(self.running.len() == 1);
-        let mut jobs: Vec<_> = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id)).collect();
-        jobs.retain(|(_, job)| !job.crowding.is_held());
+        let mut jobs = self.jobs_that_may_start_tasks();
         while let Some(session) = sessions.get_mut(worker).filter(|session| session.is_ready())
             && let busy = session.attempts.len() + session.stopping.len()
             && busy < room
-            && let Some(next) = (0..jobs.len()).min_by_key(|&at| jobs[at].1.rank())
+            && let Some(next) = (0..jobs.len()).min_by_key(|&at| sharing::rank(jobs[at], worker, cx.uptime))
         {
-            let job = &mut *jobs[next].1;
+            let job = &mut *jobs[next];
             let Some(task) = job.schedule.next_task(worker, busy >= slots, cx.uptime) else {
                 jobs.swap_remove(next);
                 continue;
             };
             job.attempts += 1;
-            job.served_at = cx.uptime;
-            job.has_claim = false;
+            job.share.attempt_started(cx.uptime);
             session.attempts.insert((task.job, task.attempt));
             sessions.send(
                 worker,

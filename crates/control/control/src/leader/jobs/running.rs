@@ -7,6 +7,7 @@ use tidewater_scheduler::{CompletedJob, JobScheduler};
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport, WorkerId};
 
 use super::crowding::Crowding;
+use super::sharing::Share;
 use crate::catalog::{OpenJob, listing};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
@@ -40,22 +41,11 @@ pub(super) struct RunningJob {
     /// The work that earlier leaders assigned, as the workers remember it.
     pub earlier_counts: AttemptCounts,
     pub earlier_timeline: Timeline,
-    /// When the job was last given a slot, or when it started if it has had none.
-    pub served_at: Duration,
-    /// The time since which the job has had runnable tasks and no running attempt.
-    pub starved_since: Option<Duration>,
+    pub share: Share,
     pub slow_workers: Vec<SlowWorkerReport>,
-    /// Whether the job gets only the slots that no other job wants.
-    pub is_deferred: bool,
     pub crowding: Crowding,
-    /// The time for which the job has occupied slots, added over all of them.
-    pub slot_time: Duration,
     /// The time that the job has lost because other jobs had slots that its tasks were ready for.
     pub time_behind_others: Duration,
-    /// Whether another job has given up its only slot for this one, which has not taken it yet.
-    pub has_claim: bool,
-    /// How often the job has given up its only slot since one of its attempts last succeeded.
-    pub last_slots_yielded: u32,
 }
 
 impl RunningJob {
@@ -80,15 +70,10 @@ impl RunningJob {
             timed_from: cx.age(id),
             earlier_counts: AttemptCounts::default(),
             earlier_timeline: Timeline::default(),
-            served_at: cx.uptime,
-            starved_since: None,
+            share: Share::new(cx.uptime),
             slow_workers: Vec::new(),
-            is_deferred: false,
             crowding: Crowding::default(),
-            slot_time: Duration::ZERO,
             time_behind_others: Duration::ZERO,
-            has_claim: false,
-            last_slots_yielded: 0,
         };
         job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
         job
@@ -113,11 +98,6 @@ impl RunningJob {
 
     pub fn time_lost_to_others(&self, now: Duration) -> Duration {
         self.time_behind_others + self.crowding.time_held(now)
-    }
-
-    /// A free slot goes to the job with the lowest rank.
-    pub fn rank(&self) -> impl Ord + use<> {
-        (self.is_deferred, self.attempts, !self.has_claim, self.served_at, self.accepted)
     }
 
     pub fn redone(&self) -> RedoneReport {

@@ -1,0 +1,129 @@
+//! Mapping splits again on other workers, when a few workers hold most of the map's output.
+//!
+//! The map runs wherever slots are free. If the other workers were busy with another job, or had not joined yet, the
+//! whole shuffle must then pass through a few links and disks, even after all workers have become available. Copying the
+//! runs would use those same links. So the newly available workers recompute some of them, if the map is cheap beside
+//! what is left of the shuffle. The readers are redirected, as after a loss.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::execution::Execution;
+use crate::graph::TaskState;
+use crate::ids::{TaskId, WorkerIdx};
+use crate::lineage;
+use crate::workers::PinnedTask;
+
+/// Runs are moved only if two reviews in a row favour it, because workers that are freed together arrive one by one.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// Every reader waits for a move, so it must take at least this share of the runs.
+const MIN_MOVED_SHARE: f64 = 0.2;
+/// A move gains nothing unless the holders are what limits the readers, which is not known. So the gain must be this many
+/// times the cost of mapping again.
+const MIN_GAIN_OVER_COST: f64 = 4.0;
+/// Until a reader has ended, each is expected to take this many times as long as the oldest has run.
+const UNTIMED_READER_FACTOR: u32 = 3;
+/// A target may never run its tasks, and would then be chosen again and again.
+const MAX_MOVES_PER_JOB: u32 = 4;
+
+#[derive(Debug, Default)]
+pub struct Remapper {
+    next_review: Duration,
+    was_favoured: bool,
+    moves_made: u32,
+}
+
+impl Remapper {
+    pub fn tick(&mut self, execution: &mut Execution, now: Duration) {
+        if now < self.next_review || self.moves_made == MAX_MOVES_PER_JOB {
+            return;
+        }
+        if crate::off("remap") {
+            return;
+        }
+        self.next_review = now + REVIEW_INTERVAL;
+        let mut maps = (0..execution.graph.stage_count()).filter(|&stage| execution.graph[stage].is_map());
+        match maps.find_map(|stage| worthwhile_move(execution, stage, now)) {
+            Some(targets) if self.was_favoured => {
+                targets.into_iter().for_each(|(task, target)| recompute_on(execution, task, target, now));
+                self.was_favoured = false;
+                self.moves_made += 1;
+            }
+            targets => self.was_favoured = targets.is_some(),
+        }
+    }
+}
+
+/// Returns the tasks of a finished map stage to recompute, each with its new worker, if that should shorten the job.
+fn worthwhile_move(execution: &Execution, stage: usize, now: Duration) -> Option<Vec<(TaskId, WorkerIdx)>> {
+    let map = &execution.graph[stage];
+    if map.done() < map.tasks().end {
+        return None;
+    }
+    let map_time = (map.metrics.mean_task_time()? * map.done()).as_secs_f64();
+    let (reading_time, progress) = unfinished_reading(execution, stage + 1, now)?;
+    let gain_of_moving_all = reading_time - MIN_GAIN_OVER_COST * map_time;
+    let targets = (gain_of_moving_all > progress).then(|| choose_targets(execution, stage))?;
+    let share = targets.len() as f64 / f64::from(map.done());
+    // A reader that gives up its slot, or is in the middle of a moved run, starts again.
+    (share >= MIN_MOVED_SHARE && gain_of_moving_all * share > progress).then_some(targets)
+}
+
+/// Returns the slot time that a stage's unfinished tasks take in all, and how much of it has passed, in seconds.
+fn unfinished_reading(execution: &Execution, stage: usize, now: Duration) -> Option<(f64, f64)> {
+    let readers = &execution.graph[stage];
+    let running =
+        execution.attempts.iter().filter(|(task, _, attempt)| task.stage == stage && !attempt.is_queued);
+    let elapsed = Vec::from_iter(running.map(|(.., attempt)| now.saturating_sub(attempt.started)));
+    let oldest = *elapsed.iter().max()?;
+    let task_time =
+        readers.metrics.mean_task_time().map_or(oldest * UNTIMED_READER_FACTOR, |mean| mean.max(oldest));
+    let unfinished = readers.expected_tasks().saturating_sub(readers.metrics.accepted());
+    Some(((task_time * unfinished).as_secs_f64(), elapsed.iter().sum::<Duration>().as_secs_f64()))
+}
+
+/// Gives the available workers that have under half of an even share of the runs some of those that others have in excess.
+/// A split goes only to a worker that is close to its input.
+fn choose_targets(execution: &Execution, stage: usize) -> Vec<(TaskId, WorkerIdx)> {
+    let Execution { graph, workers, attempts, .. } = execution;
+    let tasks = || graph[stage].tasks().map(|index| TaskId::whole(stage, index));
+    let mut held = vec![0u32; workers.all().len()];
+    tasks().for_each(|task| held[usize::from(graph.record(task).holder)] += 1);
+    let is_available = |worker: WorkerIdx| workers[worker].is_idle() || attempts.count_on(worker) > 0;
+    let sharing = workers.usable().filter(|&worker| is_available(worker) || held[usize::from(worker)] > 0);
+    let slots: u32 = sharing.map(|worker| workers[worker].slots()).sum();
+    let per_slot = f64::from(graph[stage].done()) / f64::from(slots.max(1));
+    let even_share = |worker: WorkerIdx| (per_slot * f64::from(workers[worker].slots())).ceil() as u32;
+    let lacking =
+        workers.usable().filter(|&it| is_available(it) && 2 * held[usize::from(it)] < even_share(it));
+    let mut room = BTreeMap::from_iter(lacking.map(|it| (it, even_share(it) - held[usize::from(it)])));
+    let mut targets = Vec::new();
+    // Each group's search goes on from its last target, so its members get runs in turn.
+    let mut turns = vec![Some(0); graph[stage].groups.len()];
+    for task in tasks() {
+        let holder = graph.record(task).holder;
+        if held[usize::from(holder)] <= even_share(holder) || !graph.is_needed(task) {
+            continue;
+        }
+        let group = graph.group_of(task);
+        let members = graph[stage].groups[group].members();
+        let member = |turn: usize| members[turn % members.len()].worker;
+        let has_room = |&turn: &usize| room.get(&member(turn)).is_some_and(|&room| room > 0);
+        turns[group] = turns[group].and_then(|last| (last + 1..=last + members.len()).find(has_room));
+        if let Some(target) = turns[group].map(member) {
+            room.entry(target).and_modify(|room| *room -= 1);
+            held[usize::from(holder)] -= 1;
+            targets.push((task, target));
+        }
+    }
+    targets
+}
+
+fn recompute_on(execution: &mut Execution, task: TaskId, target: WorkerIdx, now: Duration) {
+    let (holder, run) = execution.graph.accepted(task).expect("the stage is done");
+    lineage::invalidate(execution, task, now);
+    execution.drop_run(holder, run);
+    execution.graph.set_state(task, TaskState::Held);
+    execution.workers[target].pinned.push_back(PinnedTask { task, is_speculative: false });
+    execution.wake(target, now);
+}
