@@ -43,6 +43,12 @@ pub enum ControlEvent {
         attempt: AttemptId,
         result: Result<TaskOutput, TaskError>,
     },
+    /// A running attempt has met a [`TaskError::RunLost`], and waits a few seconds for [`ControlAction::Redirect`].
+    InputLost {
+        job: JobId,
+        attempt: AttemptId,
+        error: TaskError,
+    },
     /// A file is fsynced on this disk. It was found at startup, written, received or fetched. `owner` is the
     /// job or upload that created it.
     FileStored {

@@ -111,6 +111,9 @@ impl ControlPlane {
             ControlEvent::AttemptEnded { job, attempt, result } => {
                 self.worker.attempt_ended(cx, job, attempt, result)
             }
+            ControlEvent::InputLost { job, attempt, error } => {
+                self.worker.report_lost_input(job, attempt, error)
+            }
             ControlEvent::FileStored { file, owner } => self.worker.reconciler.stored(file, owner),
             ControlEvent::FileDamaged(file) => self.worker.reconciler.damaged(file),
             ControlEvent::FileDeleted(file) => self.worker.reconciler.gone(file),

@@ -218,6 +218,12 @@ pub(crate) enum WorkerEvent {
     SilentPeers(Vec<WorkerId>),
     /// Whether the worker is draining, and has no replica left. It is false until reported.
     Drained(bool),
+    /// See [`crate::ControlEvent::InputLost`].
+    InputLost {
+        job: JobId,
+        attempt: AttemptId,
+        error: TaskError,
+    },
 }
 
 /// A worker's disk and memory, as last measured.

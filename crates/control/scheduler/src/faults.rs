@@ -141,8 +141,14 @@ impl FaultTracker {
             TaskError::Local(_) | TaskError::InputTooLarge { .. } => {
                 self.handle_local_error(execution, failed, &message, now)
             }
-            TaskError::RunLost { holder, run, .. } => {
-                self.handle_lost_run(execution, failed, holder, run, message, now)
+            TaskError::RunLost { .. } => {
+                if self.input_lost(execution, task, worker, &error, now)? {
+                    self.retries.record_lost_input(task, worker);
+                } else if execution.graph.has_inputs(task) {
+                    return self.retry(execution, task, worker, FailureCause::Other, &message, now);
+                }
+                execution.requeue_if_stopped(task, now);
+                Ok(())
             }
             TaskError::Peer { peer, .. } => {
                 self.handle_link_error(execution, failed, peer, false, message, now)
@@ -402,57 +408,52 @@ impl FaultTracker {
 
     /// A run that its holder cannot serve is recomputed. The failure counts against that run's task, and not the
     /// reader, unless the holder keeps losing the runs of other tasks too.
-    fn handle_lost_run(
+    ///
+    /// Returns whether the run was still one of the task's inputs.
+    pub fn input_lost(
         &mut self,
         execution: &mut Execution,
-        failed: &FailedAttempt,
-        holder: WorkerId,
-        run: AttemptId,
-        error: String,
+        task: TaskId,
+        worker: WorkerIdx,
+        error: &TaskError,
         now: Duration,
-    ) -> Result<(), Failure> {
-        let &FailedAttempt { task, worker, .. } = failed;
-        match find_input(execution, task, holder, run) {
-            Some((input, holder)) => {
-                execution.drop_run(holder, run);
-                lineage::invalidate(execution, input, now);
-                let lost_runs = self.exclusions.lost_runs();
-                let is_widespread = lost_runs.are_widespread(&execution.workers);
-                if lost_runs.keeps_losing_runs(holder, now) {
-                    self.retries.forget_lost_runs(holder);
-                } else {
-                    self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
-                }
-                self.retries.record_lost_input(task, worker);
-                let holders = self.holders_of_lost_inputs.entry(task).or_default();
-                holders.insert(holder);
-                let inputs = execution.graph.input_runs(task).count() as u32;
-                let slots = execution.usable_slots();
-                let waves = if crate::off("w0") {
-                    0
-                } else if crate::off("w1") {
-                    1
-                } else if crate::off("w2") {
-                    2
-                } else if crate::off("w4") {
-                    4
-                } else if crate::off("w8") {
-                    8
-                } else {
-                    100000
-                };
-                if (is_widespread && inputs <= waves * slots) || holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS {
-                    holders.clear();
-                    lineage::invalidate_inputs(execution, task, now);
-                }
-                execution.requeue_if_stopped(task, now);
-                self.exclusions
-                    .record_lost_run(holder, LostRun { task: input, reader: worker, at: now, error });
-            }
-            None if !execution.graph.has_inputs(task) => execution.requeue_if_stopped(task, now),
-            None => self.retry(execution, task, worker, FailureCause::Other, &error, now)?,
+    ) -> Result<bool, Failure> {
+        let &TaskError::RunLost { holder, run, .. } = error else { return Ok(false) };
+        let Some((input, holder)) = find_input(execution, task, holder, run) else { return Ok(false) };
+        let error = error.to_string();
+        execution.drop_run(holder, run);
+        lineage::invalidate(execution, input, now);
+        let lost_runs = self.exclusions.lost_runs();
+        let is_widespread = lost_runs.are_widespread(&execution.workers);
+        if lost_runs.keeps_losing_runs(holder, now) {
+            self.retries.forget_lost_runs(holder);
+        } else {
+            self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
         }
-        Ok(())
+        execution.spares_readers = !crate::off("spare") && is_widespread;
+        let holders = self.holders_of_lost_inputs.entry(task).or_default();
+        holders.insert(holder);
+        let inputs = execution.graph.input_runs(task).count() as u32;
+        let slots = execution.usable_slots();
+        let waves = if crate::off("w0") {
+            0
+        } else if crate::off("w1") {
+            1
+        } else if crate::off("w2") {
+            2
+        } else if crate::off("w4") {
+            4
+        } else if crate::off("w8") {
+            8
+        } else {
+            100000
+        };
+        if (is_widespread && inputs <= waves * slots) || (holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS && !crate::off("eight")) {
+            holders.clear();
+            lineage::invalidate_inputs(execution, task, now);
+        }
+        self.exclusions.record_lost_run(holder, LostRun { task: input, reader: worker, at: now, error });
+        Ok(true)
     }
 
     fn handle_unavailable_input(

@@ -24,6 +24,14 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
     waiting.sort_by_key(|&(task, worker)| Reverse(execution.attempts.get(task, worker).sequence));
     for (workers, ready_tasks) in demand(execution, now) {
         let free_slots: usize = workers.iter().map(|&worker| free_slots(execution, worker, now)).sum();
+        let ready_tasks = if execution.spares_readers {
+            let working = workers.iter().any(|&worker| {
+                execution.attempts.tasks_on(worker).any(|task| execution.graph.has_inputs(task))
+            });
+            usize::from(!working)
+        } else {
+            ready_tasks
+        };
         let candidates = waiting.extract_if(.., |(_, worker)| workers.binary_search(worker).is_ok());
         for (task, worker) in candidates.take(ready_tasks.saturating_sub(free_slots)) {
             preempt(execution, task, worker, now);

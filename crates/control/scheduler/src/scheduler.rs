@@ -199,6 +199,16 @@ impl JobScheduler {
         }
     }
 
+    /// Records a [`TaskError::RunLost`] of an attempt that is still running. It keeps what it has read, and is
+    /// redirected once the run has been recomputed. It is safe to repeat a report.
+    pub fn input_lost(&mut self, worker: WorkerId, attempt: AttemptId, error: &TaskError, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        let Some(task) = self.execution.attempts.task_of(worker, attempt) else { return };
+        if let Err(failure) = self.faults.input_lost(&mut self.execution, task, worker, error, now) {
+            self.fail(failure);
+        }
+    }
+
     /// Records that a worker crashed while it ran this task. The task's running attempts are restarted, because
     /// they may be on that worker or share a worker with another job. It is safe to repeat a report.
     pub fn task_crashed(&mut self, key: TaskKey, crash: CrashRecord, now: Duration) {
@@ -303,7 +313,7 @@ impl JobScheduler {
 
     /// Returns whether most workers keep losing the job's runs. It then ends only if it makes them faster than that.
     pub fn keeps_losing_runs(&self) -> bool {
-        self.faults.exclusions().lost_runs().are_widespread(&self.execution.workers)
+        !crate::off("defer") && self.faults.exclusions().lost_runs().are_widespread(&self.execution.workers)
     }
 
     /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still

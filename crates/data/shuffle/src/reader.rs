@@ -18,11 +18,13 @@ use crate::target::FetchTarget;
 /// The most requests that one task has in flight.
 pub(crate) const MAX_REQUESTS_IN_FLIGHT: usize = 16;
 
-/// The signals that the leader can send to a running attempt: cancellation and redirects. Clones share them.
-#[derive(Clone, Debug, Default)]
+/// The signals between the leader and a running attempt. Clones share them.
+#[derive(Clone, Default)]
 pub struct AttemptHandle {
     pub cancel: CancellationToken,
     pub redirects: RedirectLog,
+    /// Tells the leader of a [`TaskError::RunLost`] while the attempt waits for a redirect. It must not block.
+    pub report_lost_run: Option<Arc<dyn Fn(TaskError) + Send + Sync>>,
 }
 
 /// A client that reads on behalf of one attempt.
@@ -37,7 +39,7 @@ pub(crate) struct AttemptReader {
 
 impl AttemptReader {
     pub fn new_retry(&self) -> RequestRetry {
-        RequestRetry::new(self.attempt.redirects.clone())
+        RequestRetry::new(self.attempt.clone())
     }
 
     /// Blocks until `work` ends. Returns `None` as soon as the attempt has more than `seen` redirects.

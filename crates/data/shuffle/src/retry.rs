@@ -2,14 +2,15 @@
 //!
 //! One broken connection proves little, so the request is repeated once. If the source has really been lost, the
 //! leader has its runs recomputed, and the reader keeps its progress by waiting for them. So an error ends the
-//! attempt only after the leader has had time to notice a loss, and has not.
+//! attempt only after the leader has had time to notice a loss, and has not. It cannot notice by itself that a live worker
+//! has lost a run, so the reader tells it.
 
 use std::time::Duration;
 
 use tidewater_types::TaskError;
 use tokio::time::{sleep, timeout};
 
-use crate::redirect::RedirectLog;
+use crate::reader::AttemptHandle;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// This is longer than the leader takes to declare a silent worker dead.
@@ -17,13 +18,13 @@ pub(crate) const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The retry state of one request.
 pub(crate) struct RequestRetry {
-    redirects: RedirectLog,
+    attempt: AttemptHandle,
     has_failed: bool,
 }
 
 impl RequestRetry {
-    pub fn new(redirects: RedirectLog) -> Self {
-        Self { redirects, has_failed: false }
+    pub fn new(attempt: AttemptHandle) -> Self {
+        Self { attempt, has_failed: false }
     }
 
     /// Waits until the request should be made again, or returns the error that ends the attempt. The caller
@@ -40,9 +41,12 @@ impl RequestRetry {
             TaskError::Unresponsive { .. } => Duration::ZERO,
             _ => return Err(error),
         };
-        let seen = self.redirects.count();
-        timeout(grace, self.redirects.loss_noticed(seen)).await.map_err(|_| error)?;
-        self.redirects.resumed().await;
+        let seen = self.attempt.redirects.count();
+        if let (TaskError::RunLost { .. }, Some(report)) = (&error, &self.attempt.report_lost_run) {
+            report(error.clone());
+        }
+        timeout(grace, self.attempt.redirects.loss_noticed(seen)).await.map_err(|_| error)?;
+        self.attempt.redirects.resumed().await;
         self.has_failed = false;
         Ok(())
     }

@@ -107,7 +107,10 @@ impl WorkerThreads {
     }
 
     pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, tables: ByteCount, task: TaskDescription) {
-        let handle = AttemptHandle::default();
+        let TaskDescription { job, attempt, .. } = task;
+        let events = self.shared.events.clone();
+        let report = move |error| send_event(&events, ControlEvent::InputLost { job, attempt, error });
+        let handle = AttemptHandle { report_lost_run: Some(Arc::new(report)), ..AttemptHandle::default() };
         self.shared.running.lock().insert((task.job, task.attempt), handle.clone());
         self.attempts
             .send(SlotWork::Attempt(QueuedAttempt { plan, plans, tables, task, handle }))

@@ -322,6 +322,9 @@ impl Leader {
                 }
                 self.jobs.offer(worker);
             }
+            WorkerEvent::InputLost { job, attempt, error } => {
+                self.jobs.input_lost(cx, worker, job, attempt, &error)
+            }
             WorkerEvent::ReplicaCheckAck(number) => self
                 .sessions
                 .get_mut(worker)

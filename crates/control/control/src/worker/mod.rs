@@ -125,6 +125,10 @@ impl Worker {
         self.attempts.ended(cx, &mut self.channel, job, attempt, result);
     }
 
+    pub fn report_lost_input(&mut self, job: JobId, attempt: AttemptId, error: TaskError) {
+        self.channel.push(WorkerEvent::InputLost { job, attempt, error });
+    }
+
     pub fn report_silent_peers(&mut self, peers: Vec<WorkerId>) {
         self.channel.push(WorkerEvent::SilentPeers(peers));
     }

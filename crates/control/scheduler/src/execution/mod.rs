@@ -39,6 +39,7 @@ pub struct Execution {
     pub part_sizer: PartSizer,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
     pub has_started: bool,
+    pub spares_readers: bool,
     /// How many accepted runs each worker holds.
     run_counts: BTreeMap<WorkerIdx, u32>,
     /// Held tasks, by the time at which their backoff ends. Every held task is here or pinned to a worker.
@@ -56,6 +57,7 @@ impl Execution {
             workers: Workers::default(),
             attempts: Attempts::new(term),
             has_started: false,
+            spares_readers: false,
             run_counts: BTreeMap::new(),
             held: BTreeSet::new(),
             waiting: WaitingReaders::default(),

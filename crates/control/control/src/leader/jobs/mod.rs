@@ -274,6 +274,20 @@ impl JobManager {
         }
     }
 
+    pub fn input_lost(
+        &mut self,
+        cx: &ControlContext,
+        worker: WorkerId,
+        id: JobId,
+        attempt: AttemptId,
+        error: &TaskError,
+    ) {
+        tracing::warn!(job = %id, %attempt, %worker, %error, "attempt waits for a lost run");
+        if let Some(job) = self.running.get_mut(&id) {
+            job.schedule.input_lost(worker, attempt, error, cx.uptime);
+        }
+    }
+
     /// Whether any job could lose work if this worker left now.
     pub fn depends_on(&self, worker: WorkerId) -> bool {
         !self.ending.is_empty() || self.running.values().any(|job| job.schedule.needs_worker(worker))
