@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_control::protocol::{ClientReply, ClientRequest};
-use tidewater_types::{FileId, JobPlan, ResourceProbe, StoredFile, TaskDescription, WorkerId};
+use tidewater_types::{
+    AttemptId, FileId, JobId, JobPlan, ResourceProbe, StoredFile, TaskDescription, WorkerId,
+};
 
 /// Identifies one incarnation of one machine's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,7 @@ pub enum Operation {
         cancel: Rc<Cell<bool>>,
     },
     Fetch(StoredFile),
+    CheckRuns(JobId, Vec<AttemptId>),
     VerifyHolders(StoredFile),
     Rebuild(StoredFile),
     Delete(Vec<FileId>),

@@ -448,6 +448,9 @@ impl World {
             ControlAction::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),
             ControlAction::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),
             ControlAction::FetchReplica(file) => self.operations.push((pid, Operation::Fetch(file))),
+            ControlAction::CheckRuns { job, runs } => {
+                self.operations.push((pid, Operation::CheckRuns(job, runs)))
+            }
             ControlAction::VerifyHolders(file) => self.operations.push((pid, Operation::VerifyHolders(file))),
             ControlAction::RebuildReplica(file) => self.operations.push((pid, Operation::Rebuild(file))),
             ControlAction::Probe(probe) => self.operations.push((pid, Operation::Probe(probe))),

@@ -49,6 +49,11 @@ pub enum ControlEvent {
         attempt: AttemptId,
         error: TaskError,
     },
+    /// The driver must send this once for each [`ControlAction::CheckRuns`], with the runs that are corrupt or gone.
+    RunsChecked {
+        job: JobId,
+        lost: Vec<AttemptId>,
+    },
     /// A file is fsynced on this disk. It was found at startup, written, received or fetched. `owner` is the
     /// job or upload that created it.
     FileStored {
@@ -141,6 +146,11 @@ pub enum ControlAction {
     },
     /// Delete all of a job's runs. This is repeated if an attempt of the job ends later.
     DropJob(JobId),
+    /// Read every block of these runs, and deliver [`ControlEvent::RunsChecked`].
+    CheckRuns {
+        job: JobId,
+        runs: Vec<AttemptId>,
+    },
     /// Copy a file to this disk from its `holders`, replacing any corrupt replica. A replica that seems intact is read
     /// first, and kept if it is. Only one fetch runs at a time.
     FetchReplica(StoredFile),

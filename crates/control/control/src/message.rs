@@ -161,6 +161,8 @@ pub(crate) enum WorkerCommand {
     /// Asks the worker to ping these peers, and to answer with [`WorkerEvent::SilentPeers`].
     #[serde(serialize_with = "Since::<11>::variant")]
     CheckLinks(Vec<WorkerId>),
+    /// Read all the job's runs, and report those that are corrupt or gone.
+    CheckRuns(JobId),
 }
 
 impl WorkerCommand {
@@ -218,6 +220,11 @@ pub(crate) enum WorkerEvent {
     SilentPeers(Vec<WorkerId>),
     /// Whether the worker is draining, and has no replica left. It is false until reported.
     Drained(bool),
+    /// Answers [`WorkerCommand::CheckRuns`].
+    RunsChecked {
+        job: JobId,
+        lost: Vec<AttemptId>,
+    },
     /// See [`crate::ControlEvent::InputLost`].
     InputLost {
         job: JobId,

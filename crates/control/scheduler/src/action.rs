@@ -16,4 +16,6 @@ pub enum SchedulerAction {
     Redirect(WorkerId, AttemptId, Arc<[RunRedirect]>),
     /// Delete this attempt's run and the record of it. This action never names a file of the result.
     DropRun(WorkerId, AttemptId),
+    /// Have the worker read all its runs of the job, and then call [`crate::JobScheduler::runs_checked`].
+    CheckRuns(WorkerId),
 }

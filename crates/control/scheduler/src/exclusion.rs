@@ -151,7 +151,7 @@ impl ExclusionTracker {
             is_lost_run: true,
             error: lost.error.clone(),
         };
-        if !crate::off("link") { self.link_failures.push(failure); }
+        self.link_failures.push(failure);
         self.lost_runs.record(holder, lost);
         if self.lost_runs.is_to_blame(holder) {
             self.link_failures.retain(|failure| failure.peer != holder || !failure.is_lost_run);
@@ -170,7 +170,6 @@ impl ExclusionTracker {
     /// Returns the exclusion of a worker that can read no runs, or that loses far more than most, if there is one.
     pub fn check_lost_runs(&mut self, workers: &Workers, now: Duration) -> Option<Exclusion> {
         self.lost_runs.expire(now);
-if crate::off("excl") { return None; }
         if has_room_for_exclusion(workers)
             && let Some(LostRun { reader: worker, error, .. }) = self.lost_runs.faulty_reader(workers)
         {

@@ -22,6 +22,7 @@ use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
 use crate::lost_runs::LostRun;
 use crate::retry::{FailureCause, MAX_TASK_FAILURES, RetryTracker, TaskFailure};
+use crate::run_checks::RunChecks;
 use crate::workers::WorkerState;
 use crate::{lineage, speculation, transitions};
 
@@ -32,6 +33,9 @@ const FAILURES_PER_LONG_WAIT: usize = 4;
 /// An attempt finds only one lost run. Once a task has found them on this many live workers, the loss is probably
 /// widespread, and recomputing all of its inputs at once is faster than finding the rest one by one.
 const MAX_HOLDERS_OF_LOST_INPUTS: usize = 8;
+/// If most workers keep losing runs, the same is done for inputs that take at most this many waves of tasks. More would
+/// be lost again before the last had been recomputed.
+const MAX_WAVES_OF_DISCARDED_INPUTS: usize = 2;
 
 /// An attempt that has failed, and has already been ended.
 pub struct FailedAttempt {
@@ -48,6 +52,7 @@ pub struct FaultTracker {
     exclusions: ExclusionTracker,
     crashes: CrashTracker,
     link_timeouts: LinkTimeouts,
+    pub run_checks: RunChecks,
     /// For each task, the live workers that could not serve it a run.
     holders_of_lost_inputs: BTreeMap<TaskId, BTreeSet<WorkerIdx>>,
     /// The latest attempt that failed or timed out, and why.
@@ -62,6 +67,7 @@ impl FaultTracker {
             exclusions: ExclusionTracker::default(),
             crashes: CrashTracker::default(),
             link_timeouts: LinkTimeouts::default(),
+            run_checks: RunChecks::default(),
             holders_of_lost_inputs: BTreeMap::new(),
             last_failure: None,
         }
@@ -142,8 +148,9 @@ impl FaultTracker {
                 self.handle_local_error(execution, failed, &message, now)
             }
             TaskError::RunLost { .. } => {
-                if self.input_lost(execution, task, worker, &error, now)? {
+                if let Some(holder) = self.input_lost(execution, task, worker, &error, now)? {
                     self.retries.record_lost_input(task, worker);
+                    self.discard_doubtful_inputs(execution, task, holder, now);
                 } else if execution.graph.has_inputs(task) {
                     return self.retry(execution, task, worker, FailureCause::Other, &message, now);
                 }
@@ -236,6 +243,7 @@ impl FaultTracker {
         self.exclusions.worker_lost(worker);
         self.retries.forget_link_failures(worker);
         self.retries.worker_lost(worker);
+        self.run_checks.worker_lost(worker);
         self.holders_of_lost_inputs.values_mut().for_each(|holders| _ = holders.remove(&worker));
     }
 
@@ -409,7 +417,7 @@ impl FaultTracker {
     /// A run that its holder cannot serve is recomputed. The failure counts against that run's task, and not the
     /// reader, unless the holder keeps losing the runs of other tasks too.
     ///
-    /// Returns whether the run was still one of the task's inputs.
+    /// Returns the run's holder, if the run was still one of the task's inputs.
     pub fn input_lost(
         &mut self,
         execution: &mut Execution,
@@ -417,43 +425,48 @@ impl FaultTracker {
         worker: WorkerIdx,
         error: &TaskError,
         now: Duration,
-    ) -> Result<bool, Failure> {
-        let &TaskError::RunLost { holder, run, .. } = error else { return Ok(false) };
-        let Some((input, holder)) = find_input(execution, task, holder, run) else { return Ok(false) };
+    ) -> Result<Option<WorkerIdx>, Failure> {
+        let &TaskError::RunLost { holder, run, .. } = error else { return Ok(None) };
+        let Some((input, holder)) = find_input(execution, task, holder, run) else { return Ok(None) };
         let error = error.to_string();
         execution.drop_run(holder, run);
         lineage::invalidate(execution, input, now);
         let lost_runs = self.exclusions.lost_runs();
-        let is_widespread = lost_runs.are_widespread(&execution.workers);
+        if !crate::off("check") && lost_runs.holders().next().is_some() {
+            lost_runs.holders().chain([holder]).for_each(|it| self.run_checks.request(execution, it, now));
+        }
         if lost_runs.keeps_losing_runs(holder, now) {
             self.retries.forget_lost_runs(holder);
         } else {
             self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
         }
-        execution.spares_readers = !crate::off("spare") && is_widespread;
+        self.exclusions.record_lost_run(holder, LostRun { task: input, reader: worker, at: now, error });
+        Ok(Some(holder))
+    }
+
+    /// Recomputes all the inputs of a task whose attempt has failed for a lost one, if many more are probably lost.
+    fn discard_doubtful_inputs(
+        &mut self,
+        execution: &mut Execution,
+        task: TaskId,
+        holder: WorkerIdx,
+        now: Duration,
+    ) {
         let holders = self.holders_of_lost_inputs.entry(task).or_default();
         holders.insert(holder);
-        let inputs = execution.graph.input_runs(task).count() as u32;
-        let slots = execution.usable_slots();
-        let waves = if crate::off("w0") {
-            0
-        } else if crate::off("w1") {
-            1
-        } else if crate::off("w2") {
-            2
-        } else if crate::off("w4") {
-            4
-        } else if crate::off("w8") {
-            8
-        } else {
-            100000
+        let is_doubtful = match self.exclusions.lost_runs().are_widespread(&execution.workers) {
+            true => {
+                crate::off("always")
+                    || execution.graph.input_runs(task).count()
+                        <= if crate::off("w0") { 0 } else { MAX_WAVES_OF_DISCARDED_INPUTS }
+                            * execution.usable_slots() as usize
+            }
+            false => holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS,
         };
-        if (is_widespread && inputs <= waves * slots) || (holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS && !crate::off("eight")) {
+        if is_doubtful {
             holders.clear();
             lineage::invalidate_inputs(execution, task, now);
         }
-        self.exclusions.record_lost_run(holder, LostRun { task: input, reader: worker, at: now, error });
-        Ok(true)
     }
 
     fn handle_unavailable_input(

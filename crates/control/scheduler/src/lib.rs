@@ -25,7 +25,6 @@
 //! | | `execution` | The graph, the workers, and the running attempts that connect them |
 //! | Data flow | `batching` | Which batch an accepted run joins, and when its readers can start |
 //! | | `materialized` | When the readers of a stage's files can start |
-//! | | `spreading` | Where a job wants its slots beside other jobs |
 //! | | `preemption` | Which attempt gives up its slot |
 //! | | `lineage` | What is recomputed after a loss |
 //! | | `adoption` | Which runs from earlier leaders are kept |
@@ -33,6 +32,7 @@
 //! | | `transitions` | What follows when a worker changes state |
 //! | Policies | `crashes`, `retry`, `exclusion` | The failure history of tasks and of workers |
 //! | | `speculation` | Speculative attempts and timeouts |
+//! | | `run_checks` | When a worker reads its own runs to find the corrupt ones |
 //! | | `faults` | What each error is evidence of |
 //! | | `slow` | Excluding slow workers, and whether to fetch or recompute their runs |
 //! | | `balance`, `dispatch` | Which workers help other groups, and which task a worker gets next |
@@ -69,11 +69,11 @@ mod reduce_side;
 mod remapping;
 mod result;
 mod retry;
+mod run_checks;
 mod scheduler;
 mod slow;
 mod speculation;
 mod splitting;
-mod spreading;
 mod transitions;
 mod workers;
 

@@ -90,6 +90,11 @@ impl LostRuns {
         (2 * reports.len() < workers.usable().count()).then_some(in_a_row[0].1)
     }
 
+    /// Returns the workers that have lost a run recently.
+    pub fn holders(&self) -> impl Iterator<Item = WorkerIdx> {
+        self.recent.keys().copied()
+    }
+
     /// Returns a worker's recent losses, oldest first.
     pub fn of(&self, holder: WorkerIdx) -> &[LostRun] {
         self.recent.get(&holder).map_or(&[], Vec::as_slice)

@@ -13,7 +13,6 @@ use tidewater_types::WorkerId;
 
 use crate::execution::Execution;
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
-use crate::spreading;
 
 /// Preempts attempts that wait for lost input, in favour of this job's own ready tasks.
 pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
@@ -24,14 +23,6 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
     waiting.sort_by_key(|&(task, worker)| Reverse(execution.attempts.get(task, worker).sequence));
     for (workers, ready_tasks) in demand(execution, now) {
         let free_slots: usize = workers.iter().map(|&worker| free_slots(execution, worker, now)).sum();
-        let ready_tasks = if execution.spares_readers {
-            let working = workers.iter().any(|&worker| {
-                execution.attempts.tasks_on(worker).any(|task| execution.graph.has_inputs(task))
-            });
-            usize::from(!working)
-        } else {
-            ready_tasks
-        };
         let candidates = waiting.extract_if(.., |(_, worker)| workers.binary_search(worker).is_ok());
         for (task, worker) in candidates.take(ready_tasks.saturating_sub(free_slots)) {
             preempt(execution, task, worker, now);
@@ -108,12 +99,7 @@ fn preempt(execution: &mut Execution, task: TaskId, worker: WorkerIdx, now: Dura
 
 /// Returns the workers on which the job wants another slot. The list is empty while `share` of its attempts can make
 /// progress.
-pub fn wanted_workers(
-    execution: &Execution,
-    open_stages: usize,
-    share: usize,
-    now: Duration,
-) -> Vec<WorkerId> {
+pub fn wanted_workers(execution: &Execution, open_stages: usize, share: usize) -> Vec<WorkerId> {
     let Execution { graph, workers, .. } = execution;
     if execution.working_attempts().count() >= share {
         return Vec::new();
@@ -129,9 +115,7 @@ pub fn wanted_workers(
                 && (!graph[stage].is_merge() || group.has_tasks_for(membership.member))
         };
         let info = &workers[worker];
-        let has_tasks = info.memberships().iter().any(has_task)
-            && !spreading::prefers_other_workers(execution, worker, now);
-        has_fragments || !info.pinned.is_empty() || has_tasks
+        has_fragments || !info.pinned.is_empty() || info.memberships().iter().any(has_task)
     };
     workers.usable().filter(is_wanted).map(|worker| workers[worker].id).collect()
 }

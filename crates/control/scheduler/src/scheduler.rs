@@ -25,7 +25,7 @@ use crate::metrics::JobMetrics;
 use crate::remapping::Remapper;
 use crate::result::ResultTracker;
 use crate::slow::SlowExclusions;
-use crate::{batching, layout, lineage, preemption, speculation, splitting, spreading, transitions};
+use crate::{batching, layout, lineage, preemption, speculation, splitting, transitions};
 
 /// The result of a job that has passed every check and is ready to commit.
 #[derive(Clone, Debug, PartialEq)]
@@ -209,6 +209,12 @@ impl JobScheduler {
         }
     }
 
+    /// Records the runs that a worker has found corrupt or gone, in answer to [`SchedulerAction::CheckRuns`].
+    pub fn runs_checked(&mut self, worker: WorkerId, lost: &[AttemptId], now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        self.faults.run_checks.ended(&mut self.execution, worker, lost, now);
+    }
+
     /// Records that a worker crashed while it ran this task. The task's running attempts are restarted, because
     /// they may be on that worker or share a worker with another job. It is safe to repeat a report.
     pub fn task_crashed(&mut self, key: TaskKey, crash: CrashRecord, now: Duration) {
@@ -313,7 +319,7 @@ impl JobScheduler {
 
     /// Returns whether most workers keep losing the job's runs. It then ends only if it makes them faster than that.
     pub fn keeps_losing_runs(&self) -> bool {
-        !crate::off("defer") && self.faults.exclusions().lost_runs().are_widespread(&self.execution.workers)
+        self.faults.exclusions().lost_runs().are_widespread(&self.execution.workers)
     }
 
     /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still
@@ -383,18 +389,12 @@ impl JobScheduler {
         self.execution.graph.stages().iter().map(|stage| u64::from(stage.expected_tasks())).sum()
     }
 
-    /// Returns whether the job should get a slot of this worker only if no other job wants it.
-    pub fn prefers_other_workers(&self, worker: WorkerId, now: Duration) -> bool {
-        self.find_if_running(worker)
-            .is_some_and(|it| spreading::prefers_other_workers(&self.execution, it, now))
-    }
-
     /// Returns the workers on which the job wants another slot. The list is empty while `share` of its attempts can
     /// make progress.
-    pub fn wanted_workers(&self, share: usize, now: Duration) -> Vec<WorkerId> {
+    pub fn wanted_workers(&self, share: usize) -> Vec<WorkerId> {
         match self.outcome {
             Some(_) => Vec::new(),
-            None => preemption::wanted_workers(&self.execution, self.open_stages(), share, now),
+            None => preemption::wanted_workers(&self.execution, self.open_stages(), share),
         }
     }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use tidewater_record::{BlockSorter, Codebook, CorruptBlock, RecordKindId, RowBlock, RowLayout};
 use tidewater_types::{AttemptId, JobId};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 /// The header holds the block's whole length, its bucket and its record kind, in four bytes each.
 pub const HEADER_BYTES: usize = 12;
@@ -130,6 +130,55 @@ impl BlockReader {
     }
 }
 
+/// Checks only the checksums of blocks that arrive in pieces. Unlike a [`BlockReader`], it holds no block in memory.
+pub struct BlockChecker {
+    hasher: Xxh3,
+    /// How many bytes of the current block have arrived.
+    position: usize,
+    header: [u8; HEADER_BYTES],
+}
+
+impl BlockChecker {
+    pub fn new(seed: ChecksumSeed) -> Self {
+        Self { hasher: Xxh3::with_seed(seed.0), position: 0, header: [0; HEADER_BYTES] }
+    }
+
+    pub fn feed(&mut self, mut piece: &[u8]) -> Result<(), CorruptBlock> {
+        while !piece.is_empty() {
+            let start = self.position;
+            let length = header_field(&self.header, 0) as usize;
+            let mut take_until = |end: usize| {
+                let bytes = piece.split_off(..piece.len().min(end - start)).expect("within the piece");
+                self.position += bytes.len();
+                bytes
+            };
+            if start < HEADER_BYTES {
+                let bytes = take_until(HEADER_BYTES);
+                self.header[start..][..bytes.len()].copy_from_slice(bytes);
+                self.hasher.update(bytes);
+            } else if length < HEADER_BYTES + CHECKSUM_BYTES {
+                return Err(CorruptBlock("a block has an invalid length"));
+            } else if let Some(compared) = start.checked_sub(length - CHECKSUM_BYTES) {
+                if !self.hasher.digest().to_le_bytes()[compared..].starts_with(take_until(length)) {
+                    return Err(CorruptBlock("a block fails its checksum"));
+                }
+                if self.position == length {
+                    self.position = 0;
+                    self.hasher.reset();
+                }
+            } else {
+                self.hasher.update(take_until(length - CHECKSUM_BYTES));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a run's bytes ended where a block did.
+    pub fn end(&self) -> Result<(), CorruptBlock> {
+        if self.position == 0 { Ok(()) } else { Err(CorruptBlock("a block is truncated")) }
+    }
+}
+
 /// Returns the layout at the start of `bytes`, which is parsed unless it is in the cache.
 fn find_layout<'a>(
     cache: &'a mut VecDeque<(RecordKindId, Rc<RowLayout>)>,
@@ -154,4 +203,26 @@ fn find_layout<'a>(
 
 fn header_field(header: &[u8], position: usize) -> u32 {
     u32::from_le_bytes(header[position * 4..][..4].try_into().expect("four bytes"))
+}
+
+#[test]
+fn a_checker_accepts_intact_blocks_in_any_pieces_and_finds_any_flipped_bit() {
+    let seed = ChecksumSeed(7);
+    let blocks = [HEADER_BYTES + CHECKSUM_BYTES, 100, 1500, 300].map(|length| {
+        let mut block = Vec::from_iter((0..length).map(|at| at as u8));
+        seed.finish_block(&mut block, 1, RecordKindId(0), false);
+        block
+    });
+    let mut bytes = blocks.concat();
+    let is_intact = |bytes: &[u8], piece_bytes| {
+        let mut checker = BlockChecker::new(seed);
+        bytes.chunks(piece_bytes).all(|piece| checker.feed(piece).is_ok()) && checker.end().is_ok()
+    };
+    assert!((1..=bytes.len()).all(|piece_bytes| is_intact(&bytes, piece_bytes)));
+    assert!(!is_intact(&bytes[..bytes.len() - 1], 50));
+    for at in 0..bytes.len() {
+        bytes[at] ^= 4;
+        assert!(!is_intact(&bytes, 50), "{at}");
+        bytes[at] ^= 4;
+    }
 }

@@ -23,7 +23,7 @@ mod run;
 mod slice;
 mod writer;
 
-pub use block::{BlockReader, ChecksumSeed};
+pub use block::{BlockChecker, BlockReader, ChecksumSeed};
 pub use builder::{RunBuilder, SpillSink, SpillSummary};
 pub use memory::RunMemory;
 pub use run::{Run, RunSizes, coalesce_buckets};

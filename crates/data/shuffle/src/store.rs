@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_rpc::IO_TIMEOUT;
-use tidewater_run::{Run, RunSlice};
+use tidewater_run::{BlockChecker, Run, RunSlice};
 use tidewater_sys::{ALIGN, DiskStats, PageBuffer, Slab};
 use tidewater_types::{AttemptId, Coverage, JobId, RunTag};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -149,6 +149,36 @@ impl RunStore {
             self.runs.lock().extract_if(.., |key, _| key.0 == job && is_dropped(key.1)).collect();
         // The runs are dropped outside the lock, because removing a file may wait for the disk.
         drop(dropped);
+    }
+
+    /// Reads these runs, and returns those that are corrupt, unreadable or not held here.
+    pub async fn find_lost(self: &Arc<Self>, job: JobId, runs: Vec<AttemptId>) -> Vec<AttemptId> {
+        let mut lost = Vec::new();
+        for run in runs {
+            match self.check(job, run).await {
+                Ok(()) => {}
+                Err(ServeError::Run { .. }) => lost.push(run),
+                Err(ServeError::DiskHung) => break,
+            }
+        }
+        lost
+    }
+
+    async fn check(self: &Arc<Self>, job: JobId, run: AttemptId) -> Result<(), ServeError> {
+        let stored = self.runs.lock().get(&(job, run)).cloned();
+        let stored = stored.ok_or_else(|| ServeError::new(run, "it is not held here"))?;
+        let mut checker = BlockChecker::new(stored.run.checksum_seed);
+        let buckets = stored.run.buckets.span.clone();
+        let slices =
+            on_disk_thread(move || look_up(&[(run, stored)], |runs| Run::slices(runs, &buckets))).await?;
+        let mut pending = PendingSlices(slices.into_iter().map(|(_, slice)| (run, slice)).collect());
+        while !pending.is_empty() {
+            for part in self.read_front(&pending).await?.parts() {
+                checker.feed(part).map_err(|corrupt| ServeError::new(run, corrupt.0))?;
+                pending.advance(part.len() as u64);
+            }
+        }
+        checker.end().map_err(|corrupt| ServeError::new(run, corrupt.0))
     }
 
     fn select(&self, selection: &RunSelection) -> Result<Vec<(AttemptId, Arc<StoredRun>)>, ServeError> {

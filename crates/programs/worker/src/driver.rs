@@ -167,6 +167,7 @@ impl Driver {
             ControlAction::DropJob(job) => self.blocking.cleanup(CleanupTask::DropJob(job)),
             ControlAction::DeleteFiles(files) => self.blocking.cleanup(CleanupTask::DeleteFiles(files)),
             ControlAction::FetchReplica(file) => self.blocking.fetch(file),
+            ControlAction::CheckRuns { job, runs } => self.blocking.check_runs(job, runs),
             ControlAction::VerifyHolders(file) => self.blocking.verify_holders(file),
             ControlAction::RebuildReplica(file) => self.blocking.rebuild(file),
             ControlAction::Probe(probe) => self.prober.send(probe).expect("the monitor outlives the driver"),

@@ -144,6 +144,16 @@ impl WorkerThreads {
         self.writes.send(write).expect("the thread outlives its queue");
     }
 
+    pub fn check_runs(&self, job: JobId, runs: Vec<AttemptId>) {
+        let shared = self.shared.clone();
+        self.data_runtime.spawn(async move {
+            let checked = runs.len();
+            let lost = shared.executors.find_lost_runs(job, runs).await;
+            tracing::info!(%job, checked, lost = lost.len(), "checked the job's runs, because some were lost");
+            send_event(&shared.events, ControlEvent::RunsChecked { job, lost });
+        });
+    }
+
     pub fn fetch(&self, file: StoredFile) {
         let shared = self.shared.clone();
         self.data_runtime.spawn(async move {

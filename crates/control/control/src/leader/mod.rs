@@ -325,6 +325,7 @@ impl Leader {
             WorkerEvent::InputLost { job, attempt, error } => {
                 self.jobs.input_lost(cx, worker, job, attempt, &error)
             }
+            WorkerEvent::RunsChecked { job, lost } => self.jobs.runs_checked(cx, worker, job, &lost),
             WorkerEvent::ReplicaCheckAck(number) => self
                 .sessions
                 .get_mut(worker)

@@ -207,6 +207,12 @@ impl LocalAttempts {
         }
     }
 
+    /// Returns the job's successful attempts that wrote no file. The leader ignores any that have no run either.
+    pub fn runs_of(&self, job: JobId) -> Vec<AttemptId> {
+        let outputs = self.jobs.get(&job).into_iter().flat_map(|open| open.outputs.values());
+        outputs.filter(|output| output.files.is_empty()).map(|output| output.attempt).collect()
+    }
+
     pub fn drop_run(&mut self, cx: &mut ControlContext, job: JobId, attempt: AttemptId) {
         if self.jobs.get_mut(&job).and_then(|open| open.outputs.remove(&attempt)).is_some() {
             cx.act(ControlAction::DropRun { job, attempt });

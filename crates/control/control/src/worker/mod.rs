@@ -32,6 +32,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// suspect.
 const BUSY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 const URGENT_PAUSE_PERCENT: u8 = 50;
+const MAX_REPORTED_RUNS: usize = 4096;
 
 pub(crate) struct Worker {
     incarnation: u64,
@@ -101,6 +102,9 @@ impl Worker {
                     self.attempts.redirect(cx, job, attempt, moves)
                 }
                 WorkerCommand::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
+                WorkerCommand::CheckRuns(job) => {
+                    cx.act(ControlAction::CheckRuns { job, runs: self.attempts.runs_of(job) })
+                }
                 WorkerCommand::ReplicaCheck(number) => {
                     self.channel.push(WorkerEvent::ReplicaCheckAck(number))
                 }
@@ -127,6 +131,11 @@ impl Worker {
 
     pub fn report_lost_input(&mut self, job: JobId, attempt: AttemptId, error: TaskError) {
         self.channel.push(WorkerEvent::InputLost { job, attempt, error });
+    }
+
+    pub fn report_checked_runs(&mut self, job: JobId, mut lost: Vec<AttemptId>) {
+        lost.truncate(MAX_REPORTED_RUNS);
+        self.channel.push(WorkerEvent::RunsChecked { job, lost });
     }
 
     pub fn report_silent_peers(&mut self, peers: Vec<WorkerId>) {

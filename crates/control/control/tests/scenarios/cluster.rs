@@ -407,6 +407,10 @@ impl TestCluster {
                 }
             }
             ControlAction::DropRun { job, attempt } => _ = machine.runs.remove(&(job, attempt)),
+            ControlAction::CheckRuns { job, runs: mut lost } => {
+                lost.retain(|&run| !machine.runs.contains(&(job, run)));
+                self.inject(index, ControlEvent::RunsChecked { job, lost });
+            }
             ControlAction::DropJob(job) => machine.runs.retain(|run| run.0 != job),
             ControlAction::FetchReplica(file) => self.fetch(index, &file),
             ControlAction::VerifyHolders(file) => self.verify_holders(index, &file),

@@ -39,7 +39,6 @@ pub struct Execution {
     pub part_sizer: PartSizer,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
     pub has_started: bool,
-    pub spares_readers: bool,
     /// How many accepted runs each worker holds.
     run_counts: BTreeMap<WorkerIdx, u32>,
     /// Held tasks, by the time at which their backoff ends. Every held task is here or pinned to a worker.
@@ -57,7 +56,6 @@ impl Execution {
             workers: Workers::default(),
             attempts: Attempts::new(term),
             has_started: false,
-            spares_readers: false,
             run_counts: BTreeMap::new(),
             held: BTreeSet::new(),
             waiting: WaitingReaders::default(),
@@ -356,6 +354,10 @@ impl Execution {
 
     pub fn drop_run(&mut self, holder: WorkerIdx, run: AttemptId) {
         self.actions.push_back(SchedulerAction::DropRun(self.workers[holder].id, run));
+    }
+
+    pub fn check_runs(&mut self, holder: WorkerIdx) {
+        self.actions.push_back(SchedulerAction::CheckRuns(self.workers[holder].id));
     }
 
     /// Tells the caller to request a task for an idle worker again.

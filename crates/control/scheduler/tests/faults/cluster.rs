@@ -320,6 +320,8 @@ impl SimCluster {
                         self.start(worker, position);
                     }
                 }
+                // No job may depend on the answer.
+                SchedulerAction::CheckRuns(_) => {}
                 SchedulerAction::DropRun(worker, run) => {
                     // The command can be lost with its leader, and the next one then finds the run.
                     if self.random.random_bool(0.5) {

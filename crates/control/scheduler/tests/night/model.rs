@@ -261,7 +261,7 @@ impl Cluster {
                     }
                     self.machines[worker].attempts = attempts;
                 }
-                SchedulerAction::DropRun(..) => {}
+                SchedulerAction::DropRun(..) | SchedulerAction::CheckRuns(_) => {}
             }
         }
     }

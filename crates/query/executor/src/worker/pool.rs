@@ -84,6 +84,11 @@ impl ExecutorPool {
         self.shuffle.runs().serve(connection).await;
     }
 
+    /// Reads these runs, and returns those that are corrupt or gone.
+    pub async fn find_lost_runs(&self, job: JobId, runs: Vec<AttemptId>) -> Vec<AttemptId> {
+        self.shuffle.runs().find_lost(job, runs).await
+    }
+
     /// Deletes one attempt's run. This method blocks.
     pub fn drop_run(&self, job: JobId, attempt: AttemptId) {
         self.shuffle.runs().remove(job, |held| held == attempt);

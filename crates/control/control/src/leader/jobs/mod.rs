@@ -288,6 +288,12 @@ impl JobManager {
         }
     }
 
+    pub fn runs_checked(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, lost: &[AttemptId]) {
+        if let Some(job) = self.running.get_mut(&id) {
+            job.schedule.runs_checked(worker, lost, cx.uptime);
+        }
+    }
+
     /// Whether any job could lose work if this worker left now.
     pub fn depends_on(&self, worker: WorkerId) -> bool {
         !self.ending.is_empty() || self.running.values().any(|job| job.schedule.needs_worker(worker))
@@ -465,6 +471,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
                     SchedulerAction::Redirect(worker, attempt, moves) => {
                         sessions.send(worker, WorkerCommand::Redirect(id, attempt, moves))
                     }
+                    SchedulerAction::CheckRuns(worker) => sessions.send(worker, WorkerCommand::CheckRuns(id)),
                     SchedulerAction::DropRun(worker, attempt) => {
                         sessions.send(worker, WorkerCommand::Drop(id, attempt))
                     }
@@ -491,7 +498,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         while let Some(session) = sessions.get_mut(worker).filter(|session| session.is_ready())
             && let busy = session.attempts.len() + session.stopping.len()
             && busy < room
-            && let Some(next) = (0..jobs.len()).min_by_key(|&at| sharing::rank(jobs[at], worker, cx.uptime))
+            && let Some(next) = (0..jobs.len()).min_by_key(|&at| sharing::rank(jobs[at]))
         {
             let job = &mut *jobs[next];
             let Some(task) = job.schedule.next_task(worker, busy >= slots, cx.uptime) else {

@@ -65,12 +65,11 @@ impl Share {
     }
 }
 
-/// A free slot of the worker goes to the job with the lowest rank.
-pub(super) fn rank(job: &RunningJob, worker: WorkerId, now: Duration) -> impl Ord + use<> {
+/// A free slot goes to the job with the lowest rank.
+pub(super) fn rank(job: &RunningJob) -> impl Ord + use<> {
     let Share { slots, served_at, has_claim, is_deferred, .. } = job.share;
     let excess = job.attempts as isize - slots as isize;
-    let prefers_others = job.schedule.prefers_other_workers(worker, now);
-    (is_deferred, prefers_others, excess, job.attempts, !has_claim, served_at, job.accepted)
+    (is_deferred, excess, job.attempts, !has_claim, served_at, job.accepted)
 }
 
 /// Divides the slots among the jobs that may start tasks, and preempts attempts for those that have waited too long.
@@ -82,7 +81,7 @@ pub(super) fn rebalance(jobs: &mut [&mut RunningJob], now: Duration) {
     for starved in 0..jobs.len() {
         let job = &mut *jobs[starved];
         let owed = if tidewater_scheduler::off("upto") { 1 } else { job.share.slots.max(1) };
-        let workers = job.schedule.wanted_workers(owed, now);
+        let workers = job.schedule.wanted_workers(owed);
         if workers.is_empty() {
             job.share.starved_since = None;
         } else if now >= *job.share.starved_since.get_or_insert(now) + PREEMPTION_DELAY {
