@@ -152,6 +152,9 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Slow machines](slow-machines.md) | Compare work per busy second, exclude the outlier, and probe it until it recovers. **Partly superseded** by [overload.md](overload.md) | `c6f5016` |
 | [Attributing a failed attempt](blame.md) | Count it against both the task and the workers until the evidence decides. **Partly superseded** by [worker-states.md](worker-states.md) | `004f5c2` |
 | [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, by one rule, and let the launcher restart the worker. Its middle sections describe a design that was **removed** | `29f5685` |
+| [Finding lost runs](finding-lost-runs.md) | Holders check all their runs, and readers wait for a recomputation. Discarding good runs made it worse | |
+| [Sharing the slots](sharing-slots.md) | A job's weight grows with its size and with the crowd, and it is never preempted below its share | |
+| [A map that ran on few workers](mapping-again.md) | Map some splits again on the workers that have become free. Moving the job during its map lost | |
 
 ## The leader
 
@@ -177,6 +180,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Storing and copying replicas in one mebibyte](store.md) | Put checksums between the pages, and hold no buffer for a stalled peer | `553d6bd` |
 | [Copysets](copysets.md) | Each worker is in four sets of three, which change little when members do | `56d9d89` |
 | [Deleting files that nothing needs](collecting-files.md) | Delete a file only by a catalog that is known to be newer than it | `8d7be58` |
+| [Deleting replicas and ending drains](one-rule-for-replicas.md) | Delete a replica only after its holders have verified theirs. A drain ends when the folder is empty | |
 
 ## Processes, the network and security
 
@@ -552,7 +556,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 380 | [A drain that moved nothing trusted replicas that no one had read](bug-drain-that-moves-nothing.md) |
 | 381 | [A drained worker deleted a replica between its removal and its exit](bug-deletion-after-leaving.md) |
 | 382 | [Fetches that keep failing starve the others of their worker](bug-failing-fetches-starve-others.md) |
-| 383 | [A job can fail at its time bound while every worker keeps losing runs](bug-every-worker-loses-runs.md), which is open |
+| 383 | [A job can fail at its time bound while every worker keeps losing runs](bug-every-worker-loses-runs.md) |
 | 384 | [A job failed if a drain left one worker while it ran](bug-drain-to-one-worker.md) |
 | 385 | [A save kept one replica although a second worker had joined](bug-save-while-a-second-worker-joins.md) |
 | 386 | [A query failed if the workers that were left shared one failure domain](bug-query-left-with-one-failure-domain.md) |

@@ -1,6 +1,6 @@
 # A job can fail at its time bound while every worker keeps losing runs
 
-Bug 383, which [an earlier fix](bug-workers-that-keep-losing-runs.md) left. It is open.
+Bug 383, which [an earlier fix](bug-workers-that-keep-losing-runs.md) left. [A later change](finding-lost-runs.md) has fixed it, except for long tasks on disks that keep losing half of their runs.
 
 **How it shows.** In the simulator's seed 9331, each of three workers loses half of its runs every few seconds for as long as jobs run. A job can then fail at its time bound, with a message that names the lost run.
 With the same kinds of fault and other random numbers, that happened in 2 of 150 runs, and in 25 of 30 with tasks that take ten times as long.

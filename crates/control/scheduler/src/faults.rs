@@ -33,9 +33,6 @@ const FAILURES_PER_LONG_WAIT: usize = 4;
 /// An attempt finds only one lost run. Once a task has found them on this many live workers, the loss is probably
 /// widespread, and recomputing all of its inputs at once is faster than finding the rest one by one.
 const MAX_HOLDERS_OF_LOST_INPUTS: usize = 8;
-/// If most workers keep losing runs, the same is done for inputs that take at most this many waves of tasks. More would
-/// be lost again before the last had been recomputed.
-const MAX_WAVES_OF_DISCARDED_INPUTS: usize = 2;
 
 /// An attempt that has failed, and has already been ended.
 pub struct FailedAttempt {
@@ -52,7 +49,7 @@ pub struct FaultTracker {
     exclusions: ExclusionTracker,
     crashes: CrashTracker,
     link_timeouts: LinkTimeouts,
-    pub run_checks: RunChecks,
+    run_checks: RunChecks,
     /// For each task, the live workers that could not serve it a run.
     holders_of_lost_inputs: BTreeMap<TaskId, BTreeSet<WorkerIdx>>,
     /// The latest attempt that failed or timed out, and why.
@@ -432,7 +429,7 @@ impl FaultTracker {
         execution.drop_run(holder, run);
         lineage::invalidate(execution, input, now);
         let lost_runs = self.exclusions.lost_runs();
-        if !crate::off("check") && lost_runs.holders().next().is_some() {
+        if lost_runs.holders().next().is_some() {
             lost_runs.holders().chain([holder]).for_each(|it| self.run_checks.request(execution, it, now));
         }
         if lost_runs.keeps_losing_runs(holder, now) {
@@ -442,6 +439,20 @@ impl FaultTracker {
         }
         self.exclusions.record_lost_run(holder, LostRun { task: input, reader: worker, at: now, error });
         Ok(Some(holder))
+    }
+
+    /// Recomputes the runs that their holder has found lost. Its earlier losses were then not their tasks' fault either.
+    pub fn runs_checked(
+        &mut self,
+        execution: &mut Execution,
+        holder: WorkerIdx,
+        lost: &[AttemptId],
+        now: Duration,
+    ) {
+        if !lost.is_empty() {
+            self.retries.forget_lost_runs(holder);
+        }
+        self.run_checks.ended(execution, holder, lost, now);
     }
 
     /// Recomputes all the inputs of a task whose attempt has failed for a lost one, if many more are probably lost.
@@ -454,16 +465,10 @@ impl FaultTracker {
     ) {
         let holders = self.holders_of_lost_inputs.entry(task).or_default();
         holders.insert(holder);
-        let is_doubtful = match self.exclusions.lost_runs().are_widespread(&execution.workers) {
-            true => {
-                crate::off("always")
-                    || execution.graph.input_runs(task).count()
-                        <= if crate::off("w0") { 0 } else { MAX_WAVES_OF_DISCARDED_INPUTS }
-                            * execution.usable_slots() as usize
-            }
-            false => holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS,
-        };
-        if is_doubtful {
+        // If most workers keep losing runs, the first would be lost again before the last had been recomputed.
+        if holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS
+            && !self.exclusions.lost_runs().are_widespread(&execution.workers)
+        {
             holders.clear();
             lineage::invalidate_inputs(execution, task, now);
         }

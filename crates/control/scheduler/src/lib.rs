@@ -81,9 +81,3 @@ pub use action::SchedulerAction;
 pub use crashes::CrashRecord;
 pub use placement::ReplicaPlacement;
 pub use scheduler::{CompletedJob, JobScheduler};
-
-pub fn off(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    OFF.split(',').any(|it| it == name)
-}

@@ -5,7 +5,7 @@
 //! runs would use those same links. So the newly available workers recompute some of them, if the map is cheap beside
 //! what is left of the shuffle. The readers are redirected, as after a loss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::execution::Execution;
@@ -28,6 +28,8 @@ const MAX_MOVES_PER_JOB: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Remapper {
+    /// The workers that have been available at every tick. One of them that has few runs is slow, or far from the input.
+    never_away: Option<BTreeSet<WorkerIdx>>,
     next_review: Duration,
     was_favoured: bool,
     moves_made: u32,
@@ -35,15 +37,18 @@ pub struct Remapper {
 
 impl Remapper {
     pub fn tick(&mut self, execution: &mut Execution, now: Duration) {
+        let never_away = self.never_away.get_or_insert_with(|| execution.workers.usable().collect());
+        // A worker that has just been woken is about to ask for a task.
+        never_away.retain(|&worker| {
+            is_available(execution, worker) || now < execution.workers[worker].seen_at() + REVIEW_INTERVAL
+        });
         if now < self.next_review || self.moves_made == MAX_MOVES_PER_JOB {
             return;
         }
-        if crate::off("remap") {
-            return;
-        }
         self.next_review = now + REVIEW_INTERVAL;
-        let mut maps = (0..execution.graph.stage_count()).filter(|&stage| execution.graph[stage].is_map());
-        match maps.find_map(|stage| worthwhile_move(execution, stage, now)) {
+        let maps = execution.graph.stages_with_runs().filter(|&stage| execution.graph[stage].is_map());
+        let favoured = maps.into_iter().find_map(|stage| worthwhile_move(execution, stage, never_away, now));
+        match favoured {
             Some(targets) if self.was_favoured => {
                 targets.into_iter().for_each(|(task, target)| recompute_on(execution, task, target, now));
                 self.was_favoured = false;
@@ -55,15 +60,20 @@ impl Remapper {
 }
 
 /// Returns the tasks of a finished map stage to recompute, each with its new worker, if that should shorten the job.
-fn worthwhile_move(execution: &Execution, stage: usize, now: Duration) -> Option<Vec<(TaskId, WorkerIdx)>> {
+fn worthwhile_move(
+    execution: &Execution,
+    stage: usize,
+    never_away: &BTreeSet<WorkerIdx>,
+    now: Duration,
+) -> Option<Vec<(TaskId, WorkerIdx)>> {
     let map = &execution.graph[stage];
     if map.done() < map.tasks().end {
         return None;
     }
     let map_time = (map.metrics.mean_task_time()? * map.done()).as_secs_f64();
-    let (reading_time, progress) = unfinished_reading(execution, stage + 1, now)?;
+    let (reading_time, progress) = unfinished_reading(execution, execution.graph.consumer(stage), now)?;
     let gain_of_moving_all = reading_time - MIN_GAIN_OVER_COST * map_time;
-    let targets = (gain_of_moving_all > progress).then(|| choose_targets(execution, stage))?;
+    let targets = (gain_of_moving_all > progress).then(|| choose_targets(execution, stage, never_away))?;
     let share = targets.len() as f64 / f64::from(map.done());
     // A reader that gives up its slot, or is in the middle of a moved run, starts again.
     (share >= MIN_MOVED_SHARE && gain_of_moving_all * share > progress).then_some(targets)
@@ -82,20 +92,25 @@ fn unfinished_reading(execution: &Execution, stage: usize, now: Duration) -> Opt
     Some(((task_time * unfinished).as_secs_f64(), elapsed.iter().sum::<Duration>().as_secs_f64()))
 }
 
-/// Gives the available workers that have under half of an even share of the runs some of those that others have in excess.
+/// Moves the excess of runs to the workers that have become available, and have under half of an even share.
 /// A split goes only to a worker that is close to its input.
-fn choose_targets(execution: &Execution, stage: usize) -> Vec<(TaskId, WorkerIdx)> {
-    let Execution { graph, workers, attempts, .. } = execution;
+fn choose_targets(
+    execution: &Execution,
+    stage: usize,
+    never_away: &BTreeSet<WorkerIdx>,
+) -> Vec<(TaskId, WorkerIdx)> {
+    let Execution { graph, workers, .. } = execution;
     let tasks = || graph[stage].tasks().map(|index| TaskId::whole(stage, index));
     let mut held = vec![0u32; workers.all().len()];
     tasks().for_each(|task| held[usize::from(graph.record(task).holder)] += 1);
-    let is_available = |worker: WorkerIdx| workers[worker].is_idle() || attempts.count_on(worker) > 0;
+    let is_available = |worker| is_available(execution, worker);
     let sharing = workers.usable().filter(|&worker| is_available(worker) || held[usize::from(worker)] > 0);
     let slots: u32 = sharing.map(|worker| workers[worker].slots()).sum();
     let per_slot = f64::from(graph[stage].done()) / f64::from(slots.max(1));
     let even_share = |worker: WorkerIdx| (per_slot * f64::from(workers[worker].slots())).ceil() as u32;
-    let lacking =
-        workers.usable().filter(|&it| is_available(it) && 2 * held[usize::from(it)] < even_share(it));
+    let lacking = workers.usable().filter(|&it| {
+        is_available(it) && !never_away.contains(&it) && 2 * held[usize::from(it)] < even_share(it)
+    });
     let mut room = BTreeMap::from_iter(lacking.map(|it| (it, even_share(it) - held[usize::from(it)])));
     let mut targets = Vec::new();
     // Each group's search goes on from its last target, so its members get runs in turn.
@@ -117,6 +132,10 @@ fn choose_targets(execution: &Execution, stage: usize) -> Vec<(TaskId, WorkerIdx
         }
     }
     targets
+}
+
+fn is_available(execution: &Execution, worker: WorkerIdx) -> bool {
+    execution.workers[worker].is_idle() || execution.attempts.count_on(worker) > 0
 }
 
 fn recompute_on(execution: &mut Execution, task: TaskId, target: WorkerIdx, now: Duration) {

@@ -212,7 +212,7 @@ impl JobScheduler {
     /// Records the runs that a worker has found corrupt or gone, in answer to [`SchedulerAction::CheckRuns`].
     pub fn runs_checked(&mut self, worker: WorkerId, lost: &[AttemptId], now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
-        self.faults.run_checks.ended(&mut self.execution, worker, lost, now);
+        self.faults.runs_checked(&mut self.execution, worker, lost, now);
     }
 
     /// Records that a worker crashed while it ran this task. The task's running attempts are restarted, because

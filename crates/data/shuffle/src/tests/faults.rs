@@ -59,6 +59,25 @@ fn a_broken_connection_is_retried_once() {
 }
 
 #[test]
+fn a_reader_reports_a_lost_run_and_goes_on_with_its_recomputation() {
+    let mut cluster = Cluster::start(3);
+    let old = cluster.add_run(2, 0, 100);
+    let task = cluster.task(1, 100);
+    let new = cluster.add_run(3, 0, 100);
+    cluster.workers[1].runs().remove(JOB, |_| true);
+    let mut attempt = AttemptHandle::default();
+    let redirects = attempt.redirects.clone();
+    attempt.report_lost_run = Some(Arc::new(move |error| {
+        assert!(matches!(error, TaskError::RunLost { holder: SOURCE, run, .. } if run == old));
+        redirects.add([RunRedirect { old, new, holder: WorkerId(3) }].into());
+    }));
+    let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(BUFFER_BYTES), &attempt);
+    let mut fetched = Contents::new();
+    read_span(&mut fetcher, 0, &mut fetched).unwrap();
+    assert!(fetched.keys().eq([&(new, 0)]));
+}
+
+#[test]
 fn a_suspended_reader_waits_for_as_long_as_the_runs_of_a_restarted_source_take_to_recompute() {
     let mut cluster = Cluster::start(3);
     let old = cluster.add_run(2, 0, 100);

@@ -15,8 +15,9 @@ use tidewater_types::WorkerId;
 
 use super::running::RunningJob;
 
-/// The parts of the weights that follow the jobs' sizes add up to this many times the equal parts.
-const SIZE_OVER_EQUAL_WEIGHT: f64 = 3.0;
+/// For each further job, the parts that follow the jobs' sizes grow by this many times the equal parts. So two jobs share
+/// almost equally, and a crowd of small ones gets little: they also use processors and links outside their slots.
+const SIZE_WEIGHT_PER_JOB: f64 = 0.5;
 /// All jobs that would occupy the whole cluster for longer than this count as equally large.
 const MAX_COUNTED_DURATION: Duration = Duration::from_secs(20);
 /// How long a job waits for a slot that it is owed, before it preempts another job.
@@ -80,8 +81,7 @@ pub(super) fn rebalance(jobs: &mut [&mut RunningJob], now: Duration) {
     divide_slots(jobs);
     for starved in 0..jobs.len() {
         let job = &mut *jobs[starved];
-        let owed = if tidewater_scheduler::off("upto") { 1 } else { job.share.slots.max(1) };
-        let workers = job.schedule.wanted_workers(owed);
+        let workers = job.schedule.wanted_workers(job.share.slots.max(1));
         if workers.is_empty() {
             job.share.starved_since = None;
         } else if now >= *job.share.starved_since.get_or_insert(now) + PREEMPTION_DELAY {
@@ -102,23 +102,12 @@ fn defer_jobs_that_lose_runs(jobs: &mut [&mut RunningJob]) {
 
 fn divide_slots(jobs: &mut [&mut RunningJob]) {
     jobs.iter_mut().for_each(|job| job.share.slots = 0);
-    if tidewater_scheduler::off("shares") {
-        return;
-    }
     let has_work = |job: &RunningJob| job.attempts > 0 || job.schedule.has_ready_tasks();
     let sharing = Vec::from_iter(jobs.iter_mut().filter(|job| !job.share.is_deferred && has_work(job)));
     let sizes = Vec::from_iter(sharing.iter().map(|job| size_in_slot_seconds(job)));
     let mean_size = sizes.iter().sum::<f64>() / sizes.len() as f64;
-    let weights = Vec::from_iter(sizes.iter().map(|size| {
-        1.0 + if tidewater_scheduler::off("one") {
-            1.0
-        } else if tidewater_scheduler::off("nine") {
-            9.0
-        } else {
-            SIZE_OVER_EQUAL_WEIGHT
-        } * size
-            / mean_size
-    }));
+    let size_weight = SIZE_WEIGHT_PER_JOB * sizes.len().saturating_sub(1) as f64;
+    let weights = Vec::from_iter(sizes.iter().map(|size| 1.0 + size_weight * size / mean_size));
     let total_weight: f64 = weights.iter().sum();
     for (job, weight) in sharing.into_iter().zip(weights) {
         job.share.slots = (f64::from(job.schedule.usable_slots()) * weight / total_weight) as usize;
