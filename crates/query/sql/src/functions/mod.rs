@@ -137,7 +137,9 @@ impl Call<'_> {
 
     /// Adds the casts that the kernel's own signature asks for, and leaves its result as it is.
     fn by_bare_kernel(self) -> Result<TypedExpr> {
-        let kernel = tidewater_expr::functions::named(self.name).expect("it has a kernel");
+        let Some(kernel) = tidewater_expr::functions::named(self.name) else {
+            return plan_err!("there is no function {}", self.name);
+        };
         let fields = Vec::from_iter(self.types().into_iter().map(|it| Arc::new(Field::new("", it, true))));
         let Ok(wanted) = fields_with_udf(&fields, &*kernel) else { return self.mismatch() };
         let args = self.args.into_iter().zip(wanted).map(|(value, field)| value.cast(field.data_type()));

@@ -49,6 +49,8 @@ const CONDITIONS: &[ScalarFunction] = &[
     spark(&["isnotnull"]).written(&[(1, "$1 IS NOT NULL")]),
     spark(&["nullifzero"]).written(&[(1, "nullif($1, 0)")]),
     spark(&["zeroifnull"]).written(&[(1, "coalesce($1, 0)")]),
+    // Only the builds for tests have its kernel.
+    unlisted(&["misbehave"]).taking(&[Text]),
     unlisted(&["not"]).lowered(conditions::not),
     unlisted(&["tuple"]).lowered(conditions::tuple),
     unlisted(&["tuple_without_nulls"]).lowered(conditions::tuple_without_nulls),
