@@ -31,7 +31,7 @@ all day, and which would cost an fsync on every worker.
 ## Alerts
 
 An alert is keyed by its destination, and is in the catalog too. That showed a need we had not foreseen: a misspelt or dated output is never written,
-and would keep the banner red for ever. So there is `job dismiss`.
+and would keep the banner red for ever. So there is `job dismiss`. For the same reason, the Spark plug-in marks its outputs as temporary.
 
 ## The forecast
 
@@ -44,4 +44,5 @@ about the network. The plan expected 22.5 s, and 0.96 s for a run without the li
 | 22.5 s | The greater of that and the estimate. An estimate three times too high would hold progress under 34% to the end |
 | 19.9 s | **Chosen:** the estimate's excess counts with a weight of 1 − progress² |
 
-The leader applies this to `progress` itself, so the terminal, the page and the metrics agree. A job that is slower than its plan is still seen only by its pace.
+The leader applies this to `progress` itself, so the terminal, the page and the metrics agree. On a loaded machine, the same job then rose steadily to 36% in 8 s, stayed there for 13 s, and ended after 43 s.
+So a job that is slower than its plan is still seen only by its pace, and progress stands still while one wave of tasks runs. That needs progress from inside tasks.

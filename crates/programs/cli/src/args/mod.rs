@@ -184,6 +184,9 @@ pub struct RunArgs {
     /// Cancel the query when standard input closes, so that it cannot outlive the program that started it
     #[arg(long, conflicts_with = "detach")]
     pub cancel_on_eof: bool,
+    /// The output is a folder for this run alone, so raise no alert if it is not written
+    #[arg(long, requires = "output")]
+    pub temporary_output: bool,
     /// Write progress, messages and errors to standard error as lines of JSON, for a program to read
     #[arg(long)]
     pub events: bool,

@@ -75,6 +75,12 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, not an unknown outcome.
         client.job(id).await?;
+        if monitor.delivers() && client.statement(id).await?.is_some_and(|statement| statement.id != id) {
+            let message = format!(
+                "job {id} is only a step of its statement, and does not have its result: run the statement again"
+            );
+            return Err(Failure::invalid(message).into());
+        }
         monitor.bind_to_accepted_job(&client, None).await?;
         match client.cached_jobs().await?.into_iter().find(|job| job.id == id) {
             Some(JobSummary { table: Some(_), .. }) => monitor.expect_save()?,
@@ -85,7 +91,9 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
             tracker.follow_job(&client, true);
         }
         monitor.watch(&client).await?;
-        if let Some(statement) = client.statement(id).await?.filter(|it| it.id != id || !monitor.delivers()) {
+        if !monitor.delivers()
+            && let Some(statement) = client.statement(id).await?
+        {
             monitor.follow_statement(statement)?;
         }
         let zone = time_zone_of(monitor.report()).map(String::from);

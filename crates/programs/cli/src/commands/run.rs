@@ -39,8 +39,8 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     }
     let name = JobIdentity::new(args.request_id.as_deref());
     let DeliveryArgs { deadline, output, .. } = &args.delivery;
-    let tracker =
-        StatementTracker::new(name, args.request_id.as_deref(), deadline.map(Into::into), output.as_deref());
+    let output = output.as_deref().filter(|_| !args.temporary_output);
+    let tracker = StatementTracker::new(name, args.request_id.as_deref(), deadline.map(Into::into), output);
     tracker.set_sql(args.sql.as_deref().unwrap_or_default());
     tracker.set_table(args.save.as_deref());
     let monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery))?;

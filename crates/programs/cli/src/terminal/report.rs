@@ -42,12 +42,15 @@ pub fn summary(report: &JobReport) -> String {
 
 /// Formats a report as `job show` prints it.
 pub fn describe_statement(StatementReport { report, job_state, late_by_s }: &StatementReport) -> String {
-    let text = describe(report);
+    let text = match report.stages.is_empty() && report.state.has_ended() {
+        true => headline(report, screen_width()),
+        false => describe(report),
+    };
     let remark = match (late_by_s, report.state) {
         (Some(seconds), _) => format!("\nIt missed its deadline by {}.", duration(*seconds)),
         (_, state) if state == *job_state => String::new(),
         (_, JobState::Failed) => {
-            "\nThe workers had finished this job, and any table that it saves is saved.".into()
+            "\nThe workers had finished this job, and its statement failed after that.".into()
         }
         _ => "\nThe workers have finished this job, but the statement's result has not been delivered yet."
             .into(),
@@ -60,7 +63,7 @@ pub fn describe(report: &JobReport) -> String {
     describe_within(report, screen_width())
 }
 
-pub fn describe_within(report: &JobReport, width: usize) -> String {
+fn headline(report: &JobReport, width: usize) -> String {
     let state = match (&report.error, report.state) {
         (Some(error), _) if report.forgotten => {
             return wrap(&format!("Job {}: {error}", report.id), width, 2);
@@ -70,7 +73,14 @@ pub fn describe_within(report: &JobReport, width: usize) -> String {
         (None, JobState::Succeeded) => format!("succeeded in {}", duration(report.seconds)),
         (None, state) => format!("{}, {:.0}% done", state_name(state), report.progress * 100.0),
     };
-    let mut lines = vec![wrap(&format!("Job {} {state}", report.id), width, 2)];
+    wrap(&format!("Job {} {state}", report.id), width, 2)
+}
+
+pub fn describe_within(report: &JobReport, width: usize) -> String {
+    if report.forgotten {
+        return headline(report, width);
+    }
+    let mut lines = vec![headline(report, width)];
     let grids = [stages(report), hot_keys(report)];
     lines.extend(grids.iter().filter(|grid| !grid.rows.is_empty()).map(|grid| grid.draw(width)));
     for (name, detail) in details(report) {

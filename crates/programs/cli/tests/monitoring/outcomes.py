@@ -37,6 +37,7 @@ def a_failure_in_the_client_raises_an_alert_until_its_output_is_written(page):
     assert (report["state"], ask("job", "show", report["id"])["job_state"]) == ("failed", "succeeded"), report
     is_shown_as(report["id"], "failed")
     tidewater("job", "wait", report["id"], code=1)
+    tidewater("job", "wait", report["id"], "--output=out", code=2)
     page.wait_for(".banner", f"Writing {SCRATCH}/out failed")
     page.wait_for(".banner", report["error"]["message"])
     metric('jobs_ended_total{outcome="data"} 1')
@@ -46,6 +47,7 @@ def a_failure_in_the_client_raises_an_alert_until_its_output_is_written(page):
     tidewater("cluster", "up")
     is_shown_as(run(TOTALS, "--output=elsewhere")["id"], "succeeded")
     is_shown_as(report["id"], "failed")
+    is_shown_as(run(FAILS_IN_CLIENT, "--output=scratch", "--temporary-output", code=1)["id"], "failed")
     metric("unwritten_destinations 1")
     run(TOTALS, "--output=./out/")
     page.wait_for(".banner", "All is well")

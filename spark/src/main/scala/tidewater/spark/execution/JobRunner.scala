@@ -56,6 +56,7 @@ private final class JobRunner(session: SparkSession, sql: String, files: FileLis
     val arguments = Seq(
       "run",
       "--cancel-on-eof",
+      "--temporary-output",
       "--time-zone=UTC",
       s"--leader-timeout=${settings.timeout.toSeconds}s",
       s"--file=$query",
