@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::pool::{Demand, Job, LOGS, Outcome};
 
 /// The first prefix that a job's name has decides. Any other job is one ordinary test.
-const DEMANDS: [(&str, Demand); 19] = [
+const DEMANDS: [(&str, Demand); 20] = [
     ("sim ", Demand::Spare(8)),
     ("consensus ", Demand::Spare(8)),
     ("control ", Demand::Spare(8)),
@@ -19,6 +19,7 @@ const DEMANDS: [(&str, Demand); 19] = [
     ("cli commands client_memory::", Demand::Own(4)),
     ("cli commands slow::", Demand::Own(4)),
     ("cli security flood::", Demand::Own(4)),
+    ("cli flight two_hundred_clients_at_once", Demand::Shared(4)),
     ("cli differential ", Demand::Shared(4)),
     ("cli hostile ", Demand::Shared(3)),
     ("cli input ", Demand::Shared(2)),
