@@ -72,5 +72,9 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
 
     assert_eq!(run(valid()).unwrap().len(), 1);
     let count = |folder| fs::read_dir(path(folder)).unwrap().count();
-    assert_eq!(["data/.tidewater-staged-a", "data/plain", "other/.tidewater-staged-b"].map(count), [1, 0, 0]);
+    assert_eq!(
+        ["data/.tidewater-staged-a", "data/plain", "other/.tidewater-staged-b"].map(count),
+        [2, 0, 0],
+        "one file, and its checksum"
+    );
 }
