@@ -15,7 +15,7 @@ use super::{ClusterLocation, connect, warn_of_quorum_risk};
 use crate::args::security::AccessArgs;
 use crate::args::{ClusterArgs, ClusterCommand, ClusterSize};
 use crate::error::Result;
-use crate::local::{LocalCluster, LocalWorker};
+use crate::local::{ClusterKind, LocalCluster, LocalWorker};
 use crate::terminal::report::percent;
 use crate::terminal::{count, duration, note, print, print_json, table};
 
@@ -46,7 +46,7 @@ pub async fn execute(command: ClusterCommand) -> Result<()> {
 
 async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<()> {
     let began = Instant::now();
-    let started = LocalCluster::up(folder, size, access, false).await?;
+    let started = LocalCluster::up(folder, size, access, ClusterKind::Standing).await?;
     note(format!(
         "The cluster in {} is up: {} of {}, of which {} started now, in {}.\n{SHARED_MACHINE}",
         folder.display(),

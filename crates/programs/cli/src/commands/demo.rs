@@ -14,7 +14,7 @@ use super::run::run_job;
 use crate::args::{DeliveryArgs, DemoArgs};
 use crate::error::Result;
 use crate::interrupt::Interrupts;
-use crate::local::TemporaryCluster;
+use crate::local::{ClusterKind, TemporaryCluster};
 use crate::terminal::report::describe;
 use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print};
@@ -39,7 +39,7 @@ pub async fn demo(DemoArgs { rows, size }: DemoArgs) -> Result<()> {
         ))
         .await?;
 
-    let cluster = interrupts.guard(temporary.start(size)).await?;
+    let cluster = interrupts.guard(temporary.start(size, ClusterKind::Demo)).await?;
     let workers = count(cluster.workers().len() as u64, "worker");
     note(format!("Started {workers} of {} each, on this machine. Running:\n\n{ROLLUP}", cluster.memory()));
     let client = cluster.connect(None, &Default::default(), LEADER_TIMEOUT)?;

@@ -18,7 +18,7 @@ use super::{ClusterLocation, outcome, warn_of_quorum_risk, warn_of_single_replic
 use crate::args::{DeliveryArgs, PlanOverrideArgs, RunArgs};
 use crate::error::{Error, PUBLICATION, Result, invalid_path};
 use crate::interrupt::Interrupts;
-use crate::local::{TemporaryCluster, hypothetical_members, size_for_one_query};
+use crate::local::{ClusterKind, TemporaryCluster, hypothetical_members, size_for_one_query};
 use crate::terminal::progress::with_spinner;
 use crate::terminal::report::{describe, summary};
 use crate::terminal::rows::Format;
@@ -254,7 +254,9 @@ impl QueryRun<'_> {
             let rows = interrupts.guard(query.start_without_cluster(&options)).await?;
             return interrupts.guard(self.deliver_rows(rows)).await;
         }
-        let cluster = interrupts.guard(self.temporary.insert(TemporaryCluster::new()?).start(size)).await?;
+        let cluster = interrupts
+            .guard(self.temporary.insert(TemporaryCluster::new()?).start(size, ClusterKind::Temporary))
+            .await?;
         let client = cluster.connect(None, &Default::default(), self.args.leader_timeout.leader_timeout)?;
         self.run_query(&client, query, interrupts).await
     }

@@ -38,7 +38,7 @@ use tidewater_sys::available_memory;
 use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind, Member, WorkerId};
 
 pub use process::{die_with, lock_exclusive};
-pub use start::StartedCluster;
+pub use start::{ClusterKind, StartedCluster};
 pub use supervisor::supervise;
 pub use temporary::{TemporaryCluster, clean_up};
 

@@ -29,6 +29,16 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a supervisor gets to reap its workers after they have been killed.
 const REAP_TIMEOUT: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum ClusterKind {
+    /// Its workers outlive this process.
+    Standing,
+    /// Its workers end with this process, but it can save a table for the demo's later queries.
+    Demo,
+    /// Its workers end with this process, and it saves no tables.
+    Temporary,
+}
+
 /// The outcome of [`LocalCluster::up`].
 pub struct StartedCluster {
     pub cluster: LocalCluster,
@@ -41,8 +51,7 @@ pub struct StartedCluster {
     pub paused: Vec<String>,
     /// The risk that the leader last reported.
     pub quorum_risk: Option<QuorumRisk>,
-    /// Whether the cluster saves no tables, and its workers end when this process does.
-    is_temporary: bool,
+    kind: ClusterKind,
 }
 
 impl LocalCluster {
@@ -51,7 +60,7 @@ impl LocalCluster {
         folder: &Path,
         size: ClusterSize,
         access: &AccessArgs,
-        is_temporary: bool,
+        kind: ClusterKind,
     ) -> Result<StartedCluster> {
         let _lock = lock_cluster(folder)?;
         let cluster = Self::create_or_grow(folder, size, access)?;
@@ -63,7 +72,7 @@ impl LocalCluster {
             exits: mpsc::channel(),
             paused: Vec::new(),
             quorum_risk: None,
-            is_temporary,
+            kind,
         };
         match started.start_and_wait().await {
             Err(error) if was_stopped => {
@@ -137,7 +146,8 @@ impl StartedCluster {
         let client = self.cluster.connect(None, &CredentialArgs::default(), limit)?;
         let workers = self.cluster.workers();
         let addresses = self.cluster.addresses();
-        let mut founding = std::pin::pin!(client.init(&addresses, self.is_temporary, limit));
+        let mut founding =
+            std::pin::pin!(client.init(&addresses, self.kind == ClusterKind::Temporary, limit));
         loop {
             self.start_missing(&workers)?;
             let outcome = timeout(EXIT_POLL_INTERVAL, &mut founding).await;
@@ -185,7 +195,8 @@ impl StartedCluster {
     fn start_supervisor(&mut self, workers: &[usize]) -> Result<()> {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("supervise").arg(&self.cluster.folder).args(workers.iter().map(usize::to_string));
-        command.args(self.is_temporary.then(|| format!("--die-with={}", std::process::id())));
+        command
+            .args((self.kind != ClusterKind::Standing).then(|| format!("--die-with={}", std::process::id())));
         command.env_remove(crate::args::settings::VARIABLE);
         // The supervisor gets its own process group, so that Ctrl-C at the terminal does not reach it.
         command.process_group(0).current_dir("/");

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::{env, fs, io};
 
-use super::{LocalCluster, StartedCluster};
+use super::{ClusterKind, LocalCluster, StartedCluster};
 use crate::args::ClusterSize;
 use crate::args::security::AccessArgs;
 use crate::error::{Result, invalid_path};
@@ -49,9 +49,9 @@ impl TemporaryCluster {
 
     /// Starts the workers. Await this on the main thread, because the kernel ties a child to the thread that
     /// started it.
-    pub async fn start(&mut self, size: ClusterSize) -> Result<&LocalCluster> {
+    pub async fn start(&mut self, size: ClusterSize, kind: ClusterKind) -> Result<&LocalCluster> {
         let started =
-            LocalCluster::up(&self.folder.join(CLUSTER), size, &AccessArgs::default(), true).await?;
+            LocalCluster::up(&self.folder.join(CLUSTER), size, &AccessArgs::default(), kind).await?;
         Ok(&self.started.insert(started).cluster)
     }
 }
