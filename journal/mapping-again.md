@@ -16,7 +16,7 @@ Each figure is one run on a busy machine, but the links set the time. About 29 s
 | None | 89 s | 48 s |
 | [Shares](sharing-slots.md), with preemption up to the share | 76 s | |
 | Shares, and a job gives up a worker that has mapped its own splits | 43 s | |
-| **Shares, and mapping again** | 34 s | 34 s |
+| **Shares, and mapping again** | 34 s, and 38 s in a second run | 34 s |
 
 We first took this for a fault of sharing, and built the third row. The commit "scheduler: try shares, and two ways to spread a map" has it. But the cluster table showed the same fault with no
 contest for slots: the heavy query had left three workers idle, and they mapped everything in 0.5 s. Preventing that means leaving slots idle for an unknown time. Workers that join after the map are the same case.

@@ -40,7 +40,7 @@ The difference between a corrupt and an unreadable replica served only the old e
 
 ## Tests
 
-The tests of drains from three workers or two now use four, and assert more: an empty folder, and three intact replicas. Four tests required a drain to *end* with a
+The tests of drains from three workers or two now use four, and assert more: an empty folder, and three intact replicas. Five tests required a drain to *end* with a
 replica left behind, and now require it to wait. The simulator fails any seed in which a drained machine has a file.
 
 That check failed four seeds at first. In the one that we traced, a loss of power brought back a deleted replica while the worker's removal waited for a quorum. We had
