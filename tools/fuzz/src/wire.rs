@@ -26,6 +26,8 @@ const SHUFFLE: u8 = Service::Shuffle as u8;
 const STORE: u8 = Service::Store as u8;
 const NO_HELLO: u8 = 4;
 const HANDSHAKE: u8 = 5;
+/// Stands for the checksum of a frame, after its length. A real one would stop nearly every mutation.
+const CHECKSUM: &[u8] = b"CRC?";
 const HELLO_BYTES: usize = 33;
 
 struct Worker {
@@ -103,9 +105,11 @@ fn send_input(input: &[u8]) -> Vec<u8> {
     static HELLO: LazyLock<Vec<u8>> = LazyLock::new(|| exchange(WORKER.open, b"TIDEWR\xff\xff"));
     let answer = match input {
         [service @ ..=STORE, rest @ ..] => {
-            // The frames of the first version have no checksum, which would stop nearly every mutation.
             let versions = [FormatVersion::OLDEST.0; 2];
-            exchange(WORKER.open, &[&HELLO[..6], &versions, &[*service], &HELLO[9..], rest].concat())
+            exchange(
+                WORKER.open,
+                &[&HELLO[..6], &versions, &[*service], &HELLO[9..], &with_checksums(rest)].concat(),
+            )
         }
         [HANDSHAKE, rest @ ..] => exchange(WORKER.secured, rest),
         _ => exchange(WORKER.open, input.get(1..).unwrap_or_default()),
@@ -114,12 +118,23 @@ fn send_input(input: &[u8]) -> Vec<u8> {
     answer
 }
 
+fn with_checksums(input: &[u8]) -> Vec<u8> {
+    let mut bytes = input.to_vec();
+    for (at, header) in input.windows(8).enumerate().filter(|(_, header)| header.ends_with(CHECKSUM)) {
+        let length =
+            u32::from_le_bytes(*header.first_chunk().expect("a header starts with a length")) as usize;
+        let body = input[at + 8..].get(..length).unwrap_or_default();
+        bytes[at + 4..at + 8].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    }
+    bytes
+}
+
 pub fn call(input: &[u8]) {
     send_input(input);
 }
 
 pub fn calls() -> Vec<Vec<u8>> {
-    let frame = |message: Vec<u8>| [&(message.len() as u32).to_le_bytes(), &message[..]].concat();
+    let frame = |message: Vec<u8>| [&(message.len() as u32).to_le_bytes(), CHECKSUM, &message[..]].concat();
     let selection = (JOB, RunTag::InputOf(StageId(1)), vec![(ATTEMPT, 1u32)], 0..BUCKETS);
     let describe = encode(&(0u8, &selection));
     let transfer = encode(&(1u8, &selection, 0u8, 10..900u64));

@@ -70,7 +70,7 @@ impl LocalKey {
 }
 
 impl Proofs {
-    /// A [`Hash`] is compared in constant time.
+    /// A [`struct@Hash`] is compared in constant time.
     pub fn verify(&self, offered: Proof) -> Result<(), NetErrorKind> {
         if self.theirs == offered { Ok(()) } else { Err(NetErrorKind::WrongLocalKey) }
     }
