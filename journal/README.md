@@ -115,6 +115,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type serves both inference and the scan | `3e759d5` |
 | [Input that cannot be read correctly](refusing-input.md) | Refuse unsupported formats and unknown files before the job starts. **Partly superseded** by [text-formats.md](text-formats.md) and [lake-tables.md](lake-tables.md) | `ec88c97` |
 | [Schemas that change](changing-schemas.md) | Merge a sample of the footers by name, and let workers convert each file exactly or fail | |
+| [One model for reading text files](inferring-text.md) | A column is typed, real text or doubtful, and a doubt fails only the statements that it affects | |
 | [CSV dialects, compression and JSON lines](text-formats.md) | Options follow the path, and JSON shares CSV's parsers | |
 | [A million input files](a-million-files.md) | Store a long list as an unnamed table, indexed by split | |
 | [Delta and Iceberg tables](lake-tables.md) | The client resolves a snapshot to files and bitmaps, and prunes with the query's own filter | |
@@ -522,7 +523,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [A column named "a.b" answered for the field b of the struct a](bug-column-with-a-dot-hid-a-field.md) |
 |  | [A refusal spoke of a struct that no file had](bug-message-named-a-missing-struct.md) |
 |  | [A late JSON string was read as a number, and a deep key as NULL](bug-late-json-strings-and-deep-keys.md) |
-| 167 | [A CSV file with no header could lose its first row](bug-first-row-taken-for-a-header.md), which is partly open |
+| 167 | [A CSV file with no header could lose its first row](bug-first-row-taken-for-a-header.md), which [the model of inference](inferring-text.md) ends |
 |  | [An explicit list counted a file twice if it spelled its path in two ways](bug-file-listed-by-two-paths.md) |
 |  | [`EXPLAIN ANALYZE` with `--output` wrote nothing for a statement that ends in the client](bug-explain-analyze-without-output.md) |
 |  | [`FROM a, b RIGHT JOIN c` silently differed from Spark](bug-comma-before-an-outer-join.md) |

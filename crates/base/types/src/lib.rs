@@ -7,6 +7,7 @@
 //!
 //! This crate does no I/O, reads no clock and does not depend on Arrow.
 
+mod column_uses;
 mod coverage;
 mod error;
 mod file_list;
@@ -31,6 +32,7 @@ mod task;
 mod units;
 pub mod zone_rules;
 
+pub use column_uses::ColumnUses;
 pub use coverage::{Coverage, CoverageOverlap};
 pub use error::{Failure, FailureKind, TaskError, ensure_valid};
 pub use file_list::FileList;
@@ -47,7 +49,9 @@ pub use load::{LoadMetric, Resource, ResourceProbe, Slowdown, Utilization, Worke
 pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
 pub use plan::{Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, TableState};
 pub use quorum::QuorumRisk;
-pub use read_options::{AllowedColumns, ColumnMapping, CsvOptions, ReadOptions};
+pub use read_options::{
+    AllowedColumns, ColumnMapping, CsvOptions, EmptyRows, Notation, ReadOptions, ValueOptions,
+};
 pub use report::{
     CoverageReport, ExchangeCoverageReport, ExcludedWorkerReport, HotKey, InputReport, JobMetadata,
     JobReport, JobState, OutputReport, PrunedReport, RedoneReport, ShuffleReport, SlowWorkerReport,

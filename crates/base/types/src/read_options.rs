@@ -19,6 +19,7 @@ pub struct ReadOptions {
     /// a list, they are those with stated types, if the client has left some files unchecked.
     pub stated_columns: Vec<String>,
     pub csv: CsvOptions,
+    pub values: ValueOptions,
     /// How a table's columns are found in its files. A column that is not here is found by its name.
     pub column_mapping: Vec<ColumnMapping>,
     /// The version of a lake table that the files belong to, in words.
@@ -49,13 +50,50 @@ pub struct CsvOptions {
     /// The character before a quote inside a quoted field, if that is not another quote.
     pub escape: Option<u8>,
     pub has_header: bool,
-    /// The field that means NULL.
-    pub null_value: String,
+    /// The number of lines above the header, or above the first row.
+    pub skipped_lines: u32,
+    pub empty_rows: EmptyRows,
+    /// Whether a row that starts with a word such as `Total` is left out.
+    pub skips_totals: bool,
+    /// Whether the writer may not have quoted at all, so that two stray quotes could join several rows.
+    pub may_be_unquoted: bool,
     /// The table's columns. Without a header they are in the files' order, and a header must name at least one.
     ///
     /// So must a Parquet file. For those, this is empty unless the client has left some files unchecked, and it has the
     /// fields of a struct but not the struct itself.
     pub column_names: Vec<String>,
+}
+
+/// What becomes of a row of CSV in which every field is empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum EmptyRows {
+    Keep,
+    Skip,
+    Refuse,
+}
+
+/// How the fields of CSV or JSON become values.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValueOptions {
+    /// The field that means NULL, if the user has said. Otherwise the usual markers do.
+    pub null: Option<String>,
+    /// A `strftime` pattern for dates, and for the dates of timestamps.
+    pub date_format: Option<String>,
+    /// The zone of an instant that has no offset, if that is not UTC.
+    pub time_zone: Option<String>,
+    /// The columns whose notation is not the standard one.
+    pub notations: Vec<(String, Notation)>,
+}
+
+/// How a column writes its numbers or its dates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notation {
+    /// `1234.5`, and dates that have one meaning, such as `2027-01-31` and `31 Jan 2027`.
+    Standard,
+    /// `1,234.5` and `1/31/2027`.
+    American,
+    /// `1.234,5` and `31/1/2027`.
+    European,
 }
 
 impl Default for CsvOptions {
@@ -65,7 +103,10 @@ impl Default for CsvOptions {
             quote: Some(b'"'),
             escape: None,
             has_header: true,
-            null_value: String::new(),
+            skipped_lines: 0,
+            empty_rows: EmptyRows::Keep,
+            skips_totals: false,
+            may_be_unquoted: false,
             column_names: Vec::new(),
         }
     }

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use tidewater_parquet::common_type;
-use tidewater_types::Failure;
+use tidewater_types::{ColumnMapping, Failure, ReadOptions};
 
 /// What one or more files show about a column's type.
 pub(crate) trait ColumnType: Clone {
@@ -149,6 +149,19 @@ impl<T: ColumnType> SchemaMerger<T> {
         }
         spread_conflicts_to_fields(&mut merged);
         (merged, self.paired_names.is_empty())
+    }
+}
+
+/// Returns the options that say which of these columns a file may have in another case.
+pub(crate) fn name_matching<T>(columns: &[MergedColumn<T>], ignores_case: bool) -> ReadOptions {
+    let mapping = |column: &MergedColumn<T>| {
+        let spellings = column.spellings.clone().filter(|_| !ignores_case)?;
+        Some(ColumnMapping { name: column.name.clone(), field_id: None, physical_names: Some(spellings) })
+    };
+    ReadOptions {
+        ignores_case,
+        column_mapping: columns.iter().filter_map(mapping).collect(),
+        ..ReadOptions::default()
     }
 }
 

@@ -10,16 +10,16 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::{Annotations, Footer, StoredAs, ambiguous_name, digits_of};
-use tidewater_types::{ColumnMapping, Failure, FailureKind, InputFile, InputFormat, ReadOptions};
+use tidewater_types::{Failure, FailureKind, InputFile, InputFormat, ReadOptions};
 
 use crate::listing::{self, Listing};
-use crate::merge::{ColumnType, MergedColumn, SchemaMerger};
+use crate::merge::{ColumnType, MergedColumn, SchemaMerger, name_matching};
 use crate::open::PathOpener;
 use crate::partition_types::FolderColumn;
 use crate::read_files::{read_each, without_refused_objects};
 use crate::spec::TableSpec;
 use crate::table::{DeferredChecks, InputTable};
-use crate::text::{self, TextInference};
+use crate::text::TextInference;
 use crate::{AllowedPaths, spark_schema};
 
 /// The most files that a schema is taken from, unless the option `schema_files` says otherwise.
@@ -27,8 +27,6 @@ const MAX_SCHEMA_FILES: usize = 10_000;
 const MAX_SCHEMA_OBJECTS: usize = 512;
 /// The schemas of this many files are held at once.
 const FILES_PER_BATCH: usize = 256;
-/// The bytes that are read, over all files, to find the types of columns that are NULL in the first rows.
-const MAX_SEARCHED_BYTES: u64 = 64 << 20;
 
 /// Opens a file, a folder with everything below it, a glob, or `@` and a list of files, with any options.
 pub fn resolve_table(path: &str) -> Result<InputTable, Failure> {
@@ -63,15 +61,19 @@ pub fn open_files(
             spec.finish("Parquet files")?;
             match declared {
                 Some(fields) => InferredSchema::declared(fields),
-                None => {
-                    merge_footers(&sampled, !partition_fields.is_empty() || !folder_columns.is_empty(), open)?
-                }
+                None => merge_footers(
+                    &sampled,
+                    !partition_fields.is_empty() || !folder_columns.is_empty(),
+                    &HashSet::new(),
+                    open,
+                )?,
             }
         }
         (_, declared) => {
             let inference = TextInference::new(format, &mut spec, &mut stated, declared, &sampled, open)?;
             spec.finish(&format!("{format} files"))?;
-            infer_from_text(&inference, &sampled, &stated, open)?
+            let (fields, options, checks) = inference.infer(&sampled, &stated, open)?;
+            InferredSchema { fields, options, checks, ..InferredSchema::default() }
         }
     };
     inferred.checks.has_identical_files &= sampled.len() == files.len() && stated.is_empty();
@@ -109,7 +111,8 @@ pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
     let mut stored_types = StoredTypes::default();
     let mut merger = SchemaMerger::new();
     for batch in files.chunks(FILES_PER_BATCH) {
-        for columns in read_each(batch, &PathOpener, footer_columns, |it| Ok(it.ok()))?.iter().flatten() {
+        let read = |file, budget: &ScanMemory| footer_columns(file, &HashSet::new(), budget);
+        for columns in read_each(batch, &PathOpener, read, |it| Ok(it.ok()))?.iter().flatten() {
             merger.add("", &columns.types);
             stored_types.add(columns);
         }
@@ -269,23 +272,14 @@ impl InferredSchema {
     }
 }
 
-/// Returns the options that say which of these columns a file may have in another case.
-fn name_matching<T>(columns: &[MergedColumn<T>], ignores_case: bool) -> ReadOptions {
-    let mapping = |column: &MergedColumn<T>| {
-        let spellings = column.spellings.clone().filter(|_| !ignores_case)?;
-        Some(ColumnMapping { name: column.name.clone(), field_id: None, physical_names: Some(spellings) })
-    };
-    ReadOptions {
-        ignores_case,
-        column_mapping: columns.iter().filter_map(mapping).collect(),
-        ..ReadOptions::default()
-    }
-}
-
 /// If the table `is_partitioned`, a damaged file fails only the queries that do not prune it.
+///
+/// A writer such as pandas gives a column with no values an arbitrary type. So the columns whose types conflict are merged
+/// again as `disputed`, by their names in lower case, without the files in which they are only NULL.
 fn merge_footers(
     files: &[InputFile],
     is_partitioned: bool,
+    disputed: &HashSet<String>,
     open: &dyn FileOpener,
 ) -> Result<InferredSchema, Failure> {
     fn defer<T>(outcome: Result<T, Failure>, is_partitioned: bool) -> Result<Result<T, Failure>, Failure> {
@@ -304,7 +298,8 @@ fn merge_footers(
     let mut collations = HashMap::new();
     let mut last_spark_schema = Vec::new();
     for batch in files.chunks(FILES_PER_BATCH) {
-        let outcomes = read_each(batch, open, footer_columns, |it| defer(it, is_partitioned))?;
+        let read = |file, budget: &ScanMemory| footer_columns(file, disputed, budget);
+        let outcomes = read_each(batch, open, read, |it| defer(it, is_partitioned))?;
         for (file, outcome) in batch.iter().zip(outcomes) {
             if let Ok(FooterColumns { annotations, .. }) = &outcome {
                 durations.extend(annotations.durations.iter().cloned());
@@ -333,6 +328,11 @@ fn merge_footers(
         return Err(failure.clone());
     }
     let (mut columns, ignores_case) = merger.finish();
+    let conflicting = columns.iter().filter(|column| column.conflict.is_some());
+    let conflicting = HashSet::from_iter(conflicting.map(|column| column.name.to_lowercase()));
+    if disputed.is_empty() && !conflicting.is_empty() {
+        return merge_footers(files, is_partitioned, &conflicting, open);
+    }
     for column in &mut columns {
         let mut spellings = column.spellings.iter().flatten().chain([&column.name]);
         let collation = spellings.find_map(|name| collations.remove(name));
@@ -340,7 +340,8 @@ fn merge_footers(
     }
     inferred.options = name_matching(&columns, ignores_case);
     columns.into_iter().for_each(|column| inferred.add(column));
-    inferred.checks.has_identical_files = schema_changes == 0 && inferred.checks.conflicts.is_empty();
+    inferred.checks.has_identical_files =
+        schema_changes == 0 && disputed.is_empty() && inferred.checks.conflicts.is_empty();
     inferred.set_duration_units(&durations);
     inferred.fields = inferred.fields.into_iter().map(|field| stored_types.mark(field)).collect();
     Ok(inferred)
@@ -402,7 +403,11 @@ impl DottedNames {
     }
 }
 
-fn footer_columns(mut file: OpenFile, budget: &ScanMemory) -> Result<FooterColumns> {
+fn footer_columns(
+    mut file: OpenFile,
+    disputed: &HashSet<String>,
+    budget: &ScanMemory,
+) -> Result<FooterColumns> {
     let footer = Footer::read(&mut file, budget)?;
     let mut names = HashSet::new();
     if let Some(repeated) =
@@ -413,46 +418,12 @@ fn footer_columns(mut file: OpenFile, budget: &ScanMemory) -> Result<FooterColum
     }
     let stored_as = footer.columns.iter().map(|column| column.stored_as).collect();
     let is_field = footer.columns.iter().map(|column| column.is_field).collect();
-    let (types, annotations) = footer.into_column_types(budget)?;
+    let (mut types, annotations) = footer.into_column_types(budget)?;
+    if !disputed.is_empty() {
+        let null_columns = Footer::read(&mut file, budget)?.into_null_columns(budget)?;
+        let has_no_type =
+            |name: &String| disputed.contains(&name.to_lowercase()) && null_columns.contains(name);
+        types.iter_mut().filter(|(name, _)| has_no_type(name)).for_each(|column| column.1 = DataType::Null);
+    }
     Ok(FooterColumns { stored_as, types, is_field, annotations })
-}
-
-fn infer_from_text(
-    inference: &TextInference,
-    files: &[InputFile],
-    stated: &[Field],
-    open: &dyn FileOpener,
-) -> Result<InferredSchema, Failure> {
-    let mut merger = SchemaMerger::new();
-    for batch in files.chunks(FILES_PER_BATCH) {
-        for (file, columns) in batch.iter().zip(inference.sample(batch, open)?) {
-            if inference.format == InputFormat::Csv {
-                merger.check_related(&file.name(), &columns)?;
-            }
-            merger.add(&file.name(), &columns);
-        }
-    }
-    let (mut columns, ignores_case) = merger.finish();
-    let options = ReadOptions { csv: inference.csv.clone(), ..name_matching(&columns, ignores_case) };
-    let mut inferred = InferredSchema { options, ..InferredSchema::default() };
-    if inference.format == InputFormat::Csv && inference.csv.has_header {
-        inferred.options.csv.column_names = columns.iter().map(|column| column.name.clone()).collect();
-    }
-
-    for column in columns.iter_mut().filter(|column| column.column_type.has_several_depths()) {
-        column.conflict = Some(Failure::data(ambiguous_name(&column.name)));
-    }
-
-    let is_stated = |name: &String| stated.iter().any(|field| field.name() == name);
-    let mut untyped =
-        Vec::from_iter(columns.iter_mut().filter(|it| it.column_type.is_empty() && !is_stated(&it.name)));
-    let names = Vec::from_iter(untyped.iter().map(|column| column.name.clone()));
-    let found =
-        text::find_values(files, inference.format, &inferred.options, &names, MAX_SEARCHED_BYTES, open)?;
-    for (column, evidence) in untyped.iter_mut().zip(found) {
-        column.column_type = evidence;
-        inferred.checks.untyped_columns.extend(evidence.is_empty().then(|| column.name.clone()));
-    }
-    columns.into_iter().for_each(|column| inferred.add(column));
-    Ok(inferred)
 }

@@ -11,17 +11,24 @@ use tidewater_s3::without_passwords;
 use tidewater_types::Failure;
 
 /// A `#` starts the options only if one of these follows it, so a file's name may contain the character.
-const OPTION_NAMES: [&str; 13] = [
+const OPTION_NAMES: [&str; 20] = [
     "catalog",
     "columns",
+    "date_format",
+    "decimal",
     "delimiter",
+    "empty_rows",
     "escape",
     "format",
     "header",
     "null",
     "quote",
+    "sample_rows",
     "schema_files",
+    "skip",
     "snapshot",
+    "thousands",
+    "totals",
     "types",
     "version",
     "warehouse",

@@ -5,10 +5,11 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use tidewater_fileio::{FileOpener, PruningFn};
 use tidewater_types::{
-    ByteCount, CharColumn, Failure, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions,
+    ByteCount, CharColumn, ColumnUses, Failure, InputFile, InputFormat, JobInput, PartitionColumns,
+    ReadOptions,
 };
 
 use crate::read_files::read_all;
@@ -56,6 +57,7 @@ pub struct DeferredChecks {
     pub(crate) unreadable_files: Vec<(InputFile, Failure)>,
     /// The columns of text files that are taken for text because no value of theirs was seen.
     pub(crate) untyped_columns: Vec<String>,
+    pub(crate) text: text::TextDoubts,
     /// Whether every file is known to have exactly the table's columns.
     pub(crate) has_identical_files: bool,
     /// Whether the files may have columns that the table lacks, because its schema comes from a sample.
@@ -132,7 +134,41 @@ impl InputTable {
         if !is_utc(zone) {
             let checks = Arc::make_mut(&mut self.checks);
             checks.conflicts.append(&mut checks.utc_only_columns);
+            self.options.values.time_zone = (self.format != InputFormat::Parquet).then(|| zone.into());
         }
+    }
+
+    /// Drops the doubts about text files that the statement which reads them settles.
+    pub fn settle_doubts(&mut self, uses: &ColumnUses) {
+        Arc::make_mut(&mut self.checks).text.settle(uses);
+    }
+
+    /// Fails if the names of the columns may be a row of a CSV file.
+    pub fn check_headers(&self) -> Result<(), Failure> {
+        self.checks.text.check_headers()
+    }
+
+    /// Fails if a statement names a column that is text only because no other type holds all of its values.
+    pub fn check_named_columns(&self, uses: &ColumnUses) -> Result<(), Failure> {
+        self.checks.text.check_columns(|name| uses.named.contains(&name.to_lowercase()))
+    }
+
+    /// Gives the null type, which suits any operation, to the columns that are text only because they have no values.
+    /// Returns whether there are any.
+    pub fn untype_empty_columns(&mut self) -> bool {
+        let is_empty = |field: &Field| {
+            *field.data_type() == DataType::Utf8 && self.checks.untyped_columns.contains(field.name())
+        };
+        let untyped = |field: &FieldRef| match is_empty(field) {
+            true => Arc::new(Field::new(field.name(), DataType::Null, true)),
+            false => field.clone(),
+        };
+        let schema = Arc::new(Schema::new(Vec::from_iter(self.schema.fields().iter().map(untyped))));
+        let has_changed = schema.fields() != self.schema.fields();
+        if has_changed {
+            self.schema = schema;
+        }
+        has_changed
     }
 
     /// Whether the files may have columns that the table lacks, because its schema comes from a sample.
@@ -223,18 +259,13 @@ impl InputTable {
         if let Some(failure) = unreadable.next().map(|(_, failure)| failure).or(conflict) {
             return Err(failure.clone());
         }
-        let untyped =
-            Vec::from_iter(self.checks.untyped_columns.iter().filter(|name| is_used(name)).cloned());
-        let found = text::find_values(&self.files, self.format, &self.options, &untyped, u64::MAX, open)?;
-        match untyped.iter().zip(found).find(|(_, evidence)| evidence.is_typed()) {
-            // As text, its values would compare and sort wrongly.
-            Some((name, evidence)) => Err(Failure::invalid(format!(
-                "column \"{name}\" is NULL in the rows that types are inferred from, and later has values of type \
-                 {}: state its type after the table's path, as in PATH#types={name}:DOUBLE",
-                evidence.data_type()
-            ))),
-            None => Ok(()),
-        }
+        self.check_headers()?;
+        self.checks
+            .text
+            .check_columns(|name| is_used(name) && !self.partition_columns.names.contains(name))?;
+        let untyped = used.fields().iter().filter(|field| self.checks.untyped_columns.contains(field.name()));
+        let untyped = Vec::from_iter(untyped.map(AsRef::as_ref));
+        text::check_untyped(&self.files, self.format, &self.options, &untyped, open)
     }
 
     /// Returns a job's input with these of the table's files.

@@ -120,6 +120,7 @@ async fn upload_declared(
         }
         let copies_files = table.has_self_contained_files();
         table.refuse_other_columns();
+        table.settle_doubts(&tidewater_types::ColumnUses::default());
         table.check_columns(&schema, &PathOpener)?;
         Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copies_files, table.char_columns))
     })

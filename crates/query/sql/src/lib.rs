@@ -13,6 +13,7 @@
 mod aggregation;
 mod bind;
 mod coerce;
+mod column_uses;
 mod context;
 mod deferred;
 mod functions;
@@ -43,6 +44,7 @@ use arrow::datatypes::Schema;
 use tidewater_expr::AggregateQuery;
 use tidewater_types::{ByteCount, Failure};
 
+pub use self::column_uses::column_uses;
 pub use self::functions::ScalarFunction;
 pub use self::local::{Batches, InputId, LocalInputs, LocalPlan, LocalRows};
 pub use self::origins::ColumnOrigins;

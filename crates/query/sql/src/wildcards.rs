@@ -89,7 +89,8 @@ struct WildcardFinder {
 
 impl WildcardFinder {
     fn add_joins(&mut self, from: &ast::TableWithJoins) {
-        self.has_natural_join |= from.joins.iter().any(is_natural);
+        self.has_natural_join |=
+            from.joins.iter().any(|join| join_constraint(join) == Some(&JoinConstraint::Natural));
     }
 }
 
@@ -112,12 +113,12 @@ impl Visitor for WildcardFinder {
     }
 }
 
-fn is_natural(join: &ast::Join) -> bool {
+pub(crate) fn join_constraint(join: &ast::Join) -> Option<&JoinConstraint> {
     use JoinOperator::*;
     match &join.join_operator {
         Join(on) | Inner(on) | CrossJoin(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
         | FullOuter(on) | Semi(on) | LeftSemi(on) | RightSemi(on) | Anti(on) | LeftAnti(on)
-        | RightAnti(on) => *on == JoinConstraint::Natural,
-        _ => false,
+        | RightAnti(on) => Some(on),
+        _ => None,
     }
 }

@@ -184,7 +184,10 @@ impl StageShape {
 fn count_entries(JobInput { files, partition_columns, options, .. }: &JobInput) -> u64 {
     let physical_names =
         options.column_mapping.iter().flat_map(|column| column.physical_names.iter().flatten());
-    let names = partition_columns.names.len() + options.stated_columns.len() + options.csv.column_names.len();
+    let names = partition_columns.names.len()
+        + options.stated_columns.len()
+        + options.csv.column_names.len()
+        + options.values.notations.len();
     (files.len() + names + 2 * options.column_mapping.len() + physical_names.count()) as u64
 }
 

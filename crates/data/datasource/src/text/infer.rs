@@ -1,27 +1,51 @@
-//! Infers the dialect, the columns and the types of text files from their first rows. This runs in the client.
+//! Infers the dialect, the columns and the types of text files from a sample. This runs in the client.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanMemory};
-use tidewater_types::{CsvOptions, Failure, InputFile, InputFormat, ReadOptions};
+use tidewater_parquet::ambiguous_name;
+use tidewater_types::{
+    CsvOptions, EmptyRows, Failure, InputFile, InputFormat, Notation, ReadOptions, ValueOptions,
+};
 
-use super::csv::{self, CsvRows, StatedOptions};
+use super::csv::{self, CsvRows, FirstLine, StatedOptions};
+use super::doubts::{DoubtfulHeader, TextDoubts};
+use super::evidence::{ColumnEvidence, MIN_ROWS_PER_FILE, Sampling};
 use super::json::{self, JsonRows};
+use super::notation::is_date_format;
 use super::rows::{TextRows, unless_too_large};
-use super::types::TypeEvidence;
+use super::verdict::Conventions;
+use crate::merge::{MergedColumn, SchemaMerger, name_matching};
 use crate::read_files::read_all;
 use crate::spec::TableSpec;
+use crate::table::DeferredChecks;
 
 /// Types are inferred from about this many rows, shared among the files.
 const INFERENCE_ROWS: usize = 40_960;
-const MIN_ROWS_PER_FILE: usize = 256;
+/// A table of up to this size is read to its end, for the columns whose types may still change.
+const MAX_SMALL_TABLE_BYTES: u64 = 8 << 20;
+/// The bytes that are read, over all files, to find the types of columns that are NULL in the first rows.
+const MAX_SEARCHED_BYTES: u64 = 64 << 20;
+/// The evidence of this many files is held at once.
+const FILES_PER_BATCH: usize = 64;
+
+/// What the first rows of one file show.
+pub(super) struct FileSample {
+    pub columns: Vec<(String, ColumnEvidence)>,
+    /// If the first line is taken for a header without being said to be one: its fields, and what the types say of it.
+    pub header: Option<(Vec<String>, FirstLine)>,
+    pub empty_rows: EmptyRows,
+}
 
 pub(crate) struct TextInference {
-    pub format: InputFormat,
-    pub csv: CsvOptions,
+    format: InputFormat,
+    csv: CsvOptions,
     stated: StatedOptions,
-    rows_per_file: usize,
+    sampling: Sampling,
+    /// The size of all the files, if they are small enough to be read to their ends.
+    small_size: Option<u64>,
 }
 
 impl TextInference {
@@ -35,11 +59,23 @@ impl TextInference {
         files: &[InputFile],
         open: &dyn FileOpener,
     ) -> Result<Self, Failure> {
+        let count = |value: &str| {
+            if value == "all" { Some(usize::MAX) } else { value.parse().ok().filter(|&n| n > 0) }
+        };
+        let rows = spec.take_parsed("sample_rows", "a number of rows, or all", count)?;
+        let date_format = spec.take_parsed(
+            "date_format",
+            "a pattern of a date with no time, such as %d/%m/%Y. A time may follow the date in any case",
+            |value| is_date_format(value).then(|| value.to_owned()),
+        )?;
+        let options = ValueOptions { null: spec.take("null"), date_format, ..ValueOptions::default() };
+        let size = files.iter().map(|file| file.size.0).fold(0, u64::saturating_add);
         let mut inference = Self {
             format,
             csv: CsvOptions::default(),
             stated: StatedOptions::default(),
-            rows_per_file: rows_per_file(files),
+            sampling: Sampling { rows: rows.unwrap_or(rows_per_file(files)), bytes: 0, options },
+            small_size: (rows.is_none() && (1..=MAX_SMALL_TABLE_BYTES).contains(&size)).then_some(size),
         };
         if format != InputFormat::Csv {
             return Ok(inference);
@@ -62,16 +98,116 @@ impl TextInference {
         Ok(inference)
     }
 
-    /// Returns each file's columns, and what its first rows show about their types.
-    pub fn sample(
+    /// Returns the table's columns, how to read them, and what a query must be checked against.
+    pub fn infer(
         &self,
         files: &[InputFile],
+        stated: &[Field],
         open: &dyn FileOpener,
-    ) -> Result<Vec<Vec<(String, TypeEvidence)>>, Failure> {
-        read_all(files, open, |file, budget| match self.format {
-            InputFormat::Json => json::infer_columns(&file, self.rows_per_file, budget),
-            _ => csv::infer_columns(&file, &self.csv, self.stated, self.rows_per_file, budget),
-        })
+    ) -> Result<(Vec<Field>, ReadOptions, DeferredChecks), Failure> {
+        let mut checks = DeferredChecks::default();
+        let (mut columns, mut options) = self.merge_samples(files, stated, &mut checks.text, open)?;
+        let mut stated_types = vec![None; columns.len()];
+        for field in stated {
+            if let Some(position) =
+                options.find_column(columns.iter().map(|it| it.name.as_str()), field.name())
+            {
+                stated_types[position] = Some(field.data_type());
+            }
+        }
+
+        let unstated = columns.iter_mut().zip(&stated_types).filter(|(_, stated)| stated.is_none());
+        let untyped = Vec::from_iter(unstated.map(|it| it.0).filter(|it| it.column_type.values() == 0));
+        let names = Vec::from_iter(untyped.iter().map(|column| column.name.clone()));
+        let found = find_values(files, self.format, &options, &names, MAX_SEARCHED_BYTES, open)?;
+        untyped.into_iter().zip(found).for_each(|(column, evidence)| column.column_type.add(&evidence));
+
+        let mut conventions = Conventions::default();
+        conventions.delimiter = (self.format == InputFormat::Csv).then_some(self.csv.delimiter);
+        conventions.stated_numbers = self.stated.numbers;
+        for (column, _) in columns.iter().zip(&stated_types).filter(|it| *it.1 != Some(&DataType::Utf8)) {
+            conventions.learn_from(&column.column_type);
+        }
+        let mut fields = Vec::new();
+        for (MergedColumn { name, column_type: evidence, .. }, stated) in
+            columns.into_iter().zip(stated_types)
+        {
+            let reading = match stated {
+                Some(stated) => {
+                    conventions.notation_for(&name, &evidence, stated).map(|it| (stated.clone(), it))
+                }
+                None => conventions.infer(&name, &evidence),
+            };
+            let (data_type, notation) = reading.unwrap_or_else(|doubt| {
+                checks.text.columns.push((name.clone(), doubt));
+                (DataType::Utf8, Notation::Standard)
+            });
+            if notation != Notation::Standard {
+                options.values.notations.push((name.clone(), notation));
+            }
+            if evidence.has_several_depths() {
+                checks.conflicts.push((name.clone(), Failure::data(ambiguous_name(&name))));
+            }
+            if evidence.values() == 0 && stated.is_none() {
+                checks.untyped_columns.push(name.clone());
+            }
+            fields.push(Field::new(name, data_type, true));
+        }
+        Ok((fields, options, checks))
+    }
+
+    fn merge_samples(
+        &self,
+        files: &[InputFile],
+        stated: &[Field],
+        doubts: &mut TextDoubts,
+        open: &dyn FileOpener,
+    ) -> Result<(Vec<MergedColumn<ColumnEvidence>>, ReadOptions), Failure> {
+        let mut merger = SchemaMerger::new();
+        let mut empty_rows = EmptyRows::Keep;
+        let mut known_names: HashSet<String> =
+            stated.iter().map(|field| field.name().to_lowercase()).collect();
+        for batch in files.chunks(FILES_PER_BATCH) {
+            let samples = read_all(batch, open, |file, budget| self.sample(&file, budget))?;
+            for (file, mut sample) in batch.iter().map(InputFile::name).zip(samples) {
+                sample.columns.iter_mut().for_each(|(_, evidence)| evidence.set_file(&file));
+                empty_rows = empty_rows.max(sample.empty_rows);
+                let mut related = merger.check_related(&file, &sample.columns);
+                merger.add(&file, &sample.columns);
+                match sample.header {
+                    Some((names, FirstLine::Header)) => known_names.extend(names),
+                    Some((names, line)) if doubts.headers.last().is_none_or(|last| last.names != names) => {
+                        let header =
+                            DoubtfulHeader { names, is_like_a_row: line == FirstLine::LikeARow, file };
+                        related = related
+                            .map_err(|failure| if header.is_like_a_row { header.failure() } else { failure });
+                        doubts.headers.push(header);
+                    }
+                    _ => {}
+                }
+                related?;
+            }
+        }
+        doubts.settle_headers(known_names);
+        let (columns, ignores_case) = merger.finish();
+        let mut options = name_matching(&columns, ignores_case);
+        options.values = self.sampling.options.clone();
+        options.csv =
+            CsvOptions { empty_rows: self.stated.empty_rows.unwrap_or(empty_rows), ..self.csv.clone() };
+        if self.csv.has_header {
+            options.csv.column_names = columns.iter().map(|column| column.name.clone()).collect();
+        }
+        Ok((columns, options))
+    }
+
+    fn sample(&self, file: &OpenFile, budget: &ScanMemory) -> Result<FileSample> {
+        // This is more than a file's size, so it limits only a compressed one.
+        let bytes = self.small_size.map_or(0, |total| MAX_SMALL_TABLE_BYTES * file.size / total);
+        let sampling = Sampling { bytes, ..self.sampling.clone() };
+        match self.format {
+            InputFormat::Json => json::sample(file, &sampling, budget),
+            _ => csv::sample(file, &self.csv, self.stated, &sampling, budget),
+        }
     }
 }
 
@@ -93,39 +229,76 @@ pub(super) fn open_rows(
     })
 }
 
-/// Infers the types of columns whose first rows are all NULL. It reads each file until it has seen enough values, or
-/// has read that file's share of `max_bytes`.
-pub(crate) fn find_values(
+/// Searches the files to their ends for values of these columns, which had none in the sample. Fails if they are not text.
+pub(crate) fn check_untyped(
+    files: &[InputFile],
+    format: InputFormat,
+    options: &ReadOptions,
+    columns: &[&Field],
+    open: &dyn FileOpener,
+) -> Result<(), Failure> {
+    let names = Vec::from_iter(columns.iter().map(|field| field.name().clone()));
+    for (field, evidence) in columns.iter().zip(find_values(files, format, options, &names, u64::MAX, open)?)
+    {
+        let is_text = !evidence.is_typed() && !evidence.is_of_quantities();
+        if !is_text || (field.data_type().is_null() && evidence.has_fields) {
+            let name = field.name();
+            let of_type =
+                evidence.type_in(Notation::Standard).map_or(String::new(), |it| format!(" of type {it}"));
+            return Err(Failure::invalid(format!(
+                "column \"{name}\" is NULL in the rows that types are inferred from, and later has values{of_type}: \
+                 state its type after the table's path, as in PATH#types={name}:DOUBLE"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Observes columns whose first rows are all NULL. It reads each file until it has seen enough values, or has read that
+/// file's share of `max_bytes`.
+fn find_values(
     files: &[InputFile],
     format: InputFormat,
     options: &ReadOptions,
     columns: &[String],
     max_bytes: u64,
     open: &dyn FileOpener,
-) -> Result<Vec<TypeEvidence>, Failure> {
-    let mut total = vec![TypeEvidence::default(); columns.len()];
+) -> Result<Vec<ColumnEvidence>, Failure> {
+    let mut total = vec![ColumnEvidence::default(); columns.len()];
     if columns.is_empty() {
         return Ok(total);
     }
-    let values = rows_per_file(files);
+    let sampling = Sampling { rows: usize::MAX, bytes: 0, options: options.values.clone() };
+    let needs_more = |evidence: &ColumnEvidence| {
+        evidence.values()
+            < if evidence.first_misfit.is_some() { MIN_ROWS_PER_FILE } else { rows_per_file(files) }
+    };
     let search = |file: OpenFile, budget: &ScanMemory| {
         let mut budget = budget.clone();
         budget.reads_to_end = max_bytes == u64::MAX;
         let mut rows = open_rows(&file, 0..file.size, columns, format, options, &budget)?;
-        let mut found = vec![TypeEvidence::default(); columns.len()];
-        while found.iter().any(|evidence| !evidence.is_conclusive(values))
+        let mut found = vec![ColumnEvidence::default(); columns.len()];
+        let mut row = 0;
+        while found.iter().any(needs_more)
             && rows.stream().position() < max_bytes / files.len() as u64
             && unless_too_large(rows.advance())?
         {
-            for (column, evidence) in found.iter_mut().enumerate().filter(|(_, it)| !it.is_conclusive(values))
-            {
-                rows.observe(column, evidence);
+            for (column, evidence) in found.iter_mut().enumerate().filter(|(_, it)| needs_more(it)) {
+                if let Some(field) = rows.field(column) {
+                    evidence.observe(field, rows.syntax(column), row, &sampling);
+                }
             }
+            row += 1;
         }
         Ok(found)
     };
-    for found in read_all(files, open, search)? {
-        total.iter_mut().zip(&found).for_each(|(total, evidence)| total.add(evidence));
+    for batch in files.chunks(FILES_PER_BATCH) {
+        for (file, found) in batch.iter().zip(read_all(batch, open, search)?) {
+            for (total, mut evidence) in total.iter_mut().zip(found) {
+                evidence.set_file(&file.name());
+                total.add(&evidence);
+            }
+        }
     }
     Ok(total)
 }

@@ -1,17 +1,23 @@
 //! Text formats: CSV and JSON lines, plain or compressed.
 //!
-//! Both split a row into fields of text, and share everything after that. Types are inferred in the client from the
-//! first rows of the files. A later value that does not fit its column's type fails the job: it is never made NULL or
-//! rounded.
+//! Both split a row into fields of text, and share everything after that. The client infers how to read a table from a
+//! sample: it gathers each column's [`evidence`], reaches a [`verdict`], and keeps what is left open as [`doubts`]. The
+//! workers guess nothing. A later value that does not fit its column's type fails the job, and is never rounded.
 
+mod column;
 mod csv;
+mod doubts;
+mod evidence;
 mod infer;
 mod json;
+mod notation;
 mod rows;
+mod shape;
 mod sniff;
 mod stream;
 mod types;
 mod values;
+mod verdict;
 
 use std::ops::Range;
 
@@ -19,13 +25,15 @@ use arrow::array::{ArrayRef, BinaryArray, BinaryBuilder, BooleanArray, Scalar};
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use tidewater_fileio::{
-    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanError, ScanMemory, ScanOutput, ScanStats,
-    SliceReader, corrupt,
+    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanMemory, ScanOutput, ScanStats, SliceReader,
+    corrupt,
 };
-use tidewater_types::{CsvOptions, InputFormat, ReadOptions};
+use tidewater_types::{CsvOptions, InputFormat, ReadOptions, ValueOptions};
 
+use self::column::ColumnParser;
+pub(crate) use self::doubts::TextDoubts;
 use self::infer::open_rows;
-pub(crate) use self::infer::{TextInference, find_values};
+pub(crate) use self::infer::{TextInference, check_untyped};
 use self::rows::TextRows;
 use self::stream::TextStream;
 pub(crate) use self::types::{TypeEvidence, parse_stated};
@@ -57,9 +65,8 @@ pub(crate) fn find_split_points(
 
 pub(crate) struct TextSlice {
     rows: Box<dyn TextRows>,
-    wanted: SchemaRef,
-    /// For each wanted column, whether the user has stated its type.
-    is_stated: Vec<bool>,
+    parsers: Vec<ColumnParser>,
+    options: ValueOptions,
     /// For each wanted column, whether an empty field is NULL even if that is not the file's marker for NULL.
     is_empty_null: Vec<bool>,
     /// For each wanted column, its value in a row that lacks it, if a folder gives one.
@@ -83,8 +90,12 @@ impl TextSlice {
             |field: &Field| format == InputFormat::Csv && *field.data_type() != DataType::Utf8;
         Ok(Self {
             rows: open_rows(file, slice.clone(), &names, format, options, budget)?,
-            wanted: wanted.clone(),
-            is_stated: names.iter().map(|name| options.stated_columns.contains(name)).collect(),
+            parsers: wanted
+                .fields()
+                .iter()
+                .map(|field| ColumnParser::new(field, options))
+                .collect::<Result<_>>()?,
+            options: options.values.clone(),
             is_empty_null: wanted.fields().iter().map(|field| is_empty_null(field)).collect(),
             defaults: vec![None; names.len()],
             batch_bytes: budget.batch / 3,
@@ -101,60 +112,24 @@ impl TextSlice {
     fn fill_missing(&self, column: usize, values: ArrayRef, is_missing: Vec<bool>) -> Result<ArrayRef> {
         match &self.defaults[column] {
             Some(text) if is_missing.contains(&true) => {
-                let default = Scalar::new(partition_columns::parse_one(text, self.wanted.field(column))?);
+                let default = Scalar::new(partition_columns::parse_one(text, &self.parsers[column].field)?);
                 zip(&BooleanArray::from(is_missing), &default, &values).map_err(corrupt)
             }
             _ => Ok(values),
         }
     }
 
-    /// Refuses a string in a column whose sampled values were numbers or booleans. In the sample, it would have made
-    /// the column text.
-    fn check_string(&self, column: usize) -> Result<()> {
-        let field = self.wanted.field(column);
-        let data_type = field.data_type();
-        if self.is_stated[column] || !(data_type.is_numeric() || *data_type == DataType::Boolean) {
-            return Ok(());
-        }
-        let error = ScanError::InvalidData(format!(
-            "its value is a string, but the first rows gave the column the type {data_type}. Correct it, or state \
-             the column's type, as in PATH#types={}:VARCHAR",
-            field.name()
-        ));
-        Err(self.rows.stream().with_line_number(self.rows.row_start(), error.in_column(field.name())))
-    }
-
     fn parse(&self, column: usize, text: BinaryArray, row_starts: &[u64]) -> Result<ArrayRef> {
-        const MAX_QUOTED_BYTES: usize = 80;
-        let field = self.wanted.field(column);
-        let data_type = field.data_type();
-        let parse = if self.is_stated[column] { parse_stated } else { types::parse };
-        parse(text.clone(), data_type).map_err(|row| {
-            let value = text.value(row);
-            let quoted = String::from_utf8_lossy(&value[..value.len().min(MAX_QUOTED_BYTES)]);
-            let problem = match data_type {
-                DataType::Utf8 => "is not text in UTF-8".into(),
-                _ if self.is_stated[column] => format!("is not a value of the stated type, {data_type}"),
-                _ if !types::has_lossless_type(value) => format!(
-                    "is a number that neither DOUBLE nor a DECIMAL of 38 digits holds exactly. State the column's \
-                     type, as in PATH#types={}:VARCHAR",
-                    field.name()
-                ),
-                _ => format!(
-                    "is not a value of type {data_type}, which the first rows gave the column, or would change if \
-                     it were read as one. Correct it, or state a type that holds it, as in PATH#types={}:VARCHAR",
-                    field.name()
-                ),
-            };
-            let error = ScanError::InvalidData(format!("{quoted:?} {problem}")).in_column(field.name());
-            self.rows.stream().with_line_number(row_starts[row], error)
+        let parser = &self.parsers[column];
+        parser.parse(&text, &self.options).map_err(|row| {
+            self.rows.stream().with_line_number(row_starts[row], parser.refuse(text.value(row)))
         })
     }
 }
 
 impl SliceReader for TextSlice {
     fn next(&mut self, _: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>> {
-        let mut texts = Vec::from_iter(self.is_stated.iter().map(|_| BinaryBuilder::with_capacity(0, 0)));
+        let mut texts = Vec::from_iter(self.parsers.iter().map(|_| BinaryBuilder::with_capacity(0, 0)));
         let mut is_missing = vec![Vec::new(); texts.len()];
         let mut row_starts = Vec::new();
         let mut bytes = 0;
@@ -163,9 +138,6 @@ impl SliceReader for TextSlice {
             for (column, text) in texts.iter_mut().enumerate() {
                 let field =
                     self.rows.field(column).filter(|it| !(it.is_empty() && self.is_empty_null[column]));
-                if self.rows.is_string(column) {
-                    self.check_string(column)?;
-                }
                 text.append_option(field);
                 bytes += field.map_or(0, <[u8]>::len) + size_of::<i64>();
                 if let Some(default) = &self.defaults[column] {

@@ -2,8 +2,8 @@
 
 use tidewater_fileio::Result;
 
+use super::evidence::Syntax;
 use super::stream::TextStream;
-use super::types::TypeEvidence;
 
 /// Reads some columns of a text file, one row at a time.
 pub(super) trait TextRows: Send {
@@ -16,11 +16,8 @@ pub(super) trait TextRows: Send {
     /// Whether the current row has a column at all, if only as NULL.
     fn has_column(&self, column: usize) -> bool;
 
-    /// Whether the format marks the current row's value in a column as a string, which is no number or boolean.
-    fn is_string(&self, column: usize) -> bool;
-
-    /// Adds the current row's value in a column to what is known of its type.
-    fn observe(&self, column: usize, evidence: &mut TypeEvidence);
+    /// What the format says about the current row's value in a column.
+    fn syntax(&self, column: usize) -> Syntax;
 
     /// The offset at which the current row starts.
     fn row_start(&self) -> u64;

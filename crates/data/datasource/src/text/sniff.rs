@@ -34,7 +34,8 @@ const BINARY_FORMATS: [(&[u8], &str, &str); 15] = [
 ];
 
 /// How other text formats start, in any case.
-const TEXT_FORMATS: [(&[u8], &str, &str); 4] = [
+const TEXT_FORMATS: [(&[u8], &str, &str); 5] = [
+    (b"```", "Markdown", "remove the lines of the code fence"),
     (b"<?xml", "XML", CONVERT),
     (b"<!doctype", "HTML or XML", CONVERT),
     (b"<html", "HTML", CONVERT),
@@ -57,8 +58,7 @@ pub(super) fn check_csv(stream: &mut TextStream) -> Result<Vec<Vec<u8>>> {
 pub(super) fn check_json(stream: &mut TextStream) -> Result<()> {
     let start = stream.fill(MAX_LOOKAHEAD)?.trim_ascii_start();
     refuse(match start.first() {
-        None | Some(b'{') => None,
-        Some(b'[') => Some(("a JSON array", "write one object on each line, as `jq -c '.[]'` does")),
+        None | Some(b'{' | b'[') => None,
         Some(_) if is_text(start) => Some(("not JSON lines", "each line must be one object")),
         Some(_) => Some(binary_format(start)),
     })
@@ -91,8 +91,7 @@ fn text_format(text: &[u8]) -> Option<(&'static str, &'static str)> {
         |prefix: &[u8]| text.get(..prefix.len()).is_some_and(|it| it.eq_ignore_ascii_case(prefix));
     match TEXT_FORMATS.iter().find(|(prefix, ..)| starts_with(prefix)) {
         Some(&(_, what, advice)) => Some((what, advice)),
-        None => is_json(text)
-            .then_some(("JSON", "if it has one object on each line, give the option format=json")),
+        None => is_json(text).then_some(("JSON", "if it holds objects, give the option format=json")),
     }
 }
 
@@ -118,7 +117,7 @@ fn first_lines(start: &[u8]) -> Vec<&[u8]> {
         is_quoted ^= *byte == b'"';
         !is_quoted && matches!(byte, b'\n' | b'\r')
     };
-    let lines = start.split(ends_line).filter(|line| !line.is_empty());
+    let lines = start.split(ends_line).filter(|line| line.iter().any(|byte| *byte != b' '));
     let mut lines: Vec<&[u8]> = lines.take(1 + MAX_SNIFFED_ROWS).collect();
     // The last line may go on in the next block.
     if lines.len() > 2 && !start.ends_with(b"\n") {

@@ -1,11 +1,13 @@
-//! The bytes of a text file, decompressed if the file starts as gzip or zstd does.
+//! The bytes of a text file, decompressed if the file starts as gzip or zstd does, and converted to UTF-8 if it starts
+//! with the byte order mark of UTF-16.
 //!
 //! No text in UTF-8 starts with either format's magic number, so a file's name does not matter. Neither format can be
-//! entered in the middle, so a compressed file is always one slice.
+//! entered in the middle, so a compressed file is always one slice. A file in UTF-16 counts as compressed.
 
 use std::io::Read;
 use std::ops::Range;
 
+use encoding_rs::{Encoding, UTF_8};
 use flate2::bufread::MultiGzDecoder;
 use tidewater_fileio::{
     ByteStream, IoAdapter, MAX_LOOKAHEAD, OpenFile, RangeReader, Result, ScanError, ScanMemory, corrupt,
@@ -54,16 +56,16 @@ impl TextStream {
     fn new(file: &OpenFile, bytes: Range<u64>, memory: usize, budget: &ScanMemory) -> Result<Self> {
         let mut reader = file.reader_at(bytes.clone(), memory, budget)?;
         let start = if bytes.start == 0 { reader.fill(MAX_LOOKAHEAD)? } else { &[] };
-        let source =
-            match [GZIP_MAGIC, ZSTD_MAGIC, ZSTD_SKIPPABLE_MAGIC].iter().any(|it| start.starts_with(it)) {
-                true => {
-                    // Decompression is slower than the disk, and its window needs the memory more than read-ahead does.
-                    drop(reader);
-                    let reader = file.reader_at(bytes.clone(), memory.min(COMPRESSED_READ_BYTES), budget)?;
-                    TextSource::Compressed(Decompressor::new(reader, budget)?)
-                }
-                false => TextSource::Plain(reader.into()),
-            };
+        let has_magic = [GZIP_MAGIC, ZSTD_MAGIC, ZSTD_SKIPPABLE_MAGIC].iter().any(|it| start.starts_with(it));
+        let source = match has_magic || utf16(start).is_some() {
+            true => {
+                // Decompression is slower than the disk, and its window needs the memory more than read-ahead does.
+                drop(reader);
+                let reader = file.reader_at(bytes.clone(), memory.min(COMPRESSED_READ_BYTES), budget)?;
+                TextSource::Compressed(Decompressor::new(reader, budget)?)
+            }
+            false => TextSource::Plain(reader.into()),
+        };
         let mut stream = Self { file: file.clone(), source, position: bytes.start };
         if bytes.start == 0 && stream.fill(BYTE_ORDER_MARK.len())?.starts_with(BYTE_ORDER_MARK) {
             stream.consume(BYTE_ORDER_MARK.len());
@@ -73,6 +75,23 @@ impl TextStream {
 
     pub fn position(&self) -> u64 {
         self.position
+    }
+
+    /// Moves past the next line ending, of any of the three kinds. Returns whether there is one.
+    pub fn skip_line(&mut self) -> Result<bool> {
+        loop {
+            let block = self.fill(1)?;
+            let end = memchr::memchr2(b'\n', b'\r', block);
+            let length = end.unwrap_or(block.len());
+            self.consume(length);
+            if end.is_some() {
+                let ending = if self.fill(2)?.starts_with(b"\r\n") { 2 } else { 1 };
+                self.consume(ending);
+            }
+            if end.is_some() || length == 0 {
+                return Ok(end.is_some());
+            }
+        }
     }
 
     pub fn is_compressed(&self) -> bool {
@@ -143,12 +162,38 @@ struct Decompressor {
 enum StreamDecoder {
     Gzip(Box<MultiGzDecoder<IoAdapter<RangeReader>>>),
     Zstd(Box<zstd::Decoder<'static, IoAdapter<RangeReader>>>),
+    Utf16(Box<(encoding_rs::Decoder, IoAdapter<RangeReader>)>),
+}
+
+fn utf16(start: &[u8]) -> Option<&'static Encoding> {
+    Encoding::for_bom(start).map(|(encoding, _)| encoding).filter(|&encoding| encoding != UTF_8)
+}
+
+fn read_utf16(decoder: &mut encoding_rs::Decoder, reader: &mut RangeReader, out: &mut [u8]) -> Result<usize> {
+    /// The longest character, and the byte order mark before it.
+    const MIN_BYTES: usize = 6;
+    let remaining = reader.remaining();
+    let input = reader.fill(MIN_BYTES)?;
+    if input.is_empty() {
+        return Ok(0);
+    }
+    let is_last = input.len() as u64 == remaining.end - remaining.start;
+    let (result, read, written) = decoder.decode_to_utf8_without_replacement(input, out, is_last);
+    reader.consume(read);
+    match result {
+        encoding_rs::DecoderResult::Malformed(..) => {
+            Err(corrupt("it starts as UTF-16 does, but is not UTF-16"))
+        }
+        _ => Ok(written),
+    }
 }
 
 impl Decompressor {
     fn new(mut reader: RangeReader, budget: &ScanMemory) -> Result<Self> {
         let start = reader.fill(MAX_LOOKAHEAD)?;
-        let window_log = (!start.starts_with(GZIP_MAGIC)).then(|| zstd_window_log(start));
+        let encoding = utf16(start);
+        let window_log =
+            (encoding.is_none() && !start.starts_with(GZIP_MAGIC)).then(|| zstd_window_log(start));
         if window_log > Some(MAX_ZSTD_WINDOW_LOG) {
             return Err(ScanError::Unsupported(
                 "a zstd window of over 16 MiB, as --long and --ultra use,".into(),
@@ -157,9 +202,12 @@ impl Decompressor {
         let window = window_log.map_or(0, |log| 1 << log);
         let reserved = budget.reserve(window + DECODER_BYTES, "a compressed file's window")?;
         let input = IoAdapter { reader, error: None };
-        let decoder = match window_log {
-            None => StreamDecoder::Gzip(MultiGzDecoder::new(input).into()),
-            Some(log) => {
+        let decoder = match (encoding, window_log) {
+            (Some(encoding), _) => {
+                StreamDecoder::Utf16((encoding.new_decoder_with_bom_removal(), input).into())
+            }
+            (None, None) => StreamDecoder::Gzip(MultiGzDecoder::new(input).into()),
+            (None, Some(log)) => {
                 let mut decoder = zstd::Decoder::with_buffer(input).map_err(corrupt)?;
                 decoder.window_log_max(log).map_err(corrupt)?;
                 StreamDecoder::Zstd(decoder.into())
@@ -186,6 +234,7 @@ impl StreamDecoder {
         let (outcome, input) = match self {
             Self::Gzip(decoder) => (decoder.read(out), decoder.get_mut()),
             Self::Zstd(decoder) => (decoder.read(out), decoder.get_mut()),
+            Self::Utf16(decoder) => return read_utf16(&mut decoder.0, &mut decoder.1.reader, out),
         };
         input.error.take().map_or(outcome.map_err(corrupt), Err)
     }
@@ -194,6 +243,7 @@ impl StreamDecoder {
         match self {
             Self::Gzip(decoder) => decoder.get_ref(),
             Self::Zstd(decoder) => decoder.get_ref(),
+            Self::Utf16(decoder) => &decoder.1,
         }
     }
 }

@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 
+use arrow::array::timezone::Tz;
 use arrow::array::{
-    Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, BooleanArray, PrimitiveArray, StringArray,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, BooleanArray, NullArray, PrimitiveArray,
+    StringArray,
 };
 use arrow::compute::cast;
 use arrow::datatypes::TimeUnit::{self, Microsecond, Nanosecond};
@@ -17,7 +19,6 @@ use arrow::datatypes::{
 };
 
 use super::values::{self, MAX_DECIMAL_DIGITS, Numeral};
-use crate::merge::ColumnType;
 
 #[derive(Clone, Copy)]
 enum CandidateType {
@@ -64,8 +65,8 @@ impl CandidateType {
             Self::AnyNumber => numeral.is_some() || values::double(text).is_some(),
             Self::Time(unit) => values::time(text, unit).is_some(),
             Self::Date => values::date(text).is_some(),
-            Self::Timestamp(unit) => values::timestamp(text, unit, false).is_some(),
-            Self::Instant(unit) => values::timestamp(text, unit, true).is_some(),
+            Self::Timestamp(unit) => values::timestamp(text, unit, false, None).is_some(),
+            Self::Instant(unit) => values::timestamp(text, unit, true, None).is_some(),
         }
     }
 
@@ -100,8 +101,6 @@ pub(crate) struct TypeEvidence {
     max_scale: usize,
     max_significant_scale: usize,
     ruled_out: [bool; CANDIDATES.len()],
-    /// The least and the greatest depth at which JSON objects have had the column's key.
-    depths: Option<(usize, usize)>,
 }
 
 impl TypeEvidence {
@@ -123,30 +122,21 @@ impl TypeEvidence {
         }
     }
 
-    /// Observes a JSON string. It may be a date or a time, but its quotes say that it is not a number or a boolean.
-    pub fn observe_string(&mut self, text: &[u8]) {
-        self.observe(if text.is_empty() { b" " } else { text });
-        for (ruled_out, candidate) in self.ruled_out.iter_mut().zip(CANDIDATES) {
-            use CandidateType::{Date, Instant, Time, Timestamp};
-            *ruled_out |= !matches!(candidate, Time(_) | Date | Timestamp(_) | Instant(_));
-        }
+    /// Observes a value that only text can hold.
+    pub(super) fn rule_out_all(&mut self) {
+        self.ruled_out.fill(true);
     }
 
-    pub fn observe_depth(&mut self, depth: usize) {
-        let (least, greatest) = self.depths.unwrap_or((depth, depth));
-        self.depths = Some((least.min(depth), greatest.max(depth)));
+    /// Whether some candidate accepts the values of both.
+    pub(super) fn shares_a_type_with(&self, other: &Self) -> bool {
+        self.ruled_out.iter().zip(other.ruled_out).any(|(own, other)| !own && !other)
     }
 
-    /// Whether the column's name has stood for a key with a dot as well as for a key of a nested object.
-    pub fn has_several_depths(&self) -> bool {
-        self.depths.is_some_and(|(least, greatest)| least != greatest)
+    pub(super) fn may_be_bigint(&self) -> bool {
+        CANDIDATES.iter().zip(self.ruled_out).any(|it| matches!(it, (CandidateType::Integer, false)))
     }
 
     pub fn add(&mut self, other: &Self) {
-        if let Some((least, greatest)) = other.depths {
-            self.observe_depth(least);
-            self.observe_depth(greatest);
-        }
         self.values += other.values;
         self.has_numerals |= other.has_numerals;
         self.max_whole_digits = self.max_whole_digits.max(other.max_whole_digits);
@@ -160,32 +150,6 @@ impl TypeEvidence {
         let mut remaining = candidates.filter(|&(_, ruled_out)| self.values > 0 && !ruled_out);
         remaining.find_map(|(candidate, _)| candidate.data_type(self)).unwrap_or(DataType::Utf8)
     }
-
-    /// Whether it has seen only NULLs.
-    pub fn is_empty(&self) -> bool {
-        self.values == 0
-    }
-
-    /// Whether it has seen this many values, or one that only text can hold.
-    pub fn is_conclusive(&self, values: usize) -> bool {
-        self.values >= values || self.ruled_out.iter().all(|&ruled_out| ruled_out)
-    }
-
-    /// Whether the values have a type other than text.
-    pub fn is_typed(&self) -> bool {
-        self.data_type() != DataType::Utf8
-    }
-}
-
-impl ColumnType for TypeEvidence {
-    fn merge(&mut self, other: &Self) -> Option<bool> {
-        self.add(other);
-        Some(false)
-    }
-
-    fn data_type(&self) -> DataType {
-        TypeEvidence::data_type(self)
-    }
 }
 
 /// Like [`parse`], for a type that was stated and not inferred. Numbers may then have leading zeros and a plus sign,
@@ -195,9 +159,9 @@ pub(crate) fn parse_stated(fields: BinaryArray, data_type: &DataType) -> Result<
         return Ok(Arc::new(fields));
     }
     if !data_type.is_numeric() && *data_type != DataType::Boolean {
-        return parse(fields, data_type);
+        return parse(fields, data_type, None);
     }
-    let text = parse(fields, &DataType::Utf8)?;
+    let text = parse(fields, &DataType::Utf8, None)?;
     let text: StringArray = text.as_string::<i32>().iter().map(|field| field.map(str::trim_ascii)).collect();
     let values = cast(&text, data_type).expect("text can be cast to numbers and booleans");
     let is_rounded = |field: &str| match *data_type {
@@ -216,15 +180,16 @@ pub(crate) fn parse_stated(fields: BinaryArray, data_type: &DataType) -> Result<
     (0..text.len()).find(is_invalid).map_or(Ok(values), Err)
 }
 
-/// Whether some type preserves this field. Text does, unless the field is a numeral.
-pub(super) fn has_lossless_type(field: &[u8]) -> bool {
+/// Returns the type that preserves this field. Text does, unless the field is a numeral.
+pub(super) fn lossless_type(field: &[u8]) -> Option<DataType> {
     let mut evidence = TypeEvidence::default();
     evidence.observe(field);
-    parse(BinaryArray::from_iter_values([field]), &evidence.data_type()).is_ok()
+    Some(evidence.data_type()).filter(|it| parse(BinaryArray::from_iter_values([field]), it, None).is_ok())
 }
 
-/// Parses a column's fields as its type. The error is the first row whose field does not parse.
-pub(super) fn parse(fields: BinaryArray, data_type: &DataType) -> Result<ArrayRef, usize> {
+/// Parses a column's fields as its type. An instant with no offset is in the `local` zone, or else in UTC. The error is
+/// the first row whose field does not parse.
+pub(super) fn parse(fields: BinaryArray, data_type: &DataType, local: Option<Tz>) -> Result<ArrayRef, usize> {
     fn each<'a, T>(
         text: &'a StringArray,
         parse: impl Fn(&str) -> Option<T> + 'a,
@@ -245,6 +210,9 @@ pub(super) fn parse(fields: BinaryArray, data_type: &DataType) -> Result<ArrayRe
     let text = StringArray::try_from_binary(fields.clone());
     let text = text.map_err(|_| fields.iter().take_while(|&field| is_text(field)).count())?;
     match *data_type {
+        DataType::Null => {
+            text.iter().position(|it| it.is_some()).map_or(Ok(Arc::new(NullArray::new(text.len()))), Err)
+        }
         DataType::Boolean => Ok(Arc::new(each(&text, values::boolean).collect::<Result<BooleanArray, _>>()?)),
         DataType::Int64 => numbers::<Int64Type>(&text, data_type, values::integer),
         DataType::Float64 => numbers::<Float64Type>(&text, data_type, values::double),
@@ -259,11 +227,13 @@ pub(super) fn parse(fields: BinaryArray, data_type: &DataType) -> Result<ArrayRe
             numbers::<Time64NanosecondType>(&text, data_type, |field| values::time(field, Nanosecond))
         }
         DataType::Timestamp(Microsecond, ref zone) => {
-            let parse = |field: &str| values::timestamp(field, Microsecond, zone.is_some());
+            let parse =
+                |field: &str| values::timestamp(field, Microsecond, zone.is_some(), zone.as_ref().and(local));
             numbers::<TimestampMicrosecondType>(&text, data_type, parse)
         }
         DataType::Timestamp(Nanosecond, ref zone) => {
-            let parse = |field: &str| values::timestamp(field, Nanosecond, zone.is_some());
+            let parse =
+                |field: &str| values::timestamp(field, Nanosecond, zone.is_some(), zone.as_ref().and(local));
             numbers::<TimestampNanosecondType>(&text, data_type, parse)
         }
         _ => Ok(Arc::new(text)),

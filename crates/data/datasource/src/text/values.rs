@@ -6,6 +6,7 @@
 
 use std::iter;
 
+use arrow::array::timezone::Tz;
 use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime, string_to_time_nanoseconds};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Date32Type, Float64Type, TimeUnit};
 use chrono::Utc;
@@ -103,11 +104,11 @@ impl<'a> Numeral<'a> {
     }
 }
 
-fn split_digits(text: &str) -> (&str, &str) {
+pub(super) fn split_digits(text: &str) -> (&str, &str) {
     text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
 }
 
-fn has_leading_zero(digits: &str) -> bool {
+pub(super) fn has_leading_zero(digits: &str) -> bool {
     digits.len() > 1 && digits.starts_with('0')
 }
 
@@ -166,7 +167,7 @@ fn round_trips(text: &str, numeral: &Numeral, value: f64) -> bool {
         || numeral.has_digits_of(&format!("{value:e}"))
 }
 
-fn has_digit(text: &str) -> bool {
+pub(super) fn has_digit(text: &str) -> bool {
     text.bytes().any(|byte| byte.is_ascii_digit())
 }
 
@@ -184,8 +185,19 @@ pub(super) fn time(text: &str, unit: TimeUnit) -> Option<i64> {
     Some(if unit == TimeUnit::Nanosecond { nanoseconds } else { nanoseconds / 1000 })
 }
 
-/// The time since the epoch, in microseconds or nanoseconds. A value with no offset is taken to be in UTC.
-pub(super) fn timestamp(text: &str, unit: TimeUnit, allows_offset: bool) -> Option<i64> {
+/// Whether it is a date, a time or a timestamp in the standard form.
+pub(super) fn is_temporal(text: &str) -> bool {
+    match text.as_bytes() {
+        [_, _, _, _, b'-', ..] => {
+            date(text).is_some() || timestamp(text, TimeUnit::Microsecond, true, None).is_some()
+        }
+        [_, b':', ..] | [_, _, b':', ..] => time(text, TimeUnit::Nanosecond).is_some(),
+        _ => false,
+    }
+}
+
+/// The time since the epoch, in microseconds or nanoseconds. A value with no offset is in the `local` zone, or else in UTC.
+pub(super) fn timestamp(text: &str, unit: TimeUnit, allows_offset: bool, local: Option<Tz>) -> Option<i64> {
     if !text.starts_with(|first: char| first.is_ascii_digit()) {
         return None;
     }
@@ -194,13 +206,16 @@ pub(super) fn timestamp(text: &str, unit: TimeUnit, allows_offset: bool) -> Opti
         time_and_zone.bytes().take_while(|byte| matches!(byte, b'0'..=b'9' | b':' | b'.')).count();
     let (time, zone) = time_and_zone.split_at(time_length);
     let zone = zone.trim_ascii_start();
-    // A named zone is left as text, because its local times are ambiguous when the clocks go back.
+    // A named zone is not read, because its local times are ambiguous when the clocks go back.
     let is_offset = matches!(zone, "Z" | "z" | "UTC") || zone.starts_with(['+', '-']);
     let has_valid_time = time.is_empty() || (time.contains(':') && has_exact_seconds(time, unit));
     if !has_valid_time || !(zone.is_empty() || (allows_offset && is_offset)) {
         return None;
     }
-    let instant = string_to_datetime(&Utc, text).ok()?;
+    let instant = match local {
+        Some(local) => string_to_datetime(&local, text).ok()?.to_utc(),
+        None => string_to_datetime(&Utc, text).ok()?,
+    };
     if unit == TimeUnit::Nanosecond {
         instant.timestamp_nanos_opt()
     } else {

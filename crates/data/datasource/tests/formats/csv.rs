@@ -41,12 +41,12 @@ pub fn check_table(path: &Path, expected: &[&str]) {
 #[test]
 fn infers_the_common_types() {
     check(
-        "a,b,c\n1,1,true\n -2 ,2.5e1,FALSE\n,,\n",
-        &["a Int64: 1|-2|NULL", "b Float64: 1.0|25.0|NULL", "c Boolean: true|false|NULL"],
+        "a,b,c\n1,1,true\n -2 ,2.5e1,FALSE\n3,,\n",
+        &["a Int64: 1|-2|3", "b Float64: 1.0|25.0|NULL", "c Boolean: true|false|NULL"],
     );
     check(
-        "zip,none,mixed\n007,,1\n10,\"\",x\n",
-        &["zip Utf8: 007|10", "none Utf8: NULL|NULL", "mixed Utf8: 1|x"],
+        "zip,none,mixed\n007,,1\n10,\"\",x1\n",
+        &["zip Utf8: 007|10", "none Utf8: NULL|NULL", "mixed Utf8: 1|x1"],
     );
     check("d,t\n2027-01-02,03:04:05\n", &["d Date32: 2027-01-02", "t Time64(µs): 03:04:05"]);
     check(
@@ -76,7 +76,10 @@ fn a_bad_line_is_named_even_in_a_later_split() {
     let path = folder.path().join("bad.csv");
     let check_last = |last: &[u8], words: &[&str]| {
         fs::write(&path, [b"n,note\n", &b"1,\"two\nlines\"\n".repeat(200_000)[..], last].concat()).unwrap();
-        check_refused(&path, &[&["bad.csv: line 400002"], words].concat());
+        check_refused(
+            &path.with_extension("csv#sample_rows=1000"),
+            &[&["bad.csv: line 400002"], words].concat(),
+        );
     };
     check_last(b"1,2,3\n", &["it has 3 fields, but the header has 2"]);
     check_last(b"1\n", &["it has 1 field,"]);

@@ -38,7 +38,7 @@ fn the_dialect_can_be_stated() {
     check("a,b\n'x,''y',\"\n", "#quote='", &["a Utf8: x,'y", "b Utf8: \""]);
     check("a\tb\n\"5\" disk\t\"\n", "#delimiter=tab&quote=", &["a Utf8: \"5\" disk", "b Utf8: \""]);
     check("a,b\n\"x\\\"y\\\\\",c:\\d\n", "#escape=\\", &["a Utf8: x\"y\\", "b Utf8: c:\\d"]);
-    check("n,s\nNA,NA\n,\n1,x\n", "#null=NA", &["n Int64: NULL|NULL|1", "s Utf8: NULL||x"]);
+    check("n,s\nNA,NA\n,\n1,x\n", "#null=NA&empty_rows=keep", &["n Int64: NULL|NULL|1", "s Utf8: NULL||x"]);
     check_table(&table(&[("000000_0", b"a\n1\n"), ("README", b"Hi")], "#format=csv").1, &["a Int64: 1"]);
 }
 

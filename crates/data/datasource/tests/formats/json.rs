@@ -13,7 +13,7 @@ use crate::{check_invalid, check_refused, read};
 #[test]
 fn keys_are_columns_with_exact_types() {
     let first =
-        br#"{"id": 12345678901234567890123, "zip": "10", "day": "2027-01-02", "to": {"city": "Troms\u00f8"}}
+        br#"{"id": 12345678901234567890123, "zip": "010", "day": "2027-01-02", "to": {"city": "Troms\u00f8"}}
 
 {"id": 1, "zip": "", "ok": true, "to": null, "tags": [1, "a"], "day": null}"#;
     let second = gzip(b"{\"ID\": 2, \"ratio\": 0.5}\r\n{}\r\n");
@@ -21,7 +21,7 @@ fn keys_are_columns_with_exact_types() {
         &table(&[("a.jsonl", first), ("b.json.gz", &second)], "").1,
         &[
             "id Decimal128(38, 0): 12345678901234567890123|1|2|NULL",
-            "zip Utf8: 10||NULL|NULL",
+            "zip Utf8: 010||NULL|NULL",
             "day Date32: 2027-01-02|NULL|NULL|NULL",
             r#"to Utf8: {"city": "Troms\u00f8"}|NULL|NULL|NULL"#,
             "to.city Utf8: Tromsø|NULL|NULL|NULL",
@@ -42,29 +42,56 @@ fn every_line_is_read_once_and_a_bad_one_is_named() {
     let long = format!("{{\"s\": \"{}\"}}", "x".repeat(9 << 20));
     for (last, words) in [
         (r#"{"n": 1"#, "not one JSON object"),
-        (r#"{"n": 1} {"n": 2}"#, "not one JSON object"),
+        (r#"{"n": 1}, {"n": 2}"#, "not one JSON object"),
+        ("{\"n\": 1\n{\"n\": 2}\n", "not one JSON object"),
+        (r#"[{"n": 1}"#, "never closed"),
         ("[1]", "not one JSON object"),
         (r#"{"n": 1.5}"#, "\"1.5\" is not a value of type Int64"),
         (&long, "too large for the memory cap"),
     ] {
-        check_refused(&with_last(last, "").1, &["a.json: line 100001", words]);
+        check_refused(&with_last(last, "#sample_rows=1000").1, &["a.json: line 100001", words]);
     }
-    check_invalid(&table(&[("a.json", b"[\n{\"n\": 1}\n]")], "").1, &["a JSON array"]);
 }
 
 #[test]
-fn a_string_after_the_sample_is_no_number_and_no_boolean() {
-    let with_last = |last: &str, options: &str| {
-        let files = [("a.json", &br#"{"n": 1, "x": 0.5, "ok": true}"#[..]), ("b.json", last.as_bytes())];
-        table(&files, &format!("#schema_files=1{options}"))
-    };
-    for last in [r#"{"n": "1000"}"#, r#"{"x": "NaN"}"#, r#"{"ok": "true"}"#] {
-        check_refused(&with_last(last, "").1, &["b.json: line 1", "is a string"]);
+fn objects_are_read_however_they_are_laid_out() {
+    let objects =
+        Vec::from_iter((0..20_000).map(|row| format!(r#"{{"n": {row},|"s": {{"t": "}}\"{{\\"}}|}}"#)));
+    let layouts = [
+        ("", "", "", ""),
+        ("", " ", "", ""),
+        ("", "\r", "", ""),
+        ("", "\n", "\n", ""),
+        ("[", ",", "", "]"),
+        ("[\n", ",\n", "", "\n]\n"),
+    ];
+    for (start, between, inside, end) in layouts {
+        let text = format!("{start}{}{end}", objects.join(between).replace('|', inside));
+        let rows = read(&table(&[("a.json", text.as_bytes())], "").1, 50_000);
+        assert!(rows["n"].as_primitive::<Int64Type>().values().iter().copied().eq(0..20_000), "{between:?}");
+        assert!(rows["s.t"].as_string::<i32>().iter().all(|text| text == Some("}\"{\\")));
     }
-    check_table(
-        &with_last(r#"{"n": "1000"}"#, "&types=n:INT").1,
-        &["n Int32: 1|1000", "x Float64: 0.5|NULL", "ok Boolean: true|NULL"],
+    check_invalid(&table(&[("a.json", b"// scans\n{}")], "").1, &["not JSON lines"]);
+}
+
+#[test]
+fn numbers_may_be_in_quotes_or_not_finite() {
+    let check = |text: &str, expected| check_table(&table(&[("a.json", text.as_bytes())], "").1, expected);
+    check(r#"{"n": "9", "ok": "true"} {"n": 100}"#, &["n Int64: 9|100", "ok Utf8: true|NULL"]);
+    check(
+        "{\"x\": 1.5}\n{\"x\": NaN, \"s\": \"NaN \"}\n{\"x\": -Infinity}\n{\"x\": 2}",
+        &["x Float64: 1.5|NaN|-inf|2.0", "s Utf8: NULL|NaN |NULL|NULL"],
     );
+    check_refused(&table(&[("a.json", br#"{"v": "1.10"}"#)], "").1, &["in quotes", "types=v:DOUBLE"]);
+}
+
+#[test]
+fn a_manifest_is_no_row() {
+    let files =
+        [("a.json", &br#"{"n": 1}"#[..]), ("manifest.json", br#"{"entries": []}"#), ("z.json", b"{}")];
+    for options in ["", "#schema_files=2"] {
+        check_refused(&table(&files, options).1, &["manifest.json", "no column in common"]);
+    }
 }
 
 #[test]

@@ -3,30 +3,36 @@
 mod annotations;
 mod csv;
 mod csv_content;
+mod csv_layout;
 mod csv_options;
 mod csv_values;
 mod folders;
 mod json;
 mod listing;
+mod notations;
 mod parquet;
 mod parquet_writers;
 mod schemas;
 mod tables;
 mod writer;
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use tidewater_datasource::{PathOpener, build_input, cast_to_schema, resolve_table, scan};
-use tidewater_types::{ByteCount, FailureKind, InputSplits, TaskError};
+use tidewater_types::{ByteCount, ColumnUses, FailureKind, InputSplits, TaskError};
 
 const MEMORY: usize = 1 << 20;
 
 /// Every batch of every split, as the scan gave it.
 fn batches(path: &Path, split_size: u64) -> Result<Vec<RecordBatch>, TaskError> {
-    let source = resolve_table(path.to_str().unwrap())?;
+    let mut source = resolve_table(path.to_str().unwrap())?;
+    // These are the uses of a query that selects each column by its name.
+    let named = HashSet::from_iter(source.schema.fields().iter().map(|field| field.name().to_lowercase()));
+    source.settle_doubts(&ColumnUses { only_selected: named.clone(), named, ..ColumnUses::default() });
     source.check_columns(&source.schema, &PathOpener)?;
     let input = build_input(&source, ByteCount(split_size), &PathOpener)?;
     let splits = InputSplits::new(&input);
@@ -55,7 +61,7 @@ fn check_refused(path: &Path, words: &[&str]) {
 /// Checks that the path is refused as a bad argument, before any job could run.
 #[track_caller]
 fn check_invalid(path: &Path, words: &[&str]) {
-    match resolve_table(path.to_str().unwrap()) {
+    match resolve_table(path.to_str().unwrap()).and_then(|table| table.check_headers()) {
         Err(failure)
             if failure.kind == FailureKind::Invalid
                 && words.iter().all(|word| failure.message.contains(word)) => {}

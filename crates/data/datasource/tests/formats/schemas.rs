@@ -101,7 +101,7 @@ fn a_conflict_fails_only_the_queries_that_use_the_column() {
         for (name, data_type) in [("a", &first), ("b", &second), ("c", &first)] {
             write(
                 &at(&format!("{name}.parquet")),
-                &[("n", numbers(0..1)), ("v", new_null_array(data_type, 1))],
+                &[("n", numbers(0..1)), ("v", cast(&numbers(0..1), data_type).unwrap())],
             );
         }
         check_refused(
@@ -408,4 +408,12 @@ fn a_stated_type_settles_no_conflict_of_another_column() {
         check_refused(&at("#schema_files=1&types=n:BIGINT"), &["b.parquet", "column \"v\"", "disagree"]);
         assert_eq!(read_column(&at(&format!("#schema_files=1&types=v:{stated}")), "v", |_| true).len(), 2);
     }
+}
+
+#[test]
+fn the_type_of_a_column_with_no_values_conflicts_with_none() {
+    let folder = tempfile::tempdir().unwrap();
+    write(&folder.path().join("a.parquet"), &[("reason", new_null_array(&DataType::Float64, 2))]);
+    write(&folder.path().join("b.parquet"), &[("reason", value("late", &DataType::Utf8))]);
+    check_table(folder.path(), &["reason Utf8: NULL|NULL|late"]);
 }

@@ -116,6 +116,21 @@ impl Footer {
         Ok((columns.iter().map(typed).collect(), annotations))
     }
 
+    /// Returns the names of the columns that the statistics show to be NULL in every row.
+    pub fn into_null_columns(self, budget: &ScanMemory) -> Result<Vec<String>> {
+        let columns = Vec::from_iter(self.columns.iter().filter_map(|it| Some((it.name.clone(), it.leaf?))));
+        let leaves = Vec::from_iter(columns.iter().map(|(_, leaf)| *leaf));
+        let columns = std::cell::RefCell::new(columns);
+        let observe = |statistics: &[Statistics], rows| {
+            columns.borrow_mut().retain(|(_, leaf)| statistics[leaf.index].has_only_nulls(leaf, rows));
+            false
+        };
+        let unreliable =
+            self.select_row_groups(&leaves, &(0..u64::MAX), Some(&observe), budget)?.unreliable_leaves;
+        let reliable = columns.into_inner().into_iter().filter(|(_, leaf)| !unreliable.contains(&leaf.index));
+        Ok(reliable.map(|(name, _)| name).collect())
+    }
+
     pub(super) fn into_annotations(mut self, budget: &ScanMemory) -> Result<Annotations> {
         Annotations::read(&self.encoded_schema, &mut self.reader, budget)
     }

@@ -49,11 +49,21 @@ pub(super) fn project(
     if let Some(allowed) = options.allowed_columns() {
         allowed.check(footer.columns.iter().map(|it| it.name.as_str())).map_err(ScanError::InvalidData)?;
     }
-    let find = |field: &Field| {
-        ProjectedColumn::find(&footer.columns, &annotations, field, options)
-            .map_err(|error| error.in_column(field.name()))
+    let find = |field| ProjectedColumn::find(&footer.columns, &annotations, field, options);
+    let found = Vec::from_iter(wanted.fields().iter().map(|field| (field, find(field))));
+    // The type of a column that has no values conflicts with no other.
+    let null_columns = match found.iter().any(|(_, found)| found.is_err()) {
+        true => Footer::read(file, budget)?.into_null_columns(budget)?,
+        false => Vec::new(),
     };
-    let mut columns = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
+    let is_null = |field: &Field| {
+        let column = find_file_column(&footer.columns, field.name(), options);
+        !field.data_type().is_nested() && matches!(column, Ok(Some(it)) if null_columns.contains(&it.name))
+    };
+    let columns = found.into_iter().map(|(field, found)| {
+        found.or_else(|error| if is_null(field) { Ok(None) } else { Err(error.in_column(field.name())) })
+    });
+    let mut columns = columns.collect::<Result<Vec<_>>>()?;
     let leaves: Vec<LeafColumn> = columns.iter().flatten().map(|column| column.leaf).collect();
     let select = |footer: Footer, columns: &[Option<ProjectedColumn>], unreliable_leaves: &[usize]| {
         let may_match = |statistics: &[Statistics], rows: u64| {

@@ -69,6 +69,11 @@ impl Statistics {
         Ok(read)
     }
 
+    pub fn has_only_nulls(&self, leaf: &LeafColumn, rows: u64) -> bool {
+        let has_bounds = self.min_value.is_some() || self.max_value.is_some() || self.differs_from_old_bounds;
+        !has_bounds && leaf.is_optional() && self.null_count == Some(rows as i64)
+    }
+
     /// Returns the chunk's bounds in the form that [`PruningFn`](tidewater_fileio::PruningFn) takes.
     pub fn bounds_array(&self, leaf: &LeafColumn, logical: &DataType, rows: u64) -> Option<ArrayRef> {
         if self.differs_from_old_bounds {
@@ -77,7 +82,7 @@ impl Statistics {
         let null = new_null_array(logical, 1);
         let (min_value, max_value) = match (&self.min_value, &self.max_value) {
             (Some(min_value), Some(max_value)) => (min_value, max_value),
-            (None, None) if leaf.is_optional() && self.null_count == Some(rows as i64) => return Some(null),
+            _ if self.has_only_nulls(leaf, rows) => return Some(null),
             _ => return None,
         };
         // Equal bounds that were truncated cannot enclose the longer value that they came from.

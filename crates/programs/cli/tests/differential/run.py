@@ -48,6 +48,7 @@ class Fixture:
         self.columns = tables.random_table(random, self.is_csv, self.longest_value)
         self.data.mkdir()
         (tables.write_csv if self.is_csv else tables.write_parquet)(random, self.columns, self.data)
+        self.source = f"{self.data}{tables.csv_options(self.columns) if self.is_csv else ''}"
         # DuckDB gets the values themselves, so that a misread file cannot fool both sides. Its
         # optimiser is off because the plainest plan makes the best reference.
         self.database = duckdb.connect(config={"threads": 2})
@@ -63,12 +64,12 @@ class Fixture:
         return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
 
     def start(self):
-        for command in [["cluster", "up", *self.size]] + [["table", "put", "t", self.data]] * self.is_stored:
+        for command in [["cluster", "up", *self.size]] + [["table", "put", "t", self.source]] * self.is_stored:
             outcome = self.tidewater(*command)
             assert outcome.returncode == 0, f"{self}\n{command}: {outcome.stderr}"
 
     def table_flags(self):
-        return [] if self.is_stored else ["--table", f"t={self.data}"]
+        return [] if self.is_stored else ["--table", f"t={self.source}"]
 
     def random_query(self, random, generator):
         return generator(random, self.columns).query()

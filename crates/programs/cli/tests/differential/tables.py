@@ -153,6 +153,12 @@ def write_csv(random, columns, folder):
         (folder / f"{number:03}.csv").write_bytes(text.encode())
 
 
+def csv_options(columns):
+    """Random rows may be all NULL, and random strings may look like numbers. The other types are inferred."""
+    strings = ",".join(f"{column.name}:VARCHAR" for column in columns if column.type == pa.string())
+    return "#empty_rows=keep&null=" + (f"&types={strings}" if strings else "")
+
+
 def write_parquet(random, columns, folder):
     table = to_arrow(columns)
     as_integers = random.random() < 0.5

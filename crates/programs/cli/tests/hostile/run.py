@@ -78,6 +78,7 @@ def problem_with_outcome(case, code, message):
 def check(case, cluster, folder):
     """Runs a case, prints a line about it, and says whether it passed."""
     table = folder / ("t.csv" if "csv" in case.file_options else "t.parquet")
+    options = "#header=true&empty_rows=keep" if "csv" in case.file_options else ""
     query = folder / "query.sql"
     output = folder / "output"
     shutil.rmtree(output, ignore_errors=True)
@@ -89,7 +90,7 @@ def check(case, cluster, folder):
     started = time.monotonic()
     with MemoryMonitor(cluster.pids) as watch:
         try:
-            done = cluster.run("run", "-f", query, "--table", f"t={table}", "--output", output, "--leader-timeout", "10s")
+            done = cluster.run("run", "-f", query, "--table", f"t={table}{options}", "--output", output, "--leader-timeout", "10s")
             code, message = done.returncode, done.stderr.strip()
         except subprocess.TimeoutExpired:
             code, message = None, "the job did not end"

@@ -26,7 +26,7 @@ for name, options in [('json.csv', 'FORMAT json'), ('array.csv', 'FORMAT json, A
     duckdb.sql(f"COPY rows TO '{name}' ({options})")
 pa.orc.write_table(rows, 'orc')
 pa.feather.write_feather(rows, 'arrow')
-open('wide.csv', 'w', encoding='utf-16').write('k,n\na,1\n')
+open('wide.csv', 'w', encoding='utf-32').write('k,n\na,1\n')
 "#;
     python(script, &[&cluster.path("")]);
     for (name, words) in [
@@ -38,7 +38,7 @@ open('wide.csv', 'w', encoding='utf-16').write('k,n\na,1\n')
         ("mixed", "b.txt is not Parquet"),
         ("orc", "it is ORC"),
         ("arrow", "it is an Arrow IPC file"),
-        ("wide.csv", "it is UTF-16"),
+        ("wide.csv", "nor text in UTF-8"),
     ] {
         let path = cluster.path(name);
         cluster.run(&["run", COUNT, "--table", &format!("t={path}")]).ended_with(INVALID, words);

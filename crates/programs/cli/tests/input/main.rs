@@ -4,6 +4,7 @@
 mod common;
 
 mod bad_input;
+mod doubts;
 mod encodings;
 mod eviction;
 mod exactness;

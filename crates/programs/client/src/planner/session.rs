@@ -104,7 +104,7 @@ impl PlannerSession {
             });
             inputs.push(input);
         }
-        let plan = QueryPlan::new(&sql, catalog.clone())?;
+        let plan = plan_over(&sql, &mut catalog, &mut inputs)?;
         let job_text = job_text(&sql, catalog.time_zone.as_deref(), &plan.result_schema());
         let sampled = (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
         for table in tidewater_sql::tables_read_whole(&sql, catalog.clone(), sampled)? {
@@ -355,6 +355,36 @@ impl PlannerSession {
             overrides: request.overrides,
         })
     }
+}
+
+/// Plans a statement, and lets it settle what its text files leave open.
+fn plan_over(
+    sql: &str,
+    catalog: &mut PlanningCatalog,
+    inputs: &mut [BoundTable],
+) -> Result<QueryPlan, Failure> {
+    if inputs.iter().all(|input| input.table.format == InputFormat::Parquet) {
+        return QueryPlan::new(sql, catalog.clone());
+    }
+    let uses = tidewater_sql::column_uses(sql)?;
+    inputs.iter_mut().for_each(|input| input.table.settle_doubts(&uses));
+    QueryPlan::new(sql, catalog.clone()).or_else(|mut failure| {
+        // A column with no values is text unless the statement needs it to be something else, as `sum` does.
+        let mut has_changed = false;
+        for (input, info) in inputs.iter_mut().zip(&mut catalog.tables) {
+            has_changed |= input.table.untype_empty_columns();
+            info.schema = input.table.schema.clone();
+        }
+        let likely_cause =
+            |BoundTable { table, .. }: &BoundTable| match failure.message.contains("unknown column") {
+                true => table.check_headers(),
+                false => table.check_named_columns(&uses),
+            };
+        if let Err(doubt) = inputs.iter().try_for_each(likely_cause) {
+            failure.message = format!("{failure}\n{doubt}");
+        }
+        has_changed.then(|| QueryPlan::new(sql, catalog.clone()).ok()).flatten().ok_or(failure)
+    })
 }
 
 /// An intermediate result has no lineage, and a final job that fails under a request id is not run again. So some replica

@@ -1,150 +1,40 @@
 //! CSV as in RFC 4180, with a choice of delimiter, quote, escape and NULL marker.
 //!
-//! Empty lines are skipped, unless there is only one column. Each file's header says where its columns are, so files
-//! may order them differently, and may lack some.
+//! Blank lines and copies of the header are skipped, unless there is only one column. Each file's header says where its
+//! columns are, so files may order them differently, and may lack some.
 
-mod dialect;
+mod delimiter;
+mod header;
+mod options;
 mod quotes;
 mod records;
+mod sample;
 mod split;
 
 use std::collections::HashSet;
 use std::ops::Range;
 
-use arrow::datatypes::Field;
 use tidewater_fileio::{OpenFile, Result, ScanError, ScanMemory};
-use tidewater_types::{CsvOptions, Failure, ReadOptions};
+use tidewater_types::{CsvOptions, EmptyRows, ReadOptions, ValueOptions};
 
+pub(super) use self::header::FirstLine;
+pub(super) use self::options::{StatedOptions, take_options};
 use self::records::RecordReader;
+pub(super) use self::sample::{detect_options, sample};
 pub(super) use self::split::find_split_points;
-use super::rows::{TextRows, unless_too_large};
-use super::sniff;
+use super::evidence::Syntax;
+use super::rows::TextRows;
 use super::stream::TextStream;
-use super::types::TypeEvidence;
-use crate::spec::TableSpec;
 
-/// The options that the user has stated, which the files' content is not checked against.
-#[derive(Clone, Copy, Default)]
-pub(super) struct StatedOptions {
-    delimiter: bool,
-    header: bool,
-}
-
-/// Takes the CSV options from `spec`. The types in the option `columns` are added to `stated_types`.
-pub(super) fn take_options(
-    spec: &mut TableSpec,
-    stated_types: &mut Vec<Field>,
-) -> Result<(CsvOptions, StatedOptions), Failure> {
-    const CHARACTER: &str = "one ASCII character, or tab";
-    let character = |value: &str| match value.as_bytes() {
-        b"tab" | b"\\t" => Some(b'\t'),
-        &[byte] => (byte != b'\n' && byte != b'\r').then_some(byte),
-        _ => None,
-    };
-    let optional = |value: &str| if value.is_empty() { Some(None) } else { character(value).map(Some) };
-    let defaults = CsvOptions::default();
-    let delimiter = spec.take_parsed("delimiter", CHARACTER, character)?;
-    let quote = spec.take_parsed("quote", CHARACTER, optional)?.unwrap_or(defaults.quote);
-    let escape = spec.take_parsed("escape", CHARACTER, optional)?.flatten().filter(|&it| Some(it) != quote);
-    let header = spec.take_parsed("header", "true or false", |value| value.parse().ok())?;
-    let columns = spec.take_columns("columns")?;
-    if header == Some(true) && !columns.is_empty() {
-        return Err(
-            spec.invalid("the option columns is for files without a header: use types to state types")
-        );
-    }
-    if delimiter.is_some() && [quote, escape].contains(&delimiter) {
-        return Err(spec.invalid("the delimiter must differ from the quote and the escape"));
-    }
-    let names = Vec::from_iter(columns.iter().map(|(name, _)| name.as_str()));
-    let options = CsvOptions {
-        delimiter: delimiter.unwrap_or(defaults.delimiter),
-        quote,
-        escape,
-        has_header: header.unwrap_or(columns.is_empty()),
-        null_value: spec.take("null").unwrap_or_default(),
-        column_names: unique_names(&names),
-    };
-    let typed = options.column_names.iter().zip(columns);
-    stated_types.extend(typed.filter_map(|(name, (_, data_type))| Some(Field::new(name, data_type?, true))));
-    Ok((options, StatedOptions { delimiter: delimiter.is_some(), header: header.is_some() }))
-}
-
-/// Completes the options from a file's first lines. Returns `None` if it has no lines.
-pub(super) fn detect_options(
-    file: &OpenFile,
-    mut options: CsvOptions,
-    stated: StatedOptions,
-    is_tsv: bool,
-    budget: &ScanMemory,
-) -> Result<Option<CsvOptions>> {
-    let mut stream = TextStream::open_start(file, budget)?;
-    let lines = sniff::check_csv(&mut stream)?;
-    if !stated.delimiter {
-        options.delimiter = if is_tsv { b'\t' } else { dialect::detect_delimiter(&lines)?.unwrap_or(b',') };
-    }
-    let mut records = RecordReader::new(stream, &options, budget);
-    if !records.advance()? {
-        return Ok(None);
-    }
-    if !options.has_header && options.column_names.is_empty() {
-        options.column_names = unique_names(&vec![""; records.fields]);
-    }
-    Ok(Some(options))
-}
-
-/// Returns a file's column names, and what its first `rows` rows show about their types.
-pub(super) fn infer_columns(
-    file: &OpenFile,
-    options: &CsvOptions,
-    stated: StatedOptions,
-    rows: usize,
-    budget: &ScanMemory,
-) -> Result<Vec<(String, TypeEvidence)>> {
-    let mut stream = TextStream::open_start(file, budget)?;
-    let lines = sniff::check_csv(&mut stream)?;
-    if !stated.delimiter {
-        dialect::check_delimiter(&lines, options.delimiter)?;
-    }
-    let mut records = RecordReader::new(stream, options, budget);
-    let names = read_names(&mut records, options)?;
-    let first_line = records.to_fields();
-    let mut reader = CsvRows::new(records, names.len(), (0..names.len()).map(Some).collect(), options);
-    let mut evidence = vec![TypeEvidence::default(); names.len()];
-    let mut second_line = Vec::new();
-    let mut recurrences = vec![dialect::Recurrence::default(); names.len()];
-    let mut sampled_rows = 0;
-    for row in 0..rows {
-        if !unless_too_large(reader.advance())? {
-            break;
-        }
-        if row == 0 {
-            second_line = reader.records.to_fields();
-        }
-        evidence.iter_mut().enumerate().for_each(|(column, evidence)| reader.observe(column, evidence));
-        let repeats =
-            |column: usize| first_line.get(column).is_some_and(|it| reader.field(column) == Some(it));
-        // Files that were concatenated repeat their whole header.
-        if !(0..names.len()).all(repeats) {
-            for (column, recurrence) in recurrences.iter_mut().enumerate() {
-                recurrence.observe(reader.field(column), repeats(column));
-            }
-        }
-        sampled_rows += 1;
-    }
-    if options.has_header && !stated.header {
-        let is_repeated = dialect::is_repeated(&first_line, &recurrences, sampled_rows);
-        dialect::check_header(&first_line, &second_line, &evidence, is_repeated, &options.null_value)?;
-    }
-    Ok(names.into_iter().zip(evidence).collect())
-}
+/// What databases write for NULL. Unlike `NA` or `NULL`, it is no word, so it is NULL in a column of text too.
+const ESCAPED_NULL: &[u8] = b"\\N";
 
 /// Returns a file's column names, and leaves `records` before the first row. An empty file has no columns.
 fn read_names(records: &mut RecordReader, options: &CsvOptions) -> Result<Vec<String>> {
     if !options.has_header {
         return Ok(options.column_names.clone());
     }
-    if !records.advance()? {
+    if !records.advance_past_blank_lines()? {
         return Ok(Vec::new());
     }
     let fields = (0..records.fields).map(|index| str::from_utf8(records.field(index).trim_ascii()));
@@ -175,8 +65,11 @@ pub(super) struct CsvRows {
     width: usize,
     /// The position of each wanted column among the fields, if the file has it.
     positions: Vec<Option<usize>>,
-    null_value: Vec<u8>,
-    has_header: bool,
+    null: Option<Vec<u8>>,
+    /// The fields of the file's header, if it has one.
+    header: Vec<Vec<u8>>,
+    empty_rows: EmptyRows,
+    skips_totals: bool,
 }
 
 impl CsvRows {
@@ -188,11 +81,17 @@ impl CsvRows {
         budget: &ScanMemory,
     ) -> Result<Self> {
         let csv = &options.csv;
-        let mut records = RecordReader::new(TextStream::open(file, slice.clone(), budget)?, csv, budget);
-        let names = match slice.start {
-            0 => read_names(&mut records, csv)?,
-            _ => read_names(&mut RecordReader::new(TextStream::open_start(file, budget)?, csv, budget), csv)?,
+        let stream = TextStream::open(file, slice.clone(), budget)?;
+        let (mut records, mut first_records) = match slice.start {
+            0 => (RecordReader::at_start(stream, csv, budget)?, None),
+            _ => {
+                let first = RecordReader::at_start(TextStream::open_start(file, budget)?, csv, budget)?;
+                (RecordReader::new(stream, csv, budget), Some(first))
+            }
         };
+        let first_records = first_records.as_mut().unwrap_or(&mut records);
+        let names = read_names(first_records, csv)?;
+        let header = first_records.to_fields();
         let find = |column: &String| options.find_column(names.iter().map(String::as_str), column);
         // The client checks only a sample of a large table's files.
         if !names.is_empty() && !csv.column_names.iter().any(|column| find(column).is_some()) {
@@ -201,48 +100,101 @@ impl CsvRows {
         if let Some(allowed) = options.allowed_columns() {
             allowed.check(names.iter().map(String::as_str)).map_err(ScanError::InvalidData)?;
         }
-        Ok(Self::new(records, names.len(), columns.iter().map(find).collect(), csv))
+        Ok(Self::new(records, header, names.len(), columns.iter().map(find).collect(), csv, &options.values))
     }
 
     fn new(
         mut records: RecordReader,
+        header: Vec<Vec<u8>>,
         width: usize,
         positions: Vec<Option<usize>>,
         options: &CsvOptions,
+        values: &ValueOptions,
     ) -> Self {
         records.keeps_empty_lines = width == 1;
-        let null_value = options.null_value.clone().into_bytes();
-        Self { records, width, positions, null_value, has_header: options.has_header }
+        let null = values.null.clone().map(String::into_bytes);
+        let CsvOptions { empty_rows, skips_totals, .. } = *options;
+        Self { records, width, positions, null, header, empty_rows, skips_totals }
+    }
+
+    /// Whether the current record is a row of the table. The error says why it may not be skipped either.
+    fn is_row(&self) -> Result<bool, String> {
+        let fields = self.records.fields;
+        if self.records.is_blank() {
+            return match self.empty_rows {
+                _ if fields != self.width => Ok(false),
+                EmptyRows::Keep => Ok(true),
+                EmptyRows::Skip => Ok(false),
+                EmptyRows::Refuse => {
+                    Err("all of its fields are empty, so it may be a blank line or a row of NULLs. \
+                                          Give PATH#empty_rows=skip or PATH#empty_rows=keep"
+                        .into())
+                }
+            };
+        }
+        if self.skips_totals && self.is_total() {
+            return Ok(false);
+        }
+        if fields != self.width {
+            let plural = if fields == 1 { "" } else { "s" };
+            let expected = if self.header.is_empty() { "the table" } else { "the header" };
+            return Err(format!("it has {fields} field{plural}, but {expected} has {}", self.width));
+        }
+        if self.records.may_be_several_rows() {
+            return Err(
+                "a quote joins it with the next line, though each has the fields of a whole row. Give \
+                        PATH#quote= if fields are never quoted, or PATH#quote=%22 if they are"
+                    .into(),
+            );
+        }
+        Ok(!self.is_header_again())
+    }
+
+    /// Files that were joined with `cat` repeat their header, each with its byte order mark if it had one.
+    fn is_header_again(&self) -> bool {
+        let [first, others @ ..] = &self.header[..] else { return false };
+        let is_first = |field: &[u8]| match field.strip_prefix("\u{FEFF}".as_bytes()) {
+            Some([b'"', name @ .., b'"'] | name) => name == first,
+            None => field == first,
+        };
+        !others.is_empty()
+            && others.iter().zip(1..).all(|(name, index)| self.records.field(index) == name)
+            && is_first(self.records.field(0))
+    }
+
+    fn is_total(&self) -> bool {
+        const LABELS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
+        let mut fields = (0..self.records.fields).map(|index| self.records.field(index).trim_ascii());
+        let label = fields.find(|field| !field.is_empty()).unwrap_or_default();
+        LABELS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(label.strip_suffix(b":").unwrap_or(label)))
     }
 }
 
 impl TextRows for CsvRows {
     fn advance(&mut self) -> Result<bool> {
-        let has_row = self.records.advance()?;
-        let fields = self.records.fields;
-        if has_row && fields != self.width {
-            let plural = if fields == 1 { "" } else { "s" };
-            let expected = if self.has_header { "the header" } else { "the table" };
-            let message = format!("it has {fields} field{plural}, but {expected} has {}", self.width);
-            return Err(self.stream().with_line_number(self.records.start, ScanError::InvalidData(message)));
+        while self.records.advance()? {
+            let invalid =
+                |message| self.stream().with_line_number(self.records.start, ScanError::InvalidData(message));
+            if self.is_row().map_err(invalid)? {
+                return Ok(true);
+            }
         }
-        Ok(has_row)
+        Ok(false)
     }
 
     fn field(&self, column: usize) -> Option<&[u8]> {
-        Some(self.records.field(self.positions[column]?)).filter(|field| *field != self.null_value)
+        Some(self.records.field(self.positions[column]?)).filter(|field| match &self.null {
+            Some(null) => field != null,
+            None => !field.is_empty() && *field != ESCAPED_NULL,
+        })
     }
 
     fn has_column(&self, column: usize) -> bool {
         self.positions[column].is_some()
     }
 
-    fn is_string(&self, _: usize) -> bool {
-        false
-    }
-
-    fn observe(&self, column: usize, evidence: &mut TypeEvidence) {
-        evidence.observe(self.field(column).unwrap_or_default());
+    fn syntax(&self, _: usize) -> Syntax {
+        Syntax::Bare
     }
 
     fn row_start(&self) -> u64 {

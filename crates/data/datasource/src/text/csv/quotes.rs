@@ -33,7 +33,7 @@ impl QuoteState {
                 (Self::Closed, _) => {
                     return Err(ScanError::InvalidData(
                         "text follows a closing quote. If quotes inside a field are written as \\\" and not as \
-                         \"\", give the option escape=\\".into(),
+                         \"\", give the option escape=\\. If fields are never quoted, give quote= with no value".into(),
                     ));
                 }
                 (Self::Quoted, _) => match memchr2(quote, options.escape.unwrap_or(quote), bytes) {

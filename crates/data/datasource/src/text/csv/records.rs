@@ -26,7 +26,28 @@ pub(super) struct RecordReader {
     reserved: Option<MemoryReservation>,
 }
 
+/// Moves past the lines that the user has said to skip, and past Excel's `sep=;`. Returns the delimiter that it names.
+pub(super) fn skip_preamble(stream: &mut TextStream, options: &CsvOptions) -> Result<Option<u8>> {
+    let named = match *stream.fill(b"\"sep=;\"\n".len())? {
+        [b's' | b'S', b'e' | b'E', b'p' | b'P', b'=', delimiter, b'\r' | b'\n', ..]
+        | [b'"', b's', b'e', b'p', b'=', delimiter, b'"', b'\r' | b'\n', ..] => Some(delimiter),
+        _ => None,
+    };
+    let named = named.filter(|it| !b"\r\n\"".contains(it));
+    let mut lines = options.skipped_lines.max(named.is_some().into());
+    while lines > 0 && stream.skip_line()? {
+        lines -= 1;
+    }
+    Ok(named)
+}
+
 impl RecordReader {
+    /// Reads the records of a stream that is at the start of its file.
+    pub fn at_start(mut reader: TextStream, options: &CsvOptions, budget: &ScanMemory) -> Result<Self> {
+        skip_preamble(&mut reader, options)?;
+        Ok(Self::new(reader, options, budget))
+    }
+
     pub fn new(reader: TextStream, options: &CsvOptions, budget: &ScanMemory) -> Self {
         let mut builder = ReaderBuilder::new();
         builder.delimiter(options.delimiter).escape(options.escape).quoting(options.quote.is_some());
@@ -35,7 +56,7 @@ impl RecordReader {
         parser.read_record(b"\n", &mut [0], &mut [0]);
         Self {
             reader,
-            options: CsvOptions { column_names: Vec::new(), null_value: String::new(), ..*options },
+            options: CsvOptions { column_names: Vec::new(), ..*options },
             parser,
             keeps_empty_lines: false,
             after_return: false,
@@ -54,6 +75,44 @@ impl RecordReader {
 
     pub fn field(&self, index: usize) -> &[u8] {
         &self.bytes[index.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[index]]
+    }
+
+    fn content(&self) -> &[u8] {
+        &self.bytes[..self.ends[self.fields - 1]]
+    }
+
+    /// Whether the current record has nothing but delimiters and white space.
+    pub fn is_blank(&self) -> bool {
+        self.content().iter().all(u8::is_ascii_whitespace)
+    }
+
+    /// Whether the current record spans lines that would each be a whole record if quotes were ordinary characters.
+    pub fn may_be_several_rows(&self) -> bool {
+        const QUOTES: usize = 2;
+        let unquoted_length = self.content().len() + self.fields - 1;
+        let may_have_quotes = self.reader.position() - self.start >= (unquoted_length + QUOTES) as u64;
+        if !self.options.may_be_unquoted
+            || !may_have_quotes
+            || memchr::memchr2(b'\n', b'\r', self.content()).is_none()
+        {
+            return false;
+        }
+        let text = self.to_fields().join(&self.options.delimiter);
+        let mut lines = text.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.is_empty());
+        let is_whole = |line| memchr::memchr_iter(self.options.delimiter, line).count() + 1 == self.fields;
+        lines.clone().count() > 1 && lines.all(is_whole)
+    }
+
+    /// Like [`Self::advance`], but skips lines of spaces too.
+    pub fn advance_past_blank_lines(&mut self) -> Result<bool> {
+        while self.advance()? {
+            let is_quoted = self.reader.position() - self.start > self.content().len() as u64 + 1;
+            if self.fields > 1 || is_quoted || !self.is_blank() {
+                return Ok(true);
+            }
+        }
+        self.fields = 0;
+        Ok(false)
     }
 
     /// Moves to the next record, if there is one. An error names its line.
@@ -104,7 +163,8 @@ impl RecordReader {
                 ReadRecordResult::OutputEndsFull => self.grow(0, self.ends.len())?,
                 ReadRecordResult::InputEmpty if is_end => {
                     return Err(ScanError::InvalidData(
-                        "a quote is never closed: the file may be truncated".into(),
+                        "a quote is never closed: the file may be truncated. If fields are never quoted, give the \
+                         option quote= with no value".into(),
                     ));
                 }
                 ReadRecordResult::InputEmpty => {}

@@ -21,8 +21,9 @@ pub(in crate::text) fn find_split_points(
     let mut budget = budget.clone();
     budget.reads_to_end = true;
     budget.read_ahead = READ_AHEAD_BYTES;
-    let mut records = RecordReader::new(TextStream::open(file, 0..file.size, &budget)?, options, &budget);
-    records.advance()?;
+    let mut records =
+        RecordReader::at_start(TextStream::open(file, 0..file.size, &budget)?, options, &budget)?;
+    records.advance_past_blank_lines()?;
     let mut stream = records.reader;
     let mut quotes = QuoteTracker { options, is_quoted: false, closed_at: None, escaped_at: None };
     let mut split_points = Vec::new();

@@ -1,0 +1,107 @@
+//! Turns the fields of one column into an array, a batch at a time.
+
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder};
+use arrow::datatypes::{DataType, FieldRef, TimeUnit};
+use tidewater_fileio::{Result, ScanError};
+use tidewater_types::{Notation, ReadOptions, ValueOptions};
+
+use super::evidence::abbreviated;
+use super::notation::{is_missing, standardize};
+use super::types;
+
+pub(super) struct ColumnParser {
+    pub field: FieldRef,
+    is_stated: bool,
+    notation: Notation,
+    zone: Option<Tz>,
+}
+
+impl ColumnParser {
+    pub fn new(field: &FieldRef, options: &ReadOptions) -> Result<Self> {
+        let notation = options.values.notations.iter().find(|(name, _)| name == field.name());
+        let is_instant = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));
+        let parse =
+            |zone: &String| zone.parse().map_err(|_| ScanError::Unsupported(format!("the time zone {zone}")));
+        Ok(Self {
+            field: field.clone(),
+            is_stated: options.stated_columns.contains(field.name()),
+            notation: notation.map_or(Notation::Standard, |(_, notation)| *notation),
+            zone: options.values.time_zone.as_ref().filter(|_| is_instant).map(parse).transpose()?,
+        })
+    }
+
+    /// The error is the first row whose field does not parse. A batch in the standard form is not rewritten.
+    pub fn parse(&self, fields: &BinaryArray, options: &ValueOptions) -> Result<ArrayRef, usize> {
+        if matches!(self.field.data_type(), DataType::Utf8 | DataType::Binary | DataType::Null) {
+            return self.parse_standard(fields.clone());
+        }
+        // These give another meaning to some standard forms, as to `1.200`, or to `2027-01-02` under `%Y-%d-%m`.
+        let must_rewrite = self.notation == Notation::European
+            || (options.date_format.is_some() && self.field.data_type().is_temporal());
+        if !must_rewrite && let Ok(values) = self.parse_standard(fields.clone()) {
+            return Ok(values);
+        }
+        let mut standard = BinaryBuilder::with_capacity(fields.len(), fields.value_data().len());
+        for (row, field) in fields.iter().enumerate() {
+            let text = str::from_utf8(field.unwrap_or_default()).map_err(|_| row)?.trim_ascii();
+            if is_missing(text, options) {
+                standard.append_null();
+            } else {
+                let text = standardize(text, self.notation, options.date_format.as_deref()).ok_or(row)?;
+                standard.append_value(text.as_bytes());
+            }
+        }
+        self.parse_standard(standard.finish())
+    }
+
+    fn parse_standard(&self, fields: BinaryArray) -> Result<ArrayRef, usize> {
+        match self.is_stated && self.zone.is_none() {
+            true => types::parse_stated(fields, self.field.data_type()),
+            false => types::parse(fields, self.field.data_type(), self.zone),
+        }
+    }
+
+    /// Says why this field does not parse, and what to do.
+    pub fn refuse(&self, field: &[u8]) -> ScanError {
+        let name = self.field.name();
+        let data_type = self.field.data_type();
+        let text = String::from_utf8_lossy(field);
+        let standard = standardize(text.trim_ascii(), self.notation, None).unwrap_or_default();
+        let fits_in_utc =
+            || types::parse(BinaryArray::from_iter_values([&*standard]), data_type, None).is_ok();
+        let problem = match (types::lossless_type(standard.as_bytes()), self.zone) {
+            _ if *data_type == DataType::Utf8 => "is not text in UTF-8".into(),
+            (_, Some(zone)) if fits_in_utc() => format!(
+                "has no offset, and is skipped or repeated when the clocks change in {zone}. Give it an offset"
+            ),
+            _ if self.is_stated => format!("is not a value of the stated type, {data_type}"),
+            (None, _) => format!(
+                "is a number that neither DOUBLE nor a DECIMAL of 38 digits holds exactly. State the column's type, \
+                 as in PATH#types={name}:VARCHAR"
+            ),
+            (Some(own_type), _) => format!(
+                "is not a value of type {data_type}, which the first rows gave the column, or would change if it \
+                 were read as one. Correct it, or give PATH#sample_rows=all to infer the types from every row, or \
+                 state a type that holds it, as in PATH#types={name}:{}",
+                wider_type(data_type, &own_type)
+            ),
+        };
+        ScanError::InvalidData(format!("{:?} {problem}", abbreviated(&text))).in_column(name)
+    }
+}
+
+/// The name of a type for a column's values and one more, which keeps numbers and dates what they are.
+fn wider_type(column: &DataType, value: &DataType) -> String {
+    match (column, value) {
+        (DataType::Decimal128(..), DataType::Float64) => "DECIMAL(38,SCALE)".into(),
+        (_, DataType::Decimal128(_, scale)) if column.is_numeric() => format!("DECIMAL(38,{scale})"),
+        _ if column.is_numeric() && value.is_numeric() => "DOUBLE".into(),
+        (DataType::Date32 | DataType::Timestamp(..), DataType::Timestamp(unit, zone)) => match (unit, zone) {
+            (_, Some(_)) => "TIMESTAMPTZ".into(),
+            (TimeUnit::Nanosecond, None) => "TIMESTAMP_NS".into(),
+            _ => "TIMESTAMP".into(),
+        },
+        _ => "VARCHAR".into(),
+    }
+}

@@ -1,0 +1,244 @@
+//! What the sampled values of a column show: which types hold them in each notation, and what they look like.
+
+use arrow::datatypes::DataType;
+use tidewater_types::{Notation, ValueOptions};
+
+use super::notation::{NULL_MARKERS, is_missing, standardize};
+use super::shape::Shape;
+use super::types::TypeEvidence;
+use super::values;
+use crate::merge::ColumnType;
+
+const NOTATIONS: [Notation; 3] = [Notation::Standard, Notation::American, Notation::European];
+
+pub(super) const MIN_ROWS_PER_FILE: usize = 256;
+
+/// How much of a file is observed, and how its fields are read.
+#[derive(Clone, Default)]
+pub(super) struct Sampling {
+    /// Every column is observed in this many rows.
+    pub rows: usize,
+    /// Up to this offset, later rows are observed too, in the columns whose types may still change.
+    pub bytes: u64,
+    pub options: ValueOptions,
+}
+
+impl Sampling {
+    pub fn covers(&self, row: usize, offset: u64) -> bool {
+        row < self.rows || offset <= self.bytes
+    }
+}
+
+/// What the file's syntax says about a value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Syntax {
+    Bare,
+    JsonString,
+    /// A JSON array or object.
+    JsonContainer,
+}
+
+/// A value for a message to quote.
+#[derive(Clone)]
+pub(super) struct Example {
+    pub value: String,
+    row: usize,
+    file: String,
+}
+
+impl Example {
+    fn new(text: &str, row: usize) -> Box<Self> {
+        Box::new(Self { value: abbreviated(text).into(), row, file: String::new() })
+    }
+}
+
+impl std::fmt::Display for Example {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{:?} in row {} of {}", self.value, self.row + 1, self.file)
+    }
+}
+
+pub(super) fn abbreviated(text: &str) -> &str {
+    const MAX_QUOTED_CHARACTERS: usize = 80;
+    text.char_indices().nth(MAX_QUOTED_CHARACTERS).map_or(text, |(end, _)| &text[..end])
+}
+
+#[derive(Clone, Default)]
+pub(super) struct ColumnEvidence {
+    /// The values that every notation reads alike.
+    common: TypeEvidence,
+    /// The other values, as each notation reads them.
+    by_notation: [TypeEvidence; NOTATIONS.len()],
+    shapes: [usize; Shape::COUNT],
+    /// One bit for each of the [`NULL_MARKERS`] that it has.
+    pub null_markers: u16,
+    /// Whether it has any field that would not be NULL as text.
+    pub has_fields: bool,
+    pub has_bare_values: bool,
+    pub has_containers: bool,
+    /// The first value that is no number, date or time, and whether there are others that differ from it.
+    pub first_word: Option<Box<Example>>,
+    pub has_several_words: bool,
+    /// The first value that no type holds together with the earlier ones.
+    pub first_misfit: Option<Box<Example>>,
+    /// The first value that has two meanings, such as `1.200` or `1/2/2027`.
+    pub first_ambiguous: Option<Box<Example>>,
+    /// The least and the greatest depth at which JSON objects have had the column's key.
+    depths: Option<(usize, usize)>,
+}
+
+impl ColumnEvidence {
+    pub fn observe(&mut self, field: &[u8], syntax: Syntax, row: usize, sampling: &Sampling) {
+        let Sampling { rows, options, .. } = sampling;
+        let is_late = row >= *rows && self.values() > 0;
+        if is_late && !self.may_change() {
+            return;
+        }
+        let text = str::from_utf8(field).unwrap_or("\u{FFFD}").trim_ascii();
+        if is_late && self.count(Shape::Digits) >= MIN_ROWS_PER_FILE && values::integer(text).is_some() {
+            return;
+        }
+        self.has_fields = true;
+        if is_missing(text, options) {
+            let marker = NULL_MARKERS.iter().position(|it| *it == text).filter(|_| options.null.is_none());
+            self.null_markers |= marker.map_or(0, |bit| 1 << bit);
+            return;
+        }
+        self.has_bare_values |= syntax == Syntax::Bare;
+        self.has_containers |= syntax == Syntax::JsonContainer;
+        let shape = Shape::of(text);
+        self.shapes[shape as usize] += 1;
+        if !shape.is_quantity() && !self.has_several_words {
+            self.has_several_words =
+                self.first_word.get_or_insert_with(|| Example::new(text, row)).value != text;
+        }
+        if self.first_misfit.is_none() {
+            self.observe_readings(text, shape, row, options.date_format.as_deref());
+            if self.by_notation.iter().all(|it| !it.shares_a_type_with(&self.common)) {
+                self.first_misfit = Some(Example::new(text, row));
+            }
+        }
+    }
+
+    /// Whether later rows are likely to give it another type, or to settle its notation.
+    fn may_change(&self) -> bool {
+        self.first_misfit.is_none() && self.common.may_be_bigint() || self.values() < MIN_ROWS_PER_FILE
+    }
+
+    fn observe_readings(&mut self, text: &str, shape: Shape, row: usize, date_format: Option<&str>) {
+        if shape == Shape::Digits || (date_format.is_none() && values::is_temporal(text)) {
+            return self.common.observe(text.as_bytes());
+        }
+        // Only three digits after the point could be thousands.
+        if shape == Shape::Fraction && text.bytes().rev().nth(3) != Some(b'.') {
+            self.by_notation[Notation::European as usize].rule_out_all();
+            return self.common.observe(text.as_bytes());
+        }
+        let readings = NOTATIONS.map(|notation| standardize(text, notation, date_format));
+        for (evidence, reading) in self.by_notation.iter_mut().zip(&readings) {
+            match reading {
+                Some(reading) => evidence.observe(reading.as_bytes()),
+                None => evidence.rule_out_all(),
+            }
+        }
+        if self.first_ambiguous.is_none() && readings.iter().any(|it| *it != readings[0]) {
+            let is_date =
+                readings[Notation::American as usize].as_ref().is_none_or(|it| it.parse::<f64>().is_err());
+            // A later date may need the order that `1/1/2027` leaves open.
+            if is_date || readings[Notation::American as usize] != readings[Notation::European as usize] {
+                self.first_ambiguous = Some(Example::new(text, row));
+            }
+        }
+    }
+
+    pub fn observe_depth(&mut self, depth: usize) {
+        let (least, greatest) = self.depths.unwrap_or((depth, depth));
+        self.depths = Some((least.min(depth), greatest.max(depth)));
+    }
+
+    /// Whether the column's name has stood for a key with a dot as well as for a key of a nested object.
+    pub fn has_several_depths(&self) -> bool {
+        self.depths.is_some_and(|(least, greatest)| least != greatest)
+    }
+
+    /// Says which file the values have come from.
+    pub fn set_file(&mut self, file: &str) {
+        let examples = [&mut self.first_word, &mut self.first_misfit, &mut self.first_ambiguous];
+        examples.into_iter().flatten().for_each(|example| example.file = file.into());
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.common.add(&other.common);
+        self.by_notation.iter_mut().zip(&other.by_notation).for_each(|(own, other)| own.add(other));
+        self.shapes.iter_mut().zip(other.shapes).for_each(|(own, other)| *own += other);
+        self.null_markers |= other.null_markers;
+        self.has_bare_values |= other.has_bare_values;
+        self.has_containers |= other.has_containers;
+        let first_words = self.first_word.as_ref().zip(other.first_word.as_ref());
+        self.has_several_words |=
+            other.has_several_words || first_words.is_some_and(|(own, other)| own.value != other.value);
+        self.first_word = self.first_word.take().or_else(|| other.first_word.clone());
+        self.first_misfit = self.first_misfit.take().or_else(|| other.first_misfit.clone());
+        self.first_ambiguous = self.first_ambiguous.take().or_else(|| other.first_ambiguous.clone());
+        if let Some((least, greatest)) = other.depths {
+            self.observe_depth(least);
+            self.observe_depth(greatest);
+        }
+    }
+
+    /// The type, other than text, that holds every value in this notation.
+    pub fn type_in(&self, notation: Notation) -> Option<DataType> {
+        let mut all = self.common;
+        all.add(&self.by_notation[notation as usize]);
+        Some(all.data_type()).filter(|it| *it != DataType::Utf8)
+    }
+
+    pub fn is_typed(&self) -> bool {
+        NOTATIONS.into_iter().any(|notation| self.type_in(notation).is_some())
+    }
+
+    pub fn count(&self, shape: Shape) -> usize {
+        self.shapes[shape as usize]
+    }
+
+    /// The number of values, without NULLs and their markers.
+    pub fn values(&self) -> usize {
+        self.shapes.iter().sum()
+    }
+
+    /// Whether it is a column of numbers, dates or times, even if no type holds them all.
+    pub fn is_of_quantities(&self) -> bool {
+        /// A code that is rarer than this is more likely a slip of the keyboard.
+        const MAX_VALUES_PER_CODE: usize = 100;
+        let count = |shape| self.count(shape);
+        let unlike_codes =
+            count(Shape::Quantity) + if count(Shape::DottedCode) > 0 { 0 } else { count(Shape::Fraction) };
+        let codes = count(Shape::Code) + count(Shape::DottedCode);
+        let has_codes = count(Shape::Padded) > 0 || codes * MAX_VALUES_PER_CODE >= self.values();
+        // A hexadecimal code may happen to be a number, as `12e3` is.
+        let is_of_codes = has_codes && unlike_codes * MAX_VALUES_PER_CODE <= self.values();
+        let quantities = [Shape::Digits, Shape::Fraction, Shape::Quantity, Shape::QuantityOrCode].map(count);
+        let quantities: usize = quantities.iter().sum();
+        // One word stands for a missing value, however often it does.
+        let words = self.values() - quantities - count(Shape::Placeholder);
+        let words = if self.has_several_words { words } else { words.min(2) };
+        quantities >= words.max(1) && !is_of_codes && !self.is_of_numeric_codes()
+    }
+
+    /// Whether every value is like a telephone number or an IP address.
+    pub fn is_of_numeric_codes(&self) -> bool {
+        let codes = [Shape::QuantityOrCode, Shape::DottedCode, Shape::Code].map(|shape| self.count(shape));
+        codes[0] > 0 && codes.iter().sum::<usize>() == self.values()
+    }
+}
+
+impl ColumnType for ColumnEvidence {
+    fn merge(&mut self, other: &Self) -> Option<bool> {
+        self.add(other);
+        Some(false)
+    }
+
+    fn data_type(&self) -> DataType {
+        self.type_in(Notation::Standard).unwrap_or(DataType::Utf8)
+    }
+}

@@ -1,0 +1,185 @@
+//! Decides how a column is read, from its own evidence, the options, and the conventions of the other columns.
+//!
+//! There are three outcomes. One reading holds every value, and the column has that type. Or the column is real text.
+//! Anything else is a *doubt*, which fails only the statements that read the column.
+
+use arrow::datatypes::DataType;
+use tidewater_types::Notation::{self, American, European, Standard};
+
+use super::evidence::ColumnEvidence;
+use super::notation::NULL_MARKERS;
+use super::shape::Shape;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DoubtKind {
+    /// Numbers or dates that are not all readable. A statement that converts the text itself may have it.
+    Unreadable,
+    /// A cast would guess at the meaning too, so only an option settles it.
+    Ambiguous,
+    /// JSON arrays or objects. Their text may be copied or converted, but says little when it is compared.
+    Nested,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Doubt {
+    pub kind: DoubtKind,
+    pub message: String,
+}
+
+/// How a table writes its values.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Conventions {
+    /// It is `None` for JSON, whose numbers have only one notation.
+    pub delimiter: Option<u8>,
+    /// The notation of numbers, if an option gives it.
+    pub stated_numbers: Option<Notation>,
+    /// The notations that some column of numbers, or of dates, can only be read in.
+    numbers: Vec<Notation>,
+    dates: Vec<Notation>,
+    /// The [`NULL_MARKERS`] that occur in typed columns.
+    null_markers: u16,
+}
+
+impl Conventions {
+    pub fn learn_from(&mut self, column: &ColumnEvidence) {
+        if column.is_typed() {
+            self.null_markers |= column.null_markers;
+        }
+        let (notation, data_type) = match [American, European].map(|it| column.type_in(it)) {
+            _ if column.is_of_numeric_codes() => return,
+            [Some(data_type), None] => (American, data_type),
+            [None, Some(data_type)] => (European, data_type),
+            _ => return,
+        };
+        let shown = if data_type.is_numeric() { &mut self.numbers } else { &mut self.dates };
+        if !shown.contains(&notation) {
+            shown.push(notation);
+        }
+    }
+
+    /// Returns the type and the notation of a column whose type is not stated.
+    pub fn infer(&self, name: &str, column: &ColumnEvidence) -> Result<(DataType, Notation), Doubt> {
+        let doubt = |kind, problem: String| Doubt {
+            kind,
+            message: format!(
+                "column \"{name}\" {problem}. To read it as text, give PATH#types={name}:VARCHAR"
+            ),
+        };
+        if column.has_containers {
+            let problem = "has JSON arrays or objects, which a query can return but cannot compute with";
+            return Err(doubt(DoubtKind::Nested, problem.into()));
+        }
+        let notation = self.choose(column, false).map_err(|(kind, problem)| doubt(kind, problem))?;
+        match notation.and_then(|it| Some((column.type_in(it)?, it))) {
+            Some((DataType::Boolean, _)) if !column.has_bare_values => {}
+            // Whole numbers are quoted because JavaScript would round them. But "1.10" may be a version.
+            Some(_) if !column.has_bare_values && column.count(Shape::Fraction) > 0 => {
+                let problem =
+                    format!("has numbers in quotes. To read them as numbers, give PATH#types={name}:DOUBLE");
+                return Err(doubt(DoubtKind::Unreadable, problem));
+            }
+            Some(reading) => return Ok(reading),
+            None if column.is_of_quantities() => {
+                return Err(doubt(DoubtKind::Unreadable, describe_misfit(column)));
+            }
+            None => {}
+        }
+        match NULL_MARKERS.get((self.null_markers & column.null_markers).trailing_zeros() as usize) {
+            Some(marker) => Err(doubt(
+                DoubtKind::Ambiguous,
+                format!(
+                    "has \"{marker}\", which means NULL in another column. If it does here too, give PATH#null={marker}"
+                ),
+            )),
+            None => Ok((DataType::Utf8, Standard)),
+        }
+    }
+
+    /// Returns the notation of a column whose type is stated.
+    pub fn notation_for(
+        &self,
+        name: &str,
+        column: &ColumnEvidence,
+        stated: &DataType,
+    ) -> Result<Notation, Doubt> {
+        if !stated.is_numeric() && !stated.is_temporal() {
+            return Ok(Standard);
+        }
+        match self.choose(column, true) {
+            Ok(Some(notation)) => Ok(notation),
+            Ok(None) => Ok(self.stated_numbers.filter(|_| stated.is_numeric()).unwrap_or(Standard)),
+            Err((_, problem)) => {
+                Err(Doubt { kind: DoubtKind::Ambiguous, message: format!("column \"{name}\" {problem}") })
+            }
+        }
+    }
+
+    /// Returns the notation in which a type holds every value, if there is one.
+    fn choose(
+        &self,
+        column: &ColumnEvidence,
+        is_stated: bool,
+    ) -> Result<Option<Notation>, (DoubtKind, String)> {
+        let types = [Standard, American, European].map(|it| column.type_in(it));
+        let fits = |notation: &Notation| types[*notation as usize].is_some();
+        let simplest = [Standard, American, European].into_iter().find(fits);
+        let ambiguous = column.first_ambiguous.as_ref().filter(|_| fits(&American) && fits(&European));
+        if !types.iter().flatten().any(DataType::is_numeric) {
+            return match (ambiguous, &self.dates[..]) {
+                (None, _) => Ok(simplest),
+                (Some(_), &[shown]) => Ok(Some(shown)),
+                (Some(example), _) => Err((
+                    DoubtKind::Unreadable,
+                    format!(
+                        "has dates such as {example}, and none shows whether the day or the month is first. Give \
+                         PATH#date_format=%d{0}%m{0}%Y or PATH#date_format=%m{0}%d{0}%Y",
+                        if example.value.contains('/') { '/' } else { '-' }
+                    ),
+                )),
+            };
+        }
+        if column.is_of_numeric_codes() && !is_stated {
+            return Ok(None);
+        }
+        let with_points = simplest.filter(|it| *it != European);
+        match (self.stated_numbers, self.delimiter, ambiguous, &self.numbers[..]) {
+            (_, None, ..) => Ok(Some(Standard).filter(fits)),
+            (Some(stated), ..) => Ok([stated, Standard].into_iter().find(fits)),
+            // Between commas, "1,5" may as well be a list.
+            (_, Some(b','), None, _) if with_points.is_none() && !is_stated => Err((
+                DoubtKind::Unreadable,
+                "seems to have numbers with a decimal comma. If so, give PATH#decimal=,".into(),
+            )),
+            (_, _, None, _) => Ok(simplest),
+            (_, _, Some(_), [American]) => Ok(with_points),
+            (_, Some(delimiter), Some(_), [European]) if delimiter != b',' => Ok(Some(European)),
+            // Semicolons are what spreadsheets write where the comma is the decimal mark.
+            (_, Some(delimiter), Some(_), []) if fits(&Standard) && (delimiter != b';' || is_stated) => {
+                Ok(with_points)
+            }
+            (_, Some(b','), Some(_), [_, _]) if fits(&Standard) => Ok(with_points),
+            (_, _, Some(example), _) => Err((
+                DoubtKind::Ambiguous,
+                format!(
+                    "has numbers such as {example}, where the separator may mark thousands or a fraction. Give \
+                     PATH#decimal=, for a decimal comma, or PATH#decimal=. for a decimal point"
+                ),
+            )),
+        }
+    }
+}
+
+fn describe_misfit(column: &ColumnEvidence) -> String {
+    const OPTIONS: &str =
+        "Correct it, or say how the column is written with the option types, decimal or date_format";
+    match (&column.first_word, &column.first_misfit) {
+        (Some(word), _) if word.value.parse::<f64>().is_err() => format!(
+            "has numbers or dates, but also {word}. Correct it, or give PATH#null={} if it means NULL",
+            word.value.replace('%', "%25").replace('&', "%26")
+        ),
+        (_, Some(misfit)) => {
+            format!("seems to have numbers or dates, but {misfit} cannot be read as one of them. {OPTIONS}")
+        }
+        (_, None) => format!("has numbers or dates that no one type and notation holds together. {OPTIONS}"),
+    }
+}

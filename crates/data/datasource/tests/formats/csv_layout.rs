@@ -1,0 +1,76 @@
+//! Lines of a CSV file that are not rows never count as rows, and rows are never taken for something else.
+
+use tidewater_datasource::resolve_table;
+
+use crate::csv::check_table;
+use crate::csv_options::table;
+use crate::{check_invalid, check_refused, read};
+
+const CLEAN: &str = "depot,kg,n\nOslo,9,1\nBergen,25,2\n";
+
+#[track_caller]
+fn check_as_clean(bytes: impl AsRef<[u8]>, options: &str) {
+    let clean = read(&table(&[("a.csv", CLEAN.as_bytes())], "").1, 1 << 20);
+    for split_size in [1, 7, 1 << 20] {
+        assert_eq!(read(&table(&[("a.csv", bytes.as_ref())], options).1, split_size), clean);
+    }
+}
+
+#[track_caller]
+fn check_needs(text: &str, option: &str) {
+    check_refused(&table(&[("a.csv", text.as_bytes())], "").1, &[option]);
+    check_as_clean(text, &format!("#{option}"));
+}
+
+#[test]
+fn what_spreadsheets_and_cat_add_is_skipped() {
+    check_as_clean(" \ndepot,kg,n\nOslo,9,1\n,,\n  \nBergen,25,2\n,,\n,,\n", "");
+    check_as_clean("depot,kg,n\nOslo,9,1\ndepot,kg,n\n\u{FEFF}\"depot\",kg,n\nBergen,25,2\n", "");
+    check_as_clean(format!("sep=:\r\n{}", CLEAN.replace(',', ":")), "");
+    for to_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+        let encode = |text: &str| Vec::from_iter(format!("\u{FEFF}{text}").encode_utf16().flat_map(to_bytes));
+        check_as_clean(encode(&CLEAN.replace(',', "\t")), "");
+        let long = format!("s,n\n{}", "ø😀,1\n".repeat(300_000));
+        let read = |bytes: &[u8]| read(&table(&[("a.csv", bytes)], "").1, 1 << 20);
+        assert!(read(&encode(&long)) == read(long.as_bytes()));
+        check_refused(&table(&[("a.csv", &encode(CLEAN)[..41])], "").1, &["truncated"]);
+    }
+}
+
+#[test]
+fn a_title_or_a_total_needs_an_option() {
+    check_needs(&format!("Scans of week 1,,\n{CLEAN}"), "skip=1");
+    check_needs(&format!("Scans\r\n\r\n{}", CLEAN.replace(',', ";")), "skip=2");
+    check_needs(&format!("Exported,2027-01-05\nRows,2\n,,\n{CLEAN}"), "skip=3");
+    check_needs(&format!("where,weight,count\n{CLEAN}"), "skip=1");
+    check_needs(&format!("{CLEAN}Total,34,3\n"), "totals=skip");
+}
+
+#[test]
+fn an_empty_row_is_ambiguous_if_every_column_has_nulls() {
+    let files = [("a.csv", &b"a,b\n1,\n,\n,2\n"[..])];
+    check_refused(&table(&files, "").1, &["line 3", "empty_rows=keep"]);
+    check_table(&table(&files, "#empty_rows=keep").1, &["a Int64: 1|NULL|NULL", "b Int64: NULL|NULL|2"]);
+}
+
+#[test]
+fn stray_quotes_join_no_rows_of_tsv() {
+    let files = [("a.tsv", &b"note\tn\n\"up\t1\n12\"\t2\n"[..])];
+    check_refused(&table(&files, "").1, &["line 2", "quote="]);
+    check_table(&table(&files, "#quote=").1, &["note Utf8: \"up|12\"", "n Int64: 1|2"]);
+    check_table(&table(&files, "#quote=%22").1, &["note Utf8: up\t1\n12", "n Int64: 2"]);
+    check_table(&table(&[("a.tsv", b"note\tn\n\"a\nb\"\t1\n")], "").1, &["note Utf8: a\nb", "n Int64: 1"]);
+}
+
+#[test]
+fn text_above_text_is_a_header_only_if_something_shows_it() {
+    for text in ["Oslo,red\nBergen,blue\n", "x,\ny,1\n", "N/A,-,x\n1,2,y\n", "x,none\ny,none\nz,1\nw,2\n"] {
+        check_invalid(&table(&[("a.csv", text.as_bytes())], "").1, &["header=false"]);
+    }
+    let check =
+        |files, options| resolve_table(table(files, options).1.to_str().unwrap()).unwrap().check_headers();
+    assert_eq!(check(&[("a.csv", b"depot,kg\n"), ("b.csv", b"depot,kg\nOslo,9\n")], ""), Ok(()));
+    assert_eq!(check(&[("a.csv", b"zip,city\n0150,Oslo\n")], ""), Ok(()));
+    assert_eq!(check(&[("a.csv", b"depot,2026,2027\nOslo,1,2\n")], ""), Ok(()));
+    assert_eq!(check(&[("a.csv", b"city,colour\nOslo,red\n")], "#types=city:VARCHAR"), Ok(()));
+}

@@ -1,0 +1,54 @@
+//! What a statement says settles some doubts about a text file, and the others fail only the statements that they affect.
+
+use std::fs;
+
+use crate::common::{Cluster, Outcome};
+
+const INVALID: i32 = 2;
+
+fn query(cluster: &Cluster, (name, content): (&str, &str), sql: &str) -> Outcome {
+    let path = cluster.path(name);
+    fs::write(&path, content).unwrap();
+    cluster.run(&["run", "--format", "csv", "--table", &format!("t={path}"), sql])
+}
+
+#[test]
+fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
+    let cluster = Cluster::start(1);
+    let words = ("words.csv", "city,n\nOslo,red\nBergen,blue\n");
+    let bad_cell = ("bad.csv", "depot,kg\nOslo,9\nOslo,#REF!\nBergen,25\n");
+    let holiday = ("holiday.csv", "depot,kg\n");
+    let tags = ("tags.json", "{\"tags\":[1],\"to\":{\"n\":1}}\n{\"tags\":[ 1 ],\"to\":{\"n\":2}}\n");
+    let times = ("times.csv", "n,seen\n1,2027-01-01 10:00:00+01:00\n2,2027-01-01 23:30:00\n");
+    for (file, sql, rows) in [
+        (words, "SELECT count(City) FROM t", "2\n"),
+        (words, "SELECT count(*) FROM t JOIN t AS u USING (city)", "2\n"),
+        (bad_cell, "SELECT count(*) FROM t", "3\n"),
+        (bad_cell, "SELECT max(depot) FROM (SELECT * FROM t)", "Oslo\n"),
+        (bad_cell, "SELECT sum(TRY_CAST(kg AS INT)) FROM t", "34\n"),
+        (holiday, "SELECT upper(depot), sum(kg), avg(kg) FROM t WHERE depot LIKE 'O%' GROUP BY 1", ""),
+        (holiday, "SELECT count(*), sum(kg) FROM t WHERE kg > 1.5", "0,\n"),
+        (tags, "SELECT tags FROM t WHERE \"to\".n = 2", "[ 1 ]\n"),
+        (times, "SET TIME ZONE 'Europe/Oslo'; SELECT max(CAST(seen AS DATE)) FROM t", "2027-01-01\n"),
+    ] {
+        assert_eq!(query(&cluster, file, sql).succeeded().stdout.split_once('\n').unwrap().1, rows, "{sql}");
+    }
+    for (file, sql, message) in [
+        (words, "SELECT count(*) AS n FROM t ORDER BY n", "header=true"),
+        (words, "SELECT * FROM t", "header=true"),
+        (words, "SELECT count(n) FROM t AS u(m, n)", "header=true"),
+        (words, "SELECT column0 FROM t", "header=false"),
+        (bad_cell, "SELECT max(kg) FROM t", "#REF!"),
+        (bad_cell, "SELECT sum(kg) FROM t", "#REF!"),
+        (bad_cell, "SELECT TRY_CAST(kg AS INT) FROM t ORDER BY kg", "#REF!"),
+        (tags, "SELECT count(DISTINCT tags) FROM t", "JSON arrays"),
+        (tags, "SELECT DISTINCT * FROM t", "JSON arrays"),
+        (tags, "SELECT tags, count(*) FROM t GROUP BY 1", "JSON arrays"),
+        (tags, "SELECT tags FROM t UNION SELECT tags FROM t", "JSON arrays"),
+    ] {
+        query(&cluster, file, sql).ended_with(INVALID, message);
+    }
+    cluster.run(&["table", "put", "t", &cluster.path(words.0)]).ended_with(INVALID, "header=true");
+    cluster.run(&["table", "put", "t", &cluster.path(bad_cell.0)]).ended_with(INVALID, "#REF!");
+    cluster.run(&["table", "put", "t", &cluster.path(tags.0)]).succeeded();
+}

@@ -1,0 +1,157 @@
+//! Finds how a statement uses columns, from its syntax alone.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::ControlFlow;
+
+use datafusion_sql::sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, JoinConstraint, OrderByKind,
+    SelectItem, SetExpr, TableFactor, Visit, Visitor,
+};
+use tidewater_types::{ColumnUses, Failure};
+
+use crate::parse::parse;
+use crate::query_plan::planning_failure;
+use crate::wildcards::join_constraint;
+
+/// Whoever passes a column to one of these, or to its `try_` form, knows that it is text.
+const CONVERSIONS: [&str; 8] = [
+    "regexp_extract",
+    "regexp_replace",
+    "replace",
+    "split_part",
+    "strptime",
+    "to_date",
+    "to_timestamp",
+    "translate",
+];
+
+/// The calling thread needs a stack of [`PLANNING_STACK_BYTES`](crate::PLANNING_STACK_BYTES).
+pub fn column_uses(sql: &str) -> Result<ColumnUses, Failure> {
+    let mut finder = UseFinder::default();
+    let _ = parse(sql).map_err(|error| planning_failure(&error))?.query.visit(&mut finder);
+    let names_where = |test: &dyn Fn(&String, &Counts) -> bool| -> HashSet<String> {
+        finder.counts.iter().filter(|(name, counts)| test(name, counts)).map(|it| it.0.clone()).collect()
+    };
+    // In `SELECT count(*) AS n FROM t ORDER BY n`, no column of a table is named.
+    let named = names_where(&|name, it| it.all > it.sort_keys || !finder.aliases.contains(name));
+    Ok(ColumnUses {
+        named: &named - &finder.positional_names,
+        only_converted: names_where(&|_, it| it.converted == it.all),
+        only_selected: names_where(&|_, it| it.selected == it.all),
+        has_unnamed_uses: finder.has_unnamed_uses || finder.selects > 1,
+    })
+}
+
+/// How often a name occurs, in all and in each role.
+#[derive(Default)]
+struct Counts {
+    all: usize,
+    converted: usize,
+    selected: usize,
+    sort_keys: usize,
+}
+
+#[derive(Default)]
+struct UseFinder {
+    counts: HashMap<String, Counts>,
+    aliases: HashSet<String>,
+    /// The names that columns are given by their positions, as in `FROM t AS u(a, b)`.
+    positional_names: HashSet<String>,
+    selects: usize,
+    has_unnamed_uses: bool,
+}
+
+impl UseFinder {
+    /// Counts each name that the expression may refer to a column by: `t.a.b` may be `t.a.b`, `a.b` or `b`.
+    fn count(&mut self, expr: &Expr, role: fn(&mut Counts) -> &mut usize) {
+        let parts = match expr {
+            Expr::Identifier(name) => std::slice::from_ref(name),
+            Expr::CompoundIdentifier(parts) => parts,
+            _ => return,
+        };
+        let parts = Vec::from_iter(parts.iter().map(|part| part.value.to_lowercase()));
+        // At most a catalog, a schema and a table come before the column.
+        for first in (0..parts.len()).take(4) {
+            *role(self.counts.entry(parts[first..].join(".")).or_default()) += 1;
+        }
+    }
+
+    fn add_joins(&mut self, from: &ast::TableWithJoins) {
+        for constraint in from.joins.iter().filter_map(join_constraint) {
+            self.has_unnamed_uses |= *constraint == JoinConstraint::Natural;
+            if let JoinConstraint::Using(names) = constraint {
+                for name in names.iter().filter_map(|name| name.0.last()?.as_ident()) {
+                    self.count(&Expr::Identifier(name.clone()), |it| &mut it.all);
+                }
+            }
+        }
+    }
+}
+
+impl Visitor for UseFinder {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        self.has_unnamed_uses |=
+            !matches!(*query.body, SetExpr::Select(_)) || !query.pipe_operators.is_empty();
+        match query.order_by.as_ref().map(|order| &order.kind) {
+            Some(OrderByKind::Expressions(keys)) => {
+                for key in keys {
+                    self.has_unnamed_uses |= matches!(key.expr, Expr::Value(_) | Expr::Nested(_));
+                    self.count(&key.expr, |it| &mut it.sort_keys);
+                }
+            }
+            Some(OrderByKind::All(_)) => self.has_unnamed_uses = true,
+            None => {}
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+        self.selects += 1;
+        let has_groups = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        self.has_unnamed_uses |= has_groups || select.distinct.is_some();
+        for item in &select.projection {
+            match item {
+                SelectItem::UnnamedExpr(expr) => self.count(expr, |it| &mut it.selected),
+                SelectItem::ExprWithAlias { alias, .. } => {
+                    _ = self.aliases.insert(alias.value.to_lowercase())
+                }
+                _ => {}
+            }
+        }
+        select.from.iter().for_each(|from| self.add_joins(from));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+        match factor {
+            TableFactor::NestedJoin { table_with_joins, .. } => self.add_joins(table_with_joins),
+            TableFactor::Table { alias: Some(alias), .. } => {
+                self.has_unnamed_uses |= !alias.columns.is_empty();
+                self.positional_names.extend(alias.columns.iter().map(|it| it.name.value.to_lowercase()));
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.count(expr, |it| &mut it.all);
+        if let Some(argument) = converted_argument(expr) {
+            self.count(argument, |it| &mut it.converted);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn converted_argument(expr: &Expr) -> Option<&Expr> {
+    match expr {
+        Expr::Cast { expr, .. } => Some(expr),
+        Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) => {
+            let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = list.args.first()? else { return None };
+            CONVERSIONS.contains(&name.to_string().to_lowercase().trim_start_matches("try_")).then_some(first)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,45 @@
+# One model for reading text files
+
+## The problem
+
+In 0.2.1 a column had the first type that held every sampled value, and was otherwise text. Text holds anything, so inference could not fail,
+and that was the fault. One `\N`, a decimal comma or an hour without its zero made a column text, and `max` then said that 9 is more than 100.
+Lines had the same flaw: whatever had the right number of fields was a row, and a first line that showed no sign of being a row was the header.
+About twenty small files, written as spreadsheets and databases save them, gave wrong answers or needless refusals.
+
+## The model
+
+1. **Evidence.** Each sampled field is read in three notations (standard, `1,234.5` with `1/31/2027`, and `1.234,5` with `31/1/2027`), and is classed by its shape.
+   A notation only rewrites text into the standard form, so the lossless parsers still judge every value.
+2. **Verdict.** One reading fits, and the column is typed. Or its shapes are words and codes, and it is text. Anything else is a doubt.
+3. **Doubts** are kept with the table, and fail only a statement that reads the column. A doubt about the header affects every statement. The statement's
+   own text may settle a doubt: by naming a column of the first line, or by only converting a doubtful column.
+4. **Workers guess nothing.** The plan gives each column's notation. A batch goes to the standard parser first, and is rewritten only if that fails.
+
+## Options that lost
+
+These were reasoned against the example files, and not built.
+
+| Option | Why not |
+|---|---|
+| Refuse any column that mixes numbers and words | House numbers, invoice numbers and film titles are such columns. So codes, or a majority of words, make text |
+| Make a bad cell NULL | A sum is then silently short. Only markers that programs write for NULL are NULL |
+| Require `header` unless the query names a column | `table put trips.csv` in the README would need it, though `fare` above numbers settles it |
+| Skip a title unasked | Every worker would have to find it again in every file, and a wrong guess loses rows. The message gives the `skip` |
+| Make every column of integers a DOUBLE, for late fractions | It rounds large ids, and changes the type of every result |
+| Infer from every row, always | The client would parse all the input once more. Tables of up to 8 MiB are read whole, and `sample_rows=all` does it on request |
+| Give a column with no values the null type | `table put` would store an empty column of notes as INT. It is text unless the statement cannot be planned that way |
+| Refuse JSON arrays and objects outright | `SELECT *` is how people first look at a file. They may be copied, but not computed with |
+| Match braces in all JSON | It adds a pass over each byte. The reader takes lines until one is not an object |
+
+## Wrong guesses
+
+- That a leading zero is the only sign of a code. `192.168.100.200` is a valid number with points between its thousands, and so is the telephone number `912 345 678`.
+- That rows of only commas can always be skipped. Programs write a row of NULLs the same way. They are skipped only if some column is never NULL otherwise, and are refused if none is.
+  A real row of NULLs in a table of the first kind is lost unless `empty_rows=keep` is given. No evidence tells it from a spreadsheet's empty row.
+- The first check for titles took a line of spaces above the header for one.
+
+## What is left
+
+A first fraction after the sample of a larger table still fails the job, with the advice to state DOUBLE. Restarting the statement with that value as evidence would remove this.
+`Oslo,unknown` above `Bergen,5` is taken for a header, as `depot,kg` is.
