@@ -37,6 +37,8 @@ These were reasoned against the example files, and not built.
 - That a leading zero is the only sign of a code. `192.168.100.200` is a valid number with points between its thousands, and so is the telephone number `912 345 678`.
 - That rows of only commas can always be skipped. Programs write a row of NULLs the same way. They are skipped only if some column is never NULL otherwise, and are refused if none is.
   A real row of NULLs in a table of the first kind is lost unless `empty_rows=keep` is given. No evidence tells it from a spreadsheet's empty row.
+- That typing more columns can only make old queries fail loudly. `split_part(day, '/', 3)` cast the new DATE back to text and returned an empty string.
+  So a query that parses such a column itself gets the text as it is written.
 - The first check for titles took a line of spaces above the header for one.
 
 ## What is left

@@ -140,7 +140,8 @@ impl InputTable {
 
     /// Drops the doubts about text files that the statement which reads them settles.
     pub fn settle_doubts(&mut self, uses: &ColumnUses) {
-        Arc::make_mut(&mut self.checks).text.settle(uses);
+        let parsed = Arc::make_mut(&mut self.checks).text.settle(uses);
+        self.set_types(|field| parsed.contains(field.name()), &DataType::Utf8);
     }
 
     /// Fails if the names of the columns may be a row of a CSV file.
@@ -156,14 +157,16 @@ impl InputTable {
     /// Gives the null type, which suits any operation, to the columns that are text only because they have no values.
     /// Returns whether there are any.
     pub fn untype_empty_columns(&mut self) -> bool {
-        let is_empty = |field: &Field| {
-            *field.data_type() == DataType::Utf8 && self.checks.untyped_columns.contains(field.name())
-        };
-        let untyped = |field: &FieldRef| match is_empty(field) {
-            true => Arc::new(Field::new(field.name(), DataType::Null, true)),
+        let untyped = self.checks.untyped_columns.clone();
+        self.set_types(|it| *it.data_type() == DataType::Utf8 && untyped.contains(it.name()), &DataType::Null)
+    }
+
+    fn set_types(&mut self, applies: impl Fn(&Field) -> bool, data_type: &DataType) -> bool {
+        let retyped = |field: &FieldRef| match applies(field) {
+            true => Arc::new(Field::new(field.name(), data_type.clone(), true)),
             false => field.clone(),
         };
-        let schema = Arc::new(Schema::new(Vec::from_iter(self.schema.fields().iter().map(untyped))));
+        let schema = Arc::new(Schema::new(Vec::from_iter(self.schema.fields().iter().map(retyped))));
         let has_changed = schema.fields() != self.schema.fields();
         if has_changed {
             self.schema = schema;

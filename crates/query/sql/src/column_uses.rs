@@ -25,6 +25,23 @@ const CONVERSIONS: [&str; 8] = [
     "translate",
 ];
 
+/// These take text too, but their use does not show that the user has seen what the text holds.
+const OTHER_TEXT_FUNCTIONS: [&str; 13] = [
+    "contains",
+    "ends_with",
+    "instr",
+    "left",
+    "length",
+    "ltrim",
+    "regexp_like",
+    "regexp_matches",
+    "right",
+    "rtrim",
+    "starts_with",
+    "strpos",
+    "substr",
+];
+
 /// The calling thread needs a stack of [`PLANNING_STACK_BYTES`](crate::PLANNING_STACK_BYTES).
 pub fn column_uses(sql: &str) -> Result<ColumnUses, Failure> {
     let mut finder = UseFinder::default();
@@ -37,6 +54,7 @@ pub fn column_uses(sql: &str) -> Result<ColumnUses, Failure> {
     Ok(ColumnUses {
         named: &named - &finder.positional_names,
         only_converted: names_where(&|_, it| it.converted == it.all),
+        used_as_text: names_where(&|_, it| it.as_text > 0),
         only_selected: names_where(&|_, it| it.selected == it.all),
         has_unnamed_uses: finder.has_unnamed_uses || finder.selects > 1,
     })
@@ -47,6 +65,7 @@ pub fn column_uses(sql: &str) -> Result<ColumnUses, Failure> {
 struct Counts {
     all: usize,
     converted: usize,
+    as_text: usize,
     selected: usize,
     sort_keys: usize,
 }
@@ -141,6 +160,9 @@ impl Visitor for UseFinder {
         if let Some(argument) = converted_argument(expr) {
             self.count(argument, |it| &mut it.converted);
         }
+        if let Some(argument) = text_argument(expr) {
+            self.count(argument, |it| &mut it.as_text);
+        }
         ControlFlow::Continue(())
     }
 }
@@ -148,10 +170,25 @@ impl Visitor for UseFinder {
 fn converted_argument(expr: &Expr) -> Option<&Expr> {
     match expr {
         Expr::Cast { expr, .. } => Some(expr),
-        Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) => {
-            let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = list.args.first()? else { return None };
-            CONVERSIONS.contains(&name.to_string().to_lowercase().trim_start_matches("try_")).then_some(first)
-        }
-        _ => None,
+        _ => first_argument(expr, &CONVERSIONS),
     }
+}
+
+fn text_argument(expr: &Expr) -> Option<&Expr> {
+    match expr {
+        Expr::Like { expr, .. }
+        | Expr::ILike { expr, .. }
+        | Expr::RLike { expr, .. }
+        | Expr::Substring { expr, .. }
+        | Expr::Trim { expr, .. } => Some(expr),
+        _ => first_argument(expr, &CONVERSIONS).or_else(|| first_argument(expr, &OTHER_TEXT_FUNCTIONS)),
+    }
+}
+
+fn first_argument<'a>(call: &'a Expr, functions: &[&str]) -> Option<&'a Expr> {
+    let Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) = call else {
+        return None;
+    };
+    let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = list.args.first()? else { return None };
+    functions.contains(&name.to_string().to_lowercase().trim_start_matches("try_")).then_some(first)
 }

@@ -10,6 +10,8 @@ use super::verdict::{Doubt, DoubtKind};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TextDoubts {
     pub(super) columns: Vec<(String, Doubt)>,
+    /// The typed columns whose values would print otherwise than the files have them.
+    pub(super) rewritten_columns: Vec<String>,
     pub(super) headers: Vec<DoubtfulHeader>,
 }
 
@@ -39,7 +41,8 @@ impl DoubtfulHeader {
 }
 
 impl TextDoubts {
-    pub fn settle(&mut self, uses: &ColumnUses) {
+    /// Returns the typed columns that must be read as text, because the statement parses them itself.
+    pub fn settle(&mut self, uses: &ColumnUses) -> Vec<String> {
         let named = self.headers.extract_if(.., |it| it.names.iter().any(|name| uses.named.contains(name)));
         let names = named.flat_map(|header| header.names).collect();
         self.settle_headers(names);
@@ -51,6 +54,18 @@ impl TextDoubts {
                 DoubtKind::Nested => !uses.only_converted.contains(&name) && !uses.only_copies(&name),
             }
         });
+        let as_text =
+            self.rewritten_columns.extract_if(.., |name| uses.used_as_text.contains(&name.to_lowercase()));
+        let (parsed, mixed): (Vec<_>, Vec<_>) =
+            as_text.partition(|name| uses.only_converted.contains(&name.to_lowercase()));
+        for name in mixed {
+            let message = format!(
+                "column \"{name}\" has numbers or dates, but the query uses it as text. To read it as it is written, \
+                 give PATH#types={name}:VARCHAR"
+            );
+            self.columns.push((name, Doubt { kind: DoubtKind::Ambiguous, message }));
+        }
+        parsed
     }
 
     /// Accepts the first lines that agree with these names, which are known to be those of columns.

@@ -75,6 +75,8 @@ pub(super) struct ColumnEvidence {
     /// Whether it has any field that would not be NULL as text.
     pub has_fields: bool,
     pub has_bare_values: bool,
+    /// Whether even the standard notation has to rewrite a value, as it does `31.01.2027`.
+    pub has_rewritten_dates: bool,
     pub has_containers: bool,
     /// The first value that is no number, date or time, and whether there are others that differ from it.
     pub first_word: Option<Box<Example>>,
@@ -135,6 +137,7 @@ impl ColumnEvidence {
             return self.common.observe(text.as_bytes());
         }
         let readings = NOTATIONS.map(|notation| standardize(text, notation, date_format));
+        self.has_rewritten_dates |= readings[Notation::Standard as usize].as_deref() != Some(text);
         for (evidence, reading) in self.by_notation.iter_mut().zip(&readings) {
             match reading {
                 Some(reading) => evidence.observe(reading.as_bytes()),
@@ -174,6 +177,8 @@ impl ColumnEvidence {
         self.null_markers |= other.null_markers;
         self.has_bare_values |= other.has_bare_values;
         self.has_containers |= other.has_containers;
+        self.has_fields |= other.has_fields;
+        self.has_rewritten_dates |= other.has_rewritten_dates;
         let first_words = self.first_word.as_ref().zip(other.first_word.as_ref());
         self.has_several_words |=
             other.has_several_words || first_words.is_some_and(|(own, other)| own.value != other.value);

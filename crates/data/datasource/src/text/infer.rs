@@ -142,6 +142,11 @@ impl TextInference {
                 checks.text.columns.push((name.clone(), doubt));
                 (DataType::Utf8, Notation::Standard)
             });
+            let is_rewritten = evidence.has_rewritten_dates
+                || evidence.type_in(Notation::Standard).as_ref() != Some(&data_type);
+            if is_rewritten && stated.is_none() && data_type != DataType::Utf8 {
+                checks.text.rewritten_columns.push(name.clone());
+            }
             if notation != Notation::Standard {
                 options.values.notations.push((name.clone(), notation));
             }

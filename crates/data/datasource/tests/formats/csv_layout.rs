@@ -27,6 +27,7 @@ fn what_spreadsheets_and_cat_add_is_skipped() {
     check_as_clean(" \ndepot,kg,n\nOslo,9,1\n,,\n  \nBergen,25,2\n,,\n,,\n", "");
     check_as_clean("depot,kg,n\nOslo,9,1\ndepot,kg,n\n\u{FEFF}\"depot\",kg,n\nBergen,25,2\n", "");
     check_as_clean(format!("sep=:\r\n{}", CLEAN.replace(',', ":")), "");
+    check_table(&table(&[("a.csv", b"n, s\n1, x\n2, \n")], "").1, &["n Int64: 1|2", "s Utf8: x|NULL"]);
     for to_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
         let encode = |text: &str| Vec::from_iter(format!("\u{FEFF}{text}").encode_utf16().flat_map(to_bytes));
         check_as_clean(encode(&CLEAN.replace(',', "\t")), "");

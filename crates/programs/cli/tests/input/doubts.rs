@@ -17,6 +17,7 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
     let cluster = Cluster::start(1);
     let words = ("words.csv", "city,n\nOslo,red\nBergen,blue\n");
     let bad_cell = ("bad.csv", "depot,kg\nOslo,9\nOslo,#REF!\nBergen,25\n");
+    let commas = ("commas.csv", "depot;kg\nOslo;1.234,5\n");
     let holiday = ("holiday.csv", "depot,kg\n");
     let tags = ("tags.json", "{\"tags\":[1],\"to\":{\"n\":1}}\n{\"tags\":[ 1 ],\"to\":{\"n\":2}}\n");
     let times = ("times.csv", "n,seen\n1,2027-01-01 10:00:00+01:00\n2,2027-01-01 23:30:00\n");
@@ -26,6 +27,7 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         (bad_cell, "SELECT count(*) FROM t", "3\n"),
         (bad_cell, "SELECT max(depot) FROM (SELECT * FROM t)", "Oslo\n"),
         (bad_cell, "SELECT sum(TRY_CAST(kg AS INT)) FROM t", "34\n"),
+        (commas, "SELECT sum(replace(replace(kg, '.', ''), ',', '.')::DOUBLE) FROM t", "1234.5\n"),
         (holiday, "SELECT upper(depot), sum(kg), avg(kg) FROM t WHERE depot LIKE 'O%' GROUP BY 1", ""),
         (holiday, "SELECT count(*), sum(kg) FROM t WHERE kg > 1.5", "0,\n"),
         (tags, "SELECT tags FROM t WHERE \"to\".n = 2", "[ 1 ]\n"),
@@ -41,6 +43,7 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         (bad_cell, "SELECT max(kg) FROM t", "#REF!"),
         (bad_cell, "SELECT sum(kg) FROM t", "#REF!"),
         (bad_cell, "SELECT TRY_CAST(kg AS INT) FROM t ORDER BY kg", "#REF!"),
+        (commas, "SELECT sum(kg) FROM t WHERE kg LIKE '%,5'", "uses it as text"),
         (tags, "SELECT count(DISTINCT tags) FROM t", "JSON arrays"),
         (tags, "SELECT DISTINCT * FROM t", "JSON arrays"),
         (tags, "SELECT tags, count(*) FROM t GROUP BY 1", "JSON arrays"),

@@ -367,7 +367,10 @@ fn plan_over(
         return QueryPlan::new(sql, catalog.clone());
     }
     let uses = tidewater_sql::column_uses(sql)?;
-    inputs.iter_mut().for_each(|input| input.table.settle_doubts(&uses));
+    for (input, info) in inputs.iter_mut().zip(&mut catalog.tables) {
+        input.table.settle_doubts(&uses);
+        info.schema = input.table.schema.clone();
+    }
     QueryPlan::new(sql, catalog.clone()).or_else(|mut failure| {
         // A column with no values is text unless the statement needs it to be something else, as `sum` does.
         let mut has_changed = false;
@@ -377,6 +380,9 @@ fn plan_over(
         }
         let likely_cause =
             |BoundTable { table, .. }: &BoundTable| match failure.message.contains("unknown column") {
+                _ if table.schema.fields().is_empty() && !table.files.is_empty() => Err(Failure::invalid(
+                    format!("{} is empty, so its table has no columns", table.files[0].name()),
+                )),
                 true => table.check_headers(),
                 false => table.check_named_columns(&uses),
             };

@@ -68,6 +68,8 @@ pub(super) struct CsvRows {
     null: Option<Vec<u8>>,
     /// The fields of the file's header, if it has one.
     header: Vec<Vec<u8>>,
+    /// Whether the header has a space after every delimiter, so that such a space is no part of a field.
+    is_spaced: bool,
     empty_rows: EmptyRows,
     skips_totals: bool,
 }
@@ -114,7 +116,8 @@ impl CsvRows {
         records.keeps_empty_lines = width == 1;
         let null = values.null.clone().map(String::into_bytes);
         let CsvOptions { empty_rows, skips_totals, .. } = *options;
-        Self { records, width, positions, null, header, empty_rows, skips_totals }
+        let is_spaced = header.len() > 1 && header[1..].iter().all(|name| name.starts_with(b" "));
+        Self { records, width, positions, null, header, is_spaced, empty_rows, skips_totals }
     }
 
     /// Whether the current record is a row of the table. The error says why it may not be skipped either.
@@ -183,7 +186,12 @@ impl TextRows for CsvRows {
     }
 
     fn field(&self, column: usize) -> Option<&[u8]> {
-        Some(self.records.field(self.positions[column]?)).filter(|field| match &self.null {
+        let position = self.positions[column]?;
+        let field = match self.records.field(position) {
+            [b' ', rest @ ..] if self.is_spaced && position > 0 => rest,
+            field => field,
+        };
+        Some(field).filter(|field| match &self.null {
             Some(null) => field != null,
             None => !field.is_empty() && *field != ESCAPED_NULL,
         })
