@@ -23,6 +23,8 @@ Removing it only in `cluster up` would leave it beside a cluster that is in use.
 
 **Wrong guess.** The first client refused as soon as a worker said that a cluster was calling it. But a second client can found that cluster between two of the first one's questions. It now asks everyone again before it refuses.
 
+The audit's test of a skipped fsync relied on the bug: its power cut emptied every folder, and the new cluster then said that the tables were gone. That test now runs `cluster init` itself.
+
 **Gain and cost.** A new cluster of `tidewater node` processes no longer waits for 5 s. Installation has one more step. A retired founder whose `--peers` were all retired too used to be called back in, and now waits until it is given a member's address.
 Someone who runs `cluster init` on emptied workers, while no member answers or calls, still gets a new cluster, since that is what the command is for.
 

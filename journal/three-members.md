@@ -13,7 +13,7 @@ The leader refuses a join, a drain or a removal that would break the rule. The c
 Consensus postpones any removal that would leave fewer than three *voters*, since a member that has just joined may not vote yet. An empty disk at a member's address still replaces it, which leaves the count as it is.
 
 Spark's workers arrive one at a time, and may dwindle to one. Their cluster is founded as *temporary*, as is that of `run`, and its leader refuses every save. This is in the membership, and not a flag of the workers,
-because a restart without the flag would turn a cluster that had grown from one into one that saves tables.
+because a restart without the flag would turn a cluster that had grown from one into one that saves tables. The cluster of `demo` was made temporary too at first, which broke it, since it saves its totals.
 
 **Wrong guess.** The plan was to delete all the code for copies of a sole member. But clusters that grew from one under 0.2 exist, and so do their backups. Without that code, such a backup would lead at once even
 beside its running cluster, which is worse than 0.2.1. So a sole member whose log has a format of 0.2 still listens for 5 s, and `Diverged` stays. Its queries to its `--peers` became a count, since it can no longer admit them.

@@ -47,7 +47,7 @@ impl ClusterTarget {
         Ok(command)
     }
 
-    pub(crate) fn found(&self) -> io::Result<()> {
+    pub fn found(&self) -> io::Result<()> {
         let init = ["cluster", "init", "--cluster", &self.addresses.join(",")];
         let output = self.command(&self.program)?.args(init).output()?;
         match output.status.success() {

@@ -39,11 +39,16 @@ fn restart(trial: &mut Trial, machines: &[usize]) {
     machines.iter().for_each(|&machine| trial.testbed.start(machine).unwrap());
 }
 
-fn power_cut(mut trial: Trial) -> CheckReport {
+fn power_cut(mut trial: Trial, founds_again: bool) -> CheckReport {
     trial.workload.save_two(0).unwrap();
     kill(&mut trial, Fault::PowerLoss, &[0, 1, 2]);
     (0..3).for_each(|machine| trial.testbed.lose_power(machine).unwrap());
     restart(&mut trial, &[0, 1, 2]);
+    if founds_again {
+        // Workers that have lost everything only wait, and a read shows the loss only if a cluster answers it. The
+        // command may fail if they have kept something.
+        let _ = trial.testbed.target().found();
+    }
     await_recovery(&mut trial.testbed, &trial.workload.caller).unwrap();
     trial.workload.read_all().unwrap();
     trial.conclude().unwrap()
@@ -52,7 +57,7 @@ fn power_cut(mut trial: Trial) -> CheckReport {
 #[test]
 fn a_skipped_fsync_is_caught() {
     let (trial, folder) = start(&layout(3), LOAD);
-    assert_no_violations(&power_cut(trial), folder);
+    assert_no_violations(&power_cut(trial, false), folder);
 
     let plant = common::scratch();
     fs::write(plant.path().join("plant.c"), NO_FSYNC).unwrap();
@@ -62,7 +67,7 @@ fn a_skipped_fsync_is_caught() {
     let line = format!("LD_PRELOAD='{}/plant.so' exec TIDEWATER \"$@\"", plant.path().display());
     let (trial, _folder) =
         start(&TestbedOptions { program: wrapper(plant.path(), &line), ..layout(3) }, LOAD);
-    let report = power_cut(trial);
+    let report = power_cut(trial, true);
     assert!(report.breaks(Promise::Saved), "{report}");
 }
 
