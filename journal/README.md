@@ -191,6 +191,8 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Running tasks in child processes](executor-processes.md) | Each slot has a process under `RLIMIT_DATA`, and the worker keeps the network and the runs | `b90be49` |
 | [Planning in a child process](planner-process.md) | Each query gets a process, which a timeout or a cancellation kills | `72bd581` |
 | [One port and plain frames](network.md) | Connections keep no buffers, and time out only on a lack of progress | `9ce7f7b` |
+| [Authenticating on loopback](local-keys.md) | A local cluster makes a shared key, which authenticates both ends and encrypts nothing | |
+| [A crowd of clients](overload-by-clients.md) | Only idle connections are evicted, other callers back off, and tasks read before clients | |
 | [Encryption in little memory](encryption.md) | rustls does the handshake, and only its ciphers are kept afterwards. **Partly superseded** by [standard-tls.md](standard-tls.md) | `19aed7e` |
 | [tokio-rustls wherever it fits](standard-tls.md) | Our own record layer carries only the connections that a small worker has no buffers for | |
 | [Who is trusted with what](trust.md) | Each role has a key, and everything from a client is validated | `40a11b4` |
