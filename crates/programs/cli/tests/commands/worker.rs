@@ -96,10 +96,12 @@ fn connect_with_handshake(address: &str, service: u8) -> TcpStream {
     let mut probe = TcpStream::connect(address).unwrap();
     probe.write_all(b"TIDEWR\xff\xff").unwrap();
     probe.read_to_end(&mut answer).unwrap();
-    let mut stream = TcpStream::connect(address).unwrap();
-    stream.write_all(&[&answer[..8], &[service], &[0; 24]].concat()).unwrap();
-    stream.read_exact(&mut answer).unwrap();
-    stream
+    let hello = [&answer[..8], &[service], &[0; 24]].concat();
+    eventually("a worker at its limit of connections to have room", || {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(&hello).unwrap();
+        stream.read_exact(&mut answer).is_ok().then_some(stream)
+    })
 }
 
 #[test]
