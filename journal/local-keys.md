@@ -31,6 +31,8 @@ wall time meant nothing, and processor time only rules out a large difference.
 In that run the highest peak of any worker was 48.1 MiB with the key and 45.8 without, which looked like a cost. It did not repeat. In four more clusters,
 with 4 million rows, the highest peaks were 43.7 and 43.2 MiB with the key, and 42.3 and 43.6 without.
 
+One start of 1,000 workers, on six cores that other work already saturated, was not ready after 100 s. It had no control without the key, so it shows nothing either way.
+
 ## Files
 
 Giving a mode to each file as it is created would have touched a dozen places, and missed the next one. So a worker sets its umask to 077, and
