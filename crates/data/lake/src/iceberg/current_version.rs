@@ -4,13 +4,14 @@
 //! pointer: the folder's version hint, or the SQLite catalog in its warehouse. A table that has moved to another catalog
 //! leaves its old pointer behind, so a pointer is not trusted beside a metadata file that was written after its target.
 
+use std::cell::LazyCell;
 use std::path::Path;
 
 use tidewater_datasource::AllowedPaths;
 use tidewater_types::{Failure, FailureKind};
 
 use super::catalog;
-use super::metadata_file::{FOLDER, VERSION_HINT, is_metadata_file, last_updated_ms};
+use super::metadata_file::{FOLDER, Origin, VERSION_HINT, is_metadata_file};
 use crate::storage;
 
 /// A warehouse holds `NAMESPACE/TABLE`, and its catalog is in it or beside it.
@@ -42,10 +43,25 @@ pub(super) fn find(allowed: &AllowedPaths, path: &str) -> Result<String, Failure
         }
         Err(_) => in_catalog.as_ref().ok_or_else(|| uncertain(format!("has no {VERSION_HINT}")))?,
     };
-    let highest = names.iter().filter_map(|name| catalog_version(name)).max();
-    let is_rival = |name: &&String| *name != current && highest.is_some() && catalog_version(name) == highest;
-    for rival in names.iter().filter(is_rival) {
-        if last_updated_ms(allowed, &location(rival))? > last_updated_ms(allowed, &location(current))? {
+    let mut versions = Vec::from_iter(names.iter().filter_map(|name| catalog_version(name)));
+    versions.sort_unstable();
+    // A table that was dropped and created again counts from zero, so its versions start below the old ones or repeat them.
+    let repeated = versions.windows(2).rfind(|pair| pair[0] == pair[1]).map(|pair| &pair[0]);
+    let suspects = [versions.last(), versions.first(), repeated];
+    let known = LazyCell::new(|| Origin::read(allowed, &location(current)));
+    for rival in names.iter().filter(|name| *name != current) {
+        let Some(version) = catalog_version(rival).filter(|it| suspects.contains(&Some(it))) else {
+            continue;
+        };
+        let is_highest = Some(&version) == versions.last();
+        let origin = match Origin::read(allowed, &location(rival)) {
+            // A writer may have died over this file long ago.
+            Err(failure) if failure.kind != FailureKind::Faults && !is_highest => continue,
+            origin => origin?,
+        };
+        let known = known.as_ref().map_err(Failure::clone)?;
+        // An earlier version of the same table may be from a writer whose clock is ahead.
+        if origin.updated_ms > known.updated_ms && (is_highest || origin.table_id != known.table_id) {
             return Err(uncertain(format!(
                 "has {rival}, which is newer than its last known commit, {current}"
             )));

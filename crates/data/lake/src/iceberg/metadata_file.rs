@@ -26,12 +26,22 @@ pub(crate) fn has_metadata(allowed: &AllowedPaths, root: &str) -> Result<bool, F
     Ok(storage::first_names(allowed, root, FOLDER)?.iter().any(is_iceberg))
 }
 
-/// Returns when a metadata file was written, by its writer's clock.
-pub(super) fn last_updated_ms(allowed: &AllowedPaths, location: &str) -> Result<Option<i64>, Failure> {
-    let json = read_json(allowed, location)?;
-    let fields: HashMap<String, &RawValue> =
-        serde_json::from_slice(&json).map_err(|error| invalid(location, error))?;
-    Ok(fields.get("last-updated-ms").and_then(|time| time.get().parse().ok()))
+/// For which table a metadata file was written, and when by its writer's clock.
+pub(super) struct Origin {
+    pub table_id: Option<String>,
+    pub updated_ms: Option<i64>,
+}
+
+impl Origin {
+    pub fn read(allowed: &AllowedPaths, location: &str) -> Result<Self, Failure> {
+        let json = read_json(allowed, location)?;
+        let fields: HashMap<String, &RawValue> =
+            serde_json::from_slice(&json).map_err(|error| invalid(location, error))?;
+        Ok(Self {
+            table_id: fields.get("table-uuid").map(|id| id.get().into()),
+            updated_ms: fields.get("last-updated-ms").and_then(|time| time.get().parse().ok()),
+        })
+    }
 }
 
 /// `reference` is the tag or the branch that will be looked up, if any.

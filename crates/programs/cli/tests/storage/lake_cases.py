@@ -749,6 +749,17 @@ def an_iceberg_folder_is_read_only_at_a_version_that_was_committed():
     for text in "", "9":
         hint.write_text(text)
         refused(COUNT, "db/t", "does not name one of its metadata files")
+    # A table that is dropped and created again counts from zero, and leaves the old hint behind.
+    hint.write_text(uncommitted.name)
+    later = {**json.loads(uncommitted.read_text()), "table-uuid": "1571effb-facd-42a3-90e9-0af522e9b6c2"}
+    later["last-updated-ms"] += 1
+    for version in 0, 1:
+        recreated = hint.with_name(f"{version:05}{uncommitted.name[5:]}")
+        recreated.write_text(json.dumps(later))
+        refused(COUNT, "db/t", "newer than its last known commit")
+        recreated.write_text("")
+        check(COUNT, "db/t", [(2,)])
+        recreated.unlink()
     # A writer of Hadoop's catalog may die between its commit and its hint.
     committed.rename(hint.with_name("v1.metadata.json"))
     uncommitted.rename(hint.with_name("v2.metadata.json"))
