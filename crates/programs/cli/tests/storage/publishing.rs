@@ -274,13 +274,16 @@ fn a_plain_output_inside_a_lake_table_is_refused() {
     let writer = Writer::new();
     for table in [&*writer.server.path("t"), "s3://lake/t"] {
         writer.write("SELECT day, n FROM t", table, "--partition-by day --output-format delta").succeeded();
-        for inside in ["day=2", "a/b"] {
-            writer
-                .write("SELECT 1 AS n", &format!("{table}/{inside}"), "")
-                .ended_with(2, "is a Delta Lake table");
+        for (flags, beside) in [("", 2), ("--output-format delta", 3)] {
+            for inside in ["day=2", "a/b"] {
+                writer
+                    .write("SELECT 1 AS n", &format!("{table}/{inside}"), flags)
+                    .ended_with(2, "is a Delta Lake table");
+            }
+            writer.write("SELECT 1 AS n", &format!("{table}{beside}"), flags).succeeded();
         }
-        writer.write("SELECT 1 AS n", &format!("{table}2"), "").succeeded();
     }
+    writer.write("SELECT 1 AS n", &writer.server.path("missing/../t/a"), "").ended_with(2, "does not exist");
 }
 
 #[test]

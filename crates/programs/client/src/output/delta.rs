@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use arrow::datatypes::Schema;
 use tidewater_control::protocol::RequestFingerprint;
-use tidewater_datasource::RECEIPT_PREFIX;
+use tidewater_datasource::{RECEIPT_PREFIX, table_format_above};
 use tidewater_export::{STAGING_PREFIX, StagedFile, check_partition_columns};
 use tidewater_lake::delta::{
     CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaLayout, DeltaWriter, LOG_FOLDER,
@@ -22,8 +22,10 @@ use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
 use super::owner::{Digests, OutputRequest, Owner};
+use super::partitions::{belongs_to_table, check_not_table_format};
 use super::receipts::{self, Receipts};
 use super::tasks::OutputLayout;
+use crate::fingerprint::resolved;
 use crate::{Error, Result};
 
 const DATA_FOLDER_PREFIX: &str = "tidewater-";
@@ -65,6 +67,20 @@ pub(super) fn is_table(path: &Path) -> Result<bool, Failure> {
     Ok(!children(&path.join(LOG_FOLDER))?.is_empty())
 }
 
+/// The outer table would ignore the files of the new one, and its clean-up would delete them.
+fn check_not_inside_a_table(path: &Path) -> Result<(), Failure> {
+    let path = path.to_string_lossy();
+    let Some(url) = S3Url::parse(&path)? else { return check_not_table_format(resolved(&path).parent()) };
+    let parent = path.trim_end_matches('/').rsplit_once('/').filter(|_| !url.key().is_empty());
+    if let Some((parent, _)) = parent
+        && let Some(parent) = S3Url::parse(parent)?
+        && let Some((root, format)) = table_format_above(&parent)?
+    {
+        return Err(belongs_to_table(&root, format));
+    }
+    Ok(())
+}
+
 impl DeltaTable {
     pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
         let writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
@@ -79,6 +95,9 @@ impl DeltaTable {
             return Err(Failure::invalid(format!(
                 "the output folder {path} is not empty, and is not a Delta table"
             )));
+        }
+        if !writer.exists() {
+            check_not_inside_a_table(path)?;
         }
         let transaction_id = transaction_id(&owner.name);
         let committed_version = writer.transaction_version(&transaction_id)?;

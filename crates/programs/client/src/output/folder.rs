@@ -44,6 +44,10 @@ impl LocalFolder {
         if path.components().as_path().ancestors().any(|it| it.is_symlink() && !it.exists()) {
             return Err(refuse("is behind a link to a missing folder: create that folder"));
         }
+        // Every check below would look at another place than the one that is written once that folder has been created.
+        if path.ancestors().any(|it| it.ends_with("..") && !it.exists()) {
+            return Err(refuse("has .. after a folder that does not exist"));
+        }
         if path.join(INTENT_RECORD).exists() {
             let lock = TableLock::acquire(&path).map_err(unusable)?;
             intent::roll_forward(&lock, &StagingFolder::beside(&path).map_err(unusable)?)

@@ -201,7 +201,7 @@ fn mount_point_below(root: &Path) -> Option<PathBuf> {
 
 pub(super) fn belongs_to_table(path: &dyn Display, format: &str) -> Failure {
     Failure::invalid(format!(
-        "{path} is {format}, and a plain export there would add files that the table ignores, or delete files that \
+        "{path} is {format}, and an export there would add files that the table ignores, or delete files that \
          its metadata lists. Write elsewhere, or for a Delta table name its root"
     ))
 }
