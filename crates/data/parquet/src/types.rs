@@ -9,8 +9,18 @@ use tidewater_types::Failure;
 pub fn cast_to_schema(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
-        cast_with_options(column, field.data_type(), &strict)
-            .map_err(|error| Failure::data(format!("column \"{}\": {error}", field.name())))
+        let refuse = |why: String| Failure::data(format!("column \"{}\": {why}", field.name()));
+        let cast = |array: &dyn Array, to: &DataType| {
+            cast_with_options(array, to, &strict).map_err(|error| refuse(error.to_string()))
+        };
+        let converted = cast(column, field.data_type())?;
+        // A query sees a FLOAT16 as a FLOAT, so it can put any FLOAT into such a column.
+        if *field.data_type() == DataType::Float16
+            && *cast(&converted, &DataType::Float32)? != *cast(column, &DataType::Float32)?
+        {
+            return Err(refuse("it is stored as FLOAT16, in which a value would be rounded".into()));
+        }
+        Ok(converted)
     });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)

@@ -1,6 +1,7 @@
 //! A write keeps the type and the shape of a column that it only passes on, or is refused.
 
 use crate::common::{Cluster, duckdb};
+use crate::server::Server;
 
 const ID: &str = "1571effb-facd-42a3-90e9-0af522e9b6c2";
 
@@ -70,4 +71,16 @@ fn a_struct_is_flattened_only_by_a_query_that_names_its_fields() {
     run("SELECT * FROM t", &[]).succeeded();
     run(named, &["--save", "saved"]).succeeded();
     run("SELECT * FROM saved", &["--output", &output]).succeeded();
+}
+
+#[test]
+fn a_float_is_not_rounded_to_fit_a_column_of_half_floats() {
+    let (server, cluster) = (Server::start(), Cluster::start(1));
+    let input = cluster.path("in.parquet");
+    server.python(&format!(
+        "import pyarrow as pa, pyarrow.parquet as pq; pq.write_table(pa.table({{'x': pa.array([1.5]).cast(pa.float16())}}), '{input}')"
+    ));
+    cluster.run(&["table", "put", "halves", &input]).succeeded();
+    cluster.run(&["run", "INSERT INTO halves VALUES (0.25), (NULL)"]).succeeded();
+    cluster.run(&["run", "INSERT INTO halves VALUES (2049)"]).ended_with(1, "would be rounded");
 }
