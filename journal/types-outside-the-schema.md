@@ -23,3 +23,9 @@ each such column's unit, and a task checks the files that the client did not sam
 
 **Cost.** The client now reads each sampled footer to its end, where it did so only for files of Arrow's Rust library. `DESCRIBE` of 5,000 files from pyarrow, each of 20 columns and 10 row groups, took 0.9 and 1.1 s, against
 0.4 and 0.6 s in 0.2.1. That is an upper bound: the new build was only lightly optimized, and the machine was loaded. A task reads a footer twice only if the query uses a duration.
+
+We guessed that decoding the same Arrow schema for every file caused that, and tried a cache of the last one. It cut the CPU time only from 1.59 to 1.45 s, and left the elapsed time at 0.87 s
+(medians of nine runs of the lightly optimized build, on a loaded machine; the fully optimized 0.2.1 took 0.27 and 0.51 s). We dropped it. The rest is probably the walk over the row groups, which Thrift gives no way to jump.
+
+**What the folder's precedence broke at first.** A folder `k=NULL` did not fit the files' integers, so the whole column became text. Such a name is now NULL wherever it is no value of the column's type.
+A folder that names a UUID gave the 36 bytes of its text, which match no other UUID, so that column keeps the files' values. Java writes a decimal zero as `0E-8`, which is now a DECIMAL too.

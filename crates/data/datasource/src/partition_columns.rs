@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, AsArray, BinaryArray, Date32Array, DictionaryArray, Int32Array, TimestampMicrosecondArray,
+    new_null_array,
 };
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
@@ -24,6 +25,8 @@ use tidewater_types::{Failure, InputFile, PartitionColumns, ReadOptions};
 use crate::text::parse_stated;
 
 pub const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+/// How other writers name the folder of NULL. In a column of text, these are ordinary values.
+const NULL_WORDS: [&str; 3] = ["NULL", "null", "None"];
 
 /// Returns the partition names and values in a file's path, starting with the outermost folder.
 pub(crate) fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
@@ -133,10 +136,13 @@ pub(crate) fn parse_one(text: &ValueText, column: &Field) -> Result<ArrayRef> {
     if let Some(value) = text.as_ref().and_then(|text| parse_remote_year(text, column.data_type())) {
         return Ok(value);
     }
-    parse_stated(BinaryArray::from_iter([text.as_ref()]), column.data_type()).map_err(|_| {
+    parse_stated(BinaryArray::from_iter([text.as_ref()]), column.data_type()).or_else(|_| {
         let text = text.as_deref().unwrap_or_default();
-        ScanError::InvalidData(format!("its partition value {text:?} is not of type {}", column.data_type()))
-            .in_column(column.name())
+        if NULL_WORDS.contains(&text) {
+            return Ok(new_null_array(column.data_type(), 1));
+        }
+        let message = format!("its partition value {text:?} is not of type {}", column.data_type());
+        Err(ScanError::InvalidData(message).in_column(column.name()))
     })
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType, Field};
 use tidewater_types::Failure;
 
 use crate::partition_columns::{parse_one, partition_values};
@@ -90,6 +90,13 @@ fn is_integer_date_or_boolean(value: &str) -> bool {
 /// Returns the digits after the point, if the value is written as a DECIMAL is.
 fn decimal_scale(value: &str) -> Option<i8> {
     let unsigned = value.strip_prefix('-').unwrap_or(value);
+    // Java and Arrow give an exponent to a DECIMAL below a millionth, and so write a zero as `0E-8`.
+    if let Some((significand, exponent)) = unsigned.split_once("E-") {
+        let has_one_whole_digit = matches!(significand.as_bytes(), [_] | [_, b'.', ..]);
+        let exponent = exponent.parse::<i8>().ok().filter(|&it| it > 6 && it.to_string() == exponent)?;
+        let scale = decimal_scale(significand)?.checked_add(exponent)?;
+        return (has_one_whole_digit && scale <= DECIMAL128_MAX_SCALE).then_some(scale);
+    }
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
     let is_canonical = whole.parse::<u128>().is_ok_and(|number| number.to_string() == whole)
         && fraction.bytes().all(|byte| byte.is_ascii_digit())

@@ -196,7 +196,9 @@ impl InferredSchema {
             let checks = &mut self.checks;
             let mut keeps_type =
                 !field.data_type().is_null() && !checks.untyped_columns.contains(field.name());
-            if folder.is_discovered || own.is_none() {
+            // A query sees the 16 bytes of a UUID, which would never equal the text in a folder's name.
+            let is_uuid = StoredAs::of(field) == Some(StoredAs::Uuid);
+            if folder.is_discovered && !is_uuid || own.is_none() {
                 let conflicts = checks.conflicts.extract_if(.., |(name, _)| name == field.name()).count();
                 keeps_type = keeps_type && conflicts == 0 && folder.fits(field);
                 checks.untyped_columns.retain(|name| name != field.name());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde_json::json;
 
-use crate::common::{Cluster, python};
+use crate::common::{Cluster, duckdb, python};
 use crate::proxy::Fault;
 use crate::server::Server;
 use crate::{answer, reference};
@@ -146,4 +146,27 @@ write('null', [1111, None], pa.int32())
     {
         assert_eq!(count(file, filter), ["1"], "{file}");
     }
+}
+
+#[test]
+fn a_folder_does_not_turn_a_number_or_a_uuid_into_text() {
+    const ID: &str = "1571effb-facd-42a3-90e9-0af522e9b6c2";
+    let cluster = Cluster::start(1);
+    let query = |name: &str, folders: &[(&str, &str)], sql: &str| {
+        for (value, columns) in folders {
+            let folder = cluster.path(&format!("{name}/k={value}"));
+            fs::create_dir_all(&folder).unwrap();
+            duckdb(&format!("COPY (SELECT 1 AS n, {columns}) TO '{folder}/a.parquet'"));
+        }
+        answer(&cluster, sql, &["--table", &format!("t={}", cluster.path(name))]).0
+    };
+    let sql = "SELECT max(k), count(k) FROM t";
+    assert_eq!(
+        query("nulls", &[("9", "9 AS k"), ("10", "10 AS k"), ("NULL", "NULL::INT AS k")], sql),
+        ["10,2"]
+    );
+    let decimals = ["0E-8", "-1.2E-7", "9.00000000", "10.00000000"].map(|value| (value, ""));
+    assert_eq!(query("decimals", &decimals, "SELECT max(k), sum(k) FROM t"), ["10.00000000,18.99999988"]);
+    let sql = format!("SELECT count(*) FROM t WHERE k = X'{}'", ID.replace('-', ""));
+    assert_eq!(query("ids", &[(ID, &format!("'{ID}'::UUID AS k"))], &sql), ["1"]);
 }
