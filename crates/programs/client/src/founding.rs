@@ -169,14 +169,15 @@ impl<'a> Survey<'a> {
         self.addresses.iter().filter_map(|address| self.answers.get(address))
     }
 
-    /// Returns the founders, once enough have answered. Silent peers are left to join later, if they are too few to be
-    /// a cluster of their own, and the founders are enough to admit them.
+    /// Returns the founders, once enough have answered. A silent peer may be the last member of an earlier cluster, so
+    /// it is left to join later only if the user's own list outnumbers such peers, and is long enough to admit them.
     fn founders(&self) -> Option<Vec<String>> {
         let mut seen = HashSet::new();
         let advertised = self.in_order().map(|answer| &answer.address);
         let founders = Vec::from_iter(advertised.filter(|address| seen.insert(*address)).cloned());
         let silent = self.silent().count();
-        let may_join_later = founders.len() >= MIN_MEMBERS_TO_RESIZE && founders.len() > silent;
+        let chosen = founders.len().min(self.listed);
+        let may_join_later = chosen >= MIN_MEMBERS_TO_RESIZE && chosen > silent;
         (silent == 0 || (self.have_listed_answered() && may_join_later)).then_some(founders)
     }
 

@@ -75,6 +75,17 @@ fn workers_without_their_volumes_found_nothing() {
 }
 
 #[test]
+fn a_short_list_founds_nothing_while_peers_that_may_be_members_are_off() {
+    let mut machines = Machines::start(&["a", "b", "c", "d", "e"]);
+    (0..5).for_each(|worker| machines.kill(worker));
+    for worker in 0..3 {
+        fs::remove_dir_all(machines.data(worker)).unwrap();
+        machines.restart(worker);
+    }
+    init(&machines.addresses[..1], &["--leader-timeout", "8s"]).wait().ended_with(4, "among its --peers");
+}
+
+#[test]
 fn up_founds_no_second_cluster_over_emptied_folders() {
     let cluster = Cluster::start(3);
     save_trips(&cluster);
