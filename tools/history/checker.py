@@ -552,8 +552,15 @@ class Checker:
                 event["domains"] >= 2,
                 f"{event['at']:.1f} s: after a worker moved, a file's replicas stayed in one failure domain",
             )
-        for event in self.events["finalized"]:
-            self.judge("11.2", event["exit"] == 0, lambda: f"{brief(event)}: every member ran the new release")
+        for event in self.events["shown"]:
+            # Release 0.2 has no `job_state`, and shows the job's state in place of the statement's.
+            if event["job_state"]:
+                own = sorted([part, digest, [event["tag"]]] for part, digest in self.expected(event["query"]).items())
+                self.judge(
+                    "5.4",
+                    event["state"] != "succeeded" or event["seen"] == own,
+                    f"{event['at']:.1f} s: request {event['tag']} is shown as succeeded, and its folder has {event['seen']}",
+                )
         for event in self.events["moved-cluster"]:
             holds = event["exit"] == 0 or all(code in (1, 2) for code in event["workers"])
             self.judge("2.5 4.1", holds, lambda: f"after every worker had moved: {brief(event)}")
@@ -622,9 +629,9 @@ class Checker:
         print(
             f"Episodes: {', '.join(event['episode'] for event in self.events['calm'])}. Marked compactions: {dict(compactions)}."
         )
-        for event in self.events["finalized"]:
+        for event in self.events["upgraded"]:
             print(
-                f"Finalized at {event['at']:.0f} s, from format version {event['before']} to {event['after']}. "
+                f"Upgraded at {event['at']:.0f} s, from format version {event['before']} to {event['after']}. "
                 f"Calls by release: {dict(collections.Counter(call['release'] for call in self.calls if 'release' in call))}."
             )
         peaks = [event["mib"] for event in self.events["memory"] if event.get("cap", self.cap) == self.cap]

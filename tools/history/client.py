@@ -7,7 +7,7 @@ import signal
 import time
 
 from lab import listing
-from workload import DAILY, ENDS_IN_CLIENT, PLANS, QUERIES, REPLACED_UNDER_INSERTS, TABLES, VIEWS, WRONG_IN_0_2_0, sql_of
+from workload import DAILY, ENDS_IN_CLIENT, PLANS, QUERIES, REPLACED_UNDER_INSERTS, TABLES, VIEWS, sql_of
 
 
 class Client:
@@ -20,7 +20,6 @@ class Client:
     def __init__(self, lab, reference, name, is_rough=True):
         self.lab, self.reference, self.name, self.is_rough = lab, reference, name, is_rough
         self.random, self.earlier = random.Random(f"{lab.args.seed}/{name}"), []
-        self.binary = None
         self.unsettled_rollup = None
 
     def chance(self, probability):
@@ -44,10 +43,6 @@ class Client:
         if not gentle and self.chance(0.12):
             words, fields = (*words, "--leader-timeout", "2s"), {**fields, "impatient": True}
 
-        binaries = lab.client_binaries
-        if lab.fixed_clients and (fields.get("needs_fix") or disturb and disturb[0] == signal.SIGINT):
-            binaries = lab.fixed_clients
-
         def watch():
             if not listings and (names := listing(folder)):
                 listings.append(names)
@@ -59,7 +54,7 @@ class Client:
             disturb=disturb,
             output=output,
             watch=folder and watch,
-            binary=self.binary or self.random.choice(binaries),
+            binary=self.random.choice(lab.client_binaries),
             **options,
         )
         result["outcome"] = {0: "ok", 1: "nothing", 2: "nothing", 3: "nothing", **(outcomes or {})}.get(result["exit"], "unknown")
@@ -107,8 +102,6 @@ class Client:
 
     def new(self, queries, **fields):
         fields.update(tag=next(self.lab.tags), query=self.random.choice(queries))
-        if fields["query"] in WRONG_IN_0_2_0:
-            fields["needs_fix"] = True
         return fields, self.source(QUERIES[fields["query"]], fields["tag"])
 
     def query(self):
@@ -157,17 +150,17 @@ class Client:
 
     def compact(self):
         """Inserts into a ledger that is also compacted, in the way that docs/sql.md recommends."""
-        if self.random.random() < 0.85 or not self.lab.has_fixes:
+        if self.random.random() < 0.85:
             return self.write("compacted_ledger", "insert")
         self.call(
-            {"table": "compacted_ledger", "needs_fix": True},
+            {"table": "compacted_ledger"},
             "run",
             "CREATE OR REPLACE TABLE compacted_ledger AS SELECT * FROM compacted_ledger",
         )
 
     def rewrite(self, table, query, **fields):
         """Returns a request that replaces a ledger with its own rows and some more. To a reader, that is an insert."""
-        fields, (sql, *flags) = self.new([query], table=table, effect="insert", rewrites=True, needs_fix=True, **fields)
+        fields, (sql, *flags) = self.new([query], table=table, effect="insert", rewrites=True, **fields)
         rows = f"SELECT * FROM {table} UNION ALL {sql}"
         if query == "entry-values":
             return fields, [f"CREATE OR REPLACE TABLE {table} AS {rows}"]
@@ -175,14 +168,11 @@ class Client:
 
     def compact_with_mark(self, **fields):
         """A compaction that adds rows of its own, which show whether one that reported a conflict was published."""
-        if self.lab.has_fixes:
-            fields, words = self.rewrite("compacted_ledger", self.random.choice(TABLES["compacted_ledger"]), **fields)
-            self.call(fields, "run", *words)
+        fields, words = self.rewrite("compacted_ledger", self.random.choice(TABLES["compacted_ledger"]), **fields)
+        self.call(fields, "run", *words)
 
     def roll_up(self):
         """Adds a day to running totals, and retries. One client does this, and settles each request before the next."""
-        if not self.lab.has_fixes:
-            return
         fields, words = self.unsettled_rollup or self.rewrite("rollup_ledger", "entry")
         outcome = self.request(fields, words)["outcome"]
         if outcome == "ok":
@@ -191,9 +181,7 @@ class Client:
 
     def revisit(self):
         """Saves a table and queries it, inserts into it, and then asks for the results of the first two jobs again."""
-        if not self.lab.has_fixes:
-            return
-        saved, save = self.new(["entry"], needs_fix=True)
+        saved, save = self.new(["entry"])
         table, named = f"result_{saved['tag']}", ("--request-id", f"request-{saved['tag']}")
         save = ["run", *save, "--save", table, *named]
         query = ["run", f"SELECT tag, k, max(n) AS n FROM {table} GROUP BY tag, k", "--request-id", f"query-{saved['tag']}"]
@@ -206,7 +194,7 @@ class Client:
             self.call(saved, "job", "wait", *named, printed=True, gentle=True)
             folder = self.lab.folder / "out" / table
             self.call(saved, *save, "--output", folder, folder=folder, gentle=True)
-            self.call({"reuses": True, "needs_fix": True}, *query, gentle=True)
+            self.call({"reuses": True}, *query, gentle=True)
         self.call({}, "run", f"DROP TABLE IF EXISTS {table}", gentle=True)
 
     def interrupt(self):
@@ -222,7 +210,7 @@ class Client:
 
     def break_output(self):
         """Inserts with a standard output that cannot be written. The command may fail, but its exit code must be true."""
-        fields, (sql, *flags) = self.new(["entry"], table="ledger", effect="insert", needs_fix=True)
+        fields, (sql, *flags) = self.new(["entry"], table="ledger", effect="insert")
         insert, broken = f"INSERT INTO ledger {sql}", self.random.choice(["closed pipe", "full disk"])
         if self.random.random() < 0.6:
             self.call(fields, "run", f"SELECT 1; {insert}", *flags, gentle=True, broken_output=broken)
@@ -235,7 +223,7 @@ class Client:
         request = f"append-{next(self.lab.serials)}"
         for reuses in (False, True):
             fields, words = self.new(
-                ["entry-values" if is_offline else "entry"], table="delta-ledger", effect="insert", reuses=reuses, needs_fix=True
+                ["entry-values" if is_offline else "entry"], table="delta-ledger", effect="insert", reuses=reuses
             )
             words += ["--output", self.lab.folder / "out" / "delta-ledger", "--request-id", request]
             if self.call(fields, "run", *words, gentle=True, offline=is_offline)["exit"] != 0:
@@ -243,12 +231,35 @@ class Client:
 
     def replace_partitions(self):
         """Replaces partitions of a plain folder under a request id, which `repeat` sends again after later replacements."""
-        fields, words = self.new(DAILY, table="days", effect="partitions", needs_fix=True)
+        fields, words = self.new(DAILY, table="days", effect="partitions")
         self.request(
             fields, [*words, "--output", self.lab.folder / "out" / "days", "--partition-by", "day", "--replace-partitions"]
         )
         self.repeat()
         self.read_export("days/day=2")
+
+    def rewrite_plain_folder(self):
+        """Asks to replace partitions of a plain folder from that folder. Readers would find a tag that nobody wrote."""
+        if self.lab.args.old and self.lab.args.binary in self.lab.client_binaries:
+            return  # Release 0.2 allows it.
+        days = self.lab.folder / "out" / "days"
+        sql = "SELECT -tag AS tag, day, k, max(n) AS n FROM days GROUP BY 1, day, k"
+        output = "--output", days, "--partition-by", "day", "--replace-partitions"
+        self.call({"exits": [1, 2, 3, 4], "promises": "2.7"}, "run", sql, f"--table=days={days}", *output, gentle=True)
+
+    def abandon_export(self):
+        """Times an export, and kills others like it. Compares the state that the cluster shows for each with its folder."""
+        disturb, seconds = None, None
+        for _ in range(4):
+            fields, words = self.new(["entry"])
+            folder, named = self.lab.folder / "out" / str(fields["tag"]), ("--request-id", f"request-{fields['tag']}")
+            result = self.call(fields, "run", *words, "--output", folder, *named, gentle=True, disturb=disturb)
+            if job := self.lab.ask("job", "show", *named)[1]:
+                seen = self.reference.digest_folder(folder)
+                self.lab.record("shown", **fields, state=job["state"], job_state=job.get("job_state"), seen=seen)
+            shutil.rmtree(folder, ignore_errors=True)
+            seconds = seconds or result["end"] - result["start"]
+            disturb = signal.SIGKILL, seconds * self.random.uniform(0.5, 1), 0
 
     def churn(self):
         if (effect := self.random.choice(["drop", "create", "create", "replace", "insert", "insert"])) != "drop":

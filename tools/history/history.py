@@ -96,6 +96,7 @@ def record(args):
         ["export", "query", "read_export"],
     ]
     roles += [["roll_up", "revisit", "compact_with_mark"], ["interrupt", "break_output", "reuse_in_delta", "replace_partitions"]]
+    roles += [["abandon_export", "abandon_export", "rewrite_plain_folder"]]
     with contextlib.suppress(ImportError):
         import adbc_driver_flightsql  # noqa: F401
 

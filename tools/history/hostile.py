@@ -167,11 +167,11 @@ def secrets(nemesis, client):
         for source, variables in sources:
             (report := lab.scratch()).touch()
             words = ["run", f"--table=t={source}", "SELECT count(*) FROM t", "--report", report]
-            client.call({"exits": [1, 2, 3], "promises": "5.3", "needs_fix": True}, *words, variables=keys | variables)
+            client.call({"exits": [1, 2, 3], "promises": "5.3"}, *words, variables=keys | variables)
             lab.look_for_secrets(f"the report on {source}", report.read_text())
         server.shutdown()
     (folder := lab.folder / "out" / client.name).mkdir(mode=0o700)
-    fields, words = client.new(["entry"], needs_fix=True)
+    fields, words = client.new(["entry"])
     client.call(fields, "run", *words, "--output", folder)
     lab.record("mode", before=0o700, after=folder.stat().st_mode & 0o777)
 

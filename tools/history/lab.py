@@ -89,10 +89,7 @@ class Lab:
         self.began, self.history = time.monotonic(), open(args.keep / "history.jsonl", "w", buffering=1)
         self.lock, self.tags, self.serials = threading.RLock(), itertools.count(1), itertools.count()
         self.binaries = [args.binary] * self.size
-        self.client_binaries = [args.binary, args.next] if args.old else [args.binary]
-        # In an upgrade from 0.2.0, the requests that it gets wrong come from the new client, and most wait for `finalize`.
-        self.fixed_clients = [args.next] if args.old else None
-        self.has_fixes = not args.old
+        self.client_binaries = [args.binary]
         self.extra_flags = []
         # A worker's cap in MiB and its cores, if they are not the usual ones, and the cap of each running process.
         self.unusual_sizes, self.caps = {}, [args.memory_mib] * self.size

@@ -115,6 +115,10 @@ def plant(history):
             within=0, promises="4.19"
         )
 
+    def undelivered_result_is_a_success(events):
+        states = {"state": "succeeded", "job_state": "succeeded"}
+        events.append({"type": "shown", "at": 1, "tag": 1, "query": "entry", **states, "seen": []})
+
     def secret_is_shown(events):
         events.append({"type": "secrets", "at": 1, "place": "a log", "found": ["a key"]})
 
@@ -181,6 +185,7 @@ def plant(history):
         (retry_brings_old_rows_back, "5.1"),
         (refused_table_is_listed, "7.1"),
         (hung_mount_holds_up_a_call, "4.19"),
+        (undelivered_result_is_a_success, "5.4"),
         (secret_is_shown, "12.4"),
         (gateway_ends, "4.10"),
         (worker_leaves_unasked, "11.6"),

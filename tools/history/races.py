@@ -39,7 +39,7 @@ def first_loaders(nemesis, client):
         table, results = f"loaded_{next(lab.serials)}", []
 
         def run_together(script):
-            together(nemesis, client, [lambda other: results.append(other.call({"needs_fix": True}, "run", script))] * LOADERS)()
+            together(nemesis, client, [lambda other: results.append(other.call({}, "run", script))] * LOADERS)()
 
         run_together(f"CREATE TABLE IF NOT EXISTS {table} (k BIGINT); INSERT INTO {table} VALUES (1)")
         result, out = lab.call("run", f"SELECT count(*) FROM {table}", "--format", "csv")
@@ -52,7 +52,7 @@ def repeated_export(nemesis, client):
     """An export to a new folder is repeated after it has succeeded."""
     lab = nemesis.lab
     folder = lab.folder / "out" / client.name
-    fields, words = client.new(["days-23"], needs_fix=True)
+    fields, words = client.new(["days-23"])
     for is_first in (True, False):
         before = nemesis.reference.digest_folder(folder)
         result = client.call(fields, "run", *words, "--output", folder, "--partition-by", "day", "--request-id", client.name)

@@ -245,7 +245,7 @@ def between_jobs(nemesis, client):
     def lose_holders(fields, sql, *flags, **more):
         known = jobs()
         words = ["run", sql, "--table", f"files={lab.folder / 'scans'}", *flags]
-        call = lab.thread(lambda: client.call({**fields, "needs_no_replica": True, "needs_fix": True}, *words, **more))
+        call = lab.thread(lambda: client.call({**fields, "needs_no_replica": True}, *words, **more))
         new = until(lambda: jobs().keys() - known.keys(), REJOIN_LIMIT_S, 0)
         children = [child for child, running in lab.running.copy().items() if sql in running["words"]]
         if new and children:
@@ -284,7 +284,7 @@ def emptied_folder(nemesis, client):
         lab.record("rerun", **fields, **result, is_first=is_first, before=before, after=after)
 
     def send_new(may_be_plain):
-        fields, words = client.new(["days-23"], needs_fix=True)
+        fields, words = client.new(["days-23"])
         words += ["--output", folder, "--partition-by", "day", "--request-id", f"request-{fields['tag']}"]
         requests.append((fields, words + ["--replace-partitions"] * (not may_be_plain or rng.random() < 0.6)))
         send(*requests[-1], True)
@@ -311,14 +311,14 @@ def retry_below_input(nemesis, client):
     """A request writes below the folder that it reads, and is repeated. Each run that takes effect adds one to the tag."""
     lab = nemesis.lab
     lake = lab.folder / "out" / client.name
-    fields, words = client.new(["days-23"], needs_fix=True)
+    fields, words = client.new(["days-23"])
     output = ["--output", lake / "region=north", "--partition-by", "day"]
     if client.call(fields, "run", *words, "--output", lake / "region=south", "--partition-by", "day")["exit"] != 0:
         return
     sql = "SELECT tag + 1 AS tag, day, k, max(n) AS n FROM lake GROUP BY tag, day, k"
     for _ in range(2):
         before = nemesis.reference.digest_folder(lake / "region=north")
-        result = client.call({"needs_fix": True}, "run", sql, f"--table=lake={lake}", *output, "--request-id", client.name)
+        result = client.call({}, "run", sql, f"--table=lake={lake}", *output, "--request-id", client.name)
         after = nemesis.reference.digest_folder(lake / "region=north")
         lab.record("rerun", tag=fields["tag"] + 1, query="days-23", **result, is_first=True, before=before, after=after)
 
@@ -362,52 +362,49 @@ EPISODES = {
 
 
 def upgrade_from_old_release(nemesis):
-    """Upgrades, rolls back, upgrades again and finalizes. Returns whether the cluster is usable afterwards.
+    """Kills every worker of release 0.2 while jobs are open, and starts the new one. Returns whether the cluster is usable.
 
-    Before each step, both releases' clients make requests with ids. After each step, both repeat every request so far.
+    The old client makes requests with ids, and the new one repeats them.
     """
-    lab = nemesis.lab
+    lab, out = nemesis.lab, nemesis.lab.folder / "out"
     client = Client(lab, nemesis.reference, "upgrade", is_rough=False)
-    nemesis.limit = min(2, nemesis.minority)
-
-    def make_requests():
-        out = lab.folder / "out"
-        for client.binary in lab.client_binaries:
-            fields, words = client.new(["depots-5"], table="depots", effect="replace")
-            client.request(fields, [*words, "--save", "depots"])
-            fields, (sql, *flags) = client.new(["entry"], table="ledger", effect="insert")
-            client.request(fields, [f"INSERT INTO ledger {sql}", *flags])
-            fields, words = client.new(["entry"], table="delta-ledger", effect="insert")
-            client.request(fields, [*words, "--output", out / "delta-ledger"])
-            fields, words = client.new(["days-23"], table="delta-days", effect="partitions")
-            client.request(fields, [*words, "--output", out / "delta-days", "--replace-partitions"])
-
-    def repeat_requests():
-        for client.binary in lab.client_binaries:
-            for fields, words in client.earlier:
-                client.call({**fields, "repeat": True}, *words)
-            for table in ("depots", "ledger"):
-                client.read(table, "rows")
-        for table in ("delta-ledger", "delta-days"):
-            client.read_export(table)
 
     def format_version():
         return (lab.ask("cluster", "status", timeout="30s")[1] or {}).get("format_version")
 
-    for step in ("upgrade", "rollback", "upgrade"):
-        make_requests()
-        thread = lab.thread(nemesis.upgrade, False)
-        nemesis.rage(nemesis.PASSING, 3, lambda: not thread.is_alive())
-        while nemesis.threads:
-            nemesis.threads.pop().join()
-        if not nemesis.calm(step):
-            return False
-        repeat_requests()
-    make_requests()
+    nemesis.rage(nemesis.PASSING, 3, nemesis.after(15))
+    while nemesis.threads:
+        nemesis.threads.pop().join()
+    if not nemesis.calm("old-release"):
+        return False
+    pause_clients(nemesis)
+    fields, words = client.new(["depots-5"], table="depots", effect="replace")
+    client.request(fields, [*words, "--save", "depots"])
+    fields, (sql, *flags) = client.new(["entry"], table="ledger", effect="insert")
+    client.request(fields, [f"INSERT INTO ledger {sql}", *flags])
+    fields, words = client.new(["entry"], table="delta-ledger", effect="insert")
+    client.request(fields, [*words, "--output", out / "delta-ledger"])
+    for table in ("delta-days", "days"):
+        fields, words = client.new(["days-23"], table=table, effect="partitions")
+        client.request(fields, [*words, "--output", out / table, "--partition-by", "day", "--replace-partitions"])
     before = format_version()
-    result, _ = lab.call("cluster", "finalize", binary=lab.args.next)
-    lab.record("finalized", before=before, after=format_version(), **result)
-    nemesis.is_finalized = lab.has_fixes = True
-    make_requests()
-    repeat_requests()
-    return nemesis.calm("finalize")
+    for _ in range(4):
+        fields, (sql, *flags) = client.new(["entry"], table="ledger", effect="insert")
+        fields["request"] = f"request-{fields['tag']}"
+        flags += ["--request-id", fields["request"], "--detach"]
+        client.call(fields, "run", f"INSERT INTO ledger {sql}", *flags, outcomes={0: "unknown"})
+
+    with stopped(nemesis, "upgrade", nemesis.everyone):
+        lab.binaries, lab.client_binaries = [lab.args.next] * lab.size, [lab.args.next]
+        if lab.gateway:
+            lab.gateway.kill()
+            lab.gateway.wait()
+            lab.start_gateway()
+    lab.record("upgraded", before=before, after=format_version())
+    for fields, words in client.earlier:
+        client.call({**fields, "repeat": True}, *words)
+    for table in ("depots", "ledger"):
+        client.read(table, "rows")
+    for table in ("delta-ledger", "delta-days", "days/day=2"):
+        client.read_export(table)
+    return nemesis.calm("upgrade")

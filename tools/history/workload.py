@@ -50,7 +50,6 @@ ENTRY_BY_JOIN = f"""SELECT {{tag}} AS tag, CAST(weight_g % 5 AS BIGINT) AS k, co
     JOIN dimension ON shipment_id % {DIMENSION_ROWS} = id GROUP BY 2 HAVING max(a) >= min(b) AND max(c) > 0"""
 ENTRIES, DAILY = ["entry", "entry-values"], ["days-all", "days-012", "days-23"]
 ENDS_IN_CLIENT = {"window", "running-min"}
-WRONG_IN_0_2_0 = {"running-min", "busiest"}
 # For each cluster table, the queries that write it.
 TABLES = {
     "totals": ["rollup", "rollup-even"],
