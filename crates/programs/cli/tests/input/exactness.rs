@@ -87,6 +87,7 @@ fn a_late_csv_value_that_would_change_fails_the_job() {
     let cluster = Cluster::start(1);
     let path = cluster.path("late.csv");
     fs::write(&path, format!("code\n{}007\n", "7\n".repeat(1_000_000))).unwrap();
+    let path = format!("{path}#sample_rows=40000");
     let words = "late.csv: line 1000002: column \"code\": \"007\"";
     let sql = "SELECT code, count(*) FROM t GROUP BY code";
     cluster.run(&["run", sql, "--table", &format!("t={path}")]).ended_with(FAILED, words);

@@ -151,7 +151,7 @@ fn csv_numerals_are_numbers_and_explain_shows_their_types() {
     let start = "a,0E-15,,1e400\n".repeat(50_000);
     let end = "a,99.857142857142857,99,1\na,142.714285714285714,142,1\n";
     std::fs::write(&path, format!("k,price,late,unused\n{start}{end}")).unwrap();
-    let table = format!("t={path}");
+    let table = format!("t={path}#sample_rows=40000");
     let run = |sql: &str| cluster.run(&["run", sql, "--table", &table, "--format", "csv"]);
     assert_eq!(run("SELECT max(late) AS m FROM t").succeeded().stdout, "m\n142\n");
     assert_eq!(run("SELECT sum(late) AS m FROM t").succeeded().stdout, "m\n241\n");
