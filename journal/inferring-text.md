@@ -41,6 +41,11 @@ These were reasoned against the example files, and not built.
   So a query that parses such a column itself gets the text as it is written.
 - The first check for titles took a line of spaces above the header for one.
 
+## Cost
+
+A clean row of CSV gains a few comparisons, and a clean batch is parsed as before. A scan of four columns in 3 million rows took 3.4 and 4.1 s before, and 4.6 and 2.1 s after.
+As JSON it took 8.6 and 7.5 s before, and 11.5 and 5.7 s after. These were lightly optimised builds on an overloaded machine, so they rule out only a large loss.
+
 ## What is left
 
 A first fraction after the sample of a larger table still fails the job, with the advice to state DOUBLE. Restarting the statement with that value as evidence would remove this.
