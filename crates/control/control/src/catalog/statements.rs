@@ -87,8 +87,9 @@ impl Statements {
             };
         };
         let may_change = match known.state {
+            // A saved table is a delivery, so a later export of it does not reopen the statement.
             StatementState::InJob | StatementState::Succeeded => {
-                known.output.is_none() && told.output.is_some()
+                known.table.is_none() && known.output.is_none() && told.output.is_some()
             }
             // A renewal of the lease may arrive after the same attempt's failure.
             StatementState::Failed(_)

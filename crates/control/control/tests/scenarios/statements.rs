@@ -87,6 +87,23 @@ fn a_failure_outlasts_late_renewals_other_deliveries_and_its_own_record() {
 }
 
 #[test]
+fn a_saved_table_stays_a_success_if_a_later_export_fails() {
+    let mut cluster = TestCluster::new(3);
+    let mut submission = cluster.submission(plan(1, 1, Some("saved")));
+    let saving =
+        Statement { table: Some("saved".into()), ..Statement::new(submission.id, StatementState::InJob) };
+    submission.metadata.statement = Some(saving.clone().into());
+    assert_eq!(cluster.request(ClientRequest::Submit(submission)), ClientReply::Done);
+    cluster.finish(saving.id);
+    let exporting = Statement { output: Some("/out".into()), started_ms: 1, ..saving };
+    for state in [StatementState::InClient, failed()] {
+        tell(&mut cluster, &exporting, state);
+        assert_eq!(shown(&mut cluster, exporting.id), JobState::Succeeded);
+    }
+    assert_eq!(alerts(&mut cluster), [Destination::Output("/out".into())]);
+}
+
+#[test]
 fn a_tables_alert_ends_when_anything_writes_that_table() {
     let mut cluster = TestCluster::new(3);
     let refused = Statement { table: Some("daily".into()), ..Statement::new(JobId(1 << 60), failed()) };
