@@ -35,8 +35,11 @@ These were reasoned against the example files, and not built.
 ## Wrong guesses
 
 - That a leading zero is the only sign of a code. `192.168.100.200` is a valid number with points between its thousands, and so is the telephone number `912 345 678`.
-- That rows of only commas can always be skipped. Programs write a row of NULLs the same way. They are skipped only if some column is never NULL otherwise, and are refused if none is.
-  A real row of NULLs in a table of the first kind is lost unless `empty_rows=keep` is given. No evidence tells it from a spreadsheet's empty row.
+- That rows of only commas can always be skipped. Programs write a row of NULLs the same way. The next guess was to skip them if some column is never NULL otherwise.
+  That counted 2 rows in a pandas file of 3, where 0.2.1 was right. No evidence tells the two apart, so they are always refused, though that costs a spreadsheet's user an option.
+- That the shapes need to know only the dates that the notations read. Of about 100 further files, 18 with dates or amounts were still silently text:
+  Czech, Finnish and Japanese dates, those of SAS, Oracle and web logs, `100,50 kr` and `12,34,567`. A shape now needs only a day, a month and a year among words that a timestamp could have.
+- That only semicolons suggest points between thousands. Excel's "Unicode text" has tabs in every locale, and its `1.200` above `950` was read as 1.2.
 - That typing more columns can only make old queries fail loudly. `split_part(day, '/', 3)` cast the new DATE back to text and returned an empty string.
   So a query that parses such a column itself gets the text as it is written.
 - The first check for titles took a line of spaces above the header for one.
@@ -48,5 +51,6 @@ As JSON it took 8.6 and 7.5 s before, and 11.5 and 5.7 s after. These were light
 
 ## What is left
 
+Whole columns of `Jan-27`, `12kg`, `2 days 01:00:00` or `0012.50` are text. They are as often labels or codes, and no option would read the first three.
 A first fraction after the sample of a larger table still fails the job, with the advice to state DOUBLE. Restarting the statement with that value as evidence would remove this.
 `Oslo,unknown` above `Bergen,5` is taken for a header, as `depot,kg` is.

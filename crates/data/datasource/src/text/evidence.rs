@@ -78,6 +78,10 @@ pub(super) struct ColumnEvidence {
     /// Whether even the standard notation has to rewrite a value, as it does `31.01.2027`.
     pub has_rewritten_dates: bool,
     pub has_containers: bool,
+    /// Whether a fraction ends in a zero, as `1.200` does.
+    has_padded_fractions: bool,
+    /// Whether it has a number without a fraction, other than the zero that many programs write bare.
+    has_whole_numbers: bool,
     /// The first value that is no number, date or time, and whether there are others that differ from it.
     pub first_word: Option<Box<Example>>,
     pub has_several_words: bool,
@@ -110,6 +114,8 @@ impl ColumnEvidence {
         self.has_containers |= syntax == Syntax::JsonContainer;
         let shape = Shape::of(text);
         self.shapes[shape as usize] += 1;
+        self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
+        self.has_whole_numbers |= shape == Shape::Digits && text != "0";
         if !shape.is_quantity() && !self.has_several_words {
             self.has_several_words =
                 self.first_word.get_or_insert_with(|| Example::new(text, row)).value != text;
@@ -177,6 +183,8 @@ impl ColumnEvidence {
         self.null_markers |= other.null_markers;
         self.has_bare_values |= other.has_bare_values;
         self.has_containers |= other.has_containers;
+        self.has_padded_fractions |= other.has_padded_fractions;
+        self.has_whole_numbers |= other.has_whole_numbers;
         self.has_fields |= other.has_fields;
         self.has_rewritten_dates |= other.has_rewritten_dates;
         let first_words = self.first_word.as_ref().zip(other.first_word.as_ref());
@@ -228,6 +236,11 @@ impl ColumnEvidence {
         let words = self.values() - quantities - count(Shape::Placeholder);
         let words = if self.has_several_words { words } else { words.min(2) };
         quantities >= words.max(1) && !is_of_codes && !self.is_of_numeric_codes()
+    }
+
+    /// Whether it has values like `1.200` and `950`. A program that writes 1.2 that way would write `950.000`.
+    pub fn is_unevenly_padded(&self) -> bool {
+        self.has_padded_fractions && self.has_whole_numbers
     }
 
     /// Whether every value is like a telephone number or an IP address.

@@ -54,10 +54,13 @@ pub(super) fn number(text: &str, notation: Notation) -> Option<String> {
         if !is_separator || !(1..=3).contains(&first.len()) || first.starts_with('0') {
             return None;
         }
+        // In India, only the last group has three digits, as in `12,34,567`.
+        let is_indian = separator == ',' && first.len() < 3 && split_digits(&rest[1..]).0.len() == 2;
         while !rest.is_empty() {
             let group;
             (group, rest) = split_digits(rest.strip_prefix(separator)?);
-            standard.push_str((group.len() == 3).then_some(group)?);
+            let length = if is_indian && !rest.is_empty() { 2 } else { 3 };
+            standard.push_str((group.len() == length).then_some(group)?);
         }
     }
     if let Some(fraction) = fraction {

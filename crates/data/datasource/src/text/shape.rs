@@ -3,11 +3,21 @@
 
 use std::net::Ipv4Addr;
 
-use chrono::Month;
+use chrono::{Month, Weekday};
 use tidewater_types::Notation::{American, European};
 
 use super::notation::{self, DateParts};
 use super::values::{self, Numeral};
+
+/// The currencies that are written with letters. Any other word beside a number may be a name, as in `Gate 12`.
+const CURRENCIES: &[&str] = &[
+    "AED", "AUD", "BRL", "CAD", "CHF", "CNY", "CZK", "DKK", "EUR", "GBP", "HKD", "HUF", "INR", "JPY", "KRW",
+    "MXN", "NOK", "NZD", "PLN", "RUB", "SEK", "SGD", "USD", "ZAR", "A$", "C$", "CA$", "HK$", "NT$", "NZ$",
+    "R$", "S$", "US$", "Ft", "Kč", "kr", "lei", "Rp", "Rs", "TL", "zł", "руб", "円", "元",
+];
+/// The words of dates and times, besides the names of months, days and zones.
+const DATE_WORDS: &[&str] =
+    &["AM", "PM", "am", "pm", "at", "de", "st", "nd", "rd", "th", "年", "月", "日", "년", "월", "일"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Shape {
@@ -77,23 +87,78 @@ fn is_quantity(text: &str) -> bool {
         || is_amount(text)
         || [American, European].into_iter().any(|it| notation::date_and_time(text, it, None).is_some())
         || DateParts::split(text).is_some_and(is_date_with_a_short_year)
+        || is_date_in_another_form(text)
+        || is_elapsed_time(text)
 }
 
 /// Whether it is a number, perhaps with a currency, a percent sign, or an accountant's sign.
 fn is_amount(text: &str) -> bool {
-    let bare = text.trim_matches(|it: char| it.is_whitespace() || "+-\u{2212}()%$€£¥₹".contains(it));
+    let is_sign = |it: char| it.is_whitespace() || "+-\u{2212}()".contains(it);
+    let is_symbol = |it: char| matches!(it, '%' | '$' | '¢'..='¥' | '฿' | '￥' | '\u{20A0}'..='\u{20CF}');
+    let unit = text.trim_matches(|it: char| is_sign(it) || it.is_ascii_digit() || ".,'\u{2019}".contains(it));
+    let is_currency = |it: char| CURRENCIES.contains(&unit) && unit.contains(it);
+    let bare = text.trim_matches(|it| is_sign(it) || is_symbol(it) || is_currency(it));
+    // This is the point of an abbreviation, as in `kr. 5` and `5 kr.`
+    let bare = bare.strip_prefix(". ").or_else(|| bare.strip_suffix(" kr.")).unwrap_or(bare);
     let is_padded = bare == text && values::has_leading_zero(values::split_digits(text).0);
     !is_padded && [American, European].into_iter().any(|it| notation::number(bare, it).is_some())
 }
 
 fn is_date_with_a_short_year(DateParts { parts, separator, rest }: DateParts) -> bool {
-    let is_up_to =
-        |part: &str, max| part.len() <= 2 && part.parse().is_ok_and(|it: u8| (1..=max).contains(&it));
     let is_month = |part: &str| is_up_to(part, 12) && separator != " " || part.parse::<Month>().is_ok();
     let [first, second, year] = parts;
     let is_version = separator == "." && first.len() + second.len() < 4;
     let has_day = is_month(first) && is_up_to(second, 31) || is_up_to(first, 31) && is_month(second);
     has_day && year.len() == 2 && !is_version && (rest.is_empty() || notation::time_and_zone(rest).is_some())
+}
+
+/// Whether it has a day, a month and a year, and no word that a timestamp could not have, as in `5. 1. 2027`,
+/// `2027年1月5日` and `Tue, 05 Jan 2027 10:00:00 GMT`.
+fn is_date_in_another_form(text: &str) -> bool {
+    let runs = |is_part: fn(char) -> bool| text.split(move |it| !is_part(it)).filter(|it| !it.is_empty());
+    let numbers = Vec::from_iter(runs(|it| it.is_ascii_digit()));
+    let words = Vec::from_iter(runs(char::is_alphabetic));
+    let is_year = |part: &str| part.len() == 4 && (part.starts_with("19") || part.starts_with("20"));
+    let is_month = |word: &&str| word.parse::<Month>().is_ok();
+    let belongs = |word: &&str| {
+        let is_zone = text.contains(':') && word.len() <= 4 && word.bytes().all(|it| it.is_ascii_uppercase());
+        is_month(word) || is_zone || word.parse::<Weekday>().is_ok() || DATE_WORDS.contains(word)
+    };
+    let starts_with_digit = text.starts_with(|it: char| it.is_ascii_digit());
+    match numbers[..] {
+        // The month may be in any language.
+        [day, year] if starts_with_digit && text.contains(' ') && text.ends_with(year) => {
+            let mut names = words.iter().filter(|word| !DATE_WORDS.contains(word));
+            let is_name = |word: &&str| {
+                // Unlike the street in `12 George 2000`.
+                is_month(word)
+                    || word.len() >= 3 && (text.contains('.') || word.starts_with(char::is_lowercase))
+            };
+            is_up_to(day, 31) && is_year(year) && names.next().is_some_and(is_name) && names.next().is_none()
+        }
+        _ if !words.iter().all(belongs) => false,
+        [first, _, ..] if words.iter().any(is_month) => is_up_to(first, 31),
+        // `2027-01-05-0001` and `2027.1.2` are codes.
+        [first, second, third, ..] if text.contains(' ') || text.ends_with('.') || !text.is_ascii() => {
+            let fits = |year, month, day| is_year(year) && is_up_to(month, 12) && is_up_to(day, 31);
+            // Two dates are a period, which no type holds.
+            let is_period = numbers[3..].iter().any(|it| is_year(it));
+            !is_period
+                && (fits(first, second, third) || fits(third, second, first) || fits(third, first, second))
+        }
+        _ => false,
+    }
+}
+
+/// Whether it is like `100:30:00`, whose hours may be too many for a TIME.
+fn is_elapsed_time(text: &str) -> bool {
+    let (hours, rest) = values::split_digits(text.strip_prefix('-').unwrap_or(text));
+    !hours.is_empty()
+        && matches!(rest.as_bytes(), [b':', b'0'..=b'5', b'0'..=b'9', b':', b'0'..=b'5', b'0'..=b'9'])
+}
+
+fn is_up_to(part: &str, max: u8) -> bool {
+    part.len() <= 2 && part.parse().is_ok_and(|it: u8| (1..=max).contains(&it))
 }
 
 /// Whether a field with a digit is one identifier. Letters after a number are a unit, as in `12kg`, unless they are

@@ -142,6 +142,8 @@ impl Conventions {
             return Ok(None);
         }
         let with_points = simplest.filter(|it| *it != European);
+        // Semicolons are what spreadsheets write where the comma is the decimal mark.
+        let suggests_thousands = self.delimiter == Some(b';') || column.is_unevenly_padded();
         match (self.stated_numbers, self.delimiter, ambiguous, &self.numbers[..]) {
             (_, None, ..) => Ok(Some(Standard).filter(fits)),
             (Some(stated), ..) => Ok([stated, Standard].into_iter().find(fits)),
@@ -150,13 +152,14 @@ impl Conventions {
                 DoubtKind::Unreadable,
                 "seems to have numbers with a decimal comma. If so, give PATH#decimal=,".into(),
             )),
+            // A stated type may hold a later `1.200` in either notation.
+            (_, Some(delimiter), None, [European]) if is_stated && delimiter != b',' && fits(&European) => {
+                Ok(Some(European))
+            }
             (_, _, None, _) => Ok(simplest),
             (_, _, Some(_), [American]) => Ok(with_points),
             (_, Some(delimiter), Some(_), [European]) if delimiter != b',' => Ok(Some(European)),
-            // Semicolons are what spreadsheets write where the comma is the decimal mark.
-            (_, Some(delimiter), Some(_), []) if fits(&Standard) && (delimiter != b';' || is_stated) => {
-                Ok(with_points)
-            }
+            (_, _, Some(_), []) if fits(&Standard) && (!suggests_thousands || is_stated) => Ok(with_points),
             (_, Some(b','), Some(_), [_, _]) if fits(&Standard) => Ok(with_points),
             (_, _, Some(example), _) => Err((
                 DoubtKind::Ambiguous,

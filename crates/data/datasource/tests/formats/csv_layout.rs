@@ -24,7 +24,7 @@ fn check_needs(text: &str, option: &str) {
 
 #[test]
 fn what_spreadsheets_and_cat_add_is_skipped() {
-    check_as_clean(" \ndepot,kg,n\nOslo,9,1\n,,\n  \nBergen,25,2\n,,\n,,\n", "");
+    check_as_clean(" \ndepot,kg,n\nOslo,9,1\n  \nBergen,25,2\n", "");
     check_as_clean("depot,kg,n\nOslo,9,1\ndepot,kg,n\n\u{FEFF}\"depot\",kg,n\nBergen,25,2\n", "");
     check_as_clean(format!("sep=:\r\n{}", CLEAN.replace(',', ":")), "");
     check_table(&table(&[("a.csv", b"n, s\n1, x\n2, \n")], "").1, &["n Int64: 1|2", "s Utf8: x|NULL"]);
@@ -45,10 +45,12 @@ fn a_title_or_a_total_needs_an_option() {
     check_needs(&format!("Exported,2027-01-05\nRows,2\n,,\n{CLEAN}"), "skip=3");
     check_needs(&format!("where,weight,count\n{CLEAN}"), "skip=1");
     check_needs(&format!("{CLEAN}Total,34,3\n"), "totals=skip");
+    check_needs(&format!("{CLEAN}Summe,34,3\n"), "totals=skip");
 }
 
 #[test]
-fn an_empty_row_is_ambiguous_if_every_column_has_nulls() {
+fn an_empty_row_may_be_a_row_of_nulls() {
+    check_needs("depot,kg,n\nOslo,9,1\n,,\nBergen,25,2\n,,\n,,\n", "empty_rows=skip");
     let files = [("a.csv", &b"a,b\n1,\n,\n,2\n"[..])];
     check_refused(&table(&files, "").1, &["line 3", "empty_rows=keep"]);
     check_table(&table(&files, "#empty_rows=keep").1, &["a Int64: 1|NULL|NULL", "b Int64: NULL|NULL|2"]);

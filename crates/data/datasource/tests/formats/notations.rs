@@ -28,6 +28,7 @@ fn numbers_are_read_in_the_only_notation_that_fits() {
     check("1,200|1,234.5", "", "Float64: 1200.0|1234.5");
     check("1,200|1,234,567|\u{2212}3", "", "Int64: 1200|1234567|-3");
     check("1\u{A0}234,5|1 200|1,5E+03", "", "Float64: 1234.5|1200.0|1500.0");
+    check("1,00,000|12,34,567.5|9,999", "", "Float64: 100000.0|1234567.5|9999.0");
     check("1.200|0.250", "", "Float64: 1.2|0.25");
 }
 
@@ -41,6 +42,35 @@ fn a_separator_with_two_meanings_is_settled_by_an_option_or_another_column() {
     check_table(&table(&[("a.csv", b"n;x\n1.200;3,5\n")], "").1, &["n Int64: 1200", "x Float64: 3.5"]);
     check_table(&table(&[("a.csv", b"n,s\n1.200,x\n")], "").1, &["n Float64: 1.2", "s Utf8: x"]);
     check_refused(&table(&[("a.csv", b"ids,s\n\"1,2\",x\n")], "").1, &["decimal comma"]);
+}
+
+#[test]
+fn points_between_thousands_are_not_taken_for_decimal_points() {
+    let tabs = |rows: &str| table(&[("a.csv", format!("k\tv\n{rows}").as_bytes())], "");
+    check_refused(&tabs("x\t1.200\nx\t950\n").1, &["decimal=,"]);
+    check_table(&tabs("x\t1.200\nx\t0\n").1, &["k Utf8: x|x", "v Float64: 1.2|0.0"]);
+    check_table(&tabs("x\t1.125\nx\t2\n").1, &["k Utf8: x|x", "v Float64: 1.125|2.0"]);
+    check_table(
+        &table(
+            &[("a.csv", b"n;x\n950;3,5\n"), ("b.csv", b"n;x\n1.200;4\n")],
+            "#schema_files=1&types=n:DOUBLE",
+        )
+        .1,
+        &["n Float64: 950.0|1200.0", "x Float64: 3.5|4.0"],
+    );
+}
+
+#[test]
+fn amounts_and_dates_that_no_notation_reads_are_not_text() {
+    let amounts = "kr 100|100,50 kr|-1.200,50 kr.|kr. 5|R$ 20,00|CHF 1'200.50|100 USD|₩1,200|100:00:00";
+    let dates = "5. 1. 2027|2027. 01. 05.|5.1.2027.|5.1.2027 9.30|2027年1月5日|5. März 2027|5 de enero de 2027|05JAN2027|\
+                 Tuesday, January 5, 2027|05/Jan/2027:10:00:00 +0000|Tue Jan  5 10:00:00 2027|05-JAN-27 10.00.00 AM|\
+                 2027-01-05 10:00:00 +0100 CET";
+    for value in amounts.split('|').chain(dates.split('|')) {
+        check_doubtful(value, &[value]);
+    }
+    check("5. 1. 2027", "#date_format=%d. %m. %Y", "Date32: 2027-01-05");
+    check("05JAN2027", "#date_format=%d%b%Y", "Date32: 2027-01-05");
 }
 
 #[test]
@@ -105,6 +135,12 @@ fn codes_stay_text() {
         "7732-18-5|64-17-5",
         "1917|Up|Heat",
         "5G|4G",
+        "Gate 12|Gate 7",
+        "12 George 2000",
+        "12 May Street, Flat 3",
+        "2027-01-05-0001",
+        "2027-01-05 team meeting",
+        "2027-01-04 - 2027-01-10",
     ] {
         check(values, "", &format!("Utf8: {values}"));
     }

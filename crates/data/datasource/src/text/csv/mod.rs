@@ -166,7 +166,11 @@ impl CsvRows {
     }
 
     fn is_total(&self) -> bool {
-        const LABELS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
+        #[rustfmt::skip]
+        const LABELS: &[&str] = &[
+            "total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "gesamtergebnis", "totaal", "eindtotaal",
+            "totale", "totalt", "total général", "total general", "total geral", "合計", "総計", "合计", "总计",
+        ];
         let mut fields = (0..self.records.fields).map(|index| self.records.field(index).trim_ascii());
         let label = fields.find(|field| !field.is_empty()).unwrap_or_default();
         LABELS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(label.strip_suffix(b":").unwrap_or(label)))

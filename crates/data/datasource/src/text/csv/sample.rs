@@ -96,7 +96,6 @@ pub(in crate::text) fn sample(
     let positions = (0..width).map(Some).collect();
     let mut reader = CsvRows::new(records, first_line, width, positions, options, &sampling.options);
     let mut evidence = vec![ColumnEvidence::default(); width];
-    let mut is_always_filled = vec![true; width];
     let mut second_line = Vec::new();
     let mut last_total = None;
     let mut row = 0;
@@ -117,7 +116,6 @@ pub(in crate::text) fn sample(
                 second_line = reader.records.to_fields();
             }
             for (column, evidence) in evidence.iter_mut().enumerate() {
-                is_always_filled[column] &= reader.field(column).is_some_and(|field| !field.is_empty());
                 if let Some(field) = reader.field(column) {
                     evidence.observe(field, Syntax::Bare, row, sampling);
                 }
@@ -131,11 +129,6 @@ pub(in crate::text) fn sample(
         let verdict = header::judge(&reader.header, &second_line, &evidence, sampling);
         (given.filter(|name| !name.is_empty()).collect(), verdict)
     });
-    let empty_rows = match is_always_filled.contains(&true) {
-        _ if width <= 1 => EmptyRows::Keep,
-        // A row of this table has a value in that column, so an empty one is no row.
-        true => EmptyRows::Skip,
-        false => EmptyRows::Refuse,
-    };
+    let empty_rows = if width <= 1 { EmptyRows::Keep } else { EmptyRows::Refuse };
     Ok(FileSample { columns: names.into_iter().zip(evidence).collect(), header, empty_rows })
 }
