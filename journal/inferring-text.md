@@ -41,7 +41,8 @@ These were reasoned against the example files, and not built.
   Czech, Finnish and Japanese dates, those of SAS, Oracle and web logs, `100,50 kr` and `12,34,567`. A shape now needs only a day, a month and a year among words that a timestamp could have.
 - That only semicolons suggest points between thousands. Excel's "Unicode text" has tabs in every locale, and its `1.200` above `950` was read as 1.2.
 - That typing more columns can only make old queries fail loudly. `split_part(day, '/', 3)` cast the new DATE back to text and returned an empty string.
-  So a query that parses such a column itself gets the text as it is written.
+  So a query that parses such a column itself gets the text as it is written. Through an alias, a cast or `lower` it still got an empty string, and is now refused.
+- That the sample is enough to find a row of totals. It is the last row, so in a file of 10 MB it doubled the sum. The task that reads the end of a file now checks that one row.
 - The first check for titles took a line of spaces above the header for one.
 
 ## Cost

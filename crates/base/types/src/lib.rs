@@ -50,7 +50,7 @@ pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
 pub use plan::{Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, TableState};
 pub use quorum::QuorumRisk;
 pub use read_options::{
-    AllowedColumns, ColumnMapping, CsvOptions, EmptyRows, Notation, ReadOptions, ValueOptions,
+    AllowedColumns, ColumnMapping, CsvOptions, Notation, ReadOptions, RowPolicy, ValueOptions,
 };
 pub use report::{
     CoverageReport, ExchangeCoverageReport, ExcludedWorkerReport, HotKey, InputReport, JobMetadata,

@@ -52,9 +52,10 @@ pub struct CsvOptions {
     pub has_header: bool,
     /// The number of lines above the header, or above the first row.
     pub skipped_lines: u32,
-    pub empty_rows: EmptyRows,
-    /// Whether a row that starts with a word such as `Total` is left out.
-    pub skips_totals: bool,
+    /// For the rows in which every field is empty.
+    pub empty_rows: RowPolicy,
+    /// For the rows that start with a word such as `Total`. Only the last row of a file is ever refused.
+    pub totals: RowPolicy,
     /// Whether the writer may not have quoted at all, so that two stray quotes could join several rows.
     pub may_be_unquoted: bool,
     /// The table's columns. Without a header they are in the files' order, and a header must name at least one.
@@ -64,9 +65,9 @@ pub struct CsvOptions {
     pub column_names: Vec<String>,
 }
 
-/// What becomes of a row of CSV in which every field is empty.
+/// What becomes of a line of CSV that may or may not be a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum EmptyRows {
+pub enum RowPolicy {
     Keep,
     Skip,
     Refuse,
@@ -104,8 +105,8 @@ impl Default for CsvOptions {
             escape: None,
             has_header: true,
             skipped_lines: 0,
-            empty_rows: EmptyRows::Keep,
-            skips_totals: false,
+            empty_rows: RowPolicy::Keep,
+            totals: RowPolicy::Keep,
             may_be_unquoted: false,
             column_names: Vec::new(),
         }

@@ -46,6 +46,16 @@ const OTHER_TEXT_FUNCTIONS: [&str; 13] = [
 pub fn column_uses(sql: &str) -> Result<ColumnUses, Failure> {
     let mut finder = UseFinder::default();
     let _ = parse(sql).map_err(|error| planning_failure(&error))?.query.visit(&mut finder);
+    // An alias may stand for another alias.
+    loop {
+        let is_text =
+            |alias: &String| finder.counts.get(alias).is_some_and(|it| it.as_text + it.indirect_text > 0);
+        let found = Vec::from_iter(finder.renamed.extract_if(.., |(alias, _)| is_text(alias)));
+        if found.is_empty() {
+            break;
+        }
+        found.iter().for_each(|(_, column)| finder.count(column, |it| &mut it.indirect_text));
+    }
     let names_where = |test: &dyn Fn(&String, &Counts) -> bool| -> HashSet<String> {
         finder.counts.iter().filter(|(name, counts)| test(name, counts)).map(|it| it.0.clone()).collect()
     };
@@ -54,7 +64,8 @@ pub fn column_uses(sql: &str) -> Result<ColumnUses, Failure> {
     Ok(ColumnUses {
         named: &named - &finder.positional_names,
         only_converted: names_where(&|_, it| it.converted == it.all),
-        used_as_text: names_where(&|_, it| it.as_text > 0),
+        used_as_text: names_where(&|_, it| it.as_text + it.indirect_text > 0),
+        indirectly_used_as_text: names_where(&|_, it| it.indirect_text > 0),
         only_selected: names_where(&|_, it| it.selected == it.all),
         has_unnamed_uses: finder.has_unnamed_uses || finder.selects > 1,
     })
@@ -66,6 +77,7 @@ struct Counts {
     all: usize,
     converted: usize,
     as_text: usize,
+    indirect_text: usize,
     selected: usize,
     sort_keys: usize,
 }
@@ -74,6 +86,8 @@ struct Counts {
 struct UseFinder {
     counts: HashMap<String, Counts>,
     aliases: HashSet<String>,
+    /// The aliases that have the text of a column, each with that column.
+    renamed: Vec<(String, Expr)>,
     /// The names that columns are given by their positions, as in `FROM t AS u(a, b)`.
     positional_names: HashSet<String>,
     selects: usize,
@@ -133,8 +147,10 @@ impl Visitor for UseFinder {
         for item in &select.projection {
             match item {
                 SelectItem::UnnamedExpr(expr) => self.count(expr, |it| &mut it.selected),
-                SelectItem::ExprWithAlias { alias, .. } => {
-                    _ = self.aliases.insert(alias.value.to_lowercase())
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    let alias = alias.value.to_lowercase();
+                    self.renamed.extend(source_of_text(expr).map(|column| (alias.clone(), column.clone())));
+                    self.aliases.insert(alias);
                 }
                 _ => {}
             }
@@ -161,9 +177,26 @@ impl Visitor for UseFinder {
             self.count(argument, |it| &mut it.converted);
         }
         if let Some(argument) = text_argument(expr) {
-            self.count(argument, |it| &mut it.as_text);
+            match source_of_text(argument) {
+                Some(column) if column != argument => self.count(column, |it| &mut it.indirect_text),
+                _ => self.count(argument, |it| &mut it.as_text),
+            }
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// Returns the column whose text this expression passes on with little change, if there is one.
+fn source_of_text(expr: &Expr) -> Option<&Expr> {
+    use ast::DataType::{Char, String, Text, Varchar};
+    match expr {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => Some(expr),
+        Expr::Nested(expr) | Expr::Cast { expr, data_type: Char(_) | String(_) | Text | Varchar(_), .. } => {
+            source_of_text(expr)
+        }
+        _ => {
+            source_of_text(first_argument(expr, &["coalesce", "ifnull", "lower", "nullif", "nvl", "upper"])?)
+        }
     }
 }
 

@@ -54,10 +54,11 @@ impl TextDoubts {
                 DoubtKind::Nested => !uses.only_converted.contains(&name) && !uses.only_copies(&name),
             }
         });
+        let only_parsed = &uses.only_converted - &uses.indirectly_used_as_text;
         let as_text =
             self.rewritten_columns.extract_if(.., |name| uses.used_as_text.contains(&name.to_lowercase()));
         let (parsed, mixed): (Vec<_>, Vec<_>) =
-            as_text.partition(|name| uses.only_converted.contains(&name.to_lowercase()));
+            as_text.partition(|name| only_parsed.contains(&name.to_lowercase()));
         for name in mixed {
             let message = format!(
                 "column \"{name}\" has numbers or dates, but the query uses it as text. To read it as it is written, \

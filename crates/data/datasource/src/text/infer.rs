@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Field};
 use tidewater_fileio::{FileOpener, OpenFile, Result, ScanMemory};
 use tidewater_parquet::ambiguous_name;
 use tidewater_types::{
-    CsvOptions, EmptyRows, Failure, InputFile, InputFormat, Notation, ReadOptions, ValueOptions,
+    CsvOptions, Failure, InputFile, InputFormat, Notation, ReadOptions, RowPolicy, ValueOptions,
 };
 
 use super::csv::{self, CsvRows, FirstLine, StatedOptions};
@@ -36,7 +36,7 @@ pub(super) struct FileSample {
     pub columns: Vec<(String, ColumnEvidence)>,
     /// If the first line is taken for a header without being said to be one: its fields, and what the types say of it.
     pub header: Option<(Vec<String>, FirstLine)>,
-    pub empty_rows: EmptyRows,
+    pub empty_rows: RowPolicy,
 }
 
 pub(crate) struct TextInference {
@@ -169,7 +169,7 @@ impl TextInference {
         open: &dyn FileOpener,
     ) -> Result<(Vec<MergedColumn<ColumnEvidence>>, ReadOptions), Failure> {
         let mut merger = SchemaMerger::new();
-        let mut empty_rows = EmptyRows::Keep;
+        let mut empty_rows = RowPolicy::Keep;
         let mut known_names: HashSet<String> =
             stated.iter().map(|field| field.name().to_lowercase()).collect();
         for batch in files.chunks(FILES_PER_BATCH) {
@@ -199,6 +199,9 @@ impl TextInference {
         options.values = self.sampling.options.clone();
         options.csv =
             CsvOptions { empty_rows: self.stated.empty_rows.unwrap_or(empty_rows), ..self.csv.clone() };
+        if !self.stated.totals && columns.iter().any(|column| column.column_type.is_of_quantities()) {
+            options.csv.totals = RowPolicy::Refuse;
+        }
         if self.csv.has_header {
             options.csv.column_names = columns.iter().map(|column| column.name.clone()).collect();
         }

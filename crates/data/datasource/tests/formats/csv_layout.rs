@@ -49,6 +49,21 @@ fn a_title_or_a_total_needs_an_option() {
 }
 
 #[test]
+fn a_total_after_the_sample_needs_an_option_too() {
+    let rows = "Oslo,1\nTotal,1\nBergen,1\n".repeat(20);
+    let file = |last: &str, options: &str| {
+        table(&[("a.csv", format!("depot,kg\n{rows}{last}").as_bytes())], &format!("#sample_rows=3{options}"))
+    };
+    check_refused(&file("Total,60\n\n", "").1, &["line 62", "totals=skip"]);
+    for split_size in [1, 7, 1 << 20] {
+        assert!(crate::batches(&file("Total,60", "").1, split_size).is_err());
+        assert_eq!(read(&file("", "").1, split_size).num_rows(), 60);
+        assert_eq!(read(&file("Total,60", "&totals=keep").1, split_size).num_rows(), 61);
+        assert_eq!(read(&table(&[("a.csv", b"depot,kg\r\nTotal,1\r\n")], "").1, split_size).num_rows(), 1);
+    }
+}
+
+#[test]
 fn an_empty_row_may_be_a_row_of_nulls() {
     check_needs("depot,kg,n\nOslo,9,1\n,,\nBergen,25,2\n,,\n,,\n", "empty_rows=skip");
     let files = [("a.csv", &b"a,b\n1,\n,\n,2\n"[..])];

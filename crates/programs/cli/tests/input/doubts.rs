@@ -31,6 +31,7 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         (holiday, "SELECT upper(depot), sum(kg), avg(kg) FROM t WHERE depot LIKE 'O%' GROUP BY 1", ""),
         (holiday, "SELECT count(*), sum(kg) FROM t WHERE kg > 1.5", "0,\n"),
         (tags, "SELECT tags FROM t WHERE \"to\".n = 2", "[ 1 ]\n"),
+        (tags, "SELECT count(*) FROM t WHERE CAST(tags AS VARCHAR) LIKE '[1%'", "1\n"),
         (times, "SET TIME ZONE 'Europe/Oslo'; SELECT max(CAST(seen AS DATE)) FROM t", "2027-01-01\n"),
     ] {
         assert_eq!(query(&cluster, file, sql).succeeded().stdout.split_once('\n').unwrap().1, rows, "{sql}");
@@ -44,6 +45,13 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         (bad_cell, "SELECT sum(kg) FROM t", "#REF!"),
         (bad_cell, "SELECT TRY_CAST(kg AS INT) FROM t ORDER BY kg", "#REF!"),
         (commas, "SELECT sum(kg) FROM t WHERE kg LIKE '%,5'", "uses it as text"),
+        (commas, "SELECT split_part(kg::VARCHAR, ',', 2) FROM t", "uses it as text"),
+        (commas, "SELECT split_part(lower((kg)), ',', 2) FROM t", "uses it as text"),
+        (
+            commas,
+            "SELECT split_part(b, ',', 2) FROM (SELECT a AS b FROM (SELECT kg AS a FROM t))",
+            "uses it as text",
+        ),
         (tags, "SELECT count(DISTINCT tags) FROM t", "JSON arrays"),
         (tags, "SELECT DISTINCT * FROM t", "JSON arrays"),
         (tags, "SELECT tags, count(*) FROM t GROUP BY 1", "JSON arrays"),

@@ -15,7 +15,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use tidewater_fileio::{OpenFile, Result, ScanError, ScanMemory};
-use tidewater_types::{CsvOptions, EmptyRows, ReadOptions, ValueOptions};
+use tidewater_types::{CsvOptions, ReadOptions, RowPolicy, ValueOptions};
 
 pub(super) use self::header::FirstLine;
 pub(super) use self::options::{StatedOptions, take_options};
@@ -70,8 +70,12 @@ pub(super) struct CsvRows {
     header: Vec<Vec<u8>>,
     /// Whether the header has a space after every delimiter, so that such a space is no part of a field.
     is_spaced: bool,
-    empty_rows: EmptyRows,
-    skips_totals: bool,
+    empty_rows: RowPolicy,
+    totals: RowPolicy,
+    /// Whether a row has been read, here or by an earlier slice.
+    has_rows: bool,
+    /// The start of the current row, unless it is the first of the file.
+    later_row: Option<u64>,
 }
 
 impl CsvRows {
@@ -94,6 +98,7 @@ impl CsvRows {
         let first_records = first_records.as_mut().unwrap_or(&mut records);
         let names = read_names(first_records, csv)?;
         let header = first_records.to_fields();
+        let header_end = first_records.reader.position();
         let find = |column: &String| options.find_column(names.iter().map(String::as_str), column);
         // The client checks only a sample of a large table's files.
         if !names.is_empty() && !csv.column_names.iter().any(|column| find(column).is_some()) {
@@ -102,7 +107,13 @@ impl CsvRows {
         if let Some(allowed) = options.allowed_columns() {
             allowed.check(names.iter().map(String::as_str)).map_err(ScanError::InvalidData)?;
         }
-        Ok(Self::new(records, header, names.len(), columns.iter().map(find).collect(), csv, &options.values))
+        let mut rows =
+            Self::new(records, header, names.len(), columns.iter().map(find).collect(), csv, &options.values);
+        rows.has_rows = slice.start > header_end + "\r\n".len() as u64;
+        if slice.end < file.size && rows.totals == RowPolicy::Refuse {
+            rows.totals = RowPolicy::Keep;
+        }
+        Ok(rows)
     }
 
     fn new(
@@ -115,9 +126,20 @@ impl CsvRows {
     ) -> Self {
         records.keeps_empty_lines = width == 1;
         let null = values.null.clone().map(String::into_bytes);
-        let CsvOptions { empty_rows, skips_totals, .. } = *options;
+        let CsvOptions { empty_rows, totals, .. } = *options;
         let is_spaced = header.len() > 1 && header[1..].iter().all(|name| name.starts_with(b" "));
-        Self { records, width, positions, null, header, is_spaced, empty_rows, skips_totals }
+        Self {
+            records,
+            width,
+            positions,
+            null,
+            header,
+            is_spaced,
+            empty_rows,
+            totals,
+            has_rows: false,
+            later_row: None,
+        }
     }
 
     /// Whether the current record is a row of the table. The error says why it may not be skipped either.
@@ -126,16 +148,16 @@ impl CsvRows {
         if self.records.is_blank() {
             return match self.empty_rows {
                 _ if fields != self.width => Ok(false),
-                EmptyRows::Keep => Ok(true),
-                EmptyRows::Skip => Ok(false),
-                EmptyRows::Refuse => {
+                RowPolicy::Keep => Ok(true),
+                RowPolicy::Skip => Ok(false),
+                RowPolicy::Refuse => {
                     Err("all of its fields are empty, so it may be a blank line or a row of NULLs. \
                                           Give PATH#empty_rows=skip or PATH#empty_rows=keep"
                         .into())
                 }
             };
         }
-        if self.skips_totals && self.is_total() {
+        if self.totals == RowPolicy::Skip && self.is_total() {
             return Ok(false);
         }
         if fields != self.width {
@@ -165,6 +187,12 @@ impl CsvRows {
             && is_first(self.records.field(0))
     }
 
+    fn refuse_total(&self, start: u64) -> ScanError {
+        let message =
+            "it seems to hold the totals of the rows above. Give PATH#totals=skip or PATH#totals=keep";
+        self.stream().with_line_number(start, ScanError::InvalidData(message.into()))
+    }
+
     fn is_total(&self) -> bool {
         #[rustfmt::skip]
         const LABELS: &[&str] = &[
@@ -183,10 +211,16 @@ impl TextRows for CsvRows {
             let invalid =
                 |message| self.stream().with_line_number(self.records.start, ScanError::InvalidData(message));
             if self.is_row().map_err(invalid)? {
+                self.later_row = std::mem::replace(&mut self.has_rows, true).then_some(self.records.start);
                 return Ok(true);
             }
         }
-        Ok(false)
+        match self.later_row {
+            Some(start) if self.totals == RowPolicy::Refuse && self.is_total() => {
+                Err(self.refuse_total(start))
+            }
+            _ => Ok(false),
+        }
     }
 
     fn field(&self, column: usize) -> Option<&[u8]> {

@@ -1,7 +1,7 @@
 //! The options of CSV files.
 
 use arrow::datatypes::Field;
-use tidewater_types::{CsvOptions, EmptyRows, Failure, Notation};
+use tidewater_types::{CsvOptions, Failure, Notation, RowPolicy};
 
 use super::unique_names;
 use crate::spec::TableSpec;
@@ -14,7 +14,7 @@ pub(in crate::text) struct StatedOptions {
     pub quote: bool,
     pub skip: bool,
     pub totals: bool,
-    pub empty_rows: Option<EmptyRows>,
+    pub empty_rows: Option<RowPolicy>,
     pub numbers: Option<Notation>,
 }
 
@@ -38,7 +38,7 @@ pub(in crate::text) fn take_options(
         quote: spec.get("quote").is_some(),
         skip: spec.get("skip").is_some(),
         totals: spec.get("totals").is_some(),
-        empty_rows: empty_rows.map(|skips| if skips { EmptyRows::Skip } else { EmptyRows::Keep }),
+        empty_rows: empty_rows.map(|skips| if skips { RowPolicy::Skip } else { RowPolicy::Keep }),
         numbers: take_notation(spec)?,
     };
     let defaults = CsvOptions::default();
@@ -64,7 +64,10 @@ pub(in crate::text) fn take_options(
         skipped_lines: spec
             .take_parsed("skip", "a number of lines", |value| value.parse().ok())?
             .unwrap_or(0),
-        skips_totals: spec.take_parsed("totals", "skip or keep", skips)?.unwrap_or(false),
+        totals: match spec.take_parsed("totals", "skip or keep", skips)? {
+            Some(true) => RowPolicy::Skip,
+            _ => RowPolicy::Keep,
+        },
         column_names: unique_names(&names),
         ..defaults
     };

@@ -1,7 +1,7 @@
 //! Reads the first rows of CSV files, to find their dialect and to observe their columns.
 
 use tidewater_fileio::{OpenFile, Result, ScanError, ScanMemory};
-use tidewater_types::{CsvOptions, EmptyRows};
+use tidewater_types::{CsvOptions, RowPolicy};
 
 use super::delimiter::{check_delimiter, detect_delimiter};
 use super::records::{RecordReader, skip_preamble};
@@ -103,10 +103,7 @@ pub(in crate::text) fn sample(
         if !unless_too_large(reader.advance())? {
             match last_total.filter(|_| row > 1 && !stated.totals) {
                 Some(start) if evidence.iter().any(ColumnEvidence::is_of_quantities) => {
-                    let message = "it seems to hold the totals of the rows above. Give PATH#totals=skip or PATH#totals=keep";
-                    return Err(reader
-                        .stream()
-                        .with_line_number(start, ScanError::InvalidData(message.into())));
+                    return Err(reader.refuse_total(start));
                 }
                 _ => break,
             }
@@ -129,6 +126,6 @@ pub(in crate::text) fn sample(
         let verdict = header::judge(&reader.header, &second_line, &evidence, sampling);
         (given.filter(|name| !name.is_empty()).collect(), verdict)
     });
-    let empty_rows = if width <= 1 { EmptyRows::Keep } else { EmptyRows::Refuse };
+    let empty_rows = if width <= 1 { RowPolicy::Keep } else { RowPolicy::Refuse };
     Ok(FileSample { columns: names.into_iter().zip(evidence).collect(), header, empty_rows })
 }

@@ -14,7 +14,7 @@ use std::ops::Range;
 use serde_json::value::RawValue;
 use tidewater_fileio::{ByteStream, OpenFile, Result, ScanError, ScanMemory};
 use tidewater_parquet::ambiguous_name;
-use tidewater_types::{AllowedColumns, EmptyRows, ReadOptions};
+use tidewater_types::{AllowedColumns, ReadOptions, RowPolicy};
 
 use self::keys::NestedKeys;
 use self::objects::ObjectReader;
@@ -67,7 +67,7 @@ pub(super) fn sample(file: &OpenFile, sampling: &Sampling, budget: &ScanMemory) 
             Err(error) => objects.read_again(error)?,
         }
     }
-    Ok(FileSample { columns, header: None, empty_rows: EmptyRows::Keep })
+    Ok(FileSample { columns, header: None, empty_rows: RowPolicy::Keep })
 }
 
 /// A file is divided only if its first object has a line of its own. A split point is then found by reading only the line
