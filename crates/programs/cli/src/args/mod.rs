@@ -1,4 +1,4 @@
-//! The definition of the command line. Scripts rely on it, so a flag that is renamed keeps a hidden alias.
+//! The definition of the command line. Scripts rely on it.
 
 pub mod deadline;
 pub mod examples;
@@ -339,7 +339,7 @@ pub struct ClusterSize {
 #[derive(Clone, Copy, Debug, Args)]
 pub struct LeaderTimeout {
     /// How long to look for a leader before giving up with exit code 4
-    #[arg(long, alias = "patience", value_name = "TIME", env = "TIDEWATER_LEADER_TIMEOUT")]
+    #[arg(long, value_name = "TIME", env = "TIDEWATER_LEADER_TIMEOUT")]
     #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
     pub leader_timeout: Duration,
 }
@@ -400,7 +400,7 @@ pub struct ClusterIdArgs {
 #[derive(Clone, Copy, Debug, Args)]
 pub struct ReplicaArgs {
     /// The number of machines that store each saved file
-    #[arg(long, alias = "copies", value_name = "N", env = "TIDEWATER_REPLICAS", default_value_t = 3)]
+    #[arg(long, value_name = "N", env = "TIDEWATER_REPLICAS", default_value_t = 3)]
     #[arg(value_parser = value_parser!(u8).range(2..))]
     pub replicas: u8,
 }

@@ -79,7 +79,7 @@ pub struct NodeArgs {
     pub cores: Option<u32>,
     /// The worker's machine or rack. Two replicas of a file never share one [default: one for each running
     /// kernel, so the containers of a machine share it]
-    #[arg(long, alias = "label", value_name = "NAME", env = "TIDEWATER_FAILURE_DOMAIN")]
+    #[arg(long, value_name = "NAME", env = "TIDEWATER_FAILURE_DOMAIN")]
     pub failure_domain: Option<String>,
     /// Limit the bytes that the worker sends, and receives, each second
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_NETWORK_RATE")]

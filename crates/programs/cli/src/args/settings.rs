@@ -58,26 +58,16 @@ fn flags_from(text: &str, mut given: &ArgMatches) -> Result<Vec<String>, String>
     }
     // Inner sections come later, so they take precedence.
     let in_file = sections.into_iter().flatten().flatten().filter(|(_, it)| !it.is_table());
-    let in_file = in_file.map(|(key, value)| (key.as_str(), value.clone()));
     let mut flags = BTreeMap::new();
-    for (key, value) in in_file.chain(aliased_variables(command)) {
+    for (key, value) in in_file {
         let is_unset = |arg: &&Arg| {
             matches!(given.value_source(arg.get_id().as_str()), None | Some(ValueSource::DefaultValue))
         };
         if let Some(arg) = setting(command, key).filter(is_unset) {
-            flags.insert(arg.get_id(), as_flags(key, arg, &value)?);
+            flags.insert(arg.get_id(), as_flags(key, arg, value)?);
         }
     }
     Ok(flags.into_values().flatten().collect())
-}
-
-/// A renamed flag keeps its old name as an alias. This reads the variables that have those old names.
-fn aliased_variables(command: &clap::Command) -> impl Iterator<Item = (&str, Value)> {
-    let aliases = command.get_arguments().flat_map(|arg| arg.get_all_aliases().unwrap_or_default());
-    aliases.filter_map(|alias| {
-        let variable = format!("TIDEWATER_{}", alias.to_uppercase().replace('-', "_"));
-        Some((alias, std::env::var(variable).ok()?.into()))
-    })
 }
 
 /// Validates the whole file, so that any command that reads it reports a mistake.
@@ -102,10 +92,7 @@ fn check(section: &Table, command: &clap::Command) -> Result<(), String> {
 
 fn settings(command: &clap::Command) -> impl Iterator<Item = (&str, &Arg)> {
     let settable = command.get_arguments().filter(|arg| arg.get_env().is_some() && arg.get_id() != CONFIG);
-    settable.flat_map(|arg| {
-        let names = arg.get_long().into_iter().chain(arg.get_all_aliases().unwrap_or_default());
-        names.map(move |name| (name, arg))
-    })
+    settable.filter_map(|arg| Some((arg.get_long()?, arg)))
 }
 
 fn setting<'a>(command: &'a clap::Command, key: &str) -> Option<&'a Arg> {

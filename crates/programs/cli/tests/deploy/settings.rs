@@ -34,7 +34,7 @@ fn a_mistake_anywhere_in_the_file_is_named() {
         ("[nodes]", "[nodes] is not a command"),
         ("[node]\nmemory = '1MB'", "too small"),
         ("[node]\nopen = 'yes'", "`open` takes true or false"),
-        ("patience = 1.5", "not a float"),
+        ("leader-timeout = 1.5", "not a float"),
         ("cluster = ", "line 1"),
     ] {
         fs::write(&file, text).unwrap();

@@ -58,7 +58,7 @@ fn three_machines_with_the_units_make_a_cluster_and_a_gateway() {
         let settings = read("deploy/tidewater.toml")
             .replace("127.0.0.1", &own)
             .replace("0.0.0.0", &own)
-            .replace("listen = \"10.0.0.1", &format!("label = \"{own}\"\nlisten = \"{own}"))
+            .replace("listen = \"10.0.0.1", &format!("failure-domain = \"{own}\"\nlisten = \"{own}"))
             .replace("\"10.0.0.", &format!("\"{network}"))
             .replace("/data", data.to_str().unwrap())
             .replace("/etc/tidewater/keys", keys.to_str().unwrap());
