@@ -82,6 +82,13 @@ def store(tmp_path):
     """Serves ranges of the test's files as s3://lake/data, and gives its endpoint."""
 
     class Handler(BaseHTTPRequestHandler):
+        def do_HEAD(self):
+            self.send_response(200)
+            self.send_header("Content-Length", str((tmp_path / self.path.removeprefix("/lake/data/")).stat().st_size))
+            self.send_header("Last-Modified", self.date_time_string(0))
+            self.send_header("ETag", "1")
+            self.end_headers()
+
         def do_GET(self):
             content = (tmp_path / self.path.removeprefix("/lake/data/")).read_bytes()
             first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::pool::{Demand, Job, LOGS, Outcome};
 
 /// The first prefix that a job's name has decides. Any other job is one ordinary test.
-const DEMANDS: [(&str, Demand); 20] = [
+const DEMANDS: &[(&str, Demand)] = &[
     ("sim ", Demand::Spare(8)),
     ("consensus ", Demand::Spare(8)),
     ("control ", Demand::Spare(8)),
@@ -20,6 +20,11 @@ const DEMANDS: [(&str, Demand); 20] = [
     ("cli commands slow::", Demand::Own(4)),
     ("cli security flood::", Demand::Own(4)),
     ("cli flight two_hundred_clients_at_once", Demand::Shared(4)),
+    ("cli differential every_", Demand::Own(3)),
+    ("cli differential division_", Demand::Own(2)),
+    ("cli storage lake::delta_tables_from_spark", Demand::Own(3)),
+    ("cli storage lake::iceberg_tables_from_spark", Demand::Own(3)),
+    ("sql ", Demand::Shared(3)),
     ("cli differential ", Demand::Shared(4)),
     ("cli hostile ", Demand::Shared(3)),
     ("cli input ", Demand::Shared(2)),
