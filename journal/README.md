@@ -120,7 +120,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [A million input files](a-million-files.md) | Store a long list as an unnamed table, indexed by split | |
 | [Delta and Iceberg tables](lake-tables.md) | The client resolves a snapshot to files and bitmaps, and prunes with the query's own filter | |
 | [Reading only what was committed](committed-files.md) | An Iceberg folder needs a pointer to its current version, and Databricks' markers are followed. A feature that nothing uses is not refused | |
-| [Telling a local file from its replacement](file-stamps.md) | Compare the inode and the change time, accept an older copy on another machine, and plan again after `chmod` | |
+| [Telling a local file from its replacement](file-stamps.md) | Compare the inode and the change time, accept an older copy on another machine, and a change time that a new mode, owner or link accounts for | |
 | [Types and values that a Parquet schema does not hold](types-outside-the-schema.md) | Folders override files as in Spark, mixed durations are converted, and a collation needs a stated type | |
 | [One policy for retrying S3 and catalogs](one-retry-policy.md) | Limit retries by time alone, and lengthen the timeout with each attempt | |
 

@@ -112,6 +112,12 @@ pub struct FileStamp {
     pub changed_ns: i64,
     /// The low bits of its inode number.
     pub inode: u32,
+    /// A hash of its creation time, or zero if that is unknown. A new file may get a deleted one's inode number.
+    pub created: u16,
+    /// A hash of its mode and its number of hard links.
+    pub mode_and_links: u16,
+    /// A hash of its user and its group.
+    pub owner: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

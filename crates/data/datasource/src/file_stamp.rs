@@ -3,6 +3,9 @@
 //! As in Git's index, a file is also identified by its inode and its change time, which no program can set. A process
 //! that shares the client's mounts requires both. Any other may have its own copy, or see the file through a mount with
 //! other inode numbers. It requires that neither the file nor the way to it has changed since the listing.
+//!
+//! `chmod`, `chown` and `ln` set the change time too. So the same inode may have a new one if its mode, owner or number
+//! of links is new as well. journal/file-stamps.md says what that lets through.
 
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
@@ -27,7 +30,7 @@ const TOUCHED: &str = "if perhaps only in its owner, permissions or links";
 #[derive(Debug, PartialEq)]
 pub(crate) enum Change {
     Replaced,
-    /// Only its change time differs. That may be `chmod`, or a write whose modification time was put back.
+    /// Only its change time differs. That may be a `chmod` to the same mode, or a write whose modification time was put back.
     Touched,
 }
 
@@ -62,12 +65,48 @@ impl ListingTime {
             listed_ns: self.0,
             changed_ns: changed_ns(file),
             inode: file.ino() as u32,
+            created: file.created().map_or(0, |time| {
+                let since_epoch = time.duration_since(UNIX_EPOCH).unwrap_or_default();
+                short_hash([since_epoch.as_secs(), since_epoch.subsec_nanos().into()])
+            }),
+            mode_and_links: short_hash([file.mode().into(), file.nlink()]),
+            owner: short_hash([file.uid().into(), file.gid().into()]),
         }
     }
 }
 
-pub(crate) fn changed_ns(metadata: &Metadata) -> i64 {
+/// The top bit is set, so that it is never zero and always takes the same number of bytes in a list.
+fn short_hash(values: [u64; 2]) -> u16 {
+    xxh3_64(values.map(u64::to_le_bytes).as_flattened()) as u16 | 1 << 15
+}
+
+fn changed_ns(metadata: &Metadata) -> i64 {
     metadata.ctime().wrapping_mul(1_000_000_000).wrapping_add(metadata.ctime_nsec())
+}
+
+/// Whether both are stamps of one file, and differ in something that accounts for a new change time.
+fn has_new_attributes(before: &FileStamp, now: &FileStamp) -> bool {
+    let is_recreated = before.created != now.created && before.created != 0 && now.created != 0;
+    // A container or another machine may have other numbers for the same owner.
+    let has_new_owner = before.mounts == now.mounts && before.owner != now.owner;
+    before.inode == now.inode
+        && !is_recreated
+        && (before.mode_and_links != now.mode_and_links || has_new_owner)
+}
+
+/// Compares an open file with its stamp from the last check, and updates that. So a `chmod` excuses no later write.
+pub(crate) fn check_open(last: &mut FileStamp, file: &Metadata) -> Result<(), Change> {
+    if changed_ns(file) == last.changed_ns {
+        return Ok(());
+    }
+    let now = ListingTime(last.listed_ns).stamp(file);
+    if file.nlink() == 0 {
+        return Err(Change::Replaced);
+    } else if !has_new_attributes(last, &now) {
+        return Err(Change::Touched);
+    }
+    *last = now;
+    Ok(())
 }
 
 /// Compares a file that has just been opened at `path` with its listing.
@@ -79,7 +118,8 @@ pub(crate) fn check(listed: &FileStamp, path: &Path, file: &Metadata) -> Result<
             && (has_same_time || changed_ns(file) < listed.listed_ns)
             && !is_redirected_since(path, listed.listed_ns)
     };
-    if has_same_inode && has_same_time || is_unchanged_copy() {
+    let is_explained = || has_new_attributes(listed, &ListingTime(listed.listed_ns).stamp(file));
+    if has_same_inode && has_same_time || is_explained() || is_unchanged_copy() {
         return Ok(());
     }
     Err(if has_same_inode { Change::Touched } else { Change::Replaced })
@@ -118,6 +158,25 @@ mod tests {
         std::thread::sleep(Duration::from_millis(30));
         change(&at);
         check(&FileStamp { mounts: !stamp.mounts, ..stamp }, &at("t/a"), &at("t/a").metadata().unwrap())
+    }
+
+    #[test]
+    fn a_new_link_excuses_neither_another_file_nor_a_later_write_to_an_open_one() {
+        let root = tempfile::tempdir().unwrap();
+        let [path, link] = ["a", "link"].map(|name| root.path().join(name));
+        let after = |change: &dyn Fn() -> std::io::Result<()>| {
+            std::thread::sleep(Duration::from_millis(30));
+            change().and_then(|()| path.metadata()).unwrap()
+        };
+        let mut stamp = ListingTime::default().stamp(&after(&|| fs::write(&path, "1")));
+        let linked = after(&|| fs::hard_link(&path, &link));
+        assert_eq!(check(&stamp, &path, &linked), Ok(()));
+        assert_eq!(check(&FileStamp { mounts: !stamp.mounts, ..stamp }, &path, &linked), Ok(()));
+        assert!(check(&FileStamp { inode: !stamp.inode, ..stamp }, &path, &linked).is_err());
+        let reused_inode = FileStamp { created: 2, mode_and_links: 0, ..stamp };
+        assert!(!has_new_attributes(&FileStamp { created: 1, ..stamp }, &reused_inode));
+        assert_eq!(check_open(&mut stamp, &linked), Ok(()));
+        assert_eq!(check_open(&mut stamp, &after(&|| fs::write(&path, "2"))), Err(Change::Touched));
     }
 
     #[test]

@@ -7,12 +7,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_fileio::{FileOpener, ReadAt, RemoteFile, ScanMemory};
 use tidewater_s3::{S3Object, S3Url};
 use tidewater_sys::DirectFile;
 use tidewater_types::{Failure, FileLocation, FileStamp, InputFile, TaskError};
 
-use crate::file_stamp::{self, Change, changed_ns};
+use crate::file_stamp::{self, Change, ListingTime};
 use crate::staging::StagedObject;
 
 /// Opens local paths and `s3://` locations, and refuses a file that has changed since it was listed.
@@ -62,22 +63,16 @@ pub(crate) fn open_unchanged(file: &InputFile, actual_path: &Path) -> Result<Arc
     let failed = |error| unreadable(path, &error);
     let direct = DirectFile::open(actual_path).map_err(failed)?;
     let cached = DirectFile::open_cached(actual_path).map_err(failed)?;
-    let mut opened_ns = None;
+    let mut stamp = None;
     if file.stamp != FileStamp::default() {
         let opened = direct.file().metadata().map_err(failed)?;
-        opened_ns = Some(changed_ns(&opened));
+        stamp = Some(Mutex::new(ListingTime::default().stamp(&opened)));
         let outcome = check_content(&opened, file.size.0, *modified_ns)
             .and_then(|()| file_stamp::check(&file.stamp, Path::new(path), &opened));
         outcome.map_err(|change| TaskError::UnsuitableWorker(change.of(path)))?;
     }
-    let local = LocalFile {
-        direct,
-        cached,
-        path: path.clone(),
-        size: file.size.0,
-        modified_ns: *modified_ns,
-        changed_ns: opened_ns,
-    };
+    let local =
+        LocalFile { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns, stamp };
     local.check_unchanged()?;
     Ok(Arc::new(local))
 }
@@ -89,8 +84,8 @@ struct LocalFile {
     path: String,
     size: u64,
     modified_ns: i64,
-    /// Its change time when it was opened, if it has a stamp.
-    changed_ns: Option<i64>,
+    /// Its stamp at the last check, if it was listed with one.
+    stamp: Option<Mutex<FileStamp>>,
 }
 
 fn check_content(now: &Metadata, size: u64, listed_modified_ns: i64) -> Result<(), Change> {
@@ -100,12 +95,13 @@ fn check_content(now: &Metadata, size: u64, listed_modified_ns: i64) -> Result<(
 
 impl LocalFile {
     fn check_unchanged(&self) -> Result<(), TaskError> {
+        let mut stamp = self.stamp.as_ref().map(Mutex::lock);
         for file in [&self.direct, &self.cached] {
             let now = file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
             let changed = |change: Change| TaskError::UnsuitableWorker(change.of(&self.path));
             check_content(&now, self.size, self.modified_ns).map_err(changed)?;
-            if self.changed_ns.is_some_and(|opened| opened != changed_ns(&now)) {
-                return Err(changed(if now.nlink() == 0 { Change::Replaced } else { Change::Touched }));
+            if let Some(stamp) = &mut stamp {
+                file_stamp::check_open(stamp, &now).map_err(changed)?;
             }
         }
         Ok(())
