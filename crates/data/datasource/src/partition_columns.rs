@@ -26,7 +26,7 @@ use crate::text::parse_stated;
 
 pub const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 /// How other writers name the folder of NULL. In a column of text, these are ordinary values.
-const NULL_WORDS: [&str; 3] = ["NULL", "null", "None"];
+pub(crate) const NULL_WORDS: [&str; 3] = ["NULL", "null", "None"];
 
 /// Returns the partition names and values in a file's path, starting with the outermost folder.
 pub(crate) fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashSet};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType, Field};
 use tidewater_types::Failure;
 
-use crate::partition_columns::{parse_one, partition_values};
+use crate::partition_columns::{NULL_WORDS, parse_one, partition_values};
 use crate::text::TypeEvidence;
 
 /// A column that folders name.
@@ -44,8 +44,10 @@ pub(crate) fn folder_columns<'a>(root: &str, paths: impl Iterator<Item = &'a str
 impl FolderColumn {
     /// Fails if the values may be either numbers or labels.
     pub fn data_type(&self) -> Result<DataType, Failure> {
-        let values = || self.values.iter().map(String::as_str);
-        if values().all(is_integer_date_or_boolean) {
+        let values = || self.values.iter().map(String::as_str).filter(|value| !NULL_WORDS.contains(value));
+        if values().next().is_none() && !self.values.is_empty() {
+            return Ok(DataType::Utf8);
+        } else if values().all(is_integer_date_or_boolean) {
             let mut evidence = TypeEvidence::default();
             values().for_each(|value| evidence.observe(value.as_bytes()));
             return Ok(evidence.data_type());
@@ -57,7 +59,7 @@ impl FolderColumn {
         let numbers = Vec::from_iter(values().filter_map(|value| value.parse::<f64>().ok()));
         // Two spellings of one number, such as 1.1 and 1.10, show that they are labels.
         let distinct: HashSet<u64> = numbers.iter().map(|number| number.to_bits()).collect();
-        if distinct.len() < self.values.len() || !numbers.iter().any(|number| number.is_finite()) {
+        if distinct.len() < values().count() || !numbers.iter().any(|number| number.is_finite()) {
             Ok(DataType::Utf8)
         } else if values().all(is_double) {
             Ok(DataType::Float64)
@@ -141,6 +143,8 @@ mod tests {
         {
             assert_eq!(type_of(&labels), "Utf8", "{labels:?}");
         }
+        assert_eq!(type_of(&["9.5", "10.25", "NULL"]), "Float64");
+        assert_eq!([type_of(&["NULL"]), type_of(&["a", "NULL"])], ["Utf8"; 2]);
         assert!(type_of(&["1.9", "1.10"]).contains("#types=k:DECIMAL(38,2) or #types=k:VARCHAR"));
     }
 }

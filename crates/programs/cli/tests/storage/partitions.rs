@@ -165,6 +165,7 @@ fn a_folder_does_not_turn_a_number_or_a_uuid_into_text() {
         query("nulls", &[("9", "9 AS k"), ("10", "10 AS k"), ("NULL", "NULL::INT AS k")], sql),
         ["10,2"]
     );
+    assert_eq!(query("bare", &["9", "10", "NULL"].map(|value| (value, "")), sql), ["10,2"]);
     let decimals = ["0E-8", "-1.2E-7", "9.00000000", "10.00000000"].map(|value| (value, ""));
     assert_eq!(query("decimals", &decimals, "SELECT max(k), sum(k) FROM t"), ["10.00000000,18.99999988"]);
     let sql = format!("SELECT count(*) FROM t WHERE k = X'{}'", ID.replace('-', ""));
