@@ -29,3 +29,6 @@ We guessed that decoding the same Arrow schema for every file caused that, and t
 
 **What the folder's precedence broke at first.** A folder `k=NULL` did not fit the files' integers, so the whole column became text. Such a name is now NULL wherever it is no value of the column's type.
 A folder that names a UUID gave the 36 bytes of its text, which match no other UUID, so that column keeps the files' values. Java writes a decimal zero as `0E-8`, which is now a DECIMAL too.
+
+**Writing a duration back.** `SELECT *` wrote pyarrow's duration as the BIGINT that the query saw, which lost the unit. Simply writing a duration would not do: our own files' durations are read as durations, so `sum` of the copy
+would fail, and a replaced partition would conflict with pyarrow's beside it. The field in the file's Arrow schema therefore has a mark that says to read it as a number.

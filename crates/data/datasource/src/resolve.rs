@@ -418,9 +418,14 @@ fn footer_columns(
         let message = format!("it has two columns named \"{}\": rename one of them", repeated.name);
         return Err(ScanError::WrongFormat(message));
     }
-    let stored_as = footer.columns.iter().map(|column| column.stored_as).collect();
+    let mut stored_as = Vec::from_iter(footer.columns.iter().map(|column| column.stored_as));
     let is_field = footer.columns.iter().map(|column| column.is_field).collect();
     let (mut types, annotations) = footer.into_column_types(budget)?;
+    for (name, unit) in &annotations.durations {
+        if let Some(at) = types.iter().position(|it| it.0 == *name && it.1 == DataType::Int64) {
+            stored_as[at] = Some(StoredAs::Duration(*unit));
+        }
+    }
     if !disputed.is_empty() {
         let null_columns = Footer::read(&mut file, budget)?.into_null_columns(budget)?;
         let has_no_type =

@@ -4,13 +4,17 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, TimeUnit};
 use parquet::basic::{ConvertedType, LogicalType, Repetition};
 use parquet::errors::Result;
 use parquet::schema::types::{BasicTypeInfo, Type, TypePtr};
 
+use crate::digits_of;
+
 const KEY: &str = "tidewater.stored_as";
 const UUID_BYTES: i32 = 16;
+const UNITS: [TimeUnit; 4] =
+    [TimeUnit::Second, TimeUnit::Millisecond, TimeUnit::Microsecond, TimeUnit::Nanosecond];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StoredAs {
@@ -20,6 +24,9 @@ pub enum StoredAs {
     Enum,
     HalfFloat,
     FixedBinary(i32),
+    /// A duration that a query sees as a number of its units.
+    Duration(TimeUnit),
+    TimeMillis,
 }
 
 impl StoredAs {
@@ -37,9 +44,13 @@ impl StoredAs {
 
     /// A field that has been given another type since has none.
     pub fn of(field: &Field) -> Option<Self> {
+        if *field.data_type() == Self::TimeMillis.array_type() {
+            return Some(Self::TimeMillis);
+        }
         let name = field.metadata().get(KEY)?;
         let length = name.strip_prefix("BINARY(").and_then(|rest| rest.strip_suffix(')')?.parse().ok());
-        let named = [Self::Uuid, Self::Json, Self::Bson, Self::Enum, Self::HalfFloat].into_iter();
+        let named = [Self::Uuid, Self::Json, Self::Bson, Self::Enum, Self::HalfFloat, Self::TimeMillis];
+        let named = named.into_iter().chain(UNITS.map(Self::Duration));
         let found = named.chain(length.map(Self::FixedBinary)).find(|it| it.name() == *name)?;
         (found.query_type() == *field.data_type()).then_some(found)
     }
@@ -53,6 +64,11 @@ impl StoredAs {
         field
     }
 
+    /// Whether a field of a file's Arrow schema was written from a plainer type.
+    pub(crate) fn is_marked(field: &Field) -> bool {
+        field.metadata().get(KEY).is_some()
+    }
+
     pub fn name(self) -> String {
         match self {
             Self::Uuid => "UUID".into(),
@@ -61,6 +77,8 @@ impl StoredAs {
             Self::Enum => "ENUM".into(),
             Self::HalfFloat => "FLOAT16".into(),
             Self::FixedBinary(length) => format!("BINARY({length})"),
+            Self::Duration(unit) => format!("DURATION({})", digits_of(unit)),
+            Self::TimeMillis => "TIME(3)".into(),
         }
     }
 
@@ -69,6 +87,8 @@ impl StoredAs {
             Self::Uuid | Self::Bson | Self::FixedBinary(_) => DataType::Binary,
             Self::Json | Self::Enum => DataType::Utf8,
             Self::HalfFloat => DataType::Float32,
+            Self::Duration(_) => DataType::Int64,
+            Self::TimeMillis => DataType::Time64(TimeUnit::Microsecond),
         }
     }
 
@@ -78,6 +98,8 @@ impl StoredAs {
             Self::Uuid => DataType::FixedSizeBinary(UUID_BYTES),
             Self::FixedBinary(length) => DataType::FixedSizeBinary(length),
             Self::HalfFloat => DataType::Float16,
+            Self::Duration(unit) => DataType::Duration(unit),
+            Self::TimeMillis => DataType::Time32(TimeUnit::Millisecond),
             other => other.query_type(),
         }
     }
@@ -89,7 +111,9 @@ impl StoredAs {
             Self::Json => (LogicalType::Json, -1),
             Self::Bson => (LogicalType::Bson, -1),
             Self::Enum => (LogicalType::Enum, -1),
-            Self::HalfFloat | Self::FixedBinary(_) => return Ok(column.clone()),
+            Self::HalfFloat | Self::FixedBinary(_) | Self::Duration(_) | Self::TimeMillis => {
+                return Ok(column.clone());
+            }
         };
         let builder = Type::primitive_type_builder(column.name(), column.get_physical_type());
         let builder = builder.with_repetition(Repetition::OPTIONAL).with_length(length);

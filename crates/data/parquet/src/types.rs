@@ -20,6 +20,11 @@ pub fn cast_to_schema(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordB
         {
             return Err(refuse("it is stored as FLOAT16, in which a value would be rounded".into()));
         }
+        if matches!((column.data_type(), field.data_type()), (DataType::Time64(_), DataType::Time32(_)))
+            && *cast(&converted, column.data_type())? != **column
+        {
+            return Err(refuse("it is stored in milliseconds, in which a value would be rounded".into()));
+        }
         Ok(converted)
     });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));

@@ -242,14 +242,14 @@ impl DeltaWriter {
 
     fn layout_of_new_table(&self, result: &Schema, partition_by: &[String]) -> Result<DeltaLayout, Failure> {
         for field in result.fields() {
-            if let Some(stored_as @ (StoredAs::Uuid | StoredAs::Json | StoredAs::Bson)) = StoredAs::of(field)
-            {
-                let plain = if stored_as == StoredAs::Json { "STRING" } else { "BINARY" };
-                let (name, lacking) = (field.name(), stored_as.name());
-                return Err(
-                    self.refuse(&format!("has no type for the {lacking} \"{name}\". Cast it to {plain}"))
-                );
-            }
+            let (lacking, plain) = match StoredAs::of(field) {
+                Some(it @ (StoredAs::Uuid | StoredAs::Bson)) => (it.name(), "BINARY"),
+                Some(it @ StoredAs::Json) => (it.name(), "STRING"),
+                Some(it @ StoredAs::Duration(_)) => (it.name(), "BIGINT"),
+                _ => continue,
+            };
+            let name = field.name();
+            return Err(self.refuse(&format!("has no type for the {lacking} \"{name}\". Cast it to {plain}")));
         }
         let field = |field: &FieldRef| Field::new(field.name(), delta_type(field.data_type()), true);
         let schema = Schema::new(result.fields().iter().map(field).collect::<Vec<_>>());

@@ -25,6 +25,8 @@ pub struct Annotations {
     pub durations: Vec<(String, TimeUnit)>,
     /// Whether [`crate::ResultWriter`] may have written those.
     pub(super) is_from_arrow_rs: bool,
+    /// Those that it has written from numbers.
+    pub(super) numeric_durations: Vec<String>,
     /// Spark's schema in JSON, or nothing.
     pub spark_schema: Vec<u8>,
 }
@@ -85,7 +87,11 @@ impl Annotations {
     fn add_durations(&mut self, fields: &Fields, prefix: &str) {
         for field in fields {
             match field.data_type() {
-                DataType::Duration(unit) => self.durations.push((format!("{prefix}{}", field.name()), *unit)),
+                DataType::Duration(unit) => {
+                    let name = format!("{prefix}{}", field.name());
+                    self.numeric_durations.extend(crate::StoredAs::is_marked(field).then(|| name.clone()));
+                    self.durations.push((name, *unit));
+                }
                 DataType::Struct(inner) => self.add_durations(inner, &format!("{prefix}{}.", field.name())),
                 _ => {}
             }

@@ -110,7 +110,9 @@ impl Footer {
         let columns = self.columns.clone();
         let annotations = self.into_annotations(budget)?;
         let typed = |column: &FileColumn| {
-            let unit = annotations.unit_of(&column.name).filter(|_| annotations.is_from_arrow_rs);
+            let unit = annotations.unit_of(&column.name).filter(|_| {
+                annotations.is_from_arrow_rs && !annotations.numeric_durations.contains(&column.name)
+            });
             (column.name.clone(), unit.map_or_else(|| column.logical.clone(), DataType::Duration))
         };
         Ok((columns.iter().map(typed).collect(), annotations))

@@ -76,7 +76,9 @@ impl<W: Write + Send> ResultWriter<W> {
         let store = |field: &Arc<Field>| {
             let data_type =
                 StoredAs::of(field).map_or_else(|| stored_type(field.data_type()), StoredAs::array_type);
-            Field::new(field.name(), data_type, true)
+            // The mark tells our reader to show such a duration as a number again.
+            let mark = StoredAs::of(field).filter(|it| matches!(it, StoredAs::Duration(_)));
+            StoredAs::mark(Field::new(field.name(), data_type, true), mark)
         };
         let stored = Arc::new(Schema::new(schema.fields().iter().map(store).collect::<Vec<_>>()));
         let root = parquet_schema(&schema, &stored).map_err(failed)?;

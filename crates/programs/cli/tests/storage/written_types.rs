@@ -84,3 +84,37 @@ fn a_float_is_not_rounded_to_fit_a_column_of_half_floats() {
     cluster.run(&["run", "INSERT INTO halves VALUES (0.25), (NULL)"]).succeeded();
     cluster.run(&["run", "INSERT INTO halves VALUES (2049)"]).ended_with(1, "would be rounded");
 }
+
+#[test]
+fn durations_and_times_keep_their_units() {
+    let (server, cluster) = (Server::start(), Cluster::start(1));
+    let pyarrow =
+        |code: String| server.python(&format!("import pyarrow as pa, pyarrow.parquet as pq\n{code}"));
+    for unit in ["ms", "s"] {
+        let columns =
+            format!("'d': pa.array([1500], pa.duration('{unit}')), 'clock': pa.array([1], pa.time32('ms'))");
+        pyarrow(format!("pq.write_table(pa.table({{{columns}, 'day': [1]}}), '{}')", cluster.path(unit)));
+    }
+    let run = |input: &str, sql: &str, flags: &[&str]| {
+        cluster.run(&[&["run", sql, "--table", &format!("t={}", cluster.path(input))], flags].concat())
+    };
+    let [flat, days, got, delta] = ["flat", "days", "got", "delta"].map(|name| cluster.path(name));
+    let replace = ["--output", &days, "--partition-by=day", "--replace-partitions"];
+    run("ms", "SELECT * FROM t", &["--output", &flat]).succeeded();
+    run("ms", "SELECT DISTINCT * FROM t", &replace).succeeded();
+    run("ms", "SELECT d + 0 AS d, clock, day FROM t", &replace).succeeded();
+    run("s", "SELECT * FROM t", &replace).ended_with(2, "with the unit Millisecond");
+    run("ms", "SELECT DISTINCT * FROM t", &["--save", "saved"]).succeeded();
+    run("ms", "INSERT INTO saved SELECT d, TIME '01:02:03.0004', day FROM t", &[])
+        .ended_with(1, "would be rounded");
+    cluster.run(&["table", "get", "saved", &got]).succeeded();
+    for name in ["flat", "days", "got"] {
+        let types = format!("pq.read_table('{}').schema.types[:2]", cluster.path(name));
+        pyarrow(format!("assert {types} == [pa.duration('ms'), pa.time32('ms')], {types}"));
+        assert_eq!(run(name, "SELECT sum(d) AS d FROM t", &["--format=csv"]).succeeded().stdout, "d\n1500\n");
+    }
+    run("ms", "INSERT INTO saved SELECT * FROM t", &[]).succeeded();
+    let to_delta = ["--output", &delta, "--output-format=delta"];
+    run("ms", "SELECT d FROM t", &to_delta).ended_with(2, "Cast it to BIGINT");
+    run("ms", "SELECT CAST(d AS BIGINT) AS d FROM t", &to_delta).succeeded();
+}
