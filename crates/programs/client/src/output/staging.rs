@@ -217,7 +217,8 @@ fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     // A user may have put other files there. Release 0.2.1 did too, if it rewrote a folder from itself, and the staged
     // partitions may then be the only copy of their rows. Release 0.2.0 left no sign of that.
     let is_ours = |name: &str| name == OUTPUT || name == REPLACING || name.starts_with(ATTEMPT_PREFIX);
-    if !names_in(&folder)?.iter().all(|name| is_ours(&name.to_string_lossy()))
+    let names = names_in(&folder)?;
+    if !names.iter().all(|name| is_ours(&name.to_string_lossy()))
         || !path.to_string_lossy().ends_with(SUFFIX) && has_partitioned_rows(&path.join(OUTPUT))
     {
         return Ok(());
@@ -230,6 +231,10 @@ fn remove_if_abandoned(path: &Path) -> io::Result<()> {
         {
             return Ok(());
         }
+    }
+    // If a folder above it has been moved meanwhile, the table's record was looked for in the wrong place.
+    if names.contains(&REPLACING.into()) && path.symlink_metadata()?.ino() != folder.metadata()?.ino() {
+        return Ok(());
     }
     empty_staging_folder(&folder)?;
     fs::remove_dir(path)
