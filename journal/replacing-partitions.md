@@ -64,3 +64,7 @@ A folder without receipts, as any other program's is, is listed only once.
 
 The first recovery counted all entries of a staged partition, so the hidden mark of a rerun made it look damaged. The record of an empty result named no staging folder,
 and could not be read back. A sweep of kills and I/O errors over every `fsync` and `renameat2` passed with both, because it had neither kind of job. Rereading found them.
+
+**What counts as reading the folder.** We first compared only the resolved folders of the input's files with the output. That missed a link to one file of the output, and a partition that is a link, which resolves to
+a place outside it. Now the folder of every link on the way to a file counts, and that of its target. This costs one `lstat` for each listed file, which we have not timed. Reading the target of a linked partition by its own path
+is allowed, because a replacement leaves that target alone. So is reading a hidden folder in the root, such as `_incoming`, but not one inside a partition, which is swapped away with it.

@@ -17,6 +17,7 @@ use tidewater_types::{InputFile, ReadOptions, TableState};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::JobOptions;
+use crate::links::{enclosing_tables, linked_folders};
 
 const WILDCARDS: [char; 3] = ['*', '?', '['];
 const NO_FILES: InputFingerprint = InputFingerprint::Files { listed: 0, read: 0 };
@@ -180,7 +181,7 @@ pub(crate) fn digest_files<'a>(files: impl IntoIterator<Item = &'a InputFile>) -
 }
 
 /// Normalizes a path, so that `day`, `./day/` and the folder's absolute path are equal.
-fn normalized(path: &str) -> PathBuf {
+pub(crate) fn normalized(path: &str) -> PathBuf {
     let absolute = if path.contains("://") { None } else { path::absolute(path).ok() };
     absolute.unwrap_or_else(|| path.into()).components().collect()
 }
@@ -200,19 +201,21 @@ pub(crate) fn fingerprint_outside(
 ) -> Option<InputFingerprint> {
     let output = resolved(output);
     let table = resolved(&TableSpec::parse(table).ok()?.path);
-    if table.starts_with(&output) {
+    let is_inside = |path: &Path| enclosing_tables(path).any(|it| it == output);
+    if is_inside(&table) {
         return Some(NO_FILES);
     }
     let mut is_in_output = HashMap::new();
     let is_outside = |file: &&InputFile| {
         let name = file.name();
         let folder = name.rsplit_once('/').map_or(".", |(folder, _)| folder);
-        !*is_in_output.entry(folder.to_owned()).or_insert_with(|| resolved(folder).starts_with(&output))
+        !*is_in_output.entry(folder.to_owned()).or_insert_with(|| is_inside(&resolved(folder)))
     };
     let listed = digest_files(files.iter().filter(is_outside));
     let is_visible = |below: &Path| below.iter().all(|name| !name.to_string_lossy().starts_with(['.', '_']));
-    let reads_output =
-        is_in_output.values().any(|&it| it) || output.strip_prefix(&table).is_ok_and(is_visible);
+    let reads_output = is_in_output.values().any(|&it| it)
+        || output.strip_prefix(&table).is_ok_and(is_visible)
+        || linked_folders(files).iter().any(|folder| is_inside(folder));
     reads_output.then_some(InputFingerprint::Files { listed, read: listed })
 }
 

@@ -19,6 +19,7 @@ mod fingerprint;
 mod founding;
 mod leader;
 mod lease;
+mod links;
 mod long_lists;
 mod open_upload;
 mod options;

@@ -18,6 +18,7 @@ use tidewater_types::{Failure, FileLocation, InputFile};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::{digest_files, is_known_empty, resolved};
+use crate::links::{enclosing_tables, linked_folders};
 
 const MARK: &[u8] = b"\0tidewater inputs 1";
 /// If a glob or a list has files in more folders than this, the folders above them are recorded instead.
@@ -43,12 +44,12 @@ impl PathInput {
         // Folders outside the root, with at most `depth` components. Each says whether it stands for deeper ones.
         let mut others = BTreeMap::new();
         let mut depth = usize::MAX;
-        for name in files.iter().map(InputFile::name) {
+        let own_folders = files.iter().map(InputFile::name).filter_map(|name| {
             let folder = name.rsplit_once('/').map_or(".", |(folder, _)| folder);
-            if !seen.insert(xxh3_64(folder.as_bytes())) {
-                continue;
-            }
-            let folder = if folder.contains("://") { folder.into() } else { resolved(folder) };
+            let is_new = seen.insert(xxh3_64(folder.as_bytes()));
+            is_new.then(|| if folder.contains("://") { folder.into() } else { resolved(folder) })
+        });
+        for folder in own_folders.chain(linked_folders(files)) {
             if !folder.starts_with(&root) {
                 insert_cut(&mut others, (folder, false), depth);
             }
@@ -60,7 +61,7 @@ impl PathInput {
         others.insert(root, true);
         Self {
             files: digest_resolved(files),
-            folders: others.keys().flat_map(|folder| folder.ancestors()).map(digest).collect(),
+            folders: others.keys().flat_map(|folder| enclosing_tables(folder)).map(digest).collect(),
             trees: others.iter().filter(|(_, is_tree)| **is_tree).map(|(tree, _)| digest(tree)).collect(),
         }
     }

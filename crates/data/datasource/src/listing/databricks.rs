@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use tidewater_s3::{S3Error, S3Url};
@@ -54,6 +54,16 @@ pub(super) fn retain_committed(
             Err(Failure::invalid(format!("{path} has no file that Databricks has committed and not removed")))
         }
         false => Ok(()),
+    }
+}
+
+/// Does the same for the names and paths of one local folder. It keeps all if the markers cannot be read, so that an
+/// export can still replace the folder.
+pub fn retain_committed_in(folder: &Path, files: &mut Vec<(String, PathBuf)>) {
+    if files.iter().any(|(name, _)| write_of(name).is_some())
+        && let Ok(commits) = Commits::read(&format!("{}/", folder.display()), &AllowedPaths::unrestricted())
+    {
+        files.retain(|(name, _)| commits.include(name));
     }
 }
 

@@ -22,6 +22,7 @@ use arrow::datatypes::Field;
 use tidewater_s3::S3Url;
 use tidewater_types::{Failure, InputFile, InputFormat};
 
+pub use self::databricks::retain_committed_in;
 pub use self::names::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
 pub use self::objects::table_format_above;
 pub use self::replacements::{INTENT_RECORD, RECEIPT_PREFIX, recorded_paths};

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, OnceLock};
 use std::time::Duration;
 
@@ -323,13 +323,70 @@ fn a_query_sees_all_partitions_of_a_replacement_or_none() {
         assert_eq!(values, [values[0]; 200]);
     };
     write(0);
+    // A read fails if its files are replaced after the listing, so the writes go on until enough reads have succeeded.
+    let whole_reads = AtomicUsize::new(0);
     std::thread::scope(|scope| {
-        let writing = scope.spawn(|| (1..8).for_each(write));
+        let writing = scope.spawn(|| {
+            for n in (1..).take_while(|&n| n < 8 || whole_reads.load(SeqCst) < 5) {
+                assert!(n < 60, "hardly any read succeeds beside the replacements");
+                write(n);
+            }
+        });
         while !writing.is_finished() {
-            Some(read()).into_iter().filter(|it| it.code == Some(0)).for_each(check);
+            let outcome = read();
+            if outcome.code == Some(0) {
+                check(outcome);
+                whole_reads.fetch_add(1, SeqCst);
+            }
         }
     });
     check(read().succeeded());
+}
+
+#[test]
+fn a_folder_is_read_through_any_link_but_not_through_a_hidden_folder_in_its_root() {
+    let cluster = Cluster::start(1);
+    let at = |name: &str| cluster.path(name);
+    let replace = |input: &str| {
+        let table = format!("t={}", at(input));
+        let flags = ["--output", &at("out"), "--partition-by=day", "--replace-partitions"];
+        cluster.run(&[&["run", "SELECT 1 AS day, n FROM t", "--table", &table], &flags[..]].concat())
+    };
+    for folder in ["out/_incoming", "elsewhere", "links"] {
+        fs::create_dir_all(at(folder)).unwrap();
+        duckdb(&format!("COPY (SELECT 2 AS day, 7 AS n) TO '{}/a.parquet'", at(folder)));
+    }
+    for _ in 0..2 {
+        replace("out/_incoming").succeeded();
+    }
+    let file = format!("out/day=1/{}", names_in(at("out/day=1")).pop().unwrap());
+    for (target, link) in [(&*file, "links/b.parquet"), ("elsewhere", "out/day=2"), ("out/day=2", "chain")] {
+        std::os::unix::fs::symlink(at(target), at(link)).unwrap();
+    }
+    fs::rename(at("out/_incoming"), at("out/day=1/_incoming")).unwrap();
+    for (id, input) in ["links", "out/day=2", "chain", "out/day=1/_incoming"].into_iter().enumerate() {
+        replace(input).ended_with(2, "Use a Delta table");
+        merge_detached(&cluster, &at(input), &id.to_string(), "1,100");
+        replace_days_later(&cluster, &at("out"), &id.to_string()).ended_with(1, "Use a Delta table");
+    }
+}
+
+#[test]
+fn a_replacement_fits_the_committed_files_and_writes_only_valid_json() {
+    let cluster = Cluster::start(1);
+    let output = cluster.path("out");
+    fs::create_dir_all(format!("{output}/day=1")).unwrap();
+    let [old, new] = [1, 2].map(|id| format!("part-0-tid-{id}-a.parquet"));
+    duckdb(&format!("COPY (SELECT 1 AS dropped) TO '{output}/day=1/{old}'"));
+    duckdb(&format!("COPY (SELECT '[1]'::JSON AS doc) TO '{output}/day=1/{new}'"));
+    let commit = serde_json::json!({"added": [new], "removed": [old]});
+    fs::write(format!("{output}/day=1/_committed_2"), commit.to_string()).unwrap();
+    let write = |doc: &str| {
+        let sql = format!("SELECT 2 AS day, '{doc}' AS doc");
+        cluster.run(&["run", &sql, "--output", &output, "--partition-by=day", "--replace-partitions"])
+    };
+    write("[2]").succeeded();
+    write("[2").ended_with(1, "not valid JSON");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 
 use arrow::datatypes::{DataType, Field, Schema};
-use tidewater_datasource::{columns_of_files, modified_ns};
+use tidewater_datasource::{StoredAs, columns_of_files, modified_ns, retain_committed_in};
 use tidewater_types::{ByteCount, Failure, FileLocation, InputFile};
 
 use super::partitions::visible_children;
@@ -48,6 +48,15 @@ pub(super) fn conform(
             .or_else(|| columns.iter().position(|it| has_same_name(it, field)))
             .ok_or_else(|| refuse(format!("has no column \"{}\"", field.name())))?;
         let column = columns.remove(position);
+        if let (Some(StoredAs::Duration(found)), Some(StoredAs::Duration(wanted))) =
+            (StoredAs::of(field), StoredAs::of(&column))
+            && found != wanted
+        {
+            let name = column.name();
+            return Err(refuse(format!(
+                "has \"{name}\" with the unit {wanted:?}, and the result has {found:?}"
+            )));
+        }
         *field = match (field.data_type(), column.data_type()) {
             (found, DataType::Null) => column.with_data_type(found.clone()).into(),
             (found, wanted) if is_convertible(found, wanted) => column.into(),
@@ -84,7 +93,9 @@ fn sample_files(partitions: Vec<&PathBuf>) -> Result<Vec<InputFile>, Failure> {
     let mut paths = Vec::new();
     for partition in even_sample(&partitions) {
         // A partition may be private to another user.
-        paths.extend(visible_children(partition).unwrap_or_default());
+        let mut children = visible_children(partition).unwrap_or_default();
+        retain_committed_in(partition, &mut children);
+        paths.extend(children);
     }
     let is_text = |name: &str| {
         let name = name.to_lowercase();
