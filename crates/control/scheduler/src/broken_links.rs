@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ids::WorkerIdx;
+use crate::workers::Workers;
 
 /// The links on which a job's attempts have timed out.
 #[derive(Debug, Default)]
@@ -10,9 +11,20 @@ pub struct LinkTimeouts {
     /// The workers that are at one end of all of them. It is `None` before the first.
     common_ends: Option<Vec<WorkerIdx>>,
     pub wants_check: bool,
+    /// The links that the latest check found broken, including those of excluded workers.
+    pub checked: Vec<(WorkerIdx, WorkerIdx)>,
 }
 
 impl LinkTimeouts {
+    /// Returns how many of each worker's links to usable workers the latest check found broken.
+    pub fn broken_to_usable(&self, workers: &Workers) -> BTreeMap<WorkerIdx, usize> {
+        let mut counts = BTreeMap::new();
+        for (worker, other) in self.checked.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
+            *counts.entry(worker).or_default() += usize::from(workers[other].is_usable());
+        }
+        counts
+    }
+
     /// Timeouts that one worker explains need no check, because excluding that worker ends them.
     pub fn record(&mut self, ends: [WorkerIdx; 2]) {
         let common_ends = self.common_ends.get_or_insert_with(|| ends.into());

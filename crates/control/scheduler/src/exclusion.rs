@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use tidewater_types::ExcludedWorkerReport;
 
+use crate::broken_links::LinkTimeouts;
 use crate::ids::WorkerIdx;
 use crate::lost_runs::{LostRun, LostRuns};
 use crate::workers::{WorkerInfo, WorkerState, Workers};
@@ -288,14 +289,17 @@ impl ExclusionTracker {
     }
 
     /// Lets one exclusion expire early if fewer than half of the workers are usable. Only a minority is faulty at a time, so
-    /// some of those that are excluded have recovered, or were the healthy ends of their links.
-    pub fn shorten_if_most_are_excluded(&mut self, workers: &Workers, now: Duration) {
-        if let Some(oldest) = self.current.values_mut().min_by_key(|exclusion| exclusion.earliest_end)
-            && now >= oldest.earliest_end
-            && 2 * workers.usable().count() < count_candidates(workers)
-        {
-            oldest.until = now;
+    /// some of those that are excluded have recovered, or were the healthy ends of their links. Those have the fewest
+    /// broken links to the usable workers.
+    pub fn shorten_if_most_are_excluded(&mut self, workers: &Workers, links: &LinkTimeouts, now: Duration) {
+        if self.current.is_empty() || 2 * workers.usable().count() >= count_candidates(workers) {
+            return;
         }
+        let broken = links.broken_to_usable(workers);
+        let may_end = self.current.iter_mut().filter(|(_, exclusion)| now >= exclusion.earliest_end);
+        let best =
+            may_end.min_by_key(|(worker, it)| (broken.get(worker).copied().unwrap_or(0), it.earliest_end));
+        best.into_iter().for_each(|(_, exclusion)| exclusion.until = now);
     }
 
     /// Counts an exclusion, and returns how many times as long it is as a first one.

@@ -277,6 +277,10 @@ impl FaultTracker {
             return;
         }
         let workers = &execution.workers;
+        self.link_timeouts.checked = broken
+            .iter()
+            .filter_map(|&(caller, peer)| workers.find(caller).zip(workers.find(peer)))
+            .collect();
         let in_use = |id| workers.find(id).filter(|&worker| workers[worker].state().serves_runs());
         let links = broken.iter().filter_map(|&(caller, peer)| in_use(caller).zip(in_use(peer)));
         for (worker, count) in broken_links::cover(links) {
@@ -572,7 +576,7 @@ impl FaultTracker {
 
     /// Uses excluded workers again when their time is up, or when no other worker is left.
     fn end_exclusions(&mut self, execution: &mut Execution, now: Duration) {
-        self.exclusions.shorten_if_most_are_excluded(&execution.workers, now);
+        self.exclusions.shorten_if_most_are_excluded(&execution.workers, &self.link_timeouts, now);
         let is_none_usable = execution.workers.usable().next().is_none();
         let over = self.exclusions.current().filter(|&(_, until, _)| is_none_usable || now >= until);
         for worker in over.map(|(worker, ..)| worker).collect::<Vec<_>>() {
