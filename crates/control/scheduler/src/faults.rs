@@ -161,8 +161,7 @@ impl FaultTracker {
                 self.handle_link_error(execution, failed, peer, true, message, now)
             }
             TaskError::FileUnreadable { .. } | TaskError::ObjectStoreOutage(_) => {
-                let is_stored = matches!(error, TaskError::FileUnreadable { .. });
-                self.handle_unavailable_input(execution, failed, is_stored, &message, now)
+                self.handle_unavailable_input(execution, failed, &message, now)
             }
         }
     }
@@ -483,7 +482,6 @@ impl FaultTracker {
         &mut self,
         execution: &mut Execution,
         failed: &FailedAttempt,
-        is_stored: bool,
         error: &str,
         now: Duration,
     ) -> Result<(), Failure> {
@@ -491,10 +489,6 @@ impl FaultTracker {
         execution.workers[worker].back_off(now);
         let expected = speculation::expected_time(&self.job, &execution.graph, task);
         let has_waited = now >= started + expected + LONG_WAIT_FOR_INPUT;
-        if has_waited && is_stored && !self.retries.count_vain_wait(task, started, now) {
-            execution.requeue_if_stopped(task, now);
-            return Ok(());
-        }
         let failures = if has_waited { FAILURES_PER_LONG_WAIT } else { 1 };
         (0..failures)
             .try_for_each(|_| self.retry(execution, task, worker, FailureCause::InputUnavailable, error, now))

@@ -67,8 +67,6 @@ pub struct RetryTracker {
     failures: BTreeMap<TaskId, Vec<TaskFailure>>,
     /// For each task, how often each worker that ran it has found an input lost or corrupt.
     lost_inputs: BTreeMap<TaskId, BTreeMap<WorkerIdx, usize>>,
-    /// The tasks that have waited for a file whose holders never answered, each with the end of the last wait that counted.
-    vain_waits: BTreeMap<TaskId, Duration>,
     lost_before: BTreeSet<WorkerIdx>,
 }
 
@@ -87,17 +85,6 @@ impl RetryTracker {
         self.failures
             .entry(task)
             .and_modify(|all| all.retain(|it| it.cause != FailureCause::InputUnavailable));
-    }
-
-    /// Records an attempt's wait for silent holders. Returns false if it overlaps one that has been counted already.
-    pub fn count_vain_wait(&mut self, task: TaskId, started: Duration, now: Duration) -> bool {
-        let is_new = self.vain_waits.get(&task).is_none_or(|&ended| started >= ended);
-        self.vain_waits.extend(is_new.then_some((task, now)));
-        is_new
-    }
-
-    pub fn has_waited_in_vain(&self, task: TaskId) -> bool {
-        self.vain_waits.contains_key(&task)
     }
 
     pub fn timeouts(&self, task: TaskId) -> usize {

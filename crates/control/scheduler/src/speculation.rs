@@ -49,9 +49,7 @@ pub fn find_slow_attempts(
         }
         // A queued attempt must also wait for the one before it.
         let tasks = if attempt.is_queued { 2 } else { 1 };
-        // Only some workers may reach its file's holders, and trying them in turn would cost a timeout each.
-        let factor = if retries.has_waited_in_vain(task) { 0 } else { STRAGGLER_FACTOR };
-        let threshold = expected_time(job, graph, task) * factor * tasks + STRAGGLER_MARGIN;
+        let threshold = expected_time(job, graph, task) * STRAGGLER_FACTOR * tasks + STRAGGLER_MARGIN;
         if elapsed > MIN_ATTEMPT_TIMEOUT && elapsed > timeout(job, graph, retries, task) * tasks {
             slow.timed_out.push((task, worker, elapsed));
         } else if elapsed > threshold * (1 << attempt.speculations.min(16)) {
