@@ -141,6 +141,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | Subject | Decision | Commit |
 |---|---|---|
 | [A graph of stages](stage-graph.md) | An exchange has several producers and one consumer, and shared output is replicated files | |
+| [Which excluded worker to readmit](readmitting-workers.md) | The one with the fewest broken links to the usable workers | |
 | [The task graph](task-graph.md) | Every stage has the same structure, and task state stays out of the replicated log | `004f5c2` |
 | [The structure of the scheduler](scheduler-parts.md) | There is one shared core, and each policy owns its state | `e905172` |
 | [Scheduling the nightly job](scheduling-the-night.md) | Workers form a grid, and idle ones help the columns that lost a member. Its budget of connections was **removed** | `9da6735` |
