@@ -30,7 +30,7 @@ const EDITS: [(&str, &str); 18] = [
     ),
     (" = Heartbeat {", "uptime: cx.uptime,"),
     (
-        "    InputLost {\n        job: JobId,\n        attempt: AttemptId,\n        error: TaskError,\n    },",
+        "InputLost`].\n    InputLost {\n        job: JobId,\n        attempt: AttemptId,\n        error: TaskError,\n    },",
         r#"#[serde(serialize_with = "@::Since::<$N>::variant")] Greeting(WorkerId),"#,
     ),
     (

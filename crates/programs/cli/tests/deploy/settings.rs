@@ -47,7 +47,7 @@ fn a_setting_from_the_file_counts_as_given_and_a_local_cluster_ignores_the_nodes
     let cluster = Cluster::start(3);
     let (file, table) = (cluster.path("tidewater.toml"), cluster.path("t.csv"));
     fs::write(&table, "n\n1\n").unwrap();
-    let text = format!("cluster = '{}'\ncopies = 2\n[node]\nhealth = '127.0.0.1:1'", cluster.folder());
+    let text = format!("cluster = '{}'\nreplicas = 2\n[node]\nhealth = '127.0.0.1:1'", cluster.folder());
     fs::write(&file, text).unwrap();
     let run = |words: &[&str]| Running::start(command(words).env("TIDEWATER_CONFIG", &file)).wait();
     run(&["cluster", "up", "--workers", "5"]).succeeded();

@@ -173,7 +173,8 @@ put('same/a.json', b'{"n": 1, "m": {"x": 1}}'); put('same/b.json', b'{"N": 1, "m
     for (folder, remedy) in
         [("parquet", "schema_files=all"), ("csv", "schema_files=all"), ("json", "types=late:INT")]
     {
-        let path = format!("s3://lake/{folder}#schema_files=1");
+        let sample = if folder == "json" { "&sample_rows=1000" } else { "" };
+        let path = format!("s3://lake/{folder}#schema_files=1{sample}");
         let table = format!("t={path}");
         for sql in [
             distinct,

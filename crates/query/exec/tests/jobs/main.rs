@@ -47,7 +47,9 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
         fs::write(folder.join(format!("{name}.csv")), "k,v\n".to_owned() + &lines.collect::<String>())
             .unwrap();
     }
-    let open = |name: &str| resolve_table(folder.join(format!("{name}.csv")).to_str().unwrap()).unwrap();
+    let open = |name: &str| {
+        resolve_table(folder.join(format!("{name}.csv#empty_rows=keep")).to_str().unwrap()).unwrap()
+    };
     let names = tidewater_sql::summarize(sql).unwrap().tables;
     let info = |name: &String| TableInfo {
         char_columns: Vec::new(),
