@@ -352,9 +352,12 @@ class Client:
             handles.append(connection := adbc.AdbcConnection(database))
             handles.append(statement := adbc.AdbcStatement(connection))
             statement.set_sql_query(sql)
-            if self.random.random() < 0.5:
+            if is_prepared := self.random.random() < 0.5:
                 statement.prepare()
-            if action == "write":
+            # The gateway refuses a prepared INSERT without parameters as an update.
+            if is_prepared and fields.get("effect") == "insert":
+                pyarrow.RecordBatchReader.from_stream(statement.execute_query()[0]).read_all()
+            elif action == "write":
                 statement.execute_update()
             else:
                 handles.append(reader := pyarrow.RecordBatchReader.from_stream(statement.execute_query()[0]))
