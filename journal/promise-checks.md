@@ -717,3 +717,61 @@ No data was lost, no answer was wrong, no call hung, and no worker exceeded its 
 
 One failure of 276003 was excused, because three workers were away. The checker drains no worker of a cluster of three or fewer, so these runs hardly reach that fix. Its entry describes the random runs that do.
 Not run: the audit's cases, the fuzzers, the other episodes, `--old`, `--plant`, and the separate scripts.
+
+## 2027-01-08: the safe defaults of 0.3.0
+
+Someone who wrote none of these changes checked them. No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. One `recover` succeeded with a stale table, as described below.
+
+### What changed in the promises since `ab45ad54`
+
+| Promise | Change | Verdict |
+|---|---|---|
+| 1.1 | A file is judged by its change time. Copies on several machines must be equal, and the clocks must agree | Stronger for one file system. For copies, the list of assumptions still says that clocks need not agree |
+| 2.1, 2.3, 2.4, 2.7, 4.18, 5.1, 5.4, 6.1 | Kernels as failure domains, no founding unasked, no half-replaced folder, shares, late retries, outcomes, and other local users | Stronger |
+| 2.2 | `recover` fails if the missing folders could have a later save | Stronger, but it claimed too much, and was corrected |
+| 4.3 | A job may fail at its bound while every disk destroys runs | Weaker on paper: what is left of bug 383 became a stated limit. Its test is still expected to fail |
+| 4.21 | Joins and drains need three workers before and after, and a drain may be refused | Narrower, on purpose |
+| Assumptions | A store implements `ListMultipartUploads`, if a folder is removed and written again under a running client | A new assumption |
+
+### The histories
+
+The builds were lightly optimized, with debug assertions. Workers had 64 MiB and one core. Other work kept the machine's load between 40 and 200, and at 1,700 during the first run. Each seed ran once.
+
+| Seed | Commit | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Reported |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 310801 | `98fae07b` | 5 | Yes | `--old` with 0.2.1, `storm` | 524 | 195 | 169 | 35 | 48.1 | Nothing |
+| 310802 | `40e20012` | 5 | No | `storm`, `chaos`, and ten scripts of membership and exports | 3,102 | 1,010 | 926 | 68 | 56.3 | 5 refusals |
+| 310803 | `40e20012` | 7 | Yes | `storm`, `lasting`, `rolling`, `outage`, `bare-restart`, and six scripts | 4,066 | 1,255 | 1,223 | 66 | 54.4 | 9 refusals |
+| 310804 | `8ddfcb79` | 5 | No | `crowd`, `full-queue`, `slow-links`, `unequal-cores`, the hung mounts | 2,289 | 776 | 670 | 23 | 61.3 | Nothing |
+| 310805 | `8ddfcb79` | 5 | Yes | `--old`, `storm`, `chaos`, `founders` | 2,338 | 705 | 818 | 51 | 51.0 | 5 refusals |
+| 310806 | `8ddfcb79` | 5 | Yes | `--old`, `storm`, `founders` | 714 | 282 | 211 | 28 | 48.3 | Nothing |
+| 310807 | `8ddfcb79` | 3 | No | `storm`, `chaos`, `bare-resize` | 333 | 131 | 108 | 43 | 49.3 | Nothing |
+| 310808 | `79f80ee9` | 5 | Yes | `--old`, `storm`, `founders` | 1,697 | 577 | 574 | 25 | 53.3 | Nothing |
+| 310809 | `79f80ee9` | 5 | No | `crash-loop` | 97 | 36 | 38 | 14 | 47.9 | Nothing |
+
+The checker counted the 19 refusals as breaches of 1.8 and 4.1. Each was of a prepared INSERT without parameters that ran as an update, which the gateway now refuses on purpose, and none inserted a row.
+From 310806 on, the client runs that statement as a query, and it must succeed.
+
+The check of 5.4 is new. Before the upgrade of 310805, release 0.2.1 showed 22 killed exports as succeeded with an empty folder. The new code showed none in any run. `--plant` found all 34 errors in the history of 310806.
+
+After the storm of 310805, jobs ran about ten times as slowly for 70 s with every worker up. The cluster of 310804 was as slow in that minute, so the machine's load is the likely cause, but that was not shown.
+
+Not run: `upgrade` to the next release, `bare-reboot`, the fuzzers, S3, Spark, Python, and full or slow disks.
+
+### An operator's mistakes, with real workers
+
+| Trial | Result |
+|---|---|
+| 12 rounds of four `cluster init` at once with random lists, while one is killed and a worker is restarted, paused or emptied | One cluster each time |
+| 10 first `cluster up` killed within 0.3 s, and repeated with more workers | One cluster each time |
+| Three of five workers emptied, the other two off, and `cluster init` with one address | **A second cluster, which confirmed a save.** The client went on without the silent peers. It now does so only if the user lists at least three workers, who outnumber those peers. That case remains |
+| The same with the two members on, or with every address listed | Nothing was founded |
+| `cluster up` without `workers/`, two of its three folders, `cluster.json` or the key | Nothing was founded, and the table was there once the folders were back |
+| A third worker for a cluster of two, and five drains at once in a cluster of five | The worker was refused, and so were three of the drains |
+| A drain with all three replicas corrupt, and a holder killed during it | The folder was left empty, and the answer was right |
+| Clusters that 0.2.0 and 0.2.1 grew from one, then a backup of the first worker, beside the others or alone with `--peers` | They opened, and the backup never led |
+| A cluster of one from 0.2.1, whose `--peers` has another name for itself | **It waited until it was started without that flag.** 0.2.1 opened it. The upgrade steps now say so |
+| A drain of one of two workers that 0.2.1 left open | It did not end, and saves still worked. The upgrade steps now say so |
+| `recover` from one worker of three, whose other two shared a machine, admitted a fourth and saved while it was off | **Code 0 with the old table.** That folder cannot be told from one that 2.2 promises to recover. It takes the loss of two machines. Six other choices of folders were judged rightly |
+| All workers on one kernel, while one is down under a former domain's name, as after an upgrade or a reboot | **A query fails after 60 s,** because its result waits for a second domain. It succeeds once that worker is back. This is open |
+| Another user lists, drops or founds, on new and upgraded local clusters | All refused, and no file could be read |

@@ -1,4 +1,6 @@
-# Tests that were replaced or changed for 0.2.1
+# Tests that were replaced or changed
+
+## For 0.2.1
 
 Someone other than its author read each of these changes, and every other difference in the tests of `bdc434ae`, and in the reproductions and the checkers since `a68e3367`.
 No limit was raised, no seed was dropped, and no case of the audit had its steps or its assertions changed, but for the moment at which the disk of bug 106 hangs. Changes that only follow a new signature are left out.
@@ -45,3 +47,26 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed` | The receipt that it builds has the checked state, as a real one now does (bug 371). Its refusal must exit with 4 and not with 1 (bug 373). The totals are the same | The old one was wrong: it required code 1 with one partition replaced, and no client writes its receipt now. As strict: the refusal's new text names the same cause |
 | `the_retry_of_a_half_done_rewrite_without_a_cluster_says_what_is_left` | It deletes the staging folder, from which the retry would now succeed (bug 342). Its assertions were the same | The old one required a failure that is now a success, so the deletion is right. But it had become weaker, since a new note also says "half rewritten". The second reader made it require the refusal's own text and code 4 |
 | `a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use` | One of its three endings required that the worker's death ends the drain, although it may have the file's last replica. That was [bug 249](bug-drained-folder-keeps-replicas.md). It now requires that the worker is still a member 60 s after its death, that `cluster remove` is accepted, and that the worker has then left within the same 60 s. A second reader found the setup, the limits and the other two endings unchanged, and saw the new ending fail without the fix | The old one was wrong. It asks for less in that a death alone no longer ends the drain, and is stricter about the replica |
+
+## For 0.3.0: consensus, control, the scheduler and the simulator
+
+Someone other than their authors read these changes since `ab45ad54`. Changes that only follow a new signature or add `cluster init` are left out.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Drains of one of two or three workers, in `repair.rs` and the reproductions | They have four workers or five, since the old drains are refused. Those in `repair.rs` also require an empty folder | Stricter. With the verification before a deletion switched off, 10 tests of `repair.rs` failed |
+| Tests that required a drain to end with a replica left behind, and `a_drain_does_not_wait_for_a_file_whose_every_copy_is_corrupt` | They require it to wait | The old ones were wrong. Stricter about data |
+| Two tests of a drained worker's last intact replica | A fourth replica may stay for 10 s after the drain, and must then be gone | As strict about data |
+| `a_worker_that_has_left_deletes_nothing_before_it_exits` | It became `a_drain_never_deletes_the_last_intact_replica_while_messages_are_lost`, with the same losses and delays | Stricter about data, and it fails without the verification. But it no longer reaches the rule that a removed worker deletes nothing: without that rule, all 63 tests of repair and membership pass |
+| The expected failures of bugs 249 and 382 | They must pass | Stricter |
+| The expected failures of a second cluster and of two workers becoming three | Tests that nothing is founded or admitted | Stricter |
+| The expected failure of a sole member's copy with every other member off | It became a test that a stored cluster of one opens | The case remains for backups of 0.2, and [no test shows it as a fault](three-members.md) |
+| Growth from one or two workers, shrinking to one, and random faults on two | They use temporary clusters, with the same seeds and limits. The cases that saved a table meanwhile are gone | As strict for what is still allowed. No random test now has a standing cluster of two |
+| `founders_that_were_all_retired_and_emptied_rejoin_the_cluster` | They must found nothing for 20 s, and join once a member is their peer | As strict about a second cluster. Rejoining unaided was withdrawn |
+| Tests of old clients and unfinalized logs | Deleted, or run on a current cluster with an explicit condition | As strict for what remains |
+| Stale folders, in `durability/recovery.rs` | Code 1 in place of a warning. Three logs of five now count as complete | Stricter, and three of five meet every majority |
+| `a_malformed_plan_is_refused` | A plan with no exchange is now valid, so it has 255 in its place | As strict |
+| The simulator accepts a save that is refused at submission | Only with the message of a lost race, and only if a rival change was sent before. The end of the run checks again that the rival was not rejected | As strict: a job that failed for this reason had the same rule |
+| The simulator's drains | A drained machine must have no file. A drain may stay open after the faults if its worker holds a file with no intact replica | Stricter about leaks. The allowance follows the new rule, but does not check that a table still has that file |
+| `reduce_side_merges_on_hundreds_of_workers_keep_every_promise` | If no job succeeds and one lacked its input, up to three more seeds may show a success. Without that, one seed fails: one permanent loss takes the input of all three jobs | Every promise is still checked on the old seeds, and any violation fails at once. **The guard against an empty test is weaker,** since it searches for a seed. A fixed size of the loss would be better |
+| `--old`, in `tools/history` | All workers are killed with jobs open, in place of a rolling upgrade and a rollback | The old steps were withdrawn. The checks are the same, but for that of `finalize` |
