@@ -25,7 +25,7 @@ state_of() {
     local shown code=0
     shown=$(tidewater job show --request-id "$(request_id "$1")" --json 2>&1) || code=$?
     case $code in
-        0) grep -Eo -m 1 '"job_state": ?"[a-z]+"' <<<"$shown" | cut -d '"' -f 4 ;;
+        0) grep -Eo -m 1 '"job_state": ?"[a-z]+"' <<<"$shown" | cut -d '"' -f 4 || true ;;
         2) ;;
         *) echo "$shown" >&2; return "$code" ;;
     esac

@@ -129,8 +129,8 @@ impl Statement {
 pub struct StatementReport {
     #[serde(flatten)]
     pub report: JobReport,
-    /// The state of the workers' part alone.
-    pub job_state: JobState,
+    /// The state of the workers' part alone. It is `None` if no job was accepted, so the request id is still unused.
+    pub job_state: Option<JobState>,
     pub late_by_s: Option<f64>,
 }
 
@@ -141,7 +141,7 @@ impl StatementReport {
             (report.state, report.progress) = statement.displayed(job_state, report.progress);
             report.error = statement.error();
         }
-        Self { report, job_state, late_by_s: statement.and_then(Statement::late_by_s) }
+        Self { report, job_state: Some(job_state), late_by_s: statement.and_then(Statement::late_by_s) }
     }
 
     /// The report of a statement that has run no job.
@@ -154,8 +154,7 @@ impl StatementReport {
             sql: statement.sql.clone(),
             ..JobReport::default()
         };
-        let shown = Self::new(report, Some(statement));
-        Self { job_state: shown.report.state, ..shown }
+        Self { job_state: None, ..Self::new(report, Some(statement)) }
     }
 }
 

@@ -169,7 +169,7 @@ fn list(jobs: Vec<JobSummary>, as_json: bool) -> Result<()> {
             let statement = metadata.statement.as_deref();
             let has_job = statement.is_none_or(|it| !it.jobs.is_empty());
             json!({
-                "id": id.to_string(), "state": state, "job_state": if has_job { job_state } else { state },
+                "id": id.to_string(), "state": state, "job_state": has_job.then_some(job_state),
                 "progress": progress, "seconds": seconds, "sql": sql, "table": table,
                 "output": statement.and_then(|it| it.output.as_ref()),
                 "late_by_s": statement.and_then(|it| it.late_by_s()),

@@ -48,7 +48,7 @@ pub fn describe_statement(StatementReport { report, job_state, late_by_s }: &Sta
     };
     let remark = match (late_by_s, report.state) {
         (Some(seconds), _) => format!("\nIt missed its deadline by {}.", duration(*seconds)),
-        (_, state) if state == *job_state => String::new(),
+        (_, state) if job_state.is_none_or(|own| own == state) => String::new(),
         (_, JobState::Failed) => {
             "\nThe workers had finished this job, and its statement failed after that.".into()
         }

@@ -87,6 +87,7 @@ def a_statement_without_a_job_has_a_row(page):
     page.wait_for(".jobs .row", "SELECT 41 + 1")
     refused = run("SELECT sum(tip) FROM trips", "--deadline=1h", "--save=daily", code=2)["id"]
     is_shown_as(refused, "failed")
+    assert ask("job", "show", refused)["job_state"] is None
     page.wait_for(".jobs .row", 'unknown column "tip"')
 
     cancelled = tidewater("run", ENDLESS, TRIPS, "--save=daily", "--detach")

@@ -90,7 +90,12 @@ impl ClusterPoller {
         }
         // Jobs that ended before the first poll are neither counted nor logged.
         if before.last_response.is_some() {
-            ended.iter().for_each(|job| self.record_end(job));
+            // A job's report can show its end one poll before its statement's record does.
+            let has_new_outcome = |job: &&Arc<JobView>| {
+                let counted = before.job(job.summary.id).filter(|it| it.has_ended());
+                counted.is_none_or(|it| it.error().is_some() != job.error().is_some())
+            };
+            ended.iter().filter(has_new_outcome).for_each(|job| self.record_end(job));
             for job in open.iter().chain(&ended) {
                 let was_counted = before.job(job.summary.id).is_some_and(|it| it.finished_work().is_some());
                 job.finished_work()

@@ -125,7 +125,10 @@ impl JobView {
 
     /// The report, once the workers' part has ended.
     pub fn finished_work(&self) -> Option<&JobReport> {
-        self.shown.as_ref().filter(|shown| shown.job_state.has_ended()).map(|shown| &shown.report)
+        self.shown
+            .as_ref()
+            .filter(|shown| shown.job_state.is_some_and(|it| it.has_ended()))
+            .map(|shown| &shown.report)
     }
 
     pub fn statement(&self) -> Option<&Statement> {
@@ -161,7 +164,11 @@ impl JobView {
     }
 
     pub fn seconds_left(&self) -> Option<f64> {
-        self.shown.as_ref().filter(|shown| !shown.job_state.has_ended())?.report.seconds_left()
+        self.shown
+            .as_ref()
+            .filter(|shown| shown.job_state.is_some_and(|it| !it.has_ended()))?
+            .report
+            .seconds_left()
     }
 
     fn is_notable(&self) -> bool {
