@@ -122,7 +122,7 @@ fn the_files_of_a_table_have_the_same_types_after_an_insert() {
     };
     for (name, uploaded, inserted, expected) in [
         ("nulls", "pa.nulls(1)", "7", "[None, 7]"),
-        ("halves", "pa.array([1.5], pa.float16())", "2049", "[1.5, 2049]"),
+        ("halves", "pa.array([1.5], pa.float16())", "2048", "[1.5, 2048]"),
         ("pairs", "pa.array([b'ab'], pa.binary(2))", "X'616263'", "[b'ab', b'abc']"),
         (
             "int96",
@@ -139,6 +139,7 @@ fn the_files_of_a_table_have_the_same_types_after_an_insert() {
         cluster.run(&["table", "get", name, &cluster.path(name)]).succeeded();
         python(&format!("assert (found := pq.read_table('{name}')['v'].to_pylist()) == {expected}, found"));
     }
+    cluster.run(&["run", "INSERT INTO halves VALUES (2049)"]).ended_with(1, "would be rounded");
 
     python("pq.write_table(pa.table({'v': pa.array(['{}'], pa.json_())}), 'in.parquet')");
     cluster.run(&["table", "put", "texts", &cluster.path("in.parquet")]).succeeded();
