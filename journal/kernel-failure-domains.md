@@ -13,6 +13,10 @@
 One place counted workers that are not up: the confirmation that a save's log entry is in two domains. A worker with the old name and its neighbour with the new one would have passed it. It now counts only workers that are up.
 `recover` can also see one machine under two names, which only makes it more cautious.
 
+**Queries waited for a name.** With all workers on one kernel and one down under its former name, the cluster seemed to have two domains, and a plain query failed after waiting 60 s for the second.
+A result that is not saved now has one replica while the live workers are a majority and share a domain, as it would once that worker was back. It needs two again as soon as a second domain is up.
+Never requiring two would be simpler, but a holder's death just before a job ends would then leave one replica in any cluster. Saves wait as before.
+
 **Stored clusters** change their names at their first start. If three domains become one, the tables keep their three replicas, and new saves are refused. Local clusters and Spark's workers state their domains, so nothing changes for them.
 
 **Cost.** Virtual machines that are resumed from one snapshot of their memory [share a boot id](bugs-control.md), and now refuse to save until they are given domains. Their boot times differ, but so do those that two containers

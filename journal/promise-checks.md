@@ -773,5 +773,5 @@ Not run: `upgrade` to the next release, `bare-reboot`, the fuzzers, S3, Spark, P
 | A cluster of one from 0.2.1, whose `--peers` has another name for itself | **It waited until it was started without that flag.** 0.2.1 opened it. The upgrade steps now say so |
 | A drain of one of two workers that 0.2.1 left open | It did not end, and saves still worked. The upgrade steps now say so |
 | `recover` from one worker of three, whose other two shared a machine, admitted a fourth and saved while it was off | **Code 0 with the old table.** That folder cannot be told from one that 2.2 promises to recover. It takes the loss of two machines. Six other choices of folders were judged rightly |
-| All workers on one kernel, while one is down under a former domain's name, as after an upgrade or a reboot | **A query fails after 60 s,** because its result waits for a second domain. It succeeds once that worker is back. This is open |
+| All workers on one kernel, while one is down under a former domain's name, as after an upgrade or a reboot | **A query fails after 60 s,** because its result waits for a second domain. It succeeds once that worker is back. This [has since been fixed](kernel-failure-domains.md) |
 | Another user lists, drops or founds, on new and upgraded local clusters | All refused, and no file could be read |

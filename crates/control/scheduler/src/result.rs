@@ -1,6 +1,7 @@
 //! The files of the result and of materialized edges: where their replicas go, and whether enough of those are alive.
 //!
 //! Both kinds get the same number of replicas. The result needs two to survive, and a materialized file needs one.
+//! A result that is not saved needs only one while the live workers are a majority and all in one failure domain.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -25,11 +26,13 @@ pub struct ResultTracker {
     /// The stage that writes the result.
     last_stage: usize,
     replicas_wanted: usize,
+    is_saved: bool,
     /// This is rebuilt on first use after a worker's failure domain has changed.
     placement: Option<ReplicaPlacement>,
     /// Whether there are two failure domains among all the workers, and among those that are alive.
     has_two_domains: bool,
     has_two_live_domains: bool,
+    has_live_majority: bool,
     /// If set, this overrides `has_two_domains`. The job's workers include those that have left the cluster, and lack
     /// those that have joined it but are not up yet.
     needs_two_domains: Option<bool>,
@@ -46,9 +49,11 @@ impl ResultTracker {
             files: BTreeMap::new(),
             replicas_wanted: usize::from(destination.replicas)
                 .max(1 + usize::from(destination.table.is_some())),
+            is_saved: destination.table.is_some(),
             placement: None,
             has_two_domains: false,
             has_two_live_domains: false,
+            has_live_majority: false,
             needs_two_domains: None,
             stalled_since: None,
             attempts: BTreeMap::new(),
@@ -91,7 +96,9 @@ impl ResultTracker {
     }
 
     fn needs_two_replicas(&self) -> bool {
-        self.replicas_wanted > 1 && self.needs_two_domains.unwrap_or(self.has_two_domains)
+        // A majority can run alone for ever. With fewer, the others are about to return or the leader to lose its office.
+        let does_without = !self.is_saved && self.has_live_majority && !self.has_two_live_domains;
+        self.replicas_wanted > 1 && !does_without && self.needs_two_domains.unwrap_or(self.has_two_domains)
     }
 
     /// Returns whether that has changed, in which case [`Self::workers_changed`] must follow.
@@ -108,6 +115,8 @@ impl ResultTracker {
     pub fn workers_changed(&mut self, workers: &Workers) -> Vec<TaskId> {
         self.has_two_domains = workers.span_failure_domains(|_| true);
         self.has_two_live_domains = workers.span_failure_domains(is_alive);
+        self.has_live_majority =
+            2 * workers.members().filter(|it| is_alive(it)).count() > workers.members().count();
         let needs_two = self.needs_two_replicas();
         let lost = self.files.extract_if(.., |task, files| {
             !retain_live_replicas(workers, files, needs_two && task.stage == self.last_stage)

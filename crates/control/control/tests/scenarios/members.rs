@@ -421,6 +421,31 @@ fn a_query_outlives_changes_that_leave_several_workers_in_one_failure_domain() {
 }
 
 #[test]
+fn while_the_other_failure_domain_is_down_only_a_save_waits_for_it() {
+    for is_down_at_first in [true, false] {
+        let mut cluster = TestCluster::with_containers(4, Some(3));
+        if is_down_at_first {
+            cluster.crash(3);
+            cluster.run_for(10 * SECOND);
+        }
+        let query = cluster.submit(plan(8, 1000, None));
+        if !is_down_at_first {
+            cluster.run_for(SECOND);
+            assert_eq!(cluster.report(ClientRequest::Job(query)).state, JobState::Running);
+            cluster.crash(3);
+        }
+        assert_eq!(cluster.finish(query).output.copies, 1);
+        let save = cluster.submit(plan(8, 100, Some("totals")));
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.report(ClientRequest::Job(save)).state, JobState::Running);
+        cluster.restart(3);
+        assert_eq!(cluster.finish(save).output.copies, 2);
+        let query = cluster.submit(plan(8, 100, None));
+        assert_eq!(cluster.finish(query).output.copies, 2);
+    }
+}
+
+#[test]
 fn after_the_removal_of_the_other_failure_domain_only_a_save_waits_for_a_new_one() {
     let mut cluster = TestCluster::with_containers(4, Some(3));
     let elsewhere = cluster.id(3);
