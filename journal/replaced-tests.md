@@ -69,4 +69,5 @@ Someone other than their authors read these changes since `ab45ad54`. Changes th
 | The simulator accepts a save that is refused at submission | Only with the message of a lost race, and only if a rival change was sent before. The end of the run checks again that the rival was not rejected | As strict: a job that failed for this reason had the same rule |
 | The simulator's drains | A drained machine must have no file. A drain may stay open after the faults if its worker holds a file with no intact replica | Stricter about leaks. The allowance follows the new rule, but does not check that a table still has that file |
 | `reduce_side_merges_on_hundreds_of_workers_keep_every_promise` | If no job succeeds and one lacked its input, up to three more seeds may show a success. Without that, one seed fails: one permanent loss takes the input of all three jobs | Every promise is still checked on the old seeds, and any violation fails at once. **The guard against an empty test is weaker,** since it searches for a seed. A fixed size of the loss would be better |
+| The same test, replaced again | It searches nothing. Each old seed must keep every promise, and show a success and merges unless a job lacked its input. Each also runs with at most one damaged disk, and must then show both | Not yet checked by a second reader. A success after the loss of hundreds of disks is required only if no job lacked its input |
 | `--old`, in `tools/history` | All workers are killed with jobs open, in place of a rolling upgrade and a rollback | The old steps were withdrawn. The checks are the same, but for that of `finalize` |

@@ -18,6 +18,8 @@ pub struct FaultState {
     /// Whether a fault that loses a disk's state or removes a member is under way. Only one such fault runs
     /// at a time.
     pub is_losing_state: bool,
+    /// How many victims have counted towards [`crate::Scenario::max_damaged_disks`].
+    pub damaged_disks: usize,
 }
 
 pub struct Silence {
