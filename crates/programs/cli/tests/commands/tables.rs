@@ -123,7 +123,7 @@ fn the_files_of_a_table_have_the_same_types_after_an_insert() {
     for (name, uploaded, inserted, expected) in [
         ("nulls", "pa.nulls(1)", "7", "[None, 7]"),
         ("halves", "pa.array([1.5], pa.float16())", "2048", "[1.5, 2048]"),
-        ("pairs", "pa.array([b'ab'], pa.binary(2))", "X'616263'", "[b'ab', b'abc']"),
+        ("pairs", "pa.array([b'ab'], pa.binary(2))", "X'6364'", "[b'ab', b'cd']"),
         (
             "int96",
             "[datetime.datetime(2027, 1, 1)]",
@@ -140,6 +140,7 @@ fn the_files_of_a_table_have_the_same_types_after_an_insert() {
         python(&format!("assert (found := pq.read_table('{name}')['v'].to_pylist()) == {expected}, found"));
     }
     cluster.run(&["run", "INSERT INTO halves VALUES (2049)"]).ended_with(1, "would be rounded");
+    cluster.run(&["run", "INSERT INTO pairs VALUES (X'616263')"]).ended_with(1, "length");
 
     python("pq.write_table(pa.table({'v': pa.array(['{}'], pa.json_())}), 'in.parquet')");
     cluster.run(&["table", "put", "texts", &cluster.path("in.parquet")]).succeeded();

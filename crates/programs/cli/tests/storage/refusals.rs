@@ -204,7 +204,10 @@ put('same/a.json', b'{"n": 1, "m": {"x": 1}}'); put('same/b.json', b'{"N": 1, "m
             ["2"]
         );
     }
-    assert_eq!(answer(&cluster, distinct, &["--table", "t=s3://lake/same#schema_files=1"]).0, ["2"]);
+    assert_eq!(
+        answer(&cluster, distinct, &["--table", "t=s3://lake/same#schema_files=1&types=m:VARCHAR"]).0,
+        ["2"]
+    );
 }
 
 #[test]
