@@ -20,6 +20,8 @@ use super::running::RunningJob;
 const SIZE_WEIGHT_PER_JOB: f64 = 0.5;
 /// All jobs that would occupy the whole cluster for longer than this count as equally large.
 const MAX_COUNTED_DURATION: Duration = Duration::from_secs(20);
+/// Slot time is sampled once a tick, so a job of short tasks may have none. Its tasks count as this long.
+const MIN_TASK_TIME: Duration = Duration::from_millis(5);
 /// How long a job waits for a slot that it is owed, before it preempts another job.
 const PREEMPTION_DELAY: Duration = Duration::from_millis(200);
 /// A job that has used less slot time than this may preempt the only attempt of a job that has used more, if that job's
@@ -114,11 +116,11 @@ fn divide_slots(jobs: &mut [&mut RunningJob]) {
     }
 }
 
-/// Projects a job's slot time from that of its attempts so far. It is measured in ticks, so it is at least one tick.
+/// Projects a job's slot time from that of its attempts so far.
 fn size_in_slot_seconds(job: &RunningJob) -> f64 {
     let started = job.schedule.attempts_started().max(1) as f64;
-    let projected = job.share.slot_time.max(crate::TICK).as_secs_f64()
-        * (job.schedule.expected_tasks() as f64 / started).max(1.0);
+    let task_seconds = (job.share.slot_time.as_secs_f64() / started).max(MIN_TASK_TIME.as_secs_f64());
+    let projected = task_seconds * started.max(job.schedule.expected_tasks() as f64);
     projected.min((MAX_COUNTED_DURATION * job.schedule.usable_slots()).as_secs_f64())
 }
 
