@@ -3,12 +3,11 @@
 //! As in Spark's `FileFormatWriter`, the rows are first sorted by their partition, so that only one file is open at a
 //! time. Memory therefore does not grow with the number of partitions. The sort is stable.
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, RecordBatch};
+use arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options, partition};
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use arrow::error::ArrowError;
-use serde::de::IgnoredAny;
-use tidewater_datasource::{InputTable, ResultWriter, StoredAs, cast_to_schema, decode_schema, scan_file};
+use tidewater_datasource::{InputTable, ResultWriter, cast_to_schema, decode_schema, scan_file};
 use tidewater_expr::{decimal_to_float, float_to_decimal};
 use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, InputFile, InputFormat, TaskError, ensure_valid};
@@ -89,10 +88,9 @@ fn sort_keys(batch: &RecordBatch, keys: &[usize], first_row: u64) -> Result<Bina
 }
 
 fn cast_exactly(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
-    let fields = batch.schema_ref().fields().iter().zip(schema.fields());
-    let columns = batch.columns().iter().zip(fields).map(|(column, (source, field))| {
+    let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
         let fitted = cast_column(column, field).and_then(|column| fit_to_length(column, field));
-        check_json(column, source, field).and(fitted).map_err(|why| {
+        fitted.map_err(|why| {
             Failure::data(format!(
                 "column \"{}\" cannot be written as {}: {why}",
                 field.name(),
@@ -101,17 +99,6 @@ fn cast_exactly(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, 
         })
     });
     RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?).map_err(internal)
-}
-
-/// Text that becomes JSON must be valid, or other readers would fail on the whole file.
-fn check_json(column: &ArrayRef, from: &Field, to: &Field) -> Result<(), String> {
-    let is_json = |field| StoredAs::of(field) == Some(StoredAs::Json);
-    let texts = column.as_string_opt::<i32>().filter(|_| is_json(to) && !is_json(from));
-    for text in texts.into_iter().flatten().flatten() {
-        serde_json::from_str::<IgnoredAny>(text)
-            .map_err(|error| format!("it holds JSON, and a value is not valid JSON ({error})"))?;
-    }
-    Ok(())
 }
 
 /// A cast may round silently, so its result is cast back and compared.

@@ -1,8 +1,9 @@
 //! Conversions between a column's logical type, its type in Parquet files, and the physical type that a scan returns.
 
 use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{DataType, SchemaRef, TimeUnit};
+use serde::de::IgnoredAny;
 use tidewater_types::Failure;
 
 /// Casts a scan's dictionaries and narrow decimals to the schema's logical types.
@@ -30,6 +31,18 @@ pub fn cast_to_schema(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordB
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)
         .map_err(|error| Failure::internal(format!("rows do not fit their schema: {error}")))
+}
+
+/// Text that is stored as JSON must be valid, or other readers would fail on the whole file.
+pub(crate) fn check_json(batch: &RecordBatch, column: usize) -> Result<(), Failure> {
+    let name = batch.schema_ref().field(column).name();
+    let refuse = |why: String| Failure::data(format!("column \"{name}\": {why}"));
+    let texts = cast(batch.column(column), &DataType::Utf8).map_err(|error| refuse(error.to_string()))?;
+    for text in texts.as_string::<i32>().iter().flatten() {
+        serde_json::from_str::<IgnoredAny>(text)
+            .map_err(|error| refuse(format!("it holds JSON, and a value is not valid JSON ({error})")))?;
+    }
+    Ok(())
 }
 
 /// The length of an array's longest string, or zero if it does not hold strings. Every value of a dictionary counts.

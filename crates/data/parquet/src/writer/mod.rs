@@ -43,6 +43,7 @@ const MAX_ROW_GROUP_ROWS: usize = 1 << 20;
 pub struct ResultWriter<W: Write + Send> {
     file: SerializedFileWriter<W>,
     stored: SchemaRef,
+    json_columns: Vec<usize>,
     encoders: Encoders,
     budget: WriterBudget,
     row_group: RowGroup,
@@ -95,12 +96,16 @@ impl<W: Write + Send> ResultWriter<W> {
             RowGroup::buffered(&stored)
         };
         let encoders = Encoders::new(stored.clone(), root, budget.pages);
-        Ok(Self { file, stored, encoders, budget, row_group, rows: 0, metadata_bytes })
+        let is_json = |&column: &usize| StoredAs::of(schema.field(column)) == Some(StoredAs::Json);
+        let json_columns = (0..schema.fields().len()).filter(is_json).collect();
+        Ok(Self { file, stored, json_columns, encoders, budget, row_group, rows: 0, metadata_bytes })
     }
 
     /// Writes a batch that has the schema's types, or the physical types that a scan returns for them.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<(), TaskError> {
-        self.write_stored(&cast_to_schema(batch, &self.stored)?).map_err(failed)
+        let batch = cast_to_schema(batch, &self.stored)?;
+        self.json_columns.iter().try_for_each(|&column| crate::types::check_json(&batch, column))?;
+        self.write_stored(&batch).map_err(failed)
     }
 
     fn write_stored(&mut self, batch: &RecordBatch) -> ParquetResult<()> {

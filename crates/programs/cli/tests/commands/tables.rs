@@ -144,9 +144,10 @@ fn the_files_of_a_table_have_the_same_types_after_an_insert() {
 
     python("pq.write_table(pa.table({'v': pa.array(['{}'], pa.json_())}), 'in.parquet')");
     cluster.run(&["table", "put", "texts", &cluster.path("in.parquet")]).succeeded();
-    cluster.run(&["run", "INSERT INTO texts VALUES ('x')"]).succeeded();
+    cluster.run(&["run", "INSERT INTO texts VALUES ('x')"]).ended_with(1, "not valid JSON");
+    cluster.run(&["run", "INSERT INTO texts VALUES ('[]')"]).succeeded();
     cluster.run(&["table", "get", "texts", &cluster.path("texts")]).succeeded();
-    python("import duckdb; assert duckdb.sql(\"FROM 'texts/*.parquet'\").fetchall() == [('{}',), ('x',)]");
+    python("import duckdb; assert duckdb.sql(\"FROM 'texts/*.parquet'\").fetchall() == [('{}',), ('[]',)]");
 
     // Files that agree are still copied.
     python("pq.write_table(pa.table({'v': [1]}), 'in.parquet')");
