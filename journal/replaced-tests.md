@@ -71,3 +71,9 @@ Someone other than their authors read these changes since `ab45ad54`. Changes th
 | `reduce_side_merges_on_hundreds_of_workers_keep_every_promise` | If no job succeeds and one lacked its input, up to three more seeds may show a success. Without that, one seed fails: one permanent loss takes the input of all three jobs | Every promise is still checked on the old seeds, and any violation fails at once. **The guard against an empty test is weaker,** since it searches for a seed. A fixed size of the loss would be better |
 | The same test, replaced again | It searches nothing. Each old seed must keep every promise, and show a success and merges unless a job lacked its input. Each also runs with at most one damaged disk, and must then show both | Not yet checked by a second reader. A success after the loss of hundreds of disks is required only if no job lacked its input |
 | `--old`, in `tools/history` | All workers are killed with jobs open, in place of a rolling upgrade and a rollback | The old steps were withdrawn. The checks are the same, but for that of `finalize` |
+
+## The folder of a worker that is drained while it is down
+
+The simulator's new check that a drained machine keeps no file failed at seed 41205 of `split_tasks_keep_every_promise`. The worker was cut off and declared dead, and the cluster had no table,
+so its drain ended, as the manual says that it does. It kept a file that no table had. Making such a drain wait passed the seed, but failed the older test of that documented behaviour. So the new check was wrong.
+It now spares a machine that has been declared dead when it leaves. Seeds, faults and limits are the same.

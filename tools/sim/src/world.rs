@@ -481,13 +481,17 @@ impl World {
     /// rejoins.
     fn retire(&mut self, at: usize, drained: bool) {
         self.recorder.count(if drained { "workers drained" } else { "workers removed" }, at);
+        // The drain of a worker that is down ends once the cluster has no table, and nobody can empty its folder.
+        let id = self.machines[at].process.as_ref().and_then(|it| it.control.consensus().id());
+        let processes = (0..self.machines.len()).filter_map(|other| self.machines[other].process.as_ref());
+        let was_down = processes.flat_map(|it| &it.dead).any(|&dead| Some(dead) == id);
         self.kill(at);
         let machine = &mut self.machines[at];
         machine.disk.log = None;
         machine.unsynced.clear();
         if drained {
             machine.is_gone = true;
-            if let Some(file) = machine.disk.files.keys().next() {
+            if let Some(file) = machine.disk.files.keys().next().filter(|_| !was_down) {
                 self.recorder
                     .violate(Invariant::NoLeaks, format!("machine {at} was drained, and left with {file}"));
             }
