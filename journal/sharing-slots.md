@@ -33,6 +33,18 @@ These are single runs on a machine that other work loaded heavily and unevenly, 
 No small query failed in any run. We had expected half of the slots to give twice the time. But most of a small query's processor time is outside its slots, in its planner and in the log, and at a higher priority than
 tasks have. Slots limit that only through the rate of queries. A large fixed k would be unfair to the smaller of two jobs, so k grows with the crowd. Two jobs split the slots two to one at worst.
 
+## On a quiet machine
+
+The ratios above were flattered by a slow time alone. On a quiet machine, a rollup of 32 million rows held under three of the six slots. Every task of a job that had not been timed counted as a whole tick of 100 ms, so
+31 small jobs outweighed it. Such a task now counts as 5 ms. Six workers of 256 MiB shared the cores with the 50 clients. Each figure is a whole command, and every small query's answer was checked.
+
+| Cores | An untimed task counts as | Alone | Beside 50 clients | Ratio of medians |
+|---|---|---|---|---|
+| 3 | 100 ms | 3.6, 2.9, 2.8 s | 11.2, 9.5, 9.7 s | 3.3 |
+| 3 | **5 ms** | 3.4, 2.5, 2.2 s | 7.1, 8.0, 7.0 s | 2.8 |
+| 6 | 100 ms | 1.8, 1.4, 1.3 s | 6.8, 7.0, 6.8 s | 4.9 |
+| 6 | **5 ms** | 2.1, 1.5, 1.3 s | 4.4, 4.0, 4.2 s | 2.8 |
+
 ## What is left
 
 - With links of 2 MiB/s and k = 3, the job took 48 s against 24 s, but the command took 110 s against 27 s. The difference passed outside the job, probably because 50 clients that sample their table fill such links. Slots cannot fix that.

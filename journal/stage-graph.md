@@ -45,6 +45,16 @@ The scheduler's model runs 2,000 random graphs under faults, and the simulator 1
 
 A plan without an exchange used to be one of the cases of `a_malformed_plan_is_refused`. It is valid now, and a plan of 256 stages took its place.
 
+## What it costs the rollup
+
+The rollup of 384 million rows (11 GB) ran on 8 workers of 64 MiB and 8 cores, in turn with release 0.2.1. Commit `304c91b2` also has the other changes of that day, such as local keys, so this is not the graph's cost by itself.
+The runs vary too much to show a difference of 3%. The answer was checked, and exact, in each night with a loss.
+
+| | Clean | One worker lost at 60% |
+|---|---|---|
+| `ab45ad54` | 9.6, 13.4, 12.2 s | 13.9, 15.2, 16.1 s |
+| `304c91b2` | 12.6, 11.5, 15.1 s | 15.9, 13.6, 17.9 s |
+
 ## What is not built on it yet
 
 The planner still makes only chains, and an executor refuses any other graph for a query. `scans save` is the one job of another shape. Three things wait for the first operator that needs them:
