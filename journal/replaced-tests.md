@@ -76,4 +76,5 @@ Someone other than their authors read these changes since `ab45ad54`. Changes th
 
 The simulator's new check that a drained machine keeps no file failed at seed 41205 of `split_tasks_keep_every_promise`. The worker was cut off and declared dead, and the cluster had no table,
 so its drain ended, as the manual says that it does. It kept a file that no table had. Making such a drain wait passed the seed, but failed the older test of that documented behaviour. So the new check was wrong.
-It now spares a machine that has been declared dead when it leaves. Seeds, faults and limits are the same.
+It now spares a machine that the leader holds dead when it leaves. Seeds, faults and limits are the same. A second reader found that the first version took any
+worker's word for that. The condition that no table is left is checked only by the control scenarios. That reader also accepted the new `reduce_side_merges_on_hundreds…` test, as slightly weaker in its uncapped half.

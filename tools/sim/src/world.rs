@@ -483,8 +483,8 @@ impl World {
         self.recorder.count(if drained { "workers drained" } else { "workers removed" }, at);
         // The drain of a worker that is down ends once the cluster has no table, and nobody can empty its folder.
         let id = self.machines[at].process.as_ref().and_then(|it| it.control.consensus().id());
-        let processes = (0..self.machines.len()).filter_map(|other| self.machines[other].process.as_ref());
-        let was_down = processes.flat_map(|it| &it.dead).any(|&dead| Some(dead) == id);
+        let leader = self.machines.leader().and_then(|(leader, _)| self.machines[leader].process.as_ref());
+        let was_down = leader.zip(id).is_some_and(|(leader, id)| leader.dead.contains(&id));
         self.kill(at);
         let machine = &mut self.machines[at];
         machine.disk.log = None;
