@@ -30,3 +30,14 @@ A run with an empty cache was not timed. Compiling the dependencies takes about 
 
 Running beside other tests found two races that had not shown before: the gateway counted one failure twice, and a statement that failed before it had a job looked like a forgotten job.
 `a_skipped_fsync_is_caught` failed once, in the first run, with a cluster that never came back. It then passed nine times, and the cause was not found.
+
+## Two races that came with statement records
+
+Both tests passed four full runs and failed the fifth.
+
+- The nightly script test read `state` from `job list`, which is now the statement's state, and got `running`. The likely
+  cause is a client that was killed after it published its export and before it recorded that. The test now reads
+  `job_state`, which is what it was written to check. The product is unchanged: such a statement is still listed as
+  `running` after the script has succeeded, although its output is there. That is still to be fixed.
+- The late request test held the first request that contained the SQL text. The statement's record contains that text
+  too, and can be sent first. The test now holds the request that names the input file.

@@ -58,7 +58,8 @@ fn a_refused_retry_leaves_the_outcome_unknown_while_the_first_try_can_still_arri
     let cluster = Machines::start(&["a"]);
     let table = trips(cluster.path(""));
     let worker = cluster.addresses[0].clone();
-    let (proxy, held) = hold_first("AS fares", worker.clone());
+    // The record of the statement holds the SQL too. Only the submission names the input file.
+    let (proxy, held) = hold_first("trips.csv", worker.clone());
     let create = format!("CREATE TABLE totals AS {TOTALS}");
     let flags = ["--table", &table, "--cluster", &proxy, "--leader-timeout", "120s"];
     let client = Running::start(command(&["run", &create]).args(flags));
