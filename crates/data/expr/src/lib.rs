@@ -35,6 +35,7 @@ mod pruning;
 mod query;
 mod ranks;
 pub mod regex;
+pub mod relation;
 mod scalar;
 mod short_circuit;
 mod string_conditions;
