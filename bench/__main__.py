@@ -90,7 +90,7 @@ def parse():
     add("--only", nargs="+", default=cases.CASES, choices=names, metavar="CASE", help=", ".join(names))
     add("--without", nargs="+", default=[], choices=cases.PEERS, help="peers to leave out")
     add("--rows", type=int, default=384_000_000, help="rows of the rollup (%(default)s)")
-    add("--workload-rows", type=int, help="rows of the ten other workloads (a quarter of --rows)")
+    add("--workload-rows", type=int, help="rows of the other workloads (a quarter of --rows)")
     add("--wide-rows", type=int, default=50_000_000, help="rows of the 40-column files from Spark (%(default)s)")
     add("--keep-inputs", type=absolute, metavar="FOLDER", help="make each input once, and keep it here for later runs")
     add("--seed", type=int, default=1)

@@ -17,7 +17,7 @@ PEERS = (SCAN_ONLY, DUCKDB, DUCKDB_EQUAL, SPARK, CLICKHOUSE, DATAFUSION)
 class Case:
     name: str
     title: str
-    input: data.Scans | data.Lineitem | WideScans = data.SCANS
+    input: data.Scans | data.RealisticScans | data.Lineitem | WideScans = data.SCANS
     query: Query = queries.ROLLUP
     peers: tuple[str, ...] = ()
     workers: int = 8
@@ -53,6 +53,10 @@ BAD_NIGHTS = [
 FEW_GROUPS = workload("few-groups", "Few groups, no distinct", query=queries.FEW_GROUPS, peers=(SCAN_ONLY,))
 WORKLOADS = [
     FEW_GROUPS,
+    workload("realistic", "The rollup on realistic scans", input=data.RealisticScans()),
+    workload(
+        "realistic-tracking", "The same with string ids", input=data.RealisticScans(), query=queries.rollup("tracking")
+    ),
     workload("several-distinct", "Several distinct columns", query=queries.SEVERAL_DISTINCT),
     workload("near-unique", "Near-unique groups", query=queries.NEAR_UNIQUE),
     workload("tracking", "String tracking numbers", input=data.TRACKING_NUMBERS),

@@ -1,6 +1,7 @@
 """The benchmark's inputs: the product's own sample scans, reshaped with SQL, and TPC-H's lineitem."""
 
 import os
+import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -31,6 +32,22 @@ class Scans:
                 list(pool.map(lambda file: rewrite([file], f"SELECT {self.columns} FROM scans", 1), files))
         if self.sorted_by:
             rewrite(files, f"FROM scans ORDER BY {self.sorted_by}", len(machine.CORES))
+
+
+@dataclass(frozen=True)
+class RealisticScans:
+    """Wide scans that come in bursts, are sent twice, arrive late and have hot NULLs."""
+
+    def write(self, folder: Path, rows: int, seed: int, binary: Path) -> None:
+        write_realistic(folder, rows, seed, binary)
+        for table in ("shipments", "depots"):
+            shutil.rmtree(folder / table)
+
+
+def write_realistic(folder: Path, rows: int, seed: int, binary: Path) -> None:
+    """Writes the tables `scans`, `shipments` and `depots`, each in a folder of its name."""
+    sizes = ["--rows", rows, "--seed", seed, "--rows-per-file", ROWS_PER_FILE]
+    subprocess.run(list(map(str, [binary, "scans", "write", folder, "--realistic", *sizes])), check=True)
 
 
 @dataclass(frozen=True)

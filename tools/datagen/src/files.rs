@@ -14,10 +14,10 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
 use crate::generator::{DatasetSpec, Generator, ORDINARY_DEPOTS, customer_id, depot_name, route_id};
 
-const BATCH_ROWS: u64 = 4096;
+pub(crate) const BATCH_ROWS: u64 = 4096;
 /// A row group is held in memory until it ends: about 3.5 MB of pages.
 const ROW_GROUP_ROWS: usize = 122_880;
-const CHARGE: DataType = DataType::Decimal128(12, 2);
+pub(crate) const CHARGE: DataType = DataType::Decimal128(12, 2);
 
 impl DatasetSpec {
     pub fn schema() -> SchemaRef {

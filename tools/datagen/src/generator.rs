@@ -19,7 +19,7 @@ pub(crate) const ROUTES: u32 = 200_000;
 /// The hub's number follows those of the ordinary depots.
 pub(crate) const ORDINARY_DEPOTS: u32 = 2_000;
 
-const MIDNIGHT_MS: i64 = 1_798_761_600_000; // 2027-01-01
+pub(crate) const MIDNIGHT_MS: i64 = 1_798_761_600_000; // 2027-01-01
 const DAY_MS: f64 = 86_400_000.0;
 
 /// The parameters of a dataset, which models one night's scans.
@@ -142,8 +142,7 @@ impl Generator {
 
     /// A number from 0 up to 1.
     fn uniform(&self, stream: RandomStream, of: u64) -> f64 {
-        (mix(self.keys[stream as usize].wrapping_add(of.wrapping_mul(GOLDEN_RATIO))) >> 11) as f64
-            / (1u64 << 53) as f64
+        uniform(self.keys[stream as usize], of)
     }
 
     pub fn shipment_id(&self, shipment: u64) -> i64 {
@@ -200,15 +199,20 @@ pub(crate) fn customer_id(customer: u32) -> i64 {
     permute(customer.into(), 40) as i64
 }
 
+/// The number from 0 up to 1 at this position of the stream that has this key.
+pub(crate) fn uniform(key: u64, position: u64) -> f64 {
+    (mix(key.wrapping_add(position.wrapping_mul(GOLDEN_RATIO))) >> 11) as f64 / (1u64 << 53) as f64
+}
+
 /// SplitMix64's finaliser.
-fn mix(x: u64) -> u64 {
+pub(crate) fn mix(x: u64) -> u64 {
     let x = (x ^ (x >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let x = (x ^ (x >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
     x ^ (x >> 31)
 }
 
 /// A permutation of the numbers of so many bits. Ids look random, yet no two collide.
-fn permute(x: u64, bits: u32) -> u64 {
+pub(crate) fn permute(x: u64, bits: u32) -> u64 {
     let mask = (1 << bits) - 1;
     let round = |x: u64, odd: u64| {
         let x = x.wrapping_mul(odd) & mask;
@@ -218,7 +222,7 @@ fn permute(x: u64, bits: u32) -> u64 {
 }
 
 /// `exp2` to about one part in 10,000. Unlike the library's, it gives the same bits on every machine.
-fn portable_exp2(power: f64) -> f64 {
+pub(crate) fn portable_exp2(power: f64) -> f64 {
     let whole = power as u32;
     let part = power - f64::from(whole);
     f64::from(1u32 << whole) * (1.0 + part * (0.695_4 + part * (0.226_4 + part * 0.078_2)))

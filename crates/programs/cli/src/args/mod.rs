@@ -90,6 +90,9 @@ pub enum ScansCommand {
         dir: PathBuf,
         #[command(flatten)]
         dataset: DatasetArgs,
+        /// Write wide scans with bursts, duplicates, late rows and NULLs, in DIR/scans, DIR/shipments and DIR/depots
+        #[arg(long)]
+        realistic: bool,
     },
     /// Generate scans on a cluster's workers, and save them as a table
     #[command(after_help = examples::SCANS_SAVE)]

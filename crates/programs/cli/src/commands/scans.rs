@@ -5,7 +5,7 @@ use std::io::{self, BufWriter};
 use std::path::Path;
 
 use tidewater_client::{JobIdentity, PreparedJob, ReadTarget, TableSnapshot};
-use tidewater_datagen::{DatasetSpec, ROLLUP, ResultDigest};
+use tidewater_datagen::{DatasetSpec, ROLLUP, RealisticTable, ResultDigest};
 use tidewater_types::{Failure, OutputDestination};
 use tokio::task::JoinSet;
 
@@ -20,7 +20,8 @@ use crate::terminal::{count, note, print};
 
 pub async fn execute(command: ScansCommand) -> Result<()> {
     match command {
-        ScansCommand::Write { dir, dataset } => write(dataset.into(), &dir).await,
+        ScansCommand::Write { dir, dataset, realistic: false } => write(dataset.into(), &dir).await,
+        ScansCommand::Write { dir, dataset, realistic: true } => write_realistic(dataset.into(), &dir).await,
         ScansCommand::Save { name, dataset, replicas, target } => {
             save(dataset.into(), OutputDestination::new(Some(name), replicas.replicas), &target).await
         }
@@ -36,17 +37,35 @@ impl From<DatasetArgs> for DatasetSpec {
     }
 }
 
-/// Writes the files into a new folder, using every core.
 pub async fn write(dataset: DatasetSpec, folder: &Path) -> Result<()> {
+    write_table(folder, "scans", dataset.files(), move |file, out| dataset.write_file(file, out)).await
+}
+
+async fn write_realistic(dataset: DatasetSpec, folder: &Path) -> Result<()> {
+    fs::create_dir(folder).map_err(invalid_path(folder))?;
+    for table in RealisticTable::ALL {
+        let write_file = move |file, out| table.write_file(&dataset, file, out);
+        write_table(&folder.join(table.name()), table.name(), table.files(&dataset), write_file).await?;
+    }
+    Ok(())
+}
+
+/// Writes the files into a new folder, using every core.
+async fn write_table(
+    folder: &Path,
+    name: &'static str,
+    files: u64,
+    write_file: impl Fn(u64, BufWriter<File>) -> io::Result<BufWriter<File>> + Copy + Send + 'static,
+) -> Result<()> {
     fs::create_dir(folder).map_err(invalid_path(folder))?;
     let writers = usable_cores();
     let mut writing = JoinSet::new();
     for first in 0..writers as u64 {
         let folder = folder.to_owned();
         writing.spawn_blocking(move || {
-            (first..dataset.files()).step_by(writers).try_for_each(|file| {
-                let out = BufWriter::new(File::create(folder.join(format!("scans-{file:05}.parquet")))?);
-                dataset.write_file(file, out)?.into_inner().map(drop).map_err(io::Error::from)
+            (first..files).step_by(writers).try_for_each(|file| {
+                let out = BufWriter::new(File::create(folder.join(format!("{name}-{file:05}.parquet")))?);
+                write_file(file, out)?.into_inner().map(drop).map_err(io::Error::from)
             })
         });
     }
