@@ -110,6 +110,10 @@ impl Literal {
         Ok(Self { data_type: SerializedType(value.data_type()), buffers })
     }
 
+    pub fn data_type(&self) -> &DataType {
+        &self.data_type.0
+    }
+
     pub fn bytes(&self) -> usize {
         self.buffers.iter().flatten().map(Bytes::len).sum()
     }
