@@ -55,3 +55,12 @@ As JSON it took 8.6 and 7.5 s before, and 11.5 and 5.7 s after. These were light
 Whole columns of `Jan-27`, `12kg`, `2 days 01:00:00` or `0012.50` are text. They are as often labels or codes, and no option would read the first three.
 A first fraction after the sample of a larger table still fails the job, with the advice to state DOUBLE. Restarting the statement with that value as evidence would remove this.
 `Oslo,unknown` above `Bergen,5` is taken for a header, as `depot,kg` is.
+
+## A second review
+
+| What it found | Tried or considered | Chosen |
+|---|---|---|
+| Subtotals in the middle of a file counted as rows | Refusing every row that starts with `Total` or `sum`. That would refuse a file of word counts, or one with the customer Total | A report with subtotals nearly always ends in one, so the check of the last row now knows `Oslo Total`. Earlier rows are refused only for `Subtotal`, or `Total` beside an empty field. A bare `Total` in a full row in the middle, with no total at the end, is still data |
+| `id = '0123'` matched the JSON string `"123"` | Reading quoted numbers as text, which would sort BigQuery's exports wrongly. Reading them as text only when compared with a string, which changes ORDER BY in the same query | The two readings differ only for a string that is not how its number prints, so only that comparison is refused |
+| `"101,102"` became 101102 | | Doubtful if every value is groups of three digits. One `1,200` shows that they are numbers |
+| `Jan-27`, `5.1.27` and `0012.50` stayed text | | Doubtful. `5.1.27` is a version if the column has another, such as `1.2.3`. `2027-01` stays text, since it sorts rightly |

@@ -13,6 +13,8 @@ pub struct ColumnUses {
     pub used_as_text: HashSet<String>,
     /// Those of them that get there through an alias or another expression, as in `split_part(lower(a), ...)`.
     pub indirectly_used_as_text: HashSet<String>,
+    /// Those that are compared with a string such as `'0123'`, which a number would not keep.
+    pub compared_with_codes: HashSet<String>,
     /// Those that occur only as whole items of a select list.
     pub only_selected: HashSet<String>,
     /// Whether it may compare or rename columns without naming them, as DISTINCT and `GROUP BY 1` do.

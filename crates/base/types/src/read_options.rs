@@ -54,7 +54,7 @@ pub struct CsvOptions {
     pub skipped_lines: u32,
     /// For the rows in which every field is empty.
     pub empty_rows: RowPolicy,
-    /// For the rows that start with a word such as `Total`. Only the last row of a file is ever refused.
+    /// For the rows that start with a word such as `Total`. Before the last row, only a plain subtotal is refused.
     pub totals: RowPolicy,
     /// Whether the writer may not have quoted at all, so that two stray quotes could join several rows.
     pub may_be_unquoted: bool,

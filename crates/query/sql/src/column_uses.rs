@@ -56,6 +56,11 @@ pub fn column_uses(sql: &str) -> Result<ColumnUses, Failure> {
         }
         found.iter().for_each(|(_, column)| finder.count(column, |it| &mut it.indirect_text));
     }
+    for (alias, column) in std::mem::take(&mut finder.renamed) {
+        if finder.counts.get(&alias).is_some_and(|it| it.with_codes > 0) {
+            finder.count(&column, |it| &mut it.with_codes);
+        }
+    }
     let names_where = |test: &dyn Fn(&String, &Counts) -> bool| -> HashSet<String> {
         finder.counts.iter().filter(|(name, counts)| test(name, counts)).map(|it| it.0.clone()).collect()
     };
@@ -66,6 +71,7 @@ pub fn column_uses(sql: &str) -> Result<ColumnUses, Failure> {
         only_converted: names_where(&|_, it| it.converted == it.all),
         used_as_text: names_where(&|_, it| it.as_text + it.indirect_text > 0),
         indirectly_used_as_text: names_where(&|_, it| it.indirect_text > 0),
+        compared_with_codes: names_where(&|_, it| it.with_codes > 0),
         only_selected: names_where(&|_, it| it.selected == it.all),
         has_unnamed_uses: finder.has_unnamed_uses || finder.selects > 1,
     })
@@ -78,6 +84,7 @@ struct Counts {
     converted: usize,
     as_text: usize,
     indirect_text: usize,
+    with_codes: usize,
     selected: usize,
     sort_keys: usize,
 }
@@ -176,6 +183,12 @@ impl Visitor for UseFinder {
         if let Some(argument) = converted_argument(expr) {
             self.count(argument, |it| &mut it.converted);
         }
+        let compared = compared_operands(expr);
+        if compared.iter().any(|it| is_code(it)) {
+            for column in compared.into_iter().filter_map(source_of_text) {
+                self.count(column, |it| &mut it.with_codes);
+            }
+        }
         if let Some(argument) = text_argument(expr) {
             match source_of_text(argument) {
                 Some(column) if column != argument => self.count(column, |it| &mut it.indirect_text),
@@ -198,6 +211,26 @@ fn source_of_text(expr: &Expr) -> Option<&Expr> {
             source_of_text(first_argument(expr, &["coalesce", "ifnull", "lower", "nullif", "nvl", "upper"])?)
         }
     }
+}
+
+fn compared_operands(expr: &Expr) -> Vec<&Expr> {
+    use ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    match expr {
+        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+        | Expr::IsDistinctFrom(left, right)
+        | Expr::IsNotDistinctFrom(left, right) => vec![left, right],
+        Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+        Expr::InList { expr, list, .. } => list.iter().chain([&**expr]).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// Whether it is a string that converts to a number, but is not how a whole number is printed.
+fn is_code(expr: &Expr) -> bool {
+    let Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) = expr else {
+        return false;
+    };
+    text.trim().parse::<f64>().is_ok() && !text.parse().is_ok_and(|it: i128| it.to_string() == *text)
 }
 
 fn converted_argument(expr: &Expr) -> Option<&Expr> {

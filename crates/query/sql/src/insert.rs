@@ -6,13 +6,14 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion_common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion_expr::{Case, Cast, Expr, LogicalPlan, Operator, Projection, Values, lit};
 use tidewater_expr::Operation;
+use tidewater_parquet::StoredAs;
 
 use crate::coerce::{self, OnFailure};
-use crate::context::WITHOUT_ZONE;
+use crate::context::{Context, WITHOUT_ZONE};
 use crate::names::column;
 use crate::statement::DeclaredTimestamp;
-use crate::time_zone;
 use crate::typed::TypedExpr;
+use crate::{origins, time_zone};
 
 /// This field name marks a cast to the type of a table's column.
 pub const TO_COLUMN: &str = "to column";
@@ -26,7 +27,12 @@ const AMBIGUOUS_OFFSET: &str = " has an offset from UTC, but its column has no z
 
 /// Returns a plan that has exactly the table's columns. The query's columns go, by position, to the `named` ones,
 /// or else to all of them. Each is cast to its column's type, and a column that gets no value is NULL.
-pub fn conform(mut query: LogicalPlan, table: &SchemaRef, named: &[String]) -> Result<LogicalPlan> {
+pub fn conform(
+    context: &Context,
+    mut query: LogicalPlan,
+    table: &SchemaRef,
+    named: &[String],
+) -> Result<LogicalPlan> {
     let mut targets = named.iter().map(|name| position_of(table, name)).collect::<Result<Vec<_>>>()?;
     if named.is_empty() {
         targets.extend(0..table.fields().len());
@@ -36,6 +42,9 @@ pub fn conform(mut query: LogicalPlan, table: &SchemaRef, named: &[String]) -> R
         return plan_err!("INSERT needs {} columns, but its query has {}", targets.len(), sources.len());
     }
     let columns = Vec::from_iter(targets.iter().map(|&target| table.field(target)));
+    for (origins, column) in origins::of_plan(context, &query).iter().zip(&columns) {
+        origins.iter().flatten().try_for_each(|origin| check_unit(origin, column))?;
+    }
     if let LogicalPlan::Values(list) = &mut query {
         list.values = cast_each_value(std::mem::take(&mut list.values), &columns);
     } else if let Some((list, is_sorted)) = list_of_values(&mut query) {
@@ -53,6 +62,18 @@ pub fn conform(mut query: LogicalPlan, table: &SchemaRef, named: &[String]) -> R
     let exprs = values.into_iter().zip(table.fields()).map(cast).collect();
     let schema = Arc::new(DFSchema::try_from(table.clone())?);
     Ok(LogicalPlan::Projection(Projection::try_new_with_schema(exprs, query.into(), schema)?))
+}
+
+/// A query sees some durations as plain numbers, so a cast would not convert their unit.
+fn check_unit(origin: &Field, column: &Field) -> Result<()> {
+    match (StoredAs::of(origin), StoredAs::of(column)) {
+        (Some(StoredAs::Duration(found)), Some(StoredAs::Duration(wanted))) if found != wanted => plan_err!(
+            "the table has \"{}\" with the unit {wanted:?}, and \"{}\" has {found:?}. Multiply or divide it",
+            column.name(),
+            origin.name()
+        ),
+        _ => Ok(()),
+    }
 }
 
 /// If a plan is a list of VALUES that is at most limited and sorted, returns the list and whether it is sorted.

@@ -57,7 +57,7 @@ impl QueryPlan {
             let mut inserted_into = None;
             if let StatementKind::Insert { name, columns } = &summary.kind {
                 let table = &*inserted_into.insert(context.table(name)?.schema.clone());
-                plan = insert::conform(plan, table, columns)?;
+                plan = insert::conform(&context, plan, table, columns)?;
                 names = table.fields().iter().map(|field| field.name().clone()).collect();
             }
             let planned = Self { inserted_into, ..Self::of_logical_plan(context, plan, names)? };

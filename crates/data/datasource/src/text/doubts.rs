@@ -12,6 +12,8 @@ pub(crate) struct TextDoubts {
     pub(super) columns: Vec<(String, Doubt)>,
     /// The typed columns whose values would print otherwise than the files have them.
     pub(super) rewritten_columns: Vec<String>,
+    /// The columns of numbers that JSON has as strings.
+    pub(super) quoted_numbers: Vec<String>,
     pub(super) headers: Vec<DoubtfulHeader>,
 }
 
@@ -63,6 +65,15 @@ impl TextDoubts {
             let message = format!(
                 "column \"{name}\" has numbers or dates, but the query uses it as text. To read it as it is written, \
                  give PATH#types={name}:VARCHAR"
+            );
+            self.columns.push((name, Doubt { kind: DoubtKind::Ambiguous, message }));
+        }
+        for name in
+            self.quoted_numbers.extract_if(.., |it| uses.compared_with_codes.contains(&it.to_lowercase()))
+        {
+            let message = format!(
+                "column \"{name}\" has numbers in quotes, but the query compares it with a string that is spelled \
+                 otherwise than its number. Give PATH#types={name}:VARCHAR or PATH#types={name}:BIGINT"
             );
             self.columns.push((name, Doubt { kind: DoubtKind::Ambiguous, message }));
         }

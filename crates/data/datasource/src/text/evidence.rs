@@ -82,6 +82,8 @@ pub(super) struct ColumnEvidence {
     has_padded_fractions: bool,
     /// Whether it has a number without a fraction, other than the zero that many programs write bare.
     has_whole_numbers: bool,
+    /// How many values are groups of three digits with commas between them, as `101` and `101,102` are.
+    triples: usize,
     /// The first value that is no number, date or time, and whether there are others that differ from it.
     pub first_word: Option<Box<Example>>,
     pub has_several_words: bool,
@@ -116,7 +118,11 @@ impl ColumnEvidence {
         self.shapes[shape as usize] += 1;
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
         self.has_whole_numbers |= shape == Shape::Digits && text != "0";
-        if !shape.is_quantity() && !self.has_several_words {
+        self.triples += usize::from(
+            shape.is_quantity()
+                && text.split(',').all(|it| values::split_digits(it) == (it, "") && it.len() == 3),
+        );
+        if !shape.is_quantity() && shape != Shape::DottedDate && !self.has_several_words {
             self.has_several_words =
                 self.first_word.get_or_insert_with(|| Example::new(text, row)).value != text;
         }
@@ -185,6 +191,7 @@ impl ColumnEvidence {
         self.has_containers |= other.has_containers;
         self.has_padded_fractions |= other.has_padded_fractions;
         self.has_whole_numbers |= other.has_whole_numbers;
+        self.triples += other.triples;
         self.has_fields |= other.has_fields;
         self.has_rewritten_dates |= other.has_rewritten_dates;
         let first_words = self.first_word.as_ref().zip(other.first_word.as_ref());
@@ -223,7 +230,11 @@ impl ColumnEvidence {
     pub fn is_of_quantities(&self) -> bool {
         /// A code that is rarer than this is more likely a slip of the keyboard.
         const MAX_VALUES_PER_CODE: usize = 100;
-        let count = |shape| self.count(shape);
+        let has_versions =
+            self.count(Shape::DottedCode) + self.count(Shape::Fraction) + self.count(Shape::Code) > 0;
+        let dotted_dates = if has_versions { Shape::DottedCode } else { Shape::Quantity };
+        let count =
+            |shape| self.count(shape) + if shape == dotted_dates { self.count(Shape::DottedDate) } else { 0 };
         let unlike_codes =
             count(Shape::Quantity) + if count(Shape::DottedCode) > 0 { 0 } else { count(Shape::Fraction) };
         let codes = count(Shape::Code) + count(Shape::DottedCode);
@@ -241,6 +252,11 @@ impl ColumnEvidence {
     /// Whether it has values like `1.200` and `950`. A program that writes 1.2 that way would write `950.000`.
     pub fn is_unevenly_padded(&self) -> bool {
         self.has_padded_fractions && self.has_whole_numbers
+    }
+
+    /// Whether every value may be a list of codes of three digits, such as `101,102`.
+    pub fn may_be_of_lists(&self) -> bool {
+        self.triples == self.values() && self.count(Shape::Digits) < self.values()
     }
 
     /// Whether every value is like a telephone number or an IP address.

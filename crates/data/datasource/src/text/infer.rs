@@ -147,6 +147,9 @@ impl TextInference {
             if is_rewritten && stated.is_none() && data_type != DataType::Utf8 {
                 checks.text.rewritten_columns.push(name.clone());
             }
+            if !evidence.has_bare_values && stated.is_none() && data_type.is_numeric() {
+                checks.text.quoted_numbers.push(name.clone());
+            }
             if notation != Notation::Standard {
                 options.values.notations.push((name.clone(), notation));
             }

@@ -33,6 +33,8 @@ pub(super) enum Shape {
     Padded,
     /// `1.2.3` or `01.11`.
     DottedCode,
+    /// `5.1.27`: a date among its like, but a version among other versions.
+    DottedDate,
     /// `A12`, `12b` or `12-345`.
     Code,
     /// `-`, `?` or `#REF!`, which may stand for a value of any type.
@@ -60,6 +62,10 @@ impl Shape {
             || (text.len() >= MIN_PHONE_NUMBER_BYTES && text.starts_with('+') && consists_of(b"+ "))
         {
             Self::Padded
+        } else if DateParts::split(text)
+            .is_some_and(|it| is_like_a_version(&it) && is_date_with_a_short_year(it))
+        {
+            Self::DottedDate
         } else if is_quantity(text) {
             let is_phone_number = text.starts_with('+') && consists_of(b"+ ")
                 || consists_of(b" ") && text.split(' ').all(|group| group.len() == 3);
@@ -88,6 +94,7 @@ fn is_quantity(text: &str) -> bool {
         || [American, European].into_iter().any(|it| notation::date_and_time(text, it, None).is_some())
         || DateParts::split(text).is_some_and(is_date_with_a_short_year)
         || is_date_in_another_form(text)
+        || is_month_and_year(text)
         || is_elapsed_time(text)
 }
 
@@ -100,16 +107,33 @@ fn is_amount(text: &str) -> bool {
     let bare = text.trim_matches(|it| is_sign(it) || is_symbol(it) || is_currency(it));
     // This is the point of an abbreviation, as in `kr. 5` and `5 kr.`
     let bare = bare.strip_prefix(". ").or_else(|| bare.strip_suffix(" kr.")).unwrap_or(bare);
-    let is_padded = bare == text && values::has_leading_zero(values::split_digits(text).0);
+    // `01.11` and `003.21` are codes, but `0012.50` may be an amount in a field of fixed width.
+    let (whole, fraction) = values::split_digits(text);
+    let is_padded =
+        bare == text && values::has_leading_zero(whole) && (whole.len() < 4 || fraction.is_empty());
     !is_padded && [American, European].into_iter().any(|it| notation::number(bare, it).is_some())
+}
+
+fn is_like_a_version(DateParts { parts: [first, second, _], separator, rest }: &DateParts) -> bool {
+    *separator == "." && first.len() + second.len() < 4 && rest.is_empty()
+}
+
+/// Whether it is like `Jan-27`, `27-Jan`, `January 2027` or `01/2027`, none of which sorts as text as it does in time.
+fn is_month_and_year(text: &str) -> bool {
+    let is_number = |part: &str| part.bytes().all(|it| it.is_ascii_digit());
+    let is_year = |part: &str| is_number(part) && part.len() == 4 && matches!(&part[..2], "19" | "20");
+    let fits = |month: &str, other: &str| {
+        month.parse::<Month>().is_ok() && (is_year(other) || is_number(other) && other.len() <= 2)
+    };
+    text.split_once(['-', ' ', '/']).is_some_and(|(first, second)| fits(first, second) || fits(second, first))
+        || text.split_once('/').is_some_and(|(month, year)| is_up_to(month, 12) && is_year(year))
 }
 
 fn is_date_with_a_short_year(DateParts { parts, separator, rest }: DateParts) -> bool {
     let is_month = |part: &str| is_up_to(part, 12) && separator != " " || part.parse::<Month>().is_ok();
     let [first, second, year] = parts;
-    let is_version = separator == "." && first.len() + second.len() < 4;
     let has_day = is_month(first) && is_up_to(second, 31) || is_up_to(first, 31) && is_month(second);
-    has_day && year.len() == 2 && !is_version && (rest.is_empty() || notation::time_and_zone(rest).is_some())
+    has_day && year.len() == 2 && (rest.is_empty() || notation::time_and_zone(rest).is_some())
 }
 
 /// Whether it has a day, a month and a year, and no word that a timestamp could not have, as in `5. 1. 2027`,

@@ -147,6 +147,12 @@ impl Conventions {
         match (self.stated_numbers, self.delimiter, ambiguous, &self.numbers[..]) {
             (_, None, ..) => Ok(Some(Standard).filter(fits)),
             (Some(stated), ..) => Ok([stated, Standard].into_iter().find(fits)),
+            _ if column.may_be_of_lists() && !is_stated && self.numbers != [European] => Err((
+                DoubtKind::Ambiguous,
+                "has groups of three digits with commas between them, which may be numbers or lists. If they are \
+                 numbers, give PATH#decimal=. for commas between thousands, or PATH#decimal=, for a decimal comma"
+                    .into(),
+            )),
             // Between commas, "1,5" may as well be a list.
             (_, Some(b','), None, _) if with_points.is_none() && !is_stated => Err((
                 DoubtKind::Unreadable,

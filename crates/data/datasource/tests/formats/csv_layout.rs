@@ -64,6 +64,18 @@ fn a_total_after_the_sample_needs_an_option_too() {
 }
 
 #[test]
+fn the_totals_of_groups_are_not_taken_for_rows() {
+    for subtotal in ["Subtotal,9,1", "Subtotal Oslo,9,1", "Total,9,"] {
+        check_needs(&format!("depot,kg,n\nOslo,9,1\n{subtotal}\nBergen,25,2\n"), "totals=skip");
+    }
+    let files = [("a.csv", &b"depot,kg\nOslo,9\nOslo Total,9\nBergen,25\nBergen Total,25\n"[..])];
+    check_refused(&table(&files, "").1, &["line 5", "totals=keep"]);
+    check_refused(&table(&files, "#totals=skip").1, &["line 3", "WHERE"]);
+    let names = [("a.csv", &b"name,kg\nTotal Logistics,9\nsum,1\nAcme,2\n"[..])];
+    check_table(&table(&names, "").1, &["name Utf8: Total Logistics|sum|Acme", "kg Int64: 9|1|2"]);
+}
+
+#[test]
 fn an_empty_row_may_be_a_row_of_nulls() {
     check_needs("depot,kg,n\nOslo,9,1\n,,\nBergen,25,2\n,,\n,,\n", "empty_rows=skip");
     let files = [("a.csv", &b"a,b\n1,\n,\n,2\n"[..])];

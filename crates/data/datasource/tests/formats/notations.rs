@@ -161,3 +161,34 @@ fn a_late_value_widens_a_small_table_and_is_never_misread_in_a_large_one() {
         check_refused(&path, &["line 60002", last, advice]);
     }
 }
+
+#[test]
+fn months_short_dates_and_padded_amounts_are_not_text() {
+    for values in [
+        "Jan-27|Feb-27",
+        "5-Jan|6-Feb",
+        "January 2027",
+        "01/2027|12/2026",
+        "5.1.27|15.11.27",
+        "0012.50|0003.00",
+    ] {
+        check_doubtful(values, &[]);
+    }
+    for codes in ["1.2.10|1.2.3", "01.11|003.21", "2027-01|2027-02"] {
+        check(codes, "", &format!("Utf8: {codes}"));
+    }
+    check("5.1.27", "#date_format=%d.%m.%y", "Date32: 2027-01-05");
+    check("0012.50", "#types=v:DECIMAL(6,2)", "Decimal128(6, 2): 12.50");
+}
+
+#[test]
+fn a_list_of_codes_is_not_taken_for_a_number() {
+    let file = |rows: &str, options| table(&[("a.csv", format!("v,kg\n{rows}").as_bytes())], options);
+    let lists = "\"101,102\",1.5\n\"101,102,103\",2.5\n";
+    check_refused(&file(lists, "").1, &["numbers or lists"]);
+    check_table(&file(lists, "#decimal=.").1, &["v Int64: 101102|101102103", "kg Float64: 1.5|2.5"]);
+    check_table(
+        &file("\"101,102\",1.5\n\"1,200\",2.5\n", "").1,
+        &["v Int64: 101102|1200", "kg Float64: 1.5|2.5"],
+    );
+}

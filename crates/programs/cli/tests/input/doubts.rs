@@ -21,7 +21,9 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
     let holiday = ("holiday.csv", "depot,kg\n");
     let tags = ("tags.json", "{\"tags\":[1],\"to\":{\"n\":1}}\n{\"tags\":[ 1 ],\"to\":{\"n\":2}}\n");
     let times = ("times.csv", "n,seen\n1,2027-01-01 10:00:00+01:00\n2,2027-01-01 23:30:00\n");
+    let ids = ("ids.json", "{\"id\":\"123\"}\n{\"id\":\"45\"}\n");
     for (file, sql, rows) in [
+        (ids, "SELECT count(*) FROM t WHERE id = '123'", "1\n"),
         (words, "SELECT count(City) FROM t", "2\n"),
         (words, "SELECT count(*) FROM t JOIN t AS u USING (city)", "2\n"),
         (bad_cell, "SELECT count(*) FROM t", "3\n"),
@@ -37,6 +39,8 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         assert_eq!(query(&cluster, file, sql).succeeded().stdout.split_once('\n').unwrap().1, rows, "{sql}");
     }
     for (file, sql, message) in [
+        (ids, "SELECT count(*) FROM t WHERE id = '0123'", "types=id:VARCHAR"),
+        (ids, "SELECT count(*) FROM (SELECT id AS k FROM t) WHERE k IN ('45', '0123')", "types=id:VARCHAR"),
         (words, "SELECT count(*) AS n FROM t ORDER BY n", "header=true"),
         (words, "SELECT * FROM t", "header=true"),
         (words, "SELECT count(n) FROM t AS u(m, n)", "header=true"),

@@ -114,6 +114,7 @@ fn durations_and_times_keep_their_units() {
         assert_eq!(run(name, "SELECT sum(d) AS d FROM t", &["--format=csv"]).succeeded().stdout, "d\n1500\n");
     }
     run("ms", "INSERT INTO saved SELECT * FROM t", &[]).succeeded();
+    run("s", "INSERT INTO saved SELECT * FROM t", &[]).ended_with(2, "with the unit Millisecond");
     let to_delta = ["--output", &delta, "--output-format=delta"];
     run("ms", "SELECT d FROM t", &to_delta).ended_with(2, "Cast it to BIGINT");
     run("ms", "SELECT CAST(d AS BIGINT) AS d FROM t", &to_delta).succeeded();

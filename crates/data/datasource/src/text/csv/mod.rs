@@ -10,6 +10,7 @@ mod quotes;
 mod records;
 mod sample;
 mod split;
+mod totals;
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -22,12 +23,16 @@ pub(super) use self::options::{StatedOptions, take_options};
 use self::records::RecordReader;
 pub(super) use self::sample::{detect_options, sample};
 pub(super) use self::split::find_split_points;
+use self::totals::Label;
 use super::evidence::Syntax;
 use super::rows::TextRows;
 use super::stream::TextStream;
 
 /// What databases write for NULL. Unlike `NA` or `NULL`, it is no word, so it is NULL in a column of text too.
 const ESCAPED_NULL: &[u8] = b"\\N";
+
+const SEEMS_A_TOTAL: &str =
+    "it seems to hold the totals of the rows above. Give PATH#totals=skip or PATH#totals=keep";
 
 /// Returns a file's column names, and leaves `records` before the first row. An empty file has no columns.
 fn read_names(records: &mut RecordReader, options: &CsvOptions) -> Result<Vec<String>> {
@@ -74,6 +79,7 @@ pub(super) struct CsvRows {
     totals: RowPolicy,
     /// Whether a row has been read, here or by an earlier slice.
     has_rows: bool,
+    ends_file: bool,
     /// The start of the current row, unless it is the first of the file.
     later_row: Option<u64>,
 }
@@ -110,9 +116,7 @@ impl CsvRows {
         let mut rows =
             Self::new(records, header, names.len(), columns.iter().map(find).collect(), csv, &options.values);
         rows.has_rows = slice.start > header_end + "\r\n".len() as u64;
-        if slice.end < file.size && rows.totals == RowPolicy::Refuse {
-            rows.totals = RowPolicy::Keep;
-        }
+        rows.ends_file = slice.end >= file.size;
         Ok(rows)
     }
 
@@ -138,6 +142,7 @@ impl CsvRows {
             empty_rows,
             totals,
             has_rows: false,
+            ends_file: true,
             later_row: None,
         }
     }
@@ -157,8 +162,17 @@ impl CsvRows {
                 }
             };
         }
-        if self.totals == RowPolicy::Skip && self.is_total() {
-            return Ok(false);
+        let has_gaps = || (0..fields).any(|index| self.records.field(index).is_empty());
+        match (self.totals, if self.totals == RowPolicy::Keep { None } else { self.label() }) {
+            (RowPolicy::Skip, Some(Label::Qualified)) => {
+                return Err("it may be the total of a group, or a row whose name has such a word. Give \
+                            PATH#totals=keep, and leave out the totals with WHERE"
+                    .into());
+            }
+            (RowPolicy::Skip, Some(_)) => return Ok(false),
+            (_, Some(Label::Subtotal)) => return Err(SEEMS_A_TOTAL.into()),
+            (_, Some(Label::Total)) if has_gaps() => return Err(SEEMS_A_TOTAL.into()),
+            _ => {}
         }
         if fields != self.width {
             let plural = if fields == 1 { "" } else { "s" };
@@ -188,20 +202,15 @@ impl CsvRows {
     }
 
     fn refuse_total(&self, start: u64) -> ScanError {
-        let message =
-            "it seems to hold the totals of the rows above. Give PATH#totals=skip or PATH#totals=keep";
-        self.stream().with_line_number(start, ScanError::InvalidData(message.into()))
+        self.stream().with_line_number(start, ScanError::InvalidData(SEEMS_A_TOTAL.into()))
     }
 
-    fn is_total(&self) -> bool {
-        #[rustfmt::skip]
-        const LABELS: &[&str] = &[
-            "total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "gesamtergebnis", "totaal", "eindtotaal",
-            "totale", "totalt", "total général", "total general", "total geral", "合計", "総計", "合计", "总计",
-        ];
+    fn label(&self) -> Option<Label> {
         let mut fields = (0..self.records.fields).map(|index| self.records.field(index).trim_ascii());
-        let label = fields.find(|field| !field.is_empty()).unwrap_or_default();
-        LABELS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(label.strip_suffix(b":").unwrap_or(label)))
+        let first = fields.find(|field| !field.is_empty())?;
+        // Most rows start with an id or a date, and need no closer look.
+        let is_numeric = first[0].is_ascii_digit() && first[first.len() - 1].is_ascii_digit();
+        if is_numeric { None } else { Label::of(first) }
     }
 }
 
@@ -216,7 +225,7 @@ impl TextRows for CsvRows {
             }
         }
         match self.later_row {
-            Some(start) if self.totals == RowPolicy::Refuse && self.is_total() => {
+            Some(start) if self.ends_file && self.totals == RowPolicy::Refuse && self.label().is_some() => {
                 Err(self.refuse_total(start))
             }
             _ => Ok(false),

@@ -117,7 +117,7 @@ pub(in crate::text) fn sample(
                     evidence.observe(field, Syntax::Bare, row, sampling);
                 }
             }
-            last_total = reader.is_total().then_some(reader.row_start());
+            last_total = reader.label().map(|_| reader.row_start());
         }
         row += 1;
     }
