@@ -2,19 +2,20 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::ops::Deref;
 use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_aggregate::{Combiner, Grouping, TableSizeHints};
 use tidewater_expr::{Pipeline, RowPlan};
-use tidewater_physical_plan::{AggregationPlan, PhysicalPlan};
+use tidewater_physical_plan::{AggregationPlan, ExchangeSpec, PhysicalPlan};
 use tidewater_record::Codebook;
 use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, RunWriter, SpillSink};
 use tidewater_types::{
-    ByteCount, Exchange, Fragment, HashRanges, JobPlan, JobSplits, Partitioning, StageId, TaskDescription,
-    TaskError,
+    ByteCount, Exchange, Fragment, HashRanges, JobPlan, JobSplits, StageId, TaskDescription, TaskError,
 };
 
+use crate::exchange::ExchangeContext;
 use crate::pipeline::{DimensionTables, PipelineEvaluator, SideInputs};
 use crate::services::{InputStats, WorkerServices};
 
@@ -34,12 +35,8 @@ pub struct AggregationContext {
     /// Its position in the chain.
     pub position: usize,
     pub physical: AggregationPlan,
-    pub shapes: Vec<Exchange>,
+    pub exchanges: Vec<ExchangeContext>,
     pub grouping: Grouping,
-    /// Only the first exchange has record kinds with presets, so one codebook serves all exchanges.
-    codebook: Codebook,
-    /// No valid block is longer than this, whichever worker wrote it.
-    pub max_block_bytes: usize,
     size_hints: RefCell<HashMap<(StageId, CombinerRole), TableSizeHints>>,
 }
 
@@ -76,7 +73,7 @@ impl JobContext {
     /// The aggregation that one of the job's exchanges belongs to, and the exchange's number there.
     pub fn locate(&self, mut exchange: usize) -> (&AggregationContext, usize) {
         for aggregation in &self.aggregations {
-            match exchange.checked_sub(aggregation.shapes.len()) {
+            match exchange.checked_sub(aggregation.exchanges.len()) {
                 Some(later) => exchange = later,
                 None => return (aggregation, exchange),
             }
@@ -92,74 +89,29 @@ impl AggregationContext {
         shapes: &[Exchange],
         available: ByteCount,
     ) -> Self {
-        let max_block_bytes = 4 * physical.budget.max_record() + (256 << 10);
-        physical.budget = physical.budget.limited_to(available);
         let grouping = physical.grouping();
+        // Only the first exchange has record kinds with presets, so one codebook serves all exchanges.
         let codebook = physical.codebook(&grouping);
-        Self {
-            position,
-            physical,
-            shapes: shapes.to_vec(),
-            grouping,
-            codebook,
-            max_block_bytes,
-            size_hints: RefCell::default(),
-        }
-    }
-
-    /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
-    pub fn buckets(&self, exchange: usize, level: usize, ranges: Option<HashRanges>) -> Buckets {
-        let shape = &self.shapes[exchange];
-        let of = match level < shape.merges.len() {
-            true => shape.level_buckets(level),
-            false => shape.ranges * self.physical.exchanges[exchange].buckets_per_range,
+        let exchange = |(step, spec): (usize, &ExchangeSpec)| ExchangeContext {
+            producer_sub_buckets: if step == 0 { physical.map_sub_buckets } else { 1 },
+            merged_sub_buckets: spec.sub_buckets,
+            codebook: codebook.clone(),
+            sorts_blocks: physical.sorts_blocks,
+            ..ExchangeContext::new(&shapes[step], spec.buckets_per_range, physical.budget)
         };
-        let bucket = |range: u32| (u64::from(range) * u64::from(of) / u64::from(shape.ranges)) as u32;
-        Buckets { span: ranges.map_or(0..of, |ranges| bucket(ranges.start)..bucket(ranges.end)), of }
+        let exchanges = physical.exchanges.iter().enumerate().map(exchange).collect();
+        physical.budget = physical.budget.limited_to(available);
+        Self { position, physical, exchanges, grouping, size_hints: RefCell::default() }
     }
 
-    /// The new buckets of a range that is split. If its values are spread, the buckets divide a new hash space.
-    pub fn split_buckets(&self, exchange: usize, range: HashRanges, partitioning: Partitioning) -> Buckets {
-        let whole = match partitioning.spreads_values {
-            true => Buckets::all(1),
-            false => Buckets { span: range.iter(), of: self.shapes[exchange].ranges },
-        };
-        whole.subdivided(partitioning.buckets)
-    }
-
-    /// The number of sub-buckets in each bucket of a level.
-    pub fn sub_buckets(&self, exchange: usize, level: usize) -> u32 {
-        match level {
-            0 if exchange == 0 => self.physical.map_sub_buckets,
-            _ if level == self.shapes[exchange].merges.len() => self.physical.exchanges[exchange].sub_buckets,
-            _ => 1,
-        }
-    }
-
-    /// The codebook for reading any run, and for writing a run that stays on this worker.
+    /// The codebook of the runs that a task spills and reads back itself.
     pub fn codebook(&self) -> Codebook {
-        Codebook { uses_classes: false, ..self.codebook.clone() }
-    }
-
-    /// The codebook for writing the runs that reach one level of an exchange.
-    pub fn output_codebook(&self, exchange: usize, level: usize) -> Codebook {
-        if self.stays_local(exchange, level) { self.codebook() } else { self.codebook.clone() }
-    }
-
-    /// Whether the blocks that reach one level of an exchange are sorted.
-    pub fn sorts_blocks(&self, exchange: usize, level: usize) -> bool {
-        self.physical.sorts_blocks && !self.stays_local(exchange, level)
-    }
-
-    /// The output of a reduce-side merge never crosses the network, so it is not compressed.
-    fn stays_local(&self, exchange: usize, level: usize) -> bool {
-        level > 0 && self.shapes[exchange].is_reduce_side_merge
+        self.exchanges[0].local_codebook()
     }
 }
 
 pub struct TaskContext<'a> {
     pub job: &'a JobContext,
-    pub aggregation: &'a AggregationContext,
     pub task: &'a TaskDescription,
     pub services: &'a dyn WorkerServices,
     /// The folder for temporary files.
@@ -169,33 +121,56 @@ pub struct TaskContext<'a> {
     spilled: Cell<ByteCount>,
 }
 
+/// An attempt, as it works on one aggregation. It may finish one aggregation and feed another.
+pub struct AggregationTask<'a> {
+    pub context: &'a TaskContext<'a>,
+    pub aggregation: &'a AggregationContext,
+}
+
 /// The sink for the spills of an attempt's output run.
 pub type OutputSink<'a> = Box<dyn SpillSink + 'a>;
+
+impl<'a> Deref for AggregationTask<'a> {
+    type Target = TaskContext<'a>;
+
+    fn deref(&self) -> &TaskContext<'a> {
+        self.context
+    }
+}
+
+impl AggregationTask<'_> {
+    /// The context in which this attempt feeds the next aggregation, if there is one.
+    pub fn for_next_aggregation(&self) -> Option<Self> {
+        let aggregation = self.context.job.aggregations.get(self.aggregation.position + 1)?;
+        Some(Self { context: self.context, aggregation })
+    }
+
+    /// Returns a combiner whose tables start at the sizes that the stage's last task in this executor needed.
+    pub fn combiner(&self, role: CombinerRole, memory: usize) -> Combiner {
+        let AggregationContext { grouping, physical, size_hints, .. } = self.aggregation;
+        let mut size_hints = size_hints.borrow_mut();
+        let hints =
+            size_hints.entry((self.task.stage, role)).or_insert_with(|| TableSizeHints::new(grouping));
+        Combiner::new(grouping, memory, physical.hot_share).with_size_hints(hints.clone())
+    }
+}
 
 impl<'a> TaskContext<'a> {
     pub fn new(
         job: &'a JobContext,
-        aggregation: &'a AggregationContext,
         task: &'a TaskDescription,
         services: &'a dyn WorkerServices,
         temp_dir: &'a Path,
     ) -> Self {
         Self {
             job,
-            aggregation,
             task,
             services,
             temp_dir,
-            temporary_memory: RunMemory::new(aggregation.physical.budget.temporary_runs()),
+            temporary_memory: RunMemory::new(job.aggregations[0].physical.budget.temporary_runs()),
             temporary_runs: Cell::new(0),
             spilled: Cell::default(),
         }
-    }
-
-    /// The context in which this attempt feeds the next aggregation, if there is one.
-    pub fn for_next_aggregation(&self) -> Option<Self> {
-        let next = self.job.aggregations.get(self.aggregation.position + 1)?;
-        Some(Self::new(self.job, next, self.task, self.services, self.temp_dir))
     }
 
     /// Loads the dimensions that a pipeline joins, unless an earlier task did. Call this before the task's buffers are
@@ -205,7 +180,7 @@ impl<'a> TaskContext<'a> {
             rows: &self.job.rows,
             inputs: &self.job.plan.side_inputs,
             opener: self.services.input_files(),
-            scan_memory: self.aggregation.physical.budget.dimension_scan(),
+            scan_memory: self.job.aggregations[0].physical.budget.dimension_scan(),
             temp_dir: self.temp_dir,
         };
         self.job.dimensions.borrow_mut().prepare(pipeline, &side, &mut |_| {
@@ -220,41 +195,31 @@ impl<'a> TaskContext<'a> {
     }
 
     /// The buckets that the attempt reads at one level of an exchange, and the number of sub-buckets in each.
-    pub fn input_buckets(&self, exchange: usize, level: usize) -> (Buckets, u32) {
+    pub fn input_buckets(&self, exchange: &ExchangeContext, level: usize) -> (Buckets, u32) {
         let Some(Fragment::Reduce(partitioning, own)) = &self.task.fragment else {
-            let buckets = self.aggregation.buckets(exchange, level, Some(self.task.ranges));
-            return (buckets, self.aggregation.sub_buckets(exchange, level));
+            return (exchange.buckets(level, Some(self.task.ranges)), exchange.sub_buckets(level));
         };
-        let Buckets { span, of } = self.aggregation.split_buckets(exchange, self.task.ranges, *partitioning);
+        let Buckets { span, of } = exchange.split_buckets(self.task.ranges, *partitioning);
         (Buckets { span: span.start + own.start..span.start + own.end, of }, 1)
     }
 
     /// Asks a reduce task's sources for the sizes of its buckets.
-    pub fn input_stats(&self, exchange: usize) -> Result<InputStats, TaskError> {
+    pub fn input_stats(&self, exchange: &ExchangeContext) -> Result<InputStats, TaskError> {
         /// About as many ranges as a worker reduces one after another.
         const RANGES_AHEAD: u32 = 32;
         let ranges = self.task.ranges;
-        let shape = &self.aggregation.shapes[exchange];
+        let shape = &exchange.shape;
         // The task cannot tell where the runs of a fragment or of an unequal part end, so it does not ask ahead.
         if self.task.fragment.is_some() || shape.is_reduce_side_merge {
-            let (Buckets { span, .. }, _) = self.input_buckets(exchange, shape.merges.len());
+            let (Buckets { span, .. }, _) = self.input_buckets(exchange, exchange.reduce_level());
             return self.services.input_stats(span.clone(), span.end);
         }
         // The runs that a reduce reads hold all of one part of the last level.
         let part = shape.ranges / shape.merges.last().map_or(1, |level| level.parts);
         let ahead =
             HashRanges { end: ranges.end.next_multiple_of(part).min(ranges.end + RANGES_AHEAD), ..ranges };
-        let buckets = |ranges| self.aggregation.buckets(exchange, shape.merges.len(), Some(ranges)).span;
+        let buckets = |ranges| exchange.buckets(exchange.reduce_level(), Some(ranges)).span;
         self.services.input_stats(buckets(ranges), buckets(ahead).end)
-    }
-
-    /// Returns a combiner whose tables start at the sizes that the stage's last task in this executor needed.
-    pub fn combiner(&self, role: CombinerRole, memory: usize) -> Combiner {
-        let AggregationContext { grouping, physical, size_hints, .. } = self.aggregation;
-        let mut size_hints = size_hints.borrow_mut();
-        let hints =
-            size_hints.entry((self.task.stage, role)).or_insert_with(|| TableSizeHints::new(grouping));
-        Combiner::new(grouping, memory, physical.hot_share).with_size_hints(hints.clone())
     }
 
     /// Starts the attempt's output run.

@@ -17,6 +17,7 @@
 //! reaches the rest of the cluster only through [`WorkerServices`].
 
 mod context;
+mod exchange;
 mod map;
 mod mapper;
 mod merge;
@@ -34,7 +35,7 @@ use tidewater_memory::WorkerBudget;
 use tidewater_physical_plan::PhysicalPlan;
 use tidewater_types::{ByteCount, Fragment, JobPlan, StageKind, TaskDescription, TaskError, TaskStats};
 
-use crate::context::{JobContext, TaskContext};
+use crate::context::{AggregationTask, JobContext, TaskContext};
 pub use crate::pipeline::{
     DimensionTables, JoinTable, LoadProgress, PipelineEvaluator, PipelineSink, SideInputs,
 };
@@ -77,7 +78,8 @@ impl ExecutableJob {
             StageKind::Map => 0,
             StageKind::Merge { exchange, .. } | StageKind::Reduce { exchange } => exchange,
         });
-        let attempt = TaskContext::new(&self.0, aggregation, task, services, temp_dir);
+        let context = &TaskContext::new(&self.0, task, services, temp_dir);
+        let attempt = AggregationTask { context, aggregation };
         let stats = match (stage, &task.fragment) {
             (StageKind::Map, _) => map::run(&attempt),
             (StageKind::Merge { level, .. }, _) => merge::run(&attempt, exchange, level),

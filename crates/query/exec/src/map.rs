@@ -4,11 +4,11 @@ use tidewater_datasource::{RowFilter, ScanOutput};
 use tidewater_expr::RowEvaluator;
 use tidewater_types::{Failure, TaskError, TaskStats};
 
-use crate::context::{JobContext, TaskContext};
+use crate::context::{AggregationTask, JobContext};
 use crate::mapper::Mapper;
 use crate::pipeline::open_scan;
 
-pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
+pub fn run(attempt: &AggregationTask) -> Result<TaskStats, TaskError> {
     let JobContext { plan, splits, rows, .. } = attempt.job;
     let physical = &attempt.aggregation.physical;
     let split =

@@ -7,11 +7,11 @@ use tidewater_expr::{EvaluatedRows, RowEvaluator};
 use tidewater_physical_plan::{AggregationPlan, DistinctRoute};
 use tidewater_types::TaskError;
 
-use crate::context::{AggregationContext, TaskContext};
+use crate::context::{AggregationContext, AggregationTask};
 use crate::writer::ShuffleWriter;
 
 pub struct Mapper<'a> {
-    attempt: &'a TaskContext<'a>,
+    attempt: &'a AggregationTask<'a>,
     evaluator: &'a RowEvaluator,
     encoder: InputEncoder<'a>,
     /// For each DISTINCT column, its hot values, if it has any.
@@ -24,7 +24,7 @@ pub struct Mapper<'a> {
 }
 
 impl<'a> Mapper<'a> {
-    pub fn new(attempt: &'a TaskContext, evaluator: &'a RowEvaluator) -> Result<Self, TaskError> {
+    pub fn new(attempt: &'a AggregationTask, evaluator: &'a RowEvaluator) -> Result<Self, TaskError> {
         let AggregationContext { physical, grouping, .. } = attempt.aggregation;
         let hot = |route: &DistinctRoute| match route {
             DistinctRoute::ByValue { hot } if !hot.is_empty() => Some(HotValues::new(hot)),

@@ -6,16 +6,17 @@
 use tidewater_physical_plan::ExchangeKind;
 use tidewater_types::{TaskError, TaskStats};
 
-use crate::context::TaskContext;
+use crate::context::AggregationTask;
 use crate::reader::ShuffleReader;
 use crate::writer::ShuffleWriter;
 
-pub fn run(attempt: &TaskContext, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
+pub fn run(attempt: &AggregationTask, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
     let aggregation = attempt.aggregation;
     let kind = aggregation.physical.exchanges[exchange].kind;
     let budget = aggregation.physical.merge_budget(kind);
-    let spans = [aggregation.buckets(exchange, level, Some(attempt.task.ranges)).span];
-    let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;
+    let spans = [aggregation.exchanges[exchange].buckets(level, Some(attempt.task.ranges)).span];
+    let mut reader =
+        ShuffleReader::new(attempt, &aggregation.exchanges[exchange], level, &spans, budget.input)?;
 
     let mut output = ShuffleWriter::new(attempt, exchange, level + 1, Some(attempt.task.ranges), budget)?;
     match kind {

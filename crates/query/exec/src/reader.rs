@@ -7,6 +7,7 @@ use tidewater_run::{BlockReader, ChecksumSeed};
 use tidewater_types::TaskError;
 
 use crate::context::TaskContext;
+use crate::exchange::ExchangeContext;
 use crate::services::ShuffleInput;
 
 /// Reads a task's part of one exchange, one span of buckets at a time.
@@ -20,7 +21,7 @@ pub struct ShuffleReader<'a> {
 impl<'a> ShuffleReader<'a> {
     pub fn new(
         attempt: &'a TaskContext<'a>,
-        exchange: usize,
+        exchange: &ExchangeContext,
         level: usize,
         spans: &[Range<u32>],
         memory: usize,
@@ -31,7 +32,7 @@ impl<'a> ShuffleReader<'a> {
             attempt,
             sub_buckets,
             transfers,
-            blocks: BlockReader::new(attempt.aggregation.max_block_bytes, attempt.aggregation.codebook()),
+            blocks: BlockReader::new(exchange.max_block_bytes, exchange.local_codebook()),
         })
     }
 

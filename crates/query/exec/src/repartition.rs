@@ -8,23 +8,23 @@
 use tidewater_aggregate::{ColumnarBatch, Combiner, RecordKind, RecordKindId};
 use tidewater_types::{Partitioning, TaskError, TaskStats};
 
-use crate::context::{AggregationContext, TaskContext};
+use crate::context::{AggregationContext, AggregationTask};
 use crate::reader::ShuffleReader;
 use crate::writer::{PartitionWriter, ShuffleWriter};
 
 pub fn run(
-    attempt: &TaskContext,
+    attempt: &AggregationTask,
     exchange: usize,
     partitioning: Partitioning,
 ) -> Result<TaskStats, TaskError> {
-    let AggregationContext { shapes, physical, grouping, .. } = attempt.aggregation;
+    let AggregationContext { exchanges, physical, grouping, .. } = attempt.aggregation;
     let budget = match partitioning.spreads_values {
         true => physical.budget.merge(false),
         false => physical.merge_budget(physical.exchanges[exchange].kind),
     };
-    let level = shapes[exchange].merges.len();
-    let spans = [attempt.input_buckets(exchange, level).0.span];
-    let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;
+    let level = exchanges[exchange].reduce_level();
+    let spans = [attempt.input_buckets(&exchanges[exchange], level).0.span];
+    let mut reader = ShuffleReader::new(attempt, &exchanges[exchange], level, &spans, budget.input)?;
     let mut output = ShuffleWriter {
         combiner: Combiner::new(grouping, budget.combiner, physical.hot_share),
         partition_writer: PartitionWriter::repartitioned(attempt, exchange, partitioning, budget.buffer)?,

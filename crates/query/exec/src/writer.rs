@@ -8,7 +8,7 @@ use tidewater_record::{BATCH_BYTES, BATCH_ROWS, HashPartitioner, RowBlock, RowDe
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
 use tidewater_types::{HashRanges, Partitioning, TaskError};
 
-use crate::context::{CombinerRole, OutputSink, TaskContext};
+use crate::context::{AggregationTask, CombinerRole, OutputSink};
 use crate::reader::ShuffleReader;
 
 /// The depth whose hash spreads the values of a split range. No reduce task partitions its input this many times.
@@ -16,7 +16,7 @@ const SPREAD_DEPTH: u32 = 255;
 
 /// Hashes records, sorts them into buckets, and spills when its buffer is full.
 pub struct PartitionWriter<'a, S> {
-    attempt: &'a TaskContext<'a>,
+    attempt: &'a AggregationTask<'a>,
     pub partitioner: HashPartitioner,
     writer: RunWriter<S>,
     exchange: usize,
@@ -30,34 +30,33 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
     /// A writer for the attempt's output run, which the tasks at `level` of `exchange` read. All records must fall
     /// in `ranges`, if that is given.
     pub fn output(
-        attempt: &'a TaskContext,
+        attempt: &'a AggregationTask,
         exchange: usize,
         level: usize,
         ranges: Option<HashRanges>,
         memory: usize,
     ) -> Result<Self, TaskError> {
-        let aggregation = attempt.aggregation;
-        let buckets = aggregation.buckets(exchange, level, ranges);
-        let sub_buckets = aggregation.sub_buckets(exchange, level);
-        let codebook = aggregation.output_codebook(exchange, level);
+        let context = &attempt.aggregation.exchanges[exchange];
+        let buckets = context.buckets(level, ranges);
+        let sub_buckets = context.sub_buckets(level);
+        let codebook = context.output_codebook(level);
         let partitioner = HashPartitioner::new(buckets.subdivided(sub_buckets), memory, codebook);
         let whole_buckets = (sub_buckets > 1).then(|| buckets.clone());
         let writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);
-        let writer = writer.with_sorted_blocks(aggregation.sorts_blocks(exchange, level));
+        let writer = writer.with_sorted_blocks(context.sorts_blocks(level));
         Ok(Self { attempt, partitioner, writer, exchange, depth: 0, whole_buckets, hashes: Vec::new() })
     }
 
     /// A writer for the run of a fragment that repartitions a range of `exchange`.
     pub fn repartitioned(
-        attempt: &'a TaskContext,
+        attempt: &'a AggregationTask,
         exchange: usize,
         partitioning: Partitioning,
         memory: usize,
     ) -> Result<Self, TaskError> {
-        let aggregation = attempt.aggregation;
-        let buckets = aggregation.split_buckets(exchange, attempt.task.ranges, partitioning);
-        let partitioner =
-            HashPartitioner::new(buckets.clone(), memory, aggregation.output_codebook(exchange, 0));
+        let context = &attempt.aggregation.exchanges[exchange];
+        let buckets = context.split_buckets(attempt.task.ranges, partitioning);
+        let partitioner = HashPartitioner::new(buckets.clone(), memory, context.output_codebook(0));
         let writer = attempt.start_output_run(buckets)?;
         let depth = if partitioning.spreads_values { SPREAD_DEPTH } else { 0 };
         Ok(Self { attempt, partitioner, writer, exchange, depth, whole_buckets: None, hashes: Vec::new() })
@@ -72,7 +71,7 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
     /// A writer for records that the attempt partitions again and reads back. `exchange` and `depth` select the
     /// hash seed.
     pub fn temporary(
-        attempt: &'a TaskContext,
+        attempt: &'a AggregationTask,
         exchange: usize,
         depth: u32,
         buckets: Buckets,
@@ -166,7 +165,7 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
     /// Adds records whose first column vector is the range that each goes to.
     pub fn push_to_ranges(&mut self, batch: &ColumnarBatch) -> Result<(), TaskError> {
         self.attempt.report_progress();
-        let ranges = Buckets::all(self.attempt.aggregation.shapes[self.exchange].ranges);
+        let ranges = Buckets::all(self.attempt.aggregation.exchanges[self.exchange].shape.ranges);
         self.hashes.clear();
         self.hashes
             .extend(batch.vectors[0].words(batch.rows).iter().map(|&range| ranges.min_hash(range as u32)));
@@ -190,7 +189,7 @@ pub struct ShuffleWriter<'a> {
 impl<'a> ShuffleWriter<'a> {
     /// A writer for the tasks at `level` of `exchange`. All records must fall in `ranges`, if that is given.
     pub fn new(
-        attempt: &'a TaskContext,
+        attempt: &'a AggregationTask,
         exchange: usize,
         level: usize,
         ranges: Option<HashRanges>,

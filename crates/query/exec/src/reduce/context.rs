@@ -3,15 +3,16 @@
 use std::ops::Range;
 
 use tidewater_memory::OperatorBudgets;
+use tidewater_run::Buckets;
 use tidewater_types::TaskError;
 
-use crate::context::TaskContext;
+use crate::context::AggregationTask;
 use crate::reader::ShuffleReader;
 use crate::services::InputStats;
 
 #[derive(Clone, Copy)]
 pub struct ReduceContext<'a> {
-    pub attempt: &'a TaskContext<'a>,
+    pub attempt: &'a AggregationTask<'a>,
     pub exchange: usize,
     pub budget: OperatorBudgets,
     pub input: &'a InputStats,
@@ -24,7 +25,13 @@ impl<'a> ReduceContext<'a> {
     }
 
     pub fn read(&self, spans: &[Range<u32>]) -> Result<ShuffleReader<'a>, TaskError> {
-        let level = self.attempt.aggregation.shapes[self.exchange].merges.len();
-        ShuffleReader::new(self.attempt, self.exchange, level, spans, self.budget.input)
+        let exchange = &self.attempt.aggregation.exchanges[self.exchange];
+        ShuffleReader::new(self.attempt, exchange, exchange.reduce_level(), spans, self.budget.input)
+    }
+
+    /// The buckets that the task reads, and the number of sub-buckets in each.
+    pub fn buckets(&self) -> (Buckets, u32) {
+        let exchange = &self.attempt.aggregation.exchanges[self.exchange];
+        self.attempt.input_buckets(exchange, exchange.reduce_level())
     }
 }

@@ -66,11 +66,9 @@ fn estimated_rows(bytes: u64, input: &InputStats) -> u64 {
 }
 
 /// Cuts each of a span's buckets into partitions, by further bits of the same hash.
-fn partitions_for(
-    span: &Range<u32>,
-    ReduceContext { attempt, exchange, input, budget }: ReduceContext,
-) -> Buckets {
-    let (buckets, _) = attempt.input_buckets(exchange, attempt.aggregation.shapes[exchange].merges.len());
+fn partitions_for(span: &Range<u32>, reduce: ReduceContext) -> Buckets {
+    let ReduceContext { input, budget, .. } = reduce;
+    let (buckets, _) = reduce.buckets();
     let bytes = input.bytes_in(span);
     let wanted = (estimated_rows(bytes, input) / PARTITION_ROWS).max(bytes / PARTITION_BYTES);
     let count = wanted.min((budget.rows / MIN_BYTES_PER_PARTITION) as u64) as u32;
@@ -80,9 +78,8 @@ fn partitions_for(
 
 /// A span's sub-buckets, unless it has more rows than the planner expected and they are too large to count.
 fn presorted_partitions(span: &Range<u32>, reduce: ReduceContext) -> Option<Buckets> {
-    let ReduceContext { attempt, exchange, input, budget } = reduce;
-    let level = attempt.aggregation.shapes[exchange].merges.len();
-    let (buckets, sub_buckets) = attempt.input_buckets(exchange, level);
+    let ReduceContext { input, budget, .. } = reduce;
+    let (buckets, sub_buckets) = reduce.buckets();
     let partitions = Buckets { span: span.clone(), ..buckets }.subdivided(sub_buckets);
     let count = partitions.span.len() as u64;
     let bytes = input.bytes_in(span);

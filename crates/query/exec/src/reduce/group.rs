@@ -8,7 +8,7 @@ use super::context::ReduceContext;
 use super::external_aggregate::ExternalHashAggregate;
 use super::order::SortWriter;
 use super::result::ResultSink;
-use crate::context::TaskContext;
+use crate::context::AggregationTask;
 use crate::mapper::Mapper;
 
 /// A group in a table is about this many times the size of a packed partial.
@@ -59,7 +59,7 @@ pub fn run(reduce: ReduceContext, stats: &mut TaskStats) -> Result<(), TaskError
 /// The groups are complete and exact, so what reaches the next aggregation is the same in every attempt.
 fn feed_next_aggregation(
     reduce: ReduceContext,
-    next: &TaskContext,
+    next: &AggregationTask,
     stats: &mut TaskStats,
 ) -> Result<(), TaskError> {
     let attempt = reduce.attempt;
@@ -73,7 +73,6 @@ fn feed_next_aggregation(
         pipeline.push(&finished.rows, &mut |rows| mapper.add(rows))
     })?;
     stats.routed_rows = mapper.finish()?;
-    attempt.count_spill(next.spilled().0);
     Ok(())
 }
 

@@ -12,12 +12,12 @@ use tidewater_physical_plan::ExchangeKind;
 use tidewater_types::{Fragment, TaskError, TaskStats};
 
 use self::context::ReduceContext;
-use crate::context::TaskContext;
+use crate::context::AggregationTask;
 
-pub fn run(attempt: &TaskContext, exchange: usize) -> Result<TaskStats, TaskError> {
+pub fn run(attempt: &AggregationTask, exchange: usize) -> Result<TaskStats, TaskError> {
     let aggregation = attempt.aggregation;
     let kind = aggregation.physical.exchanges[exchange].kind;
-    let input = attempt.input_stats(exchange)?;
+    let input = attempt.input_stats(&aggregation.exchanges[exchange])?;
     let budget = match attempt.task.fragment {
         Some(Fragment::Reduce(partitioning, _))
             if partitioning.spreads_values && kind == ExchangeKind::Distinct =>
