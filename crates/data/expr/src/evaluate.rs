@@ -455,7 +455,7 @@ impl Projection {
 }
 
 /// Converts a column from the physical type that a scan returns. Arrow's cast would rescale a narrow decimal.
-fn to_logical(column: &ArrayRef, logical: &DataType) -> Result<ArrayRef, DataFusionError> {
+pub fn to_logical(column: &ArrayRef, logical: &DataType) -> Result<ArrayRef, DataFusionError> {
     let widened: Decimal128Array = match (column.data_type(), logical) {
         (DataType::Decimal32(a, b), DataType::Decimal128(c, d)) if (a, b) == (c, d) => {
             column.as_primitive::<Decimal32Type>().unary(i128::from)

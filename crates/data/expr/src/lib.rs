@@ -49,6 +49,7 @@ pub use casts::numbers::{decimal_to_float, float_to_decimal};
 pub use engine::Engine;
 pub use evaluate::{
     EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator, is_failure_to_compute,
+    to_logical,
 };
 pub use fails::FAILS;
 pub use footprint::ExpressionFootprint;

@@ -6,7 +6,7 @@
 use num_bigint::{BigInt, BigUint};
 
 use super::moments::Moment;
-use crate::sum::{FLOAT_UNIT_EXPONENT, divide};
+use crate::sum::{FLOAT_UNIT_EXPONENT, divide, divide_small, round};
 
 const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
 
@@ -26,7 +26,11 @@ enum Function {
 
 #[derive(Clone, Debug, Default)]
 struct MovingSum {
-    /// In units of the smallest double.
+    /// The sum of the latest values, in units of the smallest double times 2 to the power of `shift`. Values of similar
+    /// sizes never leave it.
+    recent: i128,
+    shift: u32,
+    /// The sum of the other finite values, in units of the smallest double.
     finite: BigInt,
     nans: i64,
     positive_infinities: i64,
@@ -57,6 +61,12 @@ impl MovingAggregate {
     pub fn remove(&mut self, arguments: &[f64]) {
         self.rows -= 1;
         self.change(arguments, -1);
+    }
+
+    /// Removes all rows.
+    pub fn clear(&mut self) {
+        self.rows = 0;
+        self.sums.fill_with(MovingSum::default);
     }
 
     fn change(&mut self, arguments: &[f64], sign: i64) {
@@ -99,8 +109,8 @@ impl MovingAggregate {
     pub fn state(&self) -> Vec<u8> {
         let mut state = self.rows.to_le_bytes().to_vec();
         for sum in &self.sums {
-            let zeros = sum.finite.trailing_zeros().unwrap_or(0) as i64;
-            let digits = (&sum.finite >> zeros).to_signed_bytes_le();
+            let zeros = sum.units().trailing_zeros().unwrap_or(0) as i64;
+            let digits = (sum.units() >> zeros).to_signed_bytes_le();
             let words =
                 [sum.nans, sum.positive_infinities, sum.negative_infinities, zeros, digits.len() as i64];
             state.extend(words.into_iter().flat_map(i64::to_le_bytes).chain(digits));
@@ -132,9 +142,32 @@ impl MovingSum {
                 // A subnormal number has no implicit leading bit, and the unit of the smallest normal one.
                 let shift = (bits >> FRACTION_BITS).saturating_sub(1);
                 let mantissa = (bits - (shift << FRACTION_BITS)) as i64;
-                self.finite += BigInt::from(if value < 0.0 { -mantissa } else { mantissa } * sign) << shift;
+                let zeros = mantissa.trailing_zeros();
+                let odd = (mantissa >> zeros) * if value < 0.0 { -sign } else { sign };
+                self.add_units(odd.into(), shift as u32 + zeros);
             }
         }
+    }
+
+    fn add_units(&mut self, units: i128, shift: u32) {
+        let common = if self.recent == 0 { shift } else { shift.min(self.shift) };
+        // Two bits stay free, for the sign and for the carry.
+        let aligned = |units: i128, shift: u32| {
+            let gap = shift.saturating_sub(common);
+            (units.unsigned_abs().leading_zeros() >= gap + 2).then(|| units << gap)
+        };
+        (self.recent, self.shift) = match aligned(self.recent, self.shift).zip(aligned(units, shift)) {
+            Some((recent, units)) => (recent + units, common),
+            None => {
+                self.finite = self.units();
+                (units, shift)
+            }
+        };
+    }
+
+    /// The sum of the finite values, in units of the smallest double.
+    fn units(&self) -> BigInt {
+        (BigInt::from(self.recent) << self.shift) + &self.finite
     }
 
     fn not_finite(&self) -> Option<f64> {
@@ -147,11 +180,17 @@ impl MovingSum {
     }
 
     fn exact(&self) -> Option<BigInt> {
-        self.not_finite().is_none().then(|| self.finite.clone())
+        self.not_finite().is_none().then(|| self.units())
     }
 
     fn divided_by(&self, divisor: u64) -> f64 {
-        self.not_finite()
-            .unwrap_or_else(|| divide(self.finite.clone(), BigUint::from(divisor), FLOAT_UNIT_EXPONENT))
+        let exponent = FLOAT_UNIT_EXPONENT + i64::from(self.shift);
+        self.not_finite().unwrap_or_else(|| match self.recent {
+            _ if self.finite != BigInt::ZERO => {
+                divide(self.units(), BigUint::from(divisor), FLOAT_UNIT_EXPONENT)
+            }
+            sum if divisor == 1 || sum == 0 => round(sum < 0, sum.unsigned_abs(), exponent),
+            sum => divide_small(sum, divisor, exponent),
+        })
     }
 }

@@ -309,21 +309,24 @@ impl Limbs {
     }
 
     fn decimal_mean(&self, row: usize, count: i64, scale: i8) -> f64 {
-        const EXACT: u128 = 1 << f64::MANTISSA_DIGITS;
-        let divisor =
-            u32::try_from(scale).ok().and_then(|scale| 10u128.checked_pow(scale)?.checked_mul(count as u128));
-        if let (Some(sum), Some(divisor @ ..EXACT)) = (self.small(row, 0), divisor)
-            && sum.unsigned_abs() < EXACT
-        {
-            return sum as i64 as f64 / divisor as i64 as f64;
-        }
-        mean_of_units(self.big(row, 0), count as u64, scale)
+        small_mean(self.small(row, 0), count as u64, scale)
+            .unwrap_or_else(|| mean_of_units(self.big(row, 0), count as u64, scale))
     }
 }
 
 /// The double nearest to the mean of `count` decimals that have this sum and this scale.
 pub fn decimal_mean(sum: arrow::datatypes::i256, count: u64, scale: i8) -> f64 {
-    mean_of_units(BigInt::from_signed_bytes_le(&sum.to_le_bytes()), count, scale)
+    small_mean(sum.to_i128(), count, scale)
+        .unwrap_or_else(|| mean_of_units(BigInt::from_signed_bytes_le(&sum.to_le_bytes()), count, scale))
+}
+
+/// One division gives the mean if both of its operands are exact as doubles.
+#[inline]
+fn small_mean(sum: Option<i128>, count: u64, scale: i8) -> Option<f64> {
+    const EXACT: u128 = 1 << f64::MANTISSA_DIGITS;
+    let divisor = 10u128.checked_pow(scale.try_into().ok()?)?.checked_mul(count.into())?;
+    let sum = sum.filter(|sum| sum.unsigned_abs() < EXACT && divisor < EXACT)?;
+    Some(sum as i64 as f64 / divisor as i64 as f64)
 }
 
 fn mean_of_units(sum: BigInt, count: u64, scale: i8) -> f64 {
@@ -355,7 +358,7 @@ pub fn divide(dividend: BigInt, divisor: BigUint, exponent: i64) -> f64 {
 }
 
 /// As [`divide`], for a dividend other than zero.
-fn divide_small(dividend: i128, divisor: u64, exponent: i64) -> f64 {
+pub fn divide_small(dividend: i128, divisor: u64, exponent: i64) -> f64 {
     // The quotient then has at least 64 bits, so its last can be the sticky bit for the remainder.
     let shift = dividend.unsigned_abs().leading_zeros();
     let shifted = dividend.unsigned_abs() << shift;
@@ -365,7 +368,7 @@ fn divide_small(dividend: i128, divisor: u64, exponent: i64) -> f64 {
 }
 
 /// The double nearest to `magnitude * 2^exponent`, with ties going to the even one.
-fn round(negative: bool, magnitude: u128, exponent: i64) -> f64 {
+pub fn round(negative: bool, magnitude: u128, exponent: i64) -> f64 {
     if magnitude == 0 {
         return 0.0;
     }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use tidewater_sys::{BlockChecksums, DirectFile, PageBuffer};
 
-use crate::row::{HEADER_BYTES, OwnedSortRow, SortRow, lengths};
+use super::row::{HEADER_BYTES, OwnedSortRow, SortRow, lengths};
 
 const CHECKSUM_BYTES: usize = 8;
 

@@ -5,8 +5,8 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::io;
 
-use crate::row::{OwnedSortRow, SortRow};
-use crate::spill::{SortSpill, SpillReader};
+use super::row::{OwnedSortRow, SortRow};
+use super::spill::{SortSpill, SpillReader};
 
 pub struct KWayMerge {
     readers: Vec<SpillReader>,

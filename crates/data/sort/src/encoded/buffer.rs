@@ -2,7 +2,7 @@
 
 use tidewater_sys::{PageBuffer, prefetch};
 
-use crate::row::SortRow;
+use super::row::SortRow;
 
 /// The index may be copied as it doubles, so each entry is charged three times over.
 const ENTRY_BYTES: usize = 3 * size_of::<SortEntry>();
