@@ -18,6 +18,7 @@ mod page_pool;
 mod pages;
 mod private;
 pub mod process;
+mod program_text;
 mod scratch;
 mod shared;
 mod simd;

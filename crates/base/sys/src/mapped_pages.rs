@@ -66,7 +66,7 @@ fn page_bytes() -> u64 {
     unsafe { libc::sysconf(libc::_SC_PAGESIZE) as u64 }
 }
 
-/// Adjacent mappings are joined, because [`crate::process::limit_fault_around`] cuts the program into thousands.
+/// Adjacent mappings are joined, because [`crate::process::limit_fault_around`] may cut the program into thousands.
 fn file_mappings(pid: u32) -> io::Result<Vec<FileMapping>> {
     let mut mappings: Vec<FileMapping> = Vec::new();
     for line in BufReader::new(File::open(format!("/proc/{pid}/maps"))?).split(b'\n') {

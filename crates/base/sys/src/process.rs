@@ -1,15 +1,11 @@
 //! Resource limits, scheduling priorities and usage statistics of processes.
 
-use std::fs::{File, TryLockError};
 use std::io;
-use std::ops::Range;
-use std::sync::Once;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use crate::{align_down, align_up};
-
-/// How much the kernel maps around a page fault in a file that is cached in single pages.
-const FAULT_AROUND_BYTES: u64 = 64 << 10;
+pub use crate::program_text::{
+    halve_fault_around, limit_fault_around, maps_single_pages, release_program_text, relocated_bytes,
+};
 
 /// Configures the C allocator. Call it before any thread is started.
 ///
@@ -188,113 +184,4 @@ pub fn raise_open_file_limit() {
             libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
         }
     }
-}
-
-/// Keeps a page fault in the program's code or constants from mapping more than `FAULT_AROUND_BYTES`. Call it first
-/// in a process that has a memory cap.
-///
-/// Since Linux 6.18, a fault maps the whole folio of the page cache, which has up to 2 MiB if the program was recently
-/// copied or read. The kernel never maps past the end of a mapping, so this cuts the program into small mappings. Every
-/// second one gets a different flag, or the kernel would merge them again. See `journal/large-folios.md`.
-pub fn limit_fault_around() {
-    let _turn = wait_for_turn_to_split();
-    for segment in loaded_segments().iter().filter(|segment| segment.kind == libc::PT_LOAD) {
-        split_mapping(segment, FAULT_AROUND_BYTES, libc::MADV_NOHUGEPAGE);
-    }
-    release_program_text();
-}
-
-/// Halves what a page fault maps after [`limit_fault_around`], for the rest of the process's life. Less of the code that
-/// never runs is then resident, but the process has twice as many mappings, and takes more faults.
-pub fn halve_fault_around() {
-    static HALVED: Once = Once::new();
-    HALVED.call_once(|| {
-        let _turn = wait_for_turn_to_split();
-        for segment in loaded_segments().iter().filter(|it| it.kind == libc::PT_LOAD && !it.is_writable) {
-            // A core dump leaves these pages out in any case, since the file has them.
-            split_mapping(segment, FAULT_AROUND_BYTES / 2, libc::MADV_DONTDUMP);
-        }
-        release_program_text();
-    });
-}
-
-/// Splitting a mapping takes a kernel lock that all processes of the program share, and its waiters spin. A
-/// job starts all of a machine's executors at once, so they take turns by locking the program's file. The
-/// holder of that lock may have been paused, so a process that has waited too long continues without it.
-fn wait_for_turn_to_split() -> Option<File> {
-    const MAX_WAIT: Duration = Duration::from_millis(100);
-    const POLL_INTERVAL: Duration = Duration::from_micros(300);
-    let program = File::open("/proc/self/exe").ok()?;
-    let deadline = Instant::now() + MAX_WAIT;
-    while matches!(program.try_lock(), Err(TryLockError::WouldBlock)) && Instant::now() < deadline {
-        std::thread::sleep(POLL_INTERVAL);
-    }
-    Some(program)
-}
-
-/// Gives the `advice` for every second piece of the segment.
-fn split_mapping(segment: &ElfSegment, piece_bytes: u64, advice: libc::c_int) {
-    let addresses = align_down(segment.file_backed.start)..align_up(segment.file_backed.end);
-    let stride = 2 * piece_bytes;
-    for start in (addresses.start.next_multiple_of(stride)..addresses.end).step_by(stride as usize) {
-        let length = piece_bytes.min(addresses.end - start);
-        // SAFETY: neither advice changes any contents. A kernel without huge pages refuses the one about them, and has
-        // no large folios.
-        unsafe { libc::madvise(start as *mut _, length as usize, advice) };
-    }
-}
-
-/// Unmaps the pages of code and constants that have been used so far. They stay in the page cache, and a minor fault
-/// maps again those that are still needed.
-///
-/// The kernel maps 64 KiB around each fault, and unmaps nothing while the machine has free memory. A process's
-/// resident size therefore includes all code that it has ever run. This lowers that figure, by which the memory cap is
-/// judged, but frees no memory. Only workers with a small cap need it: see `journal/position-independence.md`.
-pub fn release_program_text() {
-    for segment in loaded_segments() {
-        if segment.kind == libc::PT_LOAD && !segment.is_writable {
-            let start = align_up(segment.file_backed.start);
-            let length = align_down(segment.file_backed.end).saturating_sub(start);
-            // SAFETY: these pages were never writable, so the file supplies the same bytes again.
-            unsafe { libc::madvise(start as *mut _, length as usize, libc::MADV_DONTNEED) };
-        }
-    }
-}
-
-/// Returns the bytes of tables that the loader has patched in this process, because the program or a library is at a
-/// random address. Those pages are private, whereas they are shared and mostly never read at a fixed address.
-pub fn relocated_bytes() -> u64 {
-    let tables = loaded_segments().into_iter().filter(|it| it.kind == libc::PT_GNU_RELRO && it.is_relocated);
-    tables.map(|it| it.file_backed.end - it.file_backed.start).sum()
-}
-
-struct ElfSegment {
-    kind: u32,
-    is_writable: bool,
-    is_relocated: bool,
-    file_backed: Range<u64>,
-}
-
-/// Returns the ELF segments of the program and of its shared libraries.
-fn loaded_segments() -> Vec<ElfSegment> {
-    unsafe extern "C" fn collect(object: *mut libc::dl_phdr_info, _: usize, out: *mut libc::c_void) -> i32 {
-        // SAFETY: the loader passes a live description of an object, and `out` is the vector below.
-        let (object, out) = unsafe { (&*object, &mut *out.cast::<Vec<ElfSegment>>()) };
-        // SAFETY: the description includes the object's program headers.
-        let headers = unsafe { std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()) };
-        out.extend(headers.iter().map(|header| {
-            let start = object.dlpi_addr + header.p_vaddr;
-            ElfSegment {
-                kind: header.p_type,
-                is_writable: header.p_flags & libc::PF_W != 0,
-                is_relocated: object.dlpi_addr != 0,
-                file_backed: start..start + header.p_filesz,
-            }
-        }));
-        0
-    }
-    let mut segments: Vec<ElfSegment> = Vec::new();
-    // SAFETY: the callback uses only its arguments, and does not unwind.
-    unsafe { libc::dl_iterate_phdr(Some(collect), (&raw mut segments).cast()) };
-    segments
 }

@@ -111,18 +111,44 @@ fn code_piece_bytes(pid: u32) -> Option<u64> {
     sizes.get(sizes.len() * 9 / 10).copied()
 }
 
-/// A page fault maps at most one mapping. See `journal/bug-no-margin-for-code.md`.
-#[test]
-fn a_small_worker_and_its_executor_map_their_code_in_pieces_of_32_kib() {
+/// Whether the program's code is registered with `userfaultfd`, and uses no huge pages.
+fn is_code_registered(pid: u32) -> Option<bool> {
+    let mappings = fs::read_to_string(format!("/proc/{pid}/smaps")).ok()?;
+    let flags = mappings.split_once(" r-xp ")?.1.lines().find_map(|line| line.strip_prefix("VmFlags:"))?;
+    Some(flags.contains(" uw") && flags.contains(" nh"))
+}
+
+/// Calls `check` with what `inspect` finds in a small worker, and in its executor.
+fn check_small_workers<T>(inspect: impl Fn(u32) -> Option<T>, check: impl Fn(T)) {
     for memory in ["48MiB", "64MiB"] {
         let cluster = Cluster::with_memory(1, memory);
         let worker = cluster.leader().pid.unwrap();
-        let of_executor = eventually("an idle executor", || {
+        check(eventually("an idle executor", || {
             check_good_query(&cluster);
-            code_piece_bytes(descendants(worker).pop()?)
-        });
-        assert_eq!((code_piece_bytes(worker), of_executor), (Some(32 << 10), 32 << 10), "at {memory}");
+            inspect(descendants(worker).pop()?)
+        }));
+        check(inspect(worker).unwrap());
     }
+}
+
+#[test]
+fn a_small_worker_and_its_executor_map_single_pages_of_code_where_the_kernel_allows_it() {
+    tidewater_sys::process::limit_fault_around();
+    let is_allowed = tidewater_sys::process::maps_single_pages();
+    check_small_workers(is_code_registered, |is_registered| assert_eq!(is_registered, is_allowed));
+}
+
+/// A page fault maps at most one mapping. See `journal/bug-no-margin-for-code.md`.
+#[test]
+fn without_userfaultfd_a_small_worker_and_its_executor_map_their_code_in_pieces_of_32_kib() {
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+    let rules = [(libc::SYS_userfaultfd, Vec::new())].into();
+    let refusal = SeccompAction::Errno(libc::EPERM as u32);
+    let filter =
+        SeccompFilter::new(rules, SeccompAction::Allow, refusal, std::env::consts::ARCH.try_into().unwrap());
+    // The filter applies to this thread, and to the processes that it starts.
+    seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+    check_small_workers(code_piece_bytes, |bytes| assert_eq!(bytes, 32 << 10));
 }
 
 #[test]
