@@ -5,8 +5,6 @@ use tidewater_types::ByteCount;
 
 /// Memory for the intermediate values that expressions compute from a slice of rows.
 const EXPRESSION_VALUE_BYTES: u64 = 4 << 20;
-/// Memory for the HTTP and TLS code, the trusted certificates and the buffers of a map task's S3 connections.
-const S3_CLIENT_BYTES: u64 = 8 << 20;
 /// Memory for the batches in flight and for staging a spill.
 const WORKING_BYTES: usize = 4 << 20;
 /// Fetching further ahead than this gains nothing.
@@ -107,6 +105,9 @@ pub struct TaskBudget {
 impl TaskBudget {
     pub const MIN: ByteCount = ByteCount::mib(1);
 
+    /// Memory for the HTTP and TLS code, the trusted certificates and the buffers of a map task's S3 connections.
+    pub const S3_CLIENT: ByteCount = ByteCount::mib(8);
+
     /// The most memory that the intermediate values of one slice of rows may take at once.
     pub const EXPRESSION_SLICE_BYTES: usize = 1 << 20;
 
@@ -114,7 +115,7 @@ impl TaskBudget {
     pub fn new(task: ByteCount, requirements: QueryRequirements) -> Self {
         let task = Self::allocation_limit(task, requirements.program_text);
         let reserved = u64::from(requirements.has_expressions) * EXPRESSION_VALUE_BYTES
-            + u64::from(requirements.reads_s3) * S3_CLIENT_BYTES;
+            + u64::from(requirements.reads_s3) * Self::S3_CLIENT.0;
         let rest = task.0 - reserved.min(task.0 / 2);
         Self::from_bytes(ByteCount(rest - requirements.overhead.0.min(rest / 4 * 3)))
     }

@@ -82,9 +82,9 @@ pub enum ExecutorCall {
     WriteResultFile(usize),
     /// `()`.
     SaveResultFile { rows: u64 },
-    /// This call has no answer. `spare_bytes` counts the pages and the dimension tables that the
-    /// executor keeps for its next task.
-    Finished { outcome: Result<TaskStats, TaskError>, spare_bytes: u64 },
+    /// This call has no answer. `spare_bytes` counts the pages that the executor keeps for any next task. `job_bytes` is
+    /// what it keeps that only this job's tasks have a budget for: dimension tables and the S3 client.
+    Finished { outcome: Result<TaskStats, TaskError>, spare_bytes: u64, job_bytes: u64 },
     /// This call has no answer. It has the encoded outcome for the client.
     Exported(Result<Vec<u8>, TaskError>),
 }

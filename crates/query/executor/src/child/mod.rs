@@ -11,6 +11,7 @@ use std::io;
 use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_exec::{ExecutableJob, WorkerServices};
 use tidewater_export::ExportContext;
@@ -54,7 +55,8 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     process::configure_allocator(1, memory.retained_heap().as_usize());
 
     let channel = Arc::new(WorkerChannel::new(socket, shared, SharedLayout::new(&memory)));
-    let opener = allowed.clone().wrap(Arc::new(ExecutorFileOpener(channel.clone())));
+    let files = Arc::new(ExecutorFileOpener { channel: channel.clone(), uses_s3: false.into() });
+    let opener = allowed.clone().wrap(files.clone());
     let services = RemoteServices::new(channel.clone(), opener.clone());
     let mut job = None;
     let mut last_stage = None;
@@ -97,6 +99,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
         if is_new_plan {
             // Drop the old plan first, so that two are never held at once.
             drop(job.take());
+            files.uses_s3.store(false, Relaxed);
             job =
                 Some(CachedJob { plan: Arc::new(child::receive(&mut *socket, usize::MAX)?), prepared: None });
         }
@@ -139,9 +142,11 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
             process::release_free_memory();
         }
         let cached_bytes = job.prepared.as_ref().map_or(0, |(_, prepared)| prepared.cached_bytes());
-        let spare_bytes = (retained_page_bytes() + cached_bytes) as u64;
+        let job_bytes =
+            cached_bytes as u64 + u64::from(files.uses_s3.load(Relaxed)) * TaskBudget::S3_CLIENT.0;
+        let spare_bytes = retained_page_bytes() as u64;
         socket = channel.lock();
-        child::send(&mut *socket, &ExecutorCall::Finished { outcome, spare_bytes })?;
+        child::send(&mut *socket, &ExecutorCall::Finished { outcome, spare_bytes, job_bytes })?;
     }
 }
 

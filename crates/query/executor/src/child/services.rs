@@ -9,6 +9,8 @@ use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
@@ -172,14 +174,19 @@ impl ResultFile for RemoteResultFile {
 }
 
 /// Opens the files of cluster tables, and objects in S3.
-pub struct ExecutorFileOpener(pub Arc<WorkerChannel>);
+pub struct ExecutorFileOpener {
+    pub channel: Arc<WorkerChannel>,
+    /// Whether the current job has opened an object.
+    pub uses_s3: AtomicBool,
+}
 
 impl FileOpener for ExecutorFileOpener {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        self.uses_s3.fetch_or(file.is_object_store(), Relaxed);
         let FileLocation::Stored { id, .. } = &file.location else { return PathOpener.open(file) };
-        let replica: Option<LocalReplica> = self.0.call(&ExecutorCall::FindReplica(*id))?;
+        let replica: Option<LocalReplica> = self.channel.call(&ExecutorCall::FindReplica(*id))?;
         let local = replica.and_then(|replica| replica.open().ok());
-        Ok(Arc::new(StoredFileReader { channel: self.0.clone(), file: file.clone(), local }))
+        Ok(Arc::new(StoredFileReader { channel: self.channel.clone(), file: file.clone(), local }))
     }
 }
 

@@ -57,6 +57,8 @@ pub struct Executor {
     latest: Option<(Weak<JobPlan>, StageId)>,
     /// The pages that the executor kept for reuse after that attempt.
     spare_bytes: u64,
+    /// What else it kept, within the budget of that job's tasks.
+    job_bytes: u64,
 }
 
 impl Executor {
@@ -86,6 +88,7 @@ impl Executor {
             monitor,
             latest: None,
             spare_bytes: 0,
+            job_bytes: 0,
         };
         child::send(&mut &executor.socket, setup)?;
         Ok(executor)
@@ -95,15 +98,21 @@ impl Executor {
         matches!(self.child.try_wait(), Ok(None)).then_some(self)
     }
 
-    /// Whether it still has so much allocated after a task that the next one should get a new executor.
+    /// Whether it still has so much allocated after a task that the next one, of `plan`, should get a new executor.
     ///
     /// The heap can shrink only from its top, so one small allocation can keep all of it mapped. Those pages count
     /// against the limit, and are of no use for a task's large buffers, which are mappings of their own.
-    pub fn is_bloated(&self) -> bool {
+    pub fn is_bloated(&self, plan: Option<&Arc<JobPlan>>) -> bool {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
         let field = status.lines().find_map(|line| line.strip_prefix("VmData:"));
         let kib = field.and_then(|field| field.trim().trim_end_matches(" kB").parse().ok()).unwrap_or(0);
-        ByteCount::kib(kib).0.saturating_sub(self.spare_bytes) > self.memory.max_leftover().0
+        let job_bytes = if plan.is_some_and(|plan| self.holds(plan)) { self.job_bytes } else { 0 };
+        ByteCount::kib(kib).0.saturating_sub(self.spare_bytes).saturating_sub(job_bytes)
+            > self.memory.max_leftover().0
+    }
+
+    fn holds(&self, plan: &Arc<JobPlan>) -> bool {
+        self.latest.as_ref().is_some_and(|(held, _)| held.as_ptr() == Arc::as_ptr(plan))
     }
 
     pub fn shared_memory(&self) -> &SharedMemory {
@@ -120,8 +129,8 @@ impl Executor {
         cancel: &CancellationToken,
         answer: impl FnMut(ExecutorCall) -> Vec<u8>,
     ) -> Result<Result<TaskStats, TaskError>, ExecutorLoss> {
+        let is_new_plan = !self.holds(plan);
         let previous = self.latest.replace((Arc::downgrade(plan), task.stage));
-        let is_new_plan = previous.as_ref().is_none_or(|(held, _)| held.as_ptr() != Arc::as_ptr(plan));
         let is_new_stage = previous.as_ref().is_none_or(|&(_, stage)| is_new_plan || stage != task.stage);
         if is_new_stage && previous.is_some() {
             // SAFETY: the last attempt's session has ended, and this one's has not started to fetch.
@@ -134,7 +143,8 @@ impl Executor {
         let launch = Launch::Task(LaunchTask { task: task.clone(), is_new_plan, budget, limit });
         let plan = is_new_plan.then_some(&**plan);
         match self.converse(&launch, plan, budget, cancel, answer)? {
-            ExecutorCall::Finished { outcome, spare_bytes } => {
+            ExecutorCall::Finished { outcome, spare_bytes, job_bytes } => {
+                self.job_bytes = job_bytes;
                 self.spare_bytes = spare_bytes;
                 Ok(outcome)
             }

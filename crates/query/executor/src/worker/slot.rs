@@ -150,14 +150,14 @@ impl TaskSlot {
         if cancel.is_cancelled() {
             return Err(ExecutorLoss::Cancelled);
         }
-        let mut executor = self.take_executor()?;
+        let mut executor = self.take_executor(Some(plan))?;
         let worker = &*self.worker;
         let mut session = AttemptSession::new(worker, task, handle, executor.shared_memory().clone());
         match executor.run(plan, task, budget, limit, cancel, |call| session.answer(call)) {
             Ok(finished) => {
                 let output = session.finish(finished);
                 // After a failure, one of the task's threads may still be making calls.
-                self.executor = (output.is_ok() && !executor.is_bloated()).then_some(executor);
+                self.executor = output.is_ok().then_some(executor);
                 Ok(output)
             }
             Err(loss) => {
@@ -168,7 +168,9 @@ impl TaskSlot {
         }
     }
 
-    fn take_executor(&mut self) -> Result<Executor, ExecutorLoss> {
+    /// Returns an executor for a task of `plan`, or for an export.
+    fn take_executor(&mut self, plan: Option<&Arc<JobPlan>>) -> Result<Executor, ExecutorLoss> {
+        self.executor.take_if(|executor| executor.is_bloated(plan));
         if let Some(executor) = self.executor.take().and_then(Executor::if_alive) {
             return Ok(executor);
         }
@@ -189,10 +191,10 @@ impl TaskSlot {
         self.acquire_own_share(cancel)?;
         self.executor.take_if(|executor| executor.has_run_tasks());
         let limit = self.budget_beside(*self.worker.plans.lock()).task;
-        let outcome = self.take_executor().and_then(|mut executor| {
+        let outcome = self.take_executor(None).and_then(|mut executor| {
             let files = TableFileReader::new(&self.worker, executor.shared_memory().clone(), cancel);
             let outcome = executor.export(task, limit, cancel, |call| files.answer(call))?;
-            self.executor = (outcome.is_ok() && !executor.is_bloated()).then_some(executor);
+            self.executor = outcome.is_ok().then_some(executor);
             Ok(outcome)
         });
         self.idle_since = Instant::now();
