@@ -457,6 +457,7 @@ impl World {
             ControlAction::CheckLinks(peers) => self.operations.push((pid, Operation::CheckLinks(peers))),
             ControlAction::DeleteFiles(files) => self.operations.push((pid, Operation::Delete(files))),
             ControlAction::SaveCrashNote(count) => self.machines[pid.at].disk.crash_note = count,
+            ControlAction::AnnounceSuccessor { .. } => {}
             ControlAction::UpdateFileLocations(holders) => process.relocated = holders,
             ControlAction::UpdateQueries(_) => {}
             ControlAction::Liveness { worker, alive: true } => _ = process.dead.remove(&worker),

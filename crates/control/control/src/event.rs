@@ -127,6 +127,12 @@ pub enum ControlAction {
         tables: ByteCount,
         task: TaskDescription,
     },
+    /// Tell a running attempt which task is likely to get its slot next, so that it can read ahead.
+    AnnounceSuccessor {
+        job: JobId,
+        attempt: AttemptId,
+        next: Arc<TaskDescription>,
+    },
     /// Replace the crash note, without fsync. This precedes the [`ControlAction::StartAttempt`] of the tasks
     /// that it lists.
     SaveCrashNote(Option<Bytes>),

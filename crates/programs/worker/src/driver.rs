@@ -156,6 +156,9 @@ impl Driver {
             ControlAction::Send { to, message } => self.outbox.send(&to, message),
             ControlAction::Reply { call_id, reply } => drop(self.replies.remove(&call_id)?.send(reply)),
             ControlAction::WriteLog(write) => self.blocking.write(write),
+            ControlAction::AnnounceSuccessor { job, attempt, next } => {
+                self.blocking.announce(job, attempt, next)
+            }
             ControlAction::StartAttempt { plan, plans, tables, task } => {
                 self.blocking.run(plan, plans, tables, task)
             }

@@ -124,6 +124,12 @@ impl WorkerThreads {
         })
     }
 
+    pub fn announce(&self, job: JobId, attempt: AttemptId, next: Arc<TaskDescription>) {
+        if let Some(handle) = self.shared.running.lock().get(&(job, attempt)) {
+            *handle.successor.lock() = Some(next);
+        }
+    }
+
     pub fn cancel(&self, job: JobId, attempt: AttemptId) {
         if let Some(handle) = self.shared.running.lock().get(&(job, attempt)) {
             handle.cancel.cancel();

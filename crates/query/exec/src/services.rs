@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewater_datasource::FileOpener;
 use tidewater_run::{Buckets, SpillSink};
-use tidewater_types::{AttemptId, TaskError, WorkerId};
+use tidewater_types::{AttemptId, TaskDescription, TaskError, WorkerId};
 
 /// The services for one attempt.
 pub trait WorkerServices {
@@ -29,6 +29,12 @@ pub trait WorkerServices {
 
     /// Starts a file of the result, with `memory` bytes of buffers for writing it and its replicas.
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError>;
+
+    /// Returns the task of the same job that this executor is likely to run next, if one is queued yet. It is only a
+    /// hint for reading ahead: that task may be cancelled, or may run in another slot.
+    fn next_task(&self) -> Option<TaskDescription> {
+        None
+    }
 
     /// Reports that the task has finished a batch of work. A task that stops reporting is killed.
     fn report_progress(&self);

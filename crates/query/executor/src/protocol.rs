@@ -57,6 +57,8 @@ pub struct LaunchTask {
 pub enum ExecutorCall {
     /// This call has no answer. Any other call counts as progress too.
     Progress,
+    /// `Option<TaskDescription>`.
+    NextTask,
     /// `(Vec<u64>, u64)`: each bucket's packed size, and the number of rows.
     InputStats { buckets: Range<u32>, ahead: u32 },
     /// `()`. The worker uses the first `memory` bytes of [`SharedLayout::transfers`]. Without an earlier

@@ -32,6 +32,8 @@ pub(super) struct LocalAttempts {
 struct WaitingAttempt {
     task: Arc<TaskDescription>,
     accepted: CatalogVersion,
+    /// The attempt of the same job that may read ahead for this one, and whose slot this one should get.
+    predecessor: Option<AttemptId>,
 }
 
 struct LocalAttempt {
@@ -88,7 +90,7 @@ impl LocalAttempts {
 
     pub fn enqueue(&mut self, task: Arc<TaskDescription>, accepted: CatalogVersion, counts: AttemptCounts) {
         self.jobs.entry(task.job).and_modify(|job| job.counts = counts);
-        self.waiting.push_back(WaitingAttempt { task, accepted });
+        self.waiting.push_back(WaitingAttempt { task, accepted, predecessor: None });
     }
 
     /// The tasks that would be suspected if this process crashed now.
@@ -118,7 +120,7 @@ impl LocalAttempts {
         let mut starting = Vec::new();
         while self.running.len() < self.slots
             && !self.is_isolating(cx)
-            && let Some(WaitingAttempt { task, accepted }) =
+            && let Some(WaitingAttempt { task, accepted, .. }) =
                 self.waiting.pop_front_if(|next| next.accepted <= cx.catalog.version)
         {
             match self.plan(cx, task.job, accepted) {
@@ -149,7 +151,25 @@ impl LocalAttempts {
         if mem::take(&mut self.relocations_are_stale) {
             self.relocate(cx);
         }
+        self.pair_waiting_attempts(&mut starting);
         starting
+    }
+
+    /// Names each waiting attempt to the oldest running attempt of its job that has no successor yet.
+    fn pair_waiting_attempts(&mut self, actions: &mut Vec<ControlAction>) {
+        for at in 0..self.waiting.len() {
+            let WaitingAttempt { task, predecessor: None, .. } = &self.waiting[at] else { continue };
+            let is_free =
+                |&&(job, attempt): &&_| job == task.job && self.successor_of(job, attempt).is_none();
+            if let Some(&(job, attempt)) = self.running.keys().find(is_free) {
+                actions.push(ControlAction::AnnounceSuccessor { job, attempt, next: task.clone() });
+                self.waiting[at].predecessor = Some(attempt);
+            }
+        }
+    }
+
+    fn successor_of(&self, job: JobId, attempt: AttemptId) -> Option<usize> {
+        self.waiting.iter().position(|it| it.task.job == job && it.predecessor == Some(attempt))
     }
 
     pub fn ended(
@@ -161,6 +181,9 @@ impl LocalAttempts {
         result: Result<TaskOutput, TaskError>,
     ) {
         let Some(LocalAttempt { status, .. }) = self.running.remove(&(job, attempt)) else { return };
+        if let Some(at) = self.successor_of(job, attempt) {
+            self.waiting.make_contiguous()[..=at].rotate_right(1);
+        }
         let result = match (self.jobs.get_mut(&job), status) {
             (Some(open), AttemptStatus::Active) => result.map(Arc::new).inspect(|output| {
                 open.timeline.record_activity(output.stage, cx.age(job));

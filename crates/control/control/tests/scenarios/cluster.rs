@@ -419,6 +419,7 @@ impl TestCluster {
                 machine.disk.files.retain(|file, _| !files.contains(file));
                 files.into_iter().for_each(|file| self.inject(index, ControlEvent::FileDeleted(file)));
             }
+            ControlAction::AnnounceSuccessor { .. } => {}
             ControlAction::UpdateFileLocations(files) => machine.relocated = files,
             ControlAction::UpdateQueries(queries) => machine.queries = queries,
             ControlAction::Joined { id, .. } => machine.id = Some(id),

@@ -18,7 +18,7 @@ use tidewater_exec::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, Work
 use tidewater_run::{Buckets, SpillSink, SpillSummary};
 use tidewater_storage::{LocalReplica, ReplicaReader};
 use tidewater_sys::{DirectFile, PageBuffer, SharedSlice, align_down, process};
-use tidewater_types::{FileLocation, InputFile, TaskError};
+use tidewater_types::{FileLocation, InputFile, TaskDescription, TaskError};
 
 use super::channel::WorkerChannel;
 use crate::protocol::{Delivery, ExecutorCall};
@@ -79,6 +79,10 @@ impl WorkerServices for RemoteServices {
         self.channel.call::<()>(&ExecutorCall::CreateResultFile { memory })?;
         let writer = BufWriter::with_capacity(RESULT_BUFFER_BYTES, ResultBytes(self.channel.clone()));
         Ok(Box::new(RemoteResultFile { writer, _reservation: reservation }))
+    }
+
+    fn next_task(&self) -> Option<TaskDescription> {
+        self.channel.call(&ExecutorCall::NextTask).ok()?
     }
 
     fn report_progress(&self) {

@@ -84,6 +84,7 @@ impl<'a> AttemptSession<'a> {
     /// Returns the frame to send back.
     pub fn answer(&mut self, call: ExecutorCall) -> Vec<u8> {
         match call {
+            ExecutorCall::NextTask => encode(Ok(self.attempt.successor.lock().as_deref())),
             ExecutorCall::InputStats { buckets, ahead } => encode(self.input_stats(buckets, ahead)),
             ExecutorCall::StartFetch { spans, memory } => encode(self.start_fetch(spans, memory)),
             ExecutorCall::NextTransfer => encode(self.next_transfer()),
