@@ -11,11 +11,13 @@
 //! [`QueryPlan`] drives these steps.
 
 mod aggregation;
+mod algebra;
 mod bind;
 mod coerce;
 mod column_uses;
 mod context;
 mod deferred;
+mod emit;
 mod functions;
 mod guards;
 mod insert;
@@ -23,6 +25,7 @@ mod local;
 mod lower;
 mod names;
 mod operators;
+mod optimize;
 mod origins;
 mod parse;
 mod precedence;
@@ -31,10 +34,13 @@ mod query_plan;
 mod rules;
 mod sorts;
 mod statement;
+mod statement_plan;
 mod text;
 mod time_zone;
 mod tokens;
+mod translate;
 mod typed;
+mod unnest;
 mod wildcards;
 
 use std::panic::resume_unwind;
@@ -42,6 +48,7 @@ use std::thread;
 
 use arrow::datatypes::Schema;
 use tidewater_expr::AggregateQuery;
+use tidewater_expr::relation::{Node, Relation};
 use tidewater_types::{ByteCount, Failure};
 
 pub use self::column_uses::column_uses;
@@ -54,6 +61,7 @@ pub use self::query_plan::{QueryPhase, QueryPlan};
 pub use self::statement::{
     DeclaredTimestamp, ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
+pub use self::statement_plan::StatementPlan;
 pub use self::text::{Placeholders, split_script};
 pub use self::wildcards::{flattened_field, tables_read_whole};
 
@@ -79,17 +87,17 @@ pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
             name,
             schema: schema.clone().into(),
             size: ByteCount(0),
+            rows: None,
             char_columns: Vec::new(),
         };
         let catalog =
             PlanningCatalog { tables: tables.into_iter().map(table).collect(), ..PlanningCatalog::default() };
-        match QueryPlan::new(sql, catalog)?.phases() {
-            [QueryPhase { jobs, local: None, .. }]
-                if jobs.len() == 1 && jobs[0].query.rows.pipelines().count() == 1 =>
-            {
-                Ok(JobStatement { explain, query: jobs[0].query.aggregations[0].clone() })
-            }
-            _ => Err(Failure::invalid("the workers cannot run all of this statement as one aggregation")),
+        match &StatementPlan::new(sql, catalog)?.plan().nodes[..] {
+            [
+                Node { relation: Relation::Scan { .. }, .. },
+                Node { relation: Relation::Aggregate { query, .. }, .. },
+            ] => Ok(JobStatement { explain, query: (**query).clone() }),
+            _ => Err(Failure::invalid("this statement is not one aggregation of one table")),
         }
     };
     thread::scope(|scope| {

@@ -5,7 +5,7 @@
 //! which rows fail and what NaN does, and a query's few expressions gain little from it.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
@@ -36,6 +36,7 @@ pub struct ExprLowerer<'a> {
     input: SchemaRef,
     /// The nominal type of each column, where that does not follow from its storage type.
     nominal: Vec<Option<DataType>>,
+    operands: HashMap<String, TypedExpr>,
     /// The number of nodes in all expressions so far, before and after lowering.
     written_nodes: Cell<usize>,
     lowered_nodes: Cell<usize>,
@@ -43,7 +44,19 @@ pub struct ExprLowerer<'a> {
 
 impl<'a> ExprLowerer<'a> {
     pub fn new(context: &'a Context, input: SchemaRef) -> Self {
-        Self { context, input, nominal: Vec::new(), written_nodes: Cell::new(0), lowered_nodes: Cell::new(0) }
+        Self {
+            context,
+            input,
+            nominal: Vec::new(),
+            operands: HashMap::new(),
+            written_nodes: Cell::new(0),
+            lowered_nodes: Cell::new(0),
+        }
+    }
+
+    /// `operands` has the value of each column that the expressions read, by its name.
+    pub fn over(context: &'a Context, operands: HashMap<String, TypedExpr>) -> Self {
+        Self { operands, ..Self::new(context, Arc::new(Schema::empty())) }
     }
 
     pub fn with_nominal_types(self, nominal: Vec<Option<DataType>>) -> Self {
@@ -100,7 +113,7 @@ impl<'a> ExprLowerer<'a> {
         Ok((NamedExpr { column: ColumnDef { name, data_type: SerializedType(storage) }, scalar }, nominal))
     }
 
-    fn lower(&self, expr: &Expr) -> Result<TypedExpr> {
+    pub fn lower(&self, expr: &Expr) -> Result<TypedExpr> {
         count_nodes(&self.written_nodes, 1)?;
         let is_null = |value: &Expr| TypedExpr::apply(Operation::IsNull, vec![self.lower(value)?]);
         let is = |value: &Expr, operator, truth: bool| {
@@ -150,6 +163,9 @@ impl<'a> ExprLowerer<'a> {
     }
 
     fn column(&self, name: &str) -> Result<TypedExpr> {
+        if let Some(operand) = self.operands.get(name) {
+            return Ok(operand.clone());
+        }
         let position = self.input.index_of(name)?;
         let storage = self.input.field(position).data_type();
         if storage.is_nested() {
@@ -251,7 +267,7 @@ fn count_nodes(count: &Cell<usize>, more: usize) -> Result<()> {
     if count.get() > MAX_NODES { plan_err!("the query's expressions are too large") } else { Ok(()) }
 }
 
-fn within(name: &str, error: &datafusion_common::DataFusionError) -> datafusion_common::DataFusionError {
+pub fn within(name: &str, error: &datafusion_common::DataFusionError) -> datafusion_common::DataFusionError {
     plan_datafusion_err!("in {name}: {}", root_cause(error))
 }
 
@@ -282,12 +298,16 @@ fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<Type
 
 /// Evaluates a constant expression as a BIGINT. It refuses a fraction.
 pub fn constant_integer(expr: &Expr, context: &Context) -> Result<Option<i64>> {
-    let number = ExprLowerer::new(context, Arc::new(Schema::empty())).lower(expr)?;
+    whole_number(ExprLowerer::new(context, Arc::new(Schema::empty())).lower(expr)?)
+}
+
+/// Returns the value of a constant as a BIGINT. It refuses a fraction.
+pub fn whole_number(number: TypedExpr) -> Result<Option<i64>> {
     let whole = coerce::cast(number.clone(), &DataType::Int64, OnFailure::Error)?;
     let has_fraction = binary(whole.clone(), Operator::NotEq, number)?.value() == Some(true.into());
     match whole.value() {
         Some(ScalarValue::Int64(number)) if !has_fraction => Ok(number),
-        _ => plan_err!("{} is not a whole number", display_name(expr)),
+        _ => plan_err!("it is not a whole number"),
     }
 }
 

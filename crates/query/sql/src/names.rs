@@ -57,3 +57,11 @@ pub fn display_name(expr: &Expr) -> String {
     });
     plain.as_ref().map_or(expr, |plain| &plain.data).to_string()
 }
+
+/// Returns the position of an item in a list, to which it is added if it is new.
+pub fn position_or_push<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
+    items.iter().position(|known| *known == item).unwrap_or_else(|| {
+        items.push(item);
+        items.len() - 1
+    })
+}

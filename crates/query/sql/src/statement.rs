@@ -112,5 +112,7 @@ pub struct TableInfo {
     pub schema: SchemaRef,
     /// The size of its files.
     pub size: ByteCount,
+    /// The number of its rows, or a good estimate, if that is known without reading them.
+    pub rows: Option<u64>,
     pub char_columns: Vec<CharColumn>,
 }

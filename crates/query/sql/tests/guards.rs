@@ -14,8 +14,13 @@ fn inspect<T: Send + 'static>(sql: &'static str, read: fn(&QueryPhase) -> T) -> 
     let plan = move || {
         let fields = ["k", "v"].map(|name| Field::new(name, DataType::Int64, true));
         let schema = Schema::new(fields.to_vec()).into();
-        let tables =
-            vec![TableInfo { name: "t".into(), schema, size: ByteCount(0), char_columns: Vec::new() }];
+        let tables = vec![TableInfo {
+            name: "t".into(),
+            schema,
+            size: ByteCount(0),
+            rows: None,
+            char_columns: Vec::new(),
+        }];
         read(
             &QueryPlan::new(sql, PlanningCatalog { tables, ..PlanningCatalog::default() }).unwrap().phases()
                 [0],

@@ -58,6 +58,14 @@ pub const PARSE_TIME: Kernel = Kernel::of_rows(
 pub const FORMAT_TIME: Kernel =
     Kernel::of_rows("format_time", 4, |_| DataType::Utf8, date_patterns::format::format_time);
 pub const PAIR: Kernel = Kernel::of_arrays("pair", 2, |_| DataType::Binary, tuple::encode);
+pub const PACK_INTERVAL: Kernel =
+    Kernel::of_arrays("pack_interval", 1, |_| DataType::Binary, tuple::pack_interval);
+pub const UNPACK_INTERVAL: Kernel = Kernel::of_arrays(
+    "unpack_interval",
+    1,
+    |_| DataType::Interval(IntervalUnit::MonthDayNano),
+    tuple::unpack_interval,
+);
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
 const SPLIT_PART: Kernel = Kernel::of_arrays("split_part", 3, |_| DataType::Utf8, text::split_part);
@@ -101,6 +109,8 @@ const ALL: &[Kernel] = &[
     WHOLE_UNITS_BETWEEN,
     BOUNDARIES_BETWEEN,
     PAIR,
+    PACK_INTERVAL,
+    UNPACK_INTERVAL,
     REJECT_UUID,
     DECIMAL_ADD,
     DECIMAL_SUBTRACT,

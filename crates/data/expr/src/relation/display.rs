@@ -34,7 +34,7 @@ impl RelationalPlan {
             }
             Relation::Values { .. } => "Values".into(),
             Relation::Project { filter, outputs, .. } => {
-                format!("Project{}{}", clause("", names(outputs)), clause(" where", names(filter)))
+                format!("Project{}{}", clause("", names(outputs)), clause("", names(filter)))
             }
             Relation::Join { left, right, spec } => join(spec, self.columns(*left), self.columns(*right)),
             Relation::Aggregate { query, .. } => aggregate(query),
@@ -65,15 +65,15 @@ fn join(spec: &JoinSpec, left: &[ColumnDef], right: &[ColumnDef]) -> String {
         let operator = if key.null_equals_null { "<=>" } else { "=" };
         format!("{} {operator} {}", left[key.left].name, right[key.right].name)
     });
-    format!("{kind} join{}{}", clause(" on", keys), clause(" where", names(&spec.condition)))
+    format!("{kind} join{}{}", clause(" on", keys), clause("", names(&spec.condition)))
 }
 
 fn aggregate(query: &AggregateQuery) -> String {
     [
         clause("", query.aggregates.iter().map(|it| it.name.clone())),
-        clause(" where", names(&query.filter)),
+        clause("", names(&query.filter)),
         clause(" by", names(&query.keys)),
-        clause(" having", names(&query.having)),
+        clause("", names(&query.having)),
         clause(" order by", names(query.order.iter().map(|key| &key.expression))),
         range(query.limit, query.offset),
     ]

@@ -100,6 +100,7 @@ impl PlannerSession {
                 name,
                 schema: input.table.schema.clone(),
                 size: input.table.size(),
+                rows: None,
                 char_columns: input.table.char_columns.clone(),
             });
             inputs.push(input);

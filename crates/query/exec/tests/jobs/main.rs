@@ -52,6 +52,7 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
     };
     let names = tidewater_sql::summarize(sql).unwrap().tables;
     let info = |name: &String| TableInfo {
+        rows: None,
         char_columns: Vec::new(),
         name: name.clone(),
         schema: open(name).schema,

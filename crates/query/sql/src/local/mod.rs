@@ -367,7 +367,13 @@ mod tests {
         let sql = format!("SELECT i, {aggregate} FROM (SELECT i FROM t LIMIT 1000000) GROUP BY i");
         let threads = move || {
             let schema = Schema::new(vec![Field::new("i", DataType::Int64, true)]).into();
-            let tables = vec![TableInfo { name: "t".into(), schema, size: PLENTY, char_columns: Vec::new() }];
+            let tables = vec![TableInfo {
+                name: "t".into(),
+                schema,
+                size: PLENTY,
+                rows: None,
+                char_columns: Vec::new(),
+            }];
             let plan =
                 QueryPlan::new(&sql, PlanningCatalog { tables, ..PlanningCatalog::default() }).unwrap();
             plan.phases()[0].local.as_ref().unwrap().threads(&LargeInputs, PLENTY)

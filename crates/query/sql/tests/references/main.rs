@@ -128,6 +128,7 @@ fn plan(expression: &str, zone: &str, table: &RecordBatch) -> Result<AggregateQu
         name: "cases".into(),
         schema: table.schema(),
         size: ByteCount(0),
+        rows: None,
         char_columns: Vec::new(),
     };
     let catalog =

@@ -1,0 +1,97 @@
+//! Gives a relation a second reader, by sharing it or by copying it.
+
+use std::collections::HashMap;
+
+use tidewater_expr::ScalarExpr;
+
+use super::{ColumnId, Columns, Definition, Plan, Rel};
+
+/// New ids for some columns.
+#[derive(Clone, Default)]
+pub struct Renaming(pub HashMap<ColumnId, ColumnId>);
+
+impl Renaming {
+    pub fn of(&self, column: ColumnId) -> ColumnId {
+        self.0.get(&column).copied().unwrap_or(column)
+    }
+
+    pub fn scalar(&self, scalar: &ScalarExpr) -> ScalarExpr {
+        scalar.map_columns(&|column| Some(self.of(column))).expect("every column has an id")
+    }
+
+    /// Renames what one operator defines and reads, and leaves its inputs as they are.
+    pub fn operator(&self, rel: &mut Rel) {
+        let column = |column: &mut ColumnId| *column = self.of(*column);
+        let definition = |it: &mut Definition| {
+            *it = Definition { column: self.of(it.column), scalar: self.scalar(&it.scalar) };
+        };
+        match rel {
+            Rel::Scan { columns, .. } | Rel::Values { columns, .. } => columns.iter_mut().for_each(column),
+            Rel::Shared { columns, .. } => columns.iter_mut().for_each(|(own, _)| column(own)),
+            Rel::Map { definitions, .. } => definitions.iter_mut().for_each(definition),
+            Rel::Filter { terms, .. } => terms.iter_mut().for_each(|it| it.scalar = self.scalar(&it.scalar)),
+            Rel::Join(join) => {
+                join.terms.iter_mut().for_each(|it| it.scalar = self.scalar(&it.scalar));
+                join.mark.iter_mut().chain(join.compared.iter_mut().flatten()).for_each(column);
+            }
+            Rel::Aggregate(aggregate) => {
+                aggregate.keys.iter_mut().for_each(definition);
+                for call in &mut aggregate.calls {
+                    column(&mut call.column);
+                    call.arguments.iter_mut().for_each(definition);
+                }
+            }
+            Rel::Window(window) => {
+                window.spec.for_each_column(column);
+                window.columns.iter_mut().chain(&mut window.ties).for_each(column);
+            }
+            Rel::Limit(limit) => {
+                limit.order.iter_mut().map(|key| &mut key.column).chain(&mut limit.ties).for_each(column);
+            }
+            Rel::Union { columns, branches } => {
+                columns
+                    .iter_mut()
+                    .chain(branches.iter_mut().flat_map(|(_, columns)| columns))
+                    .for_each(column);
+            }
+        }
+    }
+
+    fn tree(&self, rel: &mut Rel) {
+        self.operator(rel);
+        rel.inputs_mut().into_iter().for_each(|input| self.tree(input));
+    }
+}
+
+impl Plan {
+    /// Returns a relation with exactly the rows of `rel`, and the ids that it has for the columns of `rel`.
+    pub fn duplicate(&mut self, rel: &mut Rel) -> (Rel, Renaming) {
+        if rel.is_worth_sharing() && rel.free_columns().is_empty() {
+            let columns = rel.columns().into_iter().map(|column| (column, column)).collect();
+            let reader = Rel::Shared { subplan: self.subplans.len(), columns };
+            self.subplans.push(std::mem::replace(rel, reader));
+        }
+        self.fix_ties(rel);
+        // The new ids have the order of the old ones, which is the order in which columns break ties.
+        let defined = Columns::from_iter(rel.operators().flat_map(Rel::own_columns));
+        let renaming = Renaming(defined.into_iter().map(|old| (old, self.add_column_like(old))).collect());
+        let mut copy = rel.clone();
+        renaming.tree(&mut copy);
+        (copy, renaming)
+    }
+
+    /// Makes the choices of limits and windows independent of which columns their readers need.
+    fn fix_ties(&self, rel: &mut Rel) {
+        let add_all = |ties: &mut Vec<ColumnId>, input: &Rel| {
+            let mut others = input.columns();
+            others.retain(|column| !ties.contains(column) && !self.data_type(*column).is_nested());
+            ties.extend(others);
+        };
+        match rel {
+            Rel::Window(window) => add_all(&mut window.ties, &window.input),
+            Rel::Limit(limit) => add_all(&mut limit.ties, &limit.input),
+            _ => {}
+        }
+        rel.inputs_mut().into_iter().for_each(|input| self.fix_ties(input));
+    }
+}

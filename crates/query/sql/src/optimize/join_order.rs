@@ -1,0 +1,230 @@
+//! Orders a tree of inner joins, and gives each of its terms its place.
+//!
+//! The tree is taken apart into its inputs and its terms. Values that the terms make equal form a *class*, so any two inputs
+//! with members in one class can be joined, and a filter on one member holds for all. The order is greedy (Fegaras, 1998):
+//! of the pairs that have a key, the one with the smallest estimated result is joined next.
+
+use tidewater_expr::ScalarExpr;
+use tidewater_expr::relation::JoinType;
+
+use super::conditions::{implied, normalized, transferred};
+use super::estimate::{Estimate, selectivity};
+use super::filters::Pushdown;
+use super::keys;
+use crate::algebra::scalars::{self, EQUALS};
+use crate::algebra::{Columns, Join, Rel, Term};
+
+/// With more parts than this, only the joins to the first are considered, which keeps the search quadratic.
+const MAX_SEARCHED_PARTS: usize = 32;
+
+/// Returns the optimized form of an inner join with a filter of `above` over it.
+pub fn push(pushdown: &mut Pushdown, join: Rel, above: Vec<Term>) -> Rel {
+    let mut inputs = Vec::new();
+    let mut terms = Vec::new();
+    take_apart(join, &mut inputs, &mut terms);
+    let terms = normalized(pushdown.plan, [terms, above].concat());
+    let terms = keys::of_inner_joins(pushdown.plan, &mut inputs, terms);
+
+    let mut graph = Graph { inputs: inputs.iter().map(Rel::columns).collect(), ..Graph::default() };
+    let mut filters = vec![Vec::new(); inputs.len()];
+    // These wait until all joins are done, and so until all their guards are.
+    let mut can_fail = Vec::new();
+    for term in terms {
+        for (filter, columns) in filters.iter_mut().zip(&graph.inputs) {
+            let is_own = !term.can_fail && term.reads_only(columns);
+            filter.extend(if is_own { Some(term.clone()) } else { implied(pushdown.plan, &term, columns) });
+        }
+        if term.can_fail { can_fail.push(term) } else { graph.add(term) }
+    }
+    graph.transfer(&mut filters);
+
+    let mut parts = Vec::new();
+    for (input, filter) in inputs.into_iter().zip(filters) {
+        let rel = pushdown.push(input, filter);
+        let estimate = pushdown.estimator.of(pushdown.plan, &rel);
+        graph.domains.push(estimate.domain);
+        parts.push(Part { columns: rel.columns(), rel, estimate });
+    }
+    let mut joined = graph.join_all(parts);
+    match &mut joined {
+        Rel::Join(join) if graph.inputs.len() > 1 => join.terms.extend(can_fail),
+        _ => return joined.filter(can_fail),
+    }
+    joined
+}
+
+fn take_apart(rel: Rel, inputs: &mut Vec<Rel>, terms: &mut Vec<Term>) {
+    match rel {
+        Rel::Filter { input, terms: own } if is_inner_join(&input) => {
+            take_apart(*input, inputs, terms);
+            terms.extend(own);
+        }
+        Rel::Join(join) if join.kind == JoinType::Inner => {
+            take_apart(join.left, inputs, terms);
+            take_apart(join.right, inputs, terms);
+            terms.extend(join.terms);
+        }
+        _ => inputs.push(rel),
+    }
+}
+
+fn is_inner_join(rel: &Rel) -> bool {
+    match rel {
+        Rel::Filter { input, .. } => is_inner_join(input),
+        _ => matches!(rel, Rel::Join(join) if join.kind == JoinType::Inner),
+    }
+}
+
+#[derive(Default)]
+struct Graph {
+    /// The columns of each input.
+    inputs: Vec<Columns>,
+    /// The [`Estimate::domain`] of each input.
+    domains: Vec<f64>,
+    classes: Vec<Vec<Member>>,
+    /// The other terms that read several inputs, and that no join has yet.
+    conditions: Vec<Term>,
+}
+
+/// An expression over one input.
+struct Member {
+    input: usize,
+    value: ScalarExpr,
+    reads: Columns,
+    /// The equality that it was first seen in.
+    text: String,
+}
+
+/// Some inputs that have been joined.
+struct Part {
+    rel: Rel,
+    columns: Columns,
+    estimate: Estimate,
+}
+
+/// The lesser is the better join to do next.
+#[derive(PartialEq, PartialOrd)]
+struct Rank {
+    has_no_key: bool,
+    has_no_condition: bool,
+    rows: f64,
+}
+
+impl Graph {
+    fn input_of(&self, scalar: &ScalarExpr) -> Option<usize> {
+        let reads = scalars::reads(scalar);
+        self.inputs.iter().position(|columns| reads.is_subset(columns))
+    }
+
+    fn add(&mut self, term: Term) {
+        if self.input_of(&term.scalar).is_some() {
+            return;
+        }
+        let Some((left, EQUALS, right)) = scalars::as_equality(&term.scalar) else {
+            return self.conditions.push(term);
+        };
+        let [Some(left_input), Some(right_input)] = [left, right].map(|side| self.input_of(side)) else {
+            return self.conditions.push(term);
+        };
+        let has_side =
+            |class: &mut Vec<Member>| class.iter().any(|member| [left, right].contains(&&member.value));
+        let mut class = Vec::from_iter(self.classes.extract_if(.., has_side).flatten());
+        for (input, value) in [(left_input, left), (right_input, right)] {
+            if class.iter().all(|member| member.value != *value) {
+                class.push(Member {
+                    input,
+                    value: value.clone(),
+                    reads: scalars::reads(value),
+                    text: term.text.clone(),
+                });
+            }
+        }
+        self.classes.push(class);
+    }
+
+    /// Adds to the filter of each input what follows from the classes.
+    fn transfer(&self, filters: &mut [Vec<Term>]) {
+        let written = filters.to_vec();
+        for class in &self.classes {
+            for (position, member) in class.iter().enumerate() {
+                let of_same_input = class[..position].iter().find(|other| other.input == member.input);
+                filters[member.input].extend(of_same_input.map(|other| member.equals(other)));
+                for other in class.iter().filter(|other| other.input != member.input) {
+                    let terms = written[other.input].iter();
+                    filters[member.input]
+                        .extend(terms.filter_map(|it| transferred(it, &other.value, &member.value)));
+                }
+            }
+        }
+    }
+
+    fn join_all(&mut self, mut parts: Vec<Part>) -> Rel {
+        while parts.len() > 1 {
+            let firsts = if parts.len() > MAX_SEARCHED_PARTS { 1 } else { parts.len() };
+            let pairs = (0..firsts).flat_map(|one| (one + 1..parts.len()).map(move |other| (one, other)));
+            let ranked = pairs.map(|(one, other)| (self.rank(&parts[one], &parts[other]), one, other));
+            let best = ranked.reduce(|best, next| if next.0 < best.0 { next } else { best });
+            let (rank, one, other) = best.expect("there are two parts");
+            let mut sides = [parts.remove(other), parts.remove(one)];
+            if sides[0].estimate.rows <= sides[1].estimate.rows {
+                sides.reverse();
+            }
+            parts.insert(one, self.join(sides, rank.rows));
+        }
+        parts.remove(0).rel
+    }
+
+    /// For each class that has members in both parts, one of each and the class's estimated number of values.
+    fn keys<'a>(
+        &'a self,
+        left: &'a Part,
+        right: &'a Part,
+    ) -> impl Iterator<Item = (&'a Member, &'a Member, f64)> {
+        self.classes.iter().filter_map(move |class| {
+            let member_in = |part: &Part| class.iter().find(|member| member.reads.is_subset(&part.columns));
+            let domain = || class.iter().map(|member| self.domains[member.input]).fold(f64::MAX, f64::min);
+            Some((member_in(left)?, member_in(right)?, domain()))
+        })
+    }
+
+    fn rank(&self, left: &Part, right: &Part) -> Rank {
+        let mut domains = Vec::from_iter(self.keys(left, right).map(|(.., domain)| domain));
+        let mut fraction = None;
+        for term in self.conditions.iter().filter(|term| reads_only(term, [left, right])) {
+            match scalars::as_key(&term.scalar, &left.columns, &right.columns) {
+                Some(_) => domains.push(left.estimate.domain.min(right.estimate.domain)),
+                None => *fraction.get_or_insert(1.0) *= selectivity(&term.scalar),
+            }
+        }
+        let rows = left.estimate.matches(right.estimate, &domains) * fraction.unwrap_or(1.0);
+        Rank {
+            has_no_key: domains.is_empty(),
+            has_no_condition: domains.is_empty() && fraction.is_none(),
+            rows: rows.max(1.0),
+        }
+    }
+
+    fn join(&mut self, [left, right]: [Part; 2], rows: f64) -> Part {
+        let mut terms = Vec::from_iter(self.keys(&left, &right).map(|(one, other, _)| one.equals(other)));
+        terms.extend(self.conditions.extract_if(.., |term| reads_only(term, [&left, &right])));
+        Part {
+            columns: &left.columns | &right.columns,
+            estimate: Estimate { rows, domain: left.estimate.domain.max(right.estimate.domain) },
+            rel: Join {
+                estimated_rows: Some(rows),
+                ..Join::new(JoinType::Inner, left.rel, right.rel, terms)
+            }
+            .into(),
+        }
+    }
+}
+
+impl Member {
+    fn equals(&self, other: &Self) -> Term {
+        Term::total(scalars::binary(self.value.clone(), EQUALS, other.value.clone()), &self.text)
+    }
+}
+
+fn reads_only(term: &Term, parts: [&Part; 2]) -> bool {
+    term.reads().iter().all(|column| parts.iter().any(|part| part.columns.contains(column)))
+}

@@ -1,0 +1,102 @@
+//! Pushes filters through the joins that are not inner joins, and simplifies those joins by them.
+
+use tidewater_expr::ScalarExpr;
+use tidewater_expr::relation::JoinType;
+
+use super::conditions::{normalized, rejects_nulls, transferred};
+use super::filters::Pushdown;
+use super::keys;
+use crate::algebra::{Definition, Join, Rel, Term, scalars};
+
+/// Returns the optimized form of a join with a filter of `terms` above it.
+pub fn push(pushdown: &mut Pushdown, mut join: Join, mut terms: Vec<Term>) -> Rel {
+    if let Some(mark) = mark_to_filter(&mut join, &mut terms) {
+        return pushdown.push(Rel::from(join).map(vec![mark]), terms);
+    }
+    if drop_outer_side(&mut join, &terms) {
+        return pushdown.push(join.into(), terms);
+    }
+    join.terms = normalized(pushdown.plan, join.terms);
+    keys::of_other_join(pushdown.plan, &mut join);
+    let [left, right] = [&join.left, &join.right].map(Rel::columns);
+    let mut on_left = Vec::new();
+    let mut on_right = Vec::new();
+    if join.kind != JoinType::Full {
+        (on_left, terms) =
+            pushdown.divide(terms, &left, matches!(join.kind, JoinType::Semi | JoinType::Anti));
+        (on_right, join.terms) = pushdown.divide(join.terms, &right, true);
+        // What holds for the key of every left row also holds for that of every right row that matters.
+        let own_filter = if let Rel::Filter { terms, .. } = &join.left { &terms[..] } else { &[] };
+        for key in join.terms.iter().filter(|term| !term.can_fail) {
+            let Some((left_key, _, right_key)) = scalars::as_key(&key.scalar, &left, &right) else {
+                continue;
+            };
+            on_right.extend(
+                on_left.iter().chain(own_filter).filter_map(|it| transferred(it, left_key, right_key)),
+            );
+        }
+    }
+    pushdown.push_into(&mut join.left, on_left);
+    pushdown.push_into(&mut join.right, on_right);
+    sink(pushdown, join).filter(terms)
+}
+
+/// Turns a mark join into a semi or an anti join, if a term tests just its mark. Returns the value that the mark then has.
+fn mark_to_filter(join: &mut Join, terms: &mut Vec<Term>) -> Option<Definition> {
+    let column = join.mark.filter(|_| join.kind == JoinType::Mark)?;
+    let mark = ScalarExpr::Column(column);
+    let position =
+        terms.iter().position(|term| term.scalar == mark || term.scalar == scalars::not(mark.clone()))?;
+    let has_match = terms.remove(position).scalar == mark;
+    join.kind = if has_match { JoinType::Semi } else { JoinType::Anti };
+    join.mark = None;
+    Some(Definition { column, scalar: scalars::literal(has_match) })
+}
+
+/// Stops preserving a side whose unmatched rows a term would drop. Returns whether it has.
+fn drop_outer_side(join: &mut Join, terms: &[Term]) -> bool {
+    let needs = |side: &Rel| {
+        let columns = side.columns();
+        terms.iter().any(|term| rejects_nulls(&term.scalar, &columns))
+    };
+    match join.kind {
+        JoinType::Left if needs(&join.right) => join.kind = JoinType::Inner,
+        JoinType::Full if needs(&join.left) => join.kind = JoinType::Left,
+        JoinType::Full if needs(&join.right) => {
+            join.kind = JoinType::Left;
+            std::mem::swap(&mut join.left, &mut join.right);
+        }
+        _ => return false,
+    }
+    true
+}
+
+/// A semi or an anti join is a filter, though a costly one. So it moves down to an input of another join if that input is no
+/// larger than the join's result, or if it is likely to drop most of that input.
+fn sink(pushdown: &Pushdown, mut join: Join) -> Rel {
+    const SELECTIVE_RATIO: f64 = 10.0;
+    if !matches!(join.kind, JoinType::Semi | JoinType::Anti) || join.terms.iter().any(|term| term.can_fail) {
+        return join.into();
+    }
+    let rows_of = |rel: &Rel| pushdown.estimator.of(pushdown.plan, rel).rows;
+    let read = &Term::all(&join.terms).reads() - &join.right.columns();
+    let mut below = std::mem::take(&mut join.left);
+    let result_rows = rows_of(&below);
+    let inputs = match &mut below {
+        Rel::Map { input, .. } => vec![&mut **input],
+        Rel::Join(other) => match other.kind {
+            JoinType::Inner => vec![&mut other.left, &mut other.right],
+            JoinType::Full => Vec::new(),
+            _ => vec![&mut other.left],
+        },
+        _ => Vec::new(),
+    };
+    let is_better = |rows: f64| {
+        rows <= result_rows || join.kind == JoinType::Semi && rows > SELECTIVE_RATIO * rows_of(&join.right)
+    };
+    match inputs.into_iter().find(|input| read.is_subset(&input.columns()) && is_better(rows_of(input))) {
+        Some(input) => input.update(|left| sink(pushdown, Join { left, ..join })),
+        None => return Join { left: below, ..join }.into(),
+    }
+    below
+}

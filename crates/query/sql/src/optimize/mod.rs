@@ -1,0 +1,25 @@
+//! The optimizer. It makes two kinds of pass over a statement and its subplans, each from the result downwards:
+//!
+//! - `prune` removes the columns that nothing reads, and the operators that only compute those.
+//! - `filters` moves each condition as far down as it may go. On the way, `joins` turns a join into a cheaper kind where a
+//!   condition allows that, `join_order` orders inner joins, and `keys` makes keys of equalities that can fail.
+//!
+//! One rule keeps the answer and the failures right: an expression that can fail never moves ahead of its guards.
+
+mod conditions;
+mod estimate;
+mod filters;
+mod join_order;
+mod joins;
+mod keys;
+mod prune;
+
+pub use self::estimate::Estimator;
+use crate::algebra::{Columns, Plan, Rel};
+
+/// `needed` are the columns of `root` that the statement returns or sorts by.
+pub fn optimize(plan: &mut Plan, estimator: &Estimator, root: &mut Rel, needed: &Columns) {
+    prune::statement(plan, root, needed);
+    filters::push_down(plan, estimator, root);
+    prune::statement(plan, root, needed);
+}

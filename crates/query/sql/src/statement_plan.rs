@@ -1,0 +1,209 @@
+//! Plans a statement: from its text to one relational plan.
+
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion_common::{DataFusionError, Result, ScalarValue};
+use datafusion_expr::{LogicalPlan, LogicalPlanBuilder, Subquery, lit};
+use tidewater_expr::compile::root_cause;
+use tidewater_expr::relation::RelationalPlan;
+use tidewater_types::Failure;
+
+use crate::algebra::Columns;
+use crate::context::Context;
+use crate::emit::emit;
+use crate::optimize::{Estimator, optimize};
+use crate::origins::{self, ColumnOrigins};
+use crate::parse::{ParsedStatement, parse};
+use crate::statement::{PlanningCatalog, StatementKind};
+use crate::translate::Translator;
+use crate::{bind, deferred, insert, time_zone};
+
+pub struct StatementPlan {
+    statement: UntypedStatement,
+    plan: RelationalPlan,
+    prerequisite: Option<(Subquery, RelationalPlan)>,
+}
+
+struct UntypedStatement {
+    context: Context,
+    plan: LogicalPlan,
+    result_names: Vec<String>,
+    inserted_into: Option<SchemaRef>,
+    /// The subqueries that have been computed as prerequisites.
+    known_values: Vec<(Subquery, ScalarValue)>,
+}
+
+impl StatementPlan {
+    /// The calling thread needs a stack of [`crate::PLANNING_STACK_BYTES`], and must also call the other methods,
+    /// because it keeps the time zone.
+    pub fn new(sql: &str, catalog: PlanningCatalog) -> Result<Self, Failure> {
+        let statement = UntypedStatement::new(sql, catalog).map_err(|error| planning_failure(&error))?;
+        let mut planned = Self { statement, plan: RelationalPlan::default(), prerequisite: None };
+        planned.update().map_err(|error| planning_failure(&error))?;
+        Ok(planned)
+    }
+
+    /// While there is a [prerequisite](Self::prerequisite), this has the right columns and reads, but must not be run.
+    pub fn plan(&self) -> &RelationalPlan {
+        &self.plan
+    }
+
+    /// A plan of one row and one column, whose value must be [supplied](Self::supply) before the statement can run. There is one
+    /// only if a subquery stands where planning needs a constant, as in `LIMIT (SELECT n FROM settings)`.
+    pub fn prerequisite(&self) -> Option<&RelationalPlan> {
+        self.prerequisite.as_ref().map(|(_, plan)| plan)
+    }
+
+    /// Plans the statement again with the value of its prerequisite. It may then have another.
+    pub fn supply(&mut self, value: &dyn arrow::array::Array) -> Result<(), Failure> {
+        let (subquery, _) = self.prerequisite.take().expect("there is a prerequisite");
+        let supply = || {
+            self.statement.known_values.push((subquery, ScalarValue::try_from_array(value, 0)?));
+            self.update()
+        };
+        supply().map_err(|error| planning_failure(&error))
+    }
+
+    pub fn result_schema(&self) -> SchemaRef {
+        self.plan.result_schema()
+    }
+
+    /// The values of an INSERT count as those of the columns that they go to.
+    pub fn result_origins(&self) -> Vec<ColumnOrigins> {
+        match &self.statement.inserted_into {
+            Some(table) => table.fields().iter().map(|column| Some(vec![column.clone()])).collect(),
+            None => origins::of_plan(&self.statement.context, &self.statement.plan),
+        }
+    }
+
+    fn update(&mut self) -> Result<()> {
+        let statement = &self.statement;
+        let (plan, mut needed) =
+            statement.plan_with_stand_ins(&statement.plan, Some(&statement.result_names))?;
+        self.plan = plan;
+        while let Some(subquery) = needed {
+            let value = datafusion_expr::Expr::ScalarSubquery(subquery.clone());
+            let query = LogicalPlanBuilder::empty(true).project([value])?.build()?;
+            let (plan, own) = statement.plan_with_stand_ins(&query, None)?;
+            self.prerequisite = Some((subquery, plan));
+            needed = own;
+        }
+        Ok(())
+    }
+}
+
+impl UntypedStatement {
+    fn new(sql: &str, catalog: PlanningCatalog) -> Result<Self> {
+        let ParsedStatement { summary, query } = parse(sql)?;
+        time_zone::set(catalog.time_zone.as_deref())?;
+        let listing = Vec::from_iter(catalog.listing.iter().map(|name| vec![name.clone()]));
+        let context = Context::new(catalog.tables);
+        let Some(mut query) = query else {
+            return match summary.kind {
+                StatementKind::ShowTables => Self::of_text(context, &["name"], listing),
+                _ => Self::of_text(context, &["rows"], Vec::new()),
+            };
+        };
+        let mut result_names = bind::bind(&context, &mut query)?;
+        let mut plan = deferred::expand(context.plan_query(query)?)?;
+        let mut inserted_into = None;
+        if let StatementKind::Insert { name, columns } = &summary.kind {
+            let table = &*inserted_into.insert(context.table(name)?.schema.clone());
+            plan = insert::conform(&context, plan, table, columns)?;
+            result_names = table.fields().iter().map(|field| field.name().clone()).collect();
+        }
+        let statement = Self { context, plan, result_names, inserted_into, known_values: Vec::new() };
+        if summary.kind != StatementKind::Describe {
+            return Ok(statement);
+        }
+        let schema =
+            statement.plan_with_stand_ins(&statement.plan, Some(&statement.result_names))?.0.result_schema();
+        let rows =
+            schema.fields().iter().map(|field| vec![field.name().clone(), sql_type_name(field.data_type())]);
+        Self::of_text(statement.context, &["column_name", "data_type"], rows.collect())
+    }
+
+    fn of_text(context: Context, names: &[&str], rows: Vec<Vec<String>>) -> Result<Self> {
+        let is_empty = rows.is_empty();
+        // VALUES needs at least one row, which a limit then drops.
+        let rows = rows.into_iter().chain(is_empty.then(|| vec![String::new(); names.len()]));
+        let values =
+            LogicalPlanBuilder::values(rows.map(|row| row.into_iter().map(lit).collect()).collect())?;
+        let plan = values.limit(0, is_empty.then_some(0))?.build()?;
+        let result_names = names.iter().map(|&name| name.into()).collect();
+        Ok(Self { context, plan, result_names, inserted_into: None, known_values: Vec::new() })
+    }
+
+    /// If a query can be planned only with literals for its constant subqueries, they are NULL, and the one that
+    /// planning stopped at is returned.
+    fn plan_with_stand_ins(
+        &self,
+        query: &LogicalPlan,
+        names: Option<&[String]>,
+    ) -> Result<(RelationalPlan, Option<Subquery>)> {
+        let known = |subquery: &Subquery| {
+            self.known_values.iter().find(|it| it.0 == *subquery).map(|it| it.1.clone())
+        };
+        let if_known = |subquery: &Subquery| known(subquery).map(Some);
+        let or_null = |subquery: &Subquery| Some(known(subquery));
+        let mut translator = Translator::new(&self.context, &if_known);
+        let mut translated = translator.statement(query, names);
+        let needed = translator.unknown_values.pop().filter(|_| translated.is_err());
+        if needed.is_some() {
+            translator = Translator::new(&self.context, &or_null);
+            translated = translator.statement(query, names);
+        }
+        let mut output = translated?;
+        let mut plan = translator.plan;
+        let estimator = Estimator::new(self.context.tables());
+        let returned = Columns::from_iter(
+            output.columns.iter().copied().chain(output.order.iter().map(|key| key.column)),
+        );
+        optimize(&mut plan, &estimator, &mut output.rel, &returned);
+        let emitted = emit(&mut plan, self.context.tables(), &Estimator::new(self.context.tables()), output)?;
+        emitted.check().map_err(|failure| DataFusionError::Internal(failure.to_string()))?;
+        Ok((emitted, needed))
+    }
+}
+
+/// DataFusion's own messages name the ids and the deferred functions of the untyped plan.
+pub(crate) fn planning_failure(error: &DataFusionError) -> Failure {
+    let ungrouped = error
+        .diagnostic()
+        .and_then(|it| it.message.strip_prefix('\'')?.split_once("' must appear in GROUP BY"));
+    Failure::invalid(match ungrouped {
+        Some((column, _)) => {
+            let name =
+                column.split_once('#').and_then(|(_, rest)| rest.split_once('.')).map_or(column, |it| it.1);
+            format!(
+                "column \"{}\" must be in GROUP BY or inside an aggregate",
+                crate::names::without_id(name)
+            )
+        }
+        None => root_cause(error),
+    })
+}
+
+fn sql_type_name(data_type: &DataType) -> String {
+    use DataType::*;
+    match data_type {
+        Int8 => "TINYINT".into(),
+        Int16 => "SMALLINT".into(),
+        Int32 => "INT".into(),
+        Int64 => "BIGINT".into(),
+        UInt8 => "TINYINT UNSIGNED".into(),
+        UInt16 => "SMALLINT UNSIGNED".into(),
+        UInt32 => "INT UNSIGNED".into(),
+        UInt64 => "BIGINT UNSIGNED".into(),
+        Float32 => "FLOAT".into(),
+        Float64 => "DOUBLE".into(),
+        Decimal128(precision, scale) => format!("DECIMAL({precision}, {scale})"),
+        Utf8 => "STRING".into(),
+        Date32 => "DATE".into(),
+        Time64(_) => "TIME".into(),
+        Timestamp(_, None) => "TIMESTAMP_NTZ".into(),
+        Timestamp(_, Some(_)) => "TIMESTAMPTZ".into(),
+        Duration(_) => "INTERVAL".into(),
+        Boolean | Binary => data_type.to_string().to_uppercase(),
+        other => other.to_string(),
+    }
+}

@@ -1,0 +1,287 @@
+//! Translates aggregations, and types the calls of aggregate functions.
+
+use arrow::datatypes::DataType;
+use datafusion_common::{Result, ScalarValue, internal_err, not_impl_err, plan_err};
+use datafusion_expr::expr::{AggregateFunction, AggregateFunctionParams};
+use datafusion_expr::{Expr, GroupingSet, when};
+use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
+use tidewater_expr::{Percentile, kernels, types};
+
+use super::expressions::storable;
+use super::subqueries::PendingJoins;
+use super::{Rows, Scope, Translator, Value};
+use crate::algebra::{Aggregate, Call, Definition, Function, Rel};
+use crate::coerce::{self, OnFailure};
+use crate::context::{GROUPING, PERCENTILE_CONT};
+use crate::emit::MAX_GROUPING_ARGUMENTS;
+use crate::lower::to_supported_type;
+use crate::names::{display_name, position_or_push};
+use crate::operators::carry_days;
+use crate::rules;
+use crate::typed::{CALENDAR_DURATION, TypedExpr};
+
+/// A call of an aggregate function, as it was written.
+pub(super) struct WrittenCall<'a> {
+    pub name: &'a str,
+    pub arguments: &'a [Expr],
+    pub is_distinct: bool,
+    pub filter: Option<&'a Expr>,
+}
+
+pub(super) struct TypedCall {
+    pub function: Function,
+    pub is_distinct: bool,
+    pub arguments: Vec<Value>,
+    /// A NULL with the name and the types of the result.
+    pub result: Value,
+}
+
+impl Translator<'_> {
+    pub(super) fn aggregate(&mut self, aggregate: &datafusion_expr::Aggregate) -> Result<Rows> {
+        let (Rows { mut rel, .. }, scope) = self.input(&aggregate.input)?;
+        // DataFusion adds a column for its own use if there are grouping sets. No expression reads it.
+        let (written_sets, has_grouping_id) = match &aggregate.group_expr[..] {
+            [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => (&sets[..], true),
+            _ => (std::slice::from_ref(&aggregate.group_expr), false),
+        };
+        let mut written_keys = Vec::new();
+        let mut sets = Vec::new();
+        for set in written_sets {
+            let mut set = Vec::from_iter(set.iter().map(|key| position_or_push(&mut written_keys, key)));
+            set.sort_unstable();
+            sets.push(set);
+        }
+        let mut keys = Vec::new();
+        let mut values = Vec::new();
+        for key in &written_keys {
+            let key = self.value(&mut rel, &scope, key)?;
+            values.push(self.add_key(&mut keys, &key)?);
+        }
+        if has_grouping_id {
+            values.push(Value { typed: TypedExpr::constant(ScalarValue::Null)?, name: "NULL".into() });
+        }
+        let mut calls = Vec::new();
+        for expr in &aggregate.aggr_expr {
+            // In the SQL standard, such a call aggregates the rows of the enclosing query. Spark refuses it.
+            if expr.contains_outer() && !expr.any_column_refs() {
+                return not_impl_err!(
+                    "an aggregate in a subquery that reads only columns of an enclosing query"
+                );
+            }
+            let Expr::AggregateFunction(AggregateFunction { func, params }) = expr.clone().unalias() else {
+                return internal_err!("{expr} is not an aggregate");
+            };
+            let call = if func.name() == GROUPING {
+                grouping(&params, &written_keys, &values)?
+            } else {
+                let AggregateFunctionParams { args, distinct, filter, .. } = &params;
+                let call = WrittenCall {
+                    name: func.name(),
+                    arguments: args,
+                    is_distinct: *distinct,
+                    filter: filter.as_deref(),
+                };
+                self.aggregate_call(&mut rel, &scope, &call)?
+            };
+            values.push(self.add_call(&mut calls, call)?);
+        }
+        if values.len() != aggregate.schema.fields().len() {
+            return internal_err!("two keys of GROUP BY are spelled differently, but are the same");
+        }
+        Ok(Rows::unordered(
+            Rel::Aggregate(Aggregate { sets, ..Aggregate::new(rel, keys, calls) }.into()),
+            values,
+        ))
+    }
+
+    /// Returns the key's value in a group.
+    pub(super) fn add_key(&mut self, keys: &mut Vec<Definition>, key: &Value) -> Result<Value> {
+        let key = storable(key)?;
+        let packed = key.map(packed_if_interval)?;
+        keys.push(self.row_value(&packed));
+        let read = packed.read_from(keys[keys.len() - 1].column)?;
+        if packed.typed.storage == key.typed.storage {
+            return Ok(read);
+        }
+        read.map(|it| Ok(it.through(kernels::UNPACK_INTERVAL)?.with_nominal(key.typed.nominal)))
+    }
+
+    fn row_value(&mut self, Value { typed, name }: &Value) -> Definition {
+        Definition { column: self.plan.add_column(name, typed.storage.clone()), scalar: typed.scalar.clone() }
+    }
+
+    /// Returns the call's result. Calls that compute the same share a column.
+    fn add_call(&mut self, calls: &mut Vec<Call>, call: TypedCall) -> Result<Value> {
+        let TypedCall { function, is_distinct, arguments, result } = call;
+        let is_same = |known: &&Call| {
+            (&known.function, known.is_distinct) == (&function, is_distinct)
+                && known.arguments.iter().map(|it| &it.scalar).eq(arguments.iter().map(|it| &it.typed.scalar))
+        };
+        if let Some(known) = calls.iter().find(is_same) {
+            return result.read_from(known.column);
+        }
+        let arguments = arguments.iter().map(|argument| self.row_value(argument)).collect();
+        let column = self.plan.add_column(&result.name, result.typed.storage.clone());
+        calls.push(Call { column, function, is_distinct, arguments });
+        result.read_from(column)
+    }
+
+    pub(super) fn aggregate_call(
+        &mut self,
+        rel: &mut Rel,
+        scope: &Scope,
+        call: &WrittenCall,
+    ) -> Result<TypedCall> {
+        // This gives only names and types. The subqueries are joined below, behind the FILTER.
+        let mut describe = |expr| self.lower(scope, expr, &mut PendingJoins::new(), None);
+        let filter = call.filter.map(&mut describe).transpose()?;
+        let filter_text = filter.map(|filter| format!(" FILTER (WHERE {})", filter.name)).unwrap_or_default();
+        let function = AggregateFunctionRef::named(call.name);
+        let mut written = Vec::new();
+        let mut arguments = Vec::new();
+        for (position, expr) in call.arguments.iter().enumerate() {
+            match call.filter.filter(|_| function.is_some() || position == 0) {
+                Some(filter) => {
+                    written.push(self.lower(scope, expr, &mut PendingJoins::new(), None)?);
+                    let value = self.value(rel, scope, &when(filter.clone(), expr.clone()).end()?)?;
+                    arguments
+                        .push(Value { name: format!("{}{filter_text}", written[position].name), ..value });
+                }
+                None => {
+                    written.push(self.value(rel, scope, expr)?);
+                    arguments.push(written[position].clone());
+                }
+            }
+        }
+        let mut typed = match function {
+            Some(function) => plain_call(function, call, &written, arguments)?,
+            None => percentile(call, &written, &arguments[0])?,
+        };
+        typed.result.name += &filter_text;
+        Ok(typed)
+    }
+}
+
+/// `written` has the arguments without the FILTER.
+fn plain_call(
+    mut function: AggregateFunctionRef,
+    call: &WrittenCall,
+    written: &[Value],
+    mut arguments: Vec<Value>,
+) -> Result<TypedCall> {
+    let name = function.name();
+    let counts_rows = function == AggregateFunctionRef::COUNT
+        && !call.is_distinct
+        && matches!(call.arguments, [Expr::Literal(value, _)] if !value.is_null());
+    let operands =
+        Vec::from_iter(written.iter().map(|it| if counts_rows { "*" } else { &it.name })).join(", ");
+    let given = Vec::from_iter(written.iter().map(|it| it.typed.storage.clone()));
+    let coerced = types::arguments_of(function, &format!("{name}({operands})"), &given)?;
+    for (argument, to) in arguments.iter_mut().zip(&coerced) {
+        *argument = storable(argument)?.map(|typed| match typed.storage {
+            DataType::Boolean => typed.cast(to),
+            _ if matches!(name, "count" | "approx_count_distinct") => packed_if_interval(typed),
+            _ => to_supported_type(typed, &argument.name),
+        })?;
+    }
+    let storage = Vec::from_iter(arguments.iter().map(|it| it.typed.storage.clone()));
+    let is_distinct = call.is_distinct
+        && match function.distinct_effect(&storage) {
+            DistinctEffect::None => false,
+            DistinctEffect::Deduplicates => true,
+            DistinctEffect::Unsupported => return not_impl_err!("{name} with DISTINCT"),
+        };
+    let result = types::result_of(function, &storage)?;
+    let nominal_of = |it: &Value| {
+        if it.typed.nominal.is_null() { it.typed.storage.clone() } else { it.typed.nominal.clone() }
+    };
+    let picks_a_value =
+        matches!(name, "min" | "max" | "any_value" | "arg_min" | "arg_max" | "min_by" | "max_by");
+    let nominal = match function.nominal_type(&Vec::from_iter(arguments.iter().map(nominal_of))) {
+        _ if picks_a_value && given[0].is_null() => DataType::Null,
+        nominal => nominal.unwrap_or_else(|| rules::nominal_type(&result)),
+    };
+    if counts_rows && call.filter.is_none() {
+        function = AggregateFunctionRef::COUNT_ROWS;
+        arguments.clear();
+    }
+    let name = format!("{name}({}{operands})", if is_distinct { "DISTINCT " } else { "" });
+    let result = Value { typed: TypedExpr::null(&result)?.with_nominal(nominal), name };
+    Ok(TypedCall { function: Function::Plain(function), is_distinct, arguments, result })
+}
+
+/// Binding has given every percentile three arguments: the value, the fraction, and whether the order descends.
+fn percentile(call: &WrittenCall, written: &[Value], filtered: &Value) -> Result<TypedCall> {
+    let [value, fraction, is_descending] = written else {
+        return plan_err!("a percentile takes a value and a fraction");
+    };
+    let is_continuous = call.name == PERCENTILE_CONT;
+    let (name, value_type) = (&value.name, &value.typed.storage);
+    if is_continuous && !value_type.is_numeric() && !value_type.is_null() {
+        return plan_err!(
+            "a median or a continuous percentile needs a number, but {name} is {value_type}: use percentile_disc"
+        );
+    }
+    let decimal = DataType::Decimal128(Percentile::DECIMAL_PLACES + 1, Percentile::DECIMAL_PLACES as i8);
+    let units = match coerce::cast(fraction.typed.clone(), &decimal, OnFailure::Null)?.value() {
+        Some(ScalarValue::Decimal128(Some(units), ..)) if (0..=Percentile::ONE.into()).contains(&units) => {
+            units
+        }
+        _ => return plan_err!("a percentile needs a constant from 0 to 1, unlike {}", fraction.name),
+    };
+    let is_descending = is_descending.typed.value() == Some(true.into());
+    let percentile = Percentile { value: 0, fraction: units as u64, is_continuous, is_descending };
+    // As in `sum` and `avg`, a difference of dates becomes a number of days.
+    let argument = storable(filtered)?.map(|typed| to_supported_type(typed.days_as_number(), name))?;
+    let typed = match is_continuous {
+        true => TypedExpr::null(&DataType::Float64)?,
+        false => TypedExpr::null(&argument.typed.storage)?.with_nominal(argument.typed.nominal.clone()),
+    };
+    Ok(TypedCall {
+        function: Function::Percentile(percentile),
+        is_distinct: call.is_distinct,
+        arguments: vec![argument],
+        result: Value { typed, name: format!("{}({name}, {})", call.name, fraction.name) },
+    })
+}
+
+fn grouping(params: &AggregateFunctionParams, written_keys: &[&Expr], keys: &[Value]) -> Result<TypedCall> {
+    if params.distinct
+        || params.filter.is_some()
+        || !(1..=MAX_GROUPING_ARGUMENTS).contains(&params.args.len())
+    {
+        return not_impl_err!(
+            "GROUPING with DISTINCT, FILTER, no keys or more than {MAX_GROUPING_ARGUMENTS}"
+        );
+    }
+    let position = |argument: &Expr| match written_keys.iter().position(|key| *key == argument) {
+        Some(position) => Ok(position),
+        None => plan_err!("GROUPING of {}, which is not in GROUP BY", display_name(argument)),
+    };
+    let positions = params.args.iter().map(position).collect::<Result<Vec<_>>>()?;
+    let name = format!(
+        "GROUPING({})",
+        Vec::from_iter(positions.iter().map(|&at| keys[at].name.as_str())).join(", ")
+    );
+    let result = Value { typed: TypedExpr::null(&DataType::Int64)?, name };
+    Ok(TypedCall {
+        function: Function::Grouping(positions),
+        is_distinct: false,
+        arguments: Vec::new(),
+        result,
+    })
+}
+
+/// An aggregation takes no intervals, so it groups and counts their bytes. Equal lengths first get one form.
+fn packed_if_interval(value: TypedExpr) -> Result<TypedExpr> {
+    match value.storage {
+        DataType::Interval(_) => normalized(value)?.through(kernels::PACK_INTERVAL),
+        _ => Ok(value),
+    }
+}
+
+/// Gives equal intervals one form, because they are compared field by field.
+pub(super) fn normalized(value: TypedExpr) -> Result<TypedExpr> {
+    let is_calendar = value.storage == CALENDAR_DURATION && value.nominal == CALENDAR_DURATION;
+    if is_calendar { carry_days(value) } else { Ok(value) }
+}
