@@ -1,0 +1,178 @@
+//! The shapes of optimized plans. Their answers are checked by the `.slt` files and the differential tests.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
+use arrow::datatypes::{DataType, Field, Schema};
+use tidewater_expr::relation::{NodeId, Relation, RelationalPlan};
+use tidewater_expr::{PruningPredicate, schema_of};
+use tidewater_sql::{PLANNING_STACK_BYTES, PlanningCatalog, StatementPlan, TableInfo};
+use tidewater_types::ByteCount;
+
+/// Each of the tables has the columns `k` and `v`, and a hundred times the rows of the next.
+const TABLES: [&str; 3] = ["a", "b", "c"];
+
+fn inspect<T: Send>(sql: &str, read: impl FnOnce(StatementPlan) -> T + Send) -> T {
+    let table = |(name, rows): (&str, u64)| TableInfo {
+        name: name.into(),
+        schema: Schema::new(["k", "v"].map(|name| Field::new(name, DataType::Int64, true)).to_vec()).into(),
+        size: ByteCount(0),
+        rows: Some(rows),
+        char_columns: Vec::new(),
+    };
+    let tables = TABLES.into_iter().zip([10_000_000, 100_000, 1000]).map(table).collect();
+    let plan =
+        || read(StatementPlan::new(sql, PlanningCatalog { tables, ..PlanningCatalog::default() }).unwrap());
+    let planner = std::thread::Builder::new().stack_size(PLANNING_STACK_BYTES);
+    std::thread::scope(|scope| planner.spawn_scoped(scope, plan).unwrap().join().unwrap())
+}
+
+/// Leaves out projections. A `?` follows whatever is filtered, and a join has a `=` for each key.
+fn shape(plan: &RelationalPlan, node: NodeId) -> String {
+    let relation = &plan.nodes[node].relation;
+    let inputs = Vec::from_iter(relation.inputs().into_iter().map(|input| shape(plan, input))).join(", ");
+    let mark = |is_filtered: bool| if is_filtered { "?" } else { "" };
+    let text = match relation {
+        Relation::Scan { name, .. } => name.clone(),
+        Relation::Values { .. } => "values".into(),
+        Relation::Project { filter, .. } => inputs + mark(filter.is_some()),
+        Relation::Join { spec, .. } => {
+            format!(
+                "{:?}{}{}({inputs})",
+                spec.kind,
+                "=".repeat(spec.keys.len()),
+                mark(spec.condition.is_some())
+            )
+        }
+        Relation::Aggregate { query, .. } => {
+            format!("Aggregate({inputs}{}){}", mark(query.filter.is_some()), mark(query.having.is_some()))
+        }
+        Relation::Window { spec, .. } => {
+            format!("{}({inputs})", spec.top.map_or("Window".into(), |it| format!("Top{}", it.limit)))
+        }
+        Relation::Sort { .. } => format!("Sort({inputs})"),
+        Relation::UnionAll { .. } => format!("Union({inputs})"),
+    };
+    if plan.reader_counts()[node] > 1 { format!("shared {text}") } else { text }
+}
+
+#[track_caller]
+fn check(sql: &str, expected: &str) {
+    assert_eq!(inspect(sql, |planned| shape(planned.plan(), planned.plan().root())), expected, "{sql}");
+}
+
+#[test]
+fn an_aggregation_takes_the_clauses_around_it() {
+    check(
+        "SELECT n + 1 AS m FROM (SELECT k, sum(w) AS n FROM (SELECT k, v * 2 AS w FROM a) WHERE w > 0 GROUP BY k) \
+         WHERE n > 5 ORDER BY m LIMIT 3",
+        "Aggregate(a?)?",
+    );
+    check("SELECT * FROM (SELECT k, count(*) FROM a GROUP BY k) WHERE k = 1", "Aggregate(a?)");
+    check("SELECT * FROM (SELECT k, count(*) FROM a GROUP BY ROLLUP (k)) WHERE k = 1", "Aggregate(a)?");
+}
+
+#[test]
+fn joins_get_their_keys_and_their_order() {
+    check("SELECT a.k FROM c, b, a WHERE a.k = b.k AND a.v = c.k AND c.v = 1", "Inner=(Inner=(a, c?), b)");
+    check(
+        "SELECT 1 FROM b, a WHERE a.k = b.k AND a.v = 1 AND b.v = 2 OR a.k = b.k AND a.v = 3",
+        "Inner=?(a?, b)",
+    );
+    check("SELECT 1 FROM a JOIN b USING (k) WHERE k > 5", "Inner=(a?, b?)");
+    check("SELECT 1 FROM a LEFT JOIN b USING (k) WHERE k > 5", "Left=(a?, b?)");
+    check("SELECT 1 FROM a FULL JOIN b USING (k) WHERE b.v > 5", "Left=(b?, a)");
+    check("SELECT 1 FROM a LEFT JOIN b USING (k) WHERE b.v > 5", "Inner=(a, b?)");
+    check("SELECT 1 FROM a LEFT JOIN b USING (k) WHERE b.v IS NULL", "Left=(a, b)?");
+}
+
+#[test]
+fn subqueries_become_joins_with_keys() {
+    check("SELECT k FROM a WHERE NOT EXISTS (SELECT 1 FROM b WHERE b.k = a.k AND v = 1)", "Anti=(a, b?)");
+    check("SELECT a.k FROM a, b WHERE b.v IN (SELECT k FROM c) AND a.k = b.k", "Inner=(a, Semi=(b, c))");
+    check("SELECT k FROM a WHERE v NOT IN (SELECT v FROM b WHERE b.k = a.k)", "NullAwareMark==(a, b)?");
+    check("SELECT (SELECT count(*) + a.v FROM b WHERE b.k = a.k) FROM a", "Left=(a, Aggregate(b))");
+    check("SELECT (SELECT v FROM b WHERE b.k = a.k ORDER BY v LIMIT 1) FROM a", "Left=(a, Top1(b))");
+    check("SELECT v > ALL (SELECT v FROM b WHERE b.k = a.k) FROM a", "Left=(a, Aggregate(b))");
+    check(
+        "SELECT (SELECT max(v) FROM b WHERE b.k < c.k) FROM c",
+        "Left=(c, Aggregate(Inner?(b, Aggregate(c))))",
+    );
+}
+
+#[test]
+fn a_constant_subquery_reaches_the_scan() {
+    check(
+        "SELECT 1 FROM a JOIN b USING (k) WHERE a.v = (SELECT max(v) FROM c)",
+        "Inner=(Single(a, Aggregate(c))?, b)",
+    );
+}
+
+#[test]
+fn a_subquery_that_planning_needs_is_a_prerequisite() {
+    inspect("SELECT k FROM a LIMIT (SELECT max(v) FROM c)", |mut planned| {
+        let prerequisite = planned.prerequisite().unwrap();
+        assert_eq!(shape(prerequisite, prerequisite.root()), "Single(values, Aggregate(c))");
+        planned.supply(&Int64Array::from(vec![7])).unwrap();
+        assert!(planned.prerequisite().is_none());
+        assert!(planned.plan().to_string().contains("limit 7"));
+    });
+}
+
+#[test]
+fn a_bound_on_a_rank_goes_into_its_window() {
+    check("SELECT * FROM a QUALIFY row_number() OVER (PARTITION BY k ORDER BY v) = 1", "Top1(a)");
+    check(
+        "SELECT * FROM (SELECT k, rank() OVER (PARTITION BY k ORDER BY v) AS r FROM a) WHERE r < 4 AND k > 0",
+        "Top3(a?)",
+    );
+    check(
+        "SELECT * FROM (SELECT v, rank() OVER (PARTITION BY k ORDER BY v) AS r FROM a) WHERE v > 0",
+        "Window(a)?",
+    );
+}
+
+#[test]
+fn a_costly_cte_is_computed_once() {
+    check(
+        "WITH t AS (SELECT k, sum(v) AS s FROM a GROUP BY k) SELECT * FROM t WHERE k = 1 UNION ALL SELECT * FROM t WHERE k = 2",
+        "Union(shared Aggregate(a?)?, shared Aggregate(a?)?)",
+    );
+    check(
+        "WITH t AS (SELECT k FROM a) SELECT * FROM t WHERE k = 1 UNION ALL SELECT * FROM t",
+        "Union(a?, a)",
+    );
+}
+
+#[test]
+fn a_waiting_condition_prunes_both_sides() {
+    let sql = "SELECT count(*) FROM a, b WHERE a.k = b.k AND CAST(a.v AS INT) > 5 AND CAST(b.v AS INT) > 5";
+    check(sql, "Aggregate(Inner=?(a?, b?))");
+    let plan = inspect(sql, |planned| planned.plan().clone());
+    for node in &plan.nodes {
+        if let Relation::Project { input, filter: Some(filter), .. } = &node.relation {
+            let pruning = PruningPredicate::for_filter(schema_of(plan.columns(*input)), &filter.scalar);
+            let bounds = |greatest| [None, Some(Arc::new(Int64Array::from(vec![0, greatest])) as ArrayRef)];
+            assert!(!pruning.may_match(&bounds(5)));
+            assert!(pruning.may_match(&bounds(6)));
+        }
+    }
+}
+
+#[test]
+fn an_equality_that_can_fail_is_a_key() {
+    check("SELECT 1 FROM a JOIN b ON a.k = b.k AND a.v + 1 = b.v", "Inner==(a, b)");
+    check("SELECT 1 FROM a JOIN b ON a.k = b.k JOIN c ON 100 % a.v = c.k", "Inner=(Inner=(a, b), c)");
+    let check_of_key = "shared Sort(Inner=?(b, a?))";
+    check(
+        "SELECT 1 FROM a JOIN b ON a.k = b.k AND 100 % a.v = b.v",
+        &format!("Inner==(Single(a, {check_of_key})?, Single(b, {check_of_key})?)"),
+    );
+}
+
+#[test]
+fn a_subquery_may_follow_many_branches_of_a_case() {
+    let branches = String::from_iter((0..500).map(|k| format!("WHEN k = {k} THEN {k} ")));
+    let sql = format!("SELECT sum(CASE {branches} WHEN k * 2 IN (SELECT v FROM b) THEN 1 END) FROM a");
+    check(&sql, "Aggregate(NullAwareMark=(a, b))");
+}
