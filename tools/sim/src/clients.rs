@@ -13,6 +13,7 @@ use tidewater_types::{
     ByteCount, Failure, JobId, JobState, SaveMode, StoredFile, TableManifest, TableState, WorkerId,
 };
 
+use crate::elastic;
 use crate::event::{Call, SimEvent};
 use crate::executor::Sim;
 use crate::history::ChangeId;
@@ -67,7 +68,12 @@ impl Client {
         loop {
             let call = {
                 let world = &mut *self.sim.world();
-                let to = self.leader.unwrap_or_else(|| world.random.random_range(0..world.machines.len()));
+                let to = self.leader.unwrap_or_else(|| {
+                    let members =
+                        (0..world.machines.len()).filter(|&at| !world.machines[at].member.id.is_elastic());
+                    let members = Vec::from_iter(members);
+                    members[world.random.random_range(0..members.len())]
+                });
                 self.leader = Some(to);
                 let call = Call(world.running.0, world.next_serial());
                 world.calls.insert(call, None);
@@ -96,6 +102,7 @@ impl Client {
         let ClientReply::Cluster(cluster) = self.request(ClientRequest::Cluster).await else {
             panic!("the wrong reply")
         };
+        elastic::check_deaths(&mut self.sim.world(), &cluster);
         cluster.as_of
     }
 
@@ -135,15 +142,20 @@ impl Client {
             let world = &mut *self.sim.world();
             let manifest = input.as_ref().map(|it| &it.manifest);
             let table = save_as.map(String::from);
-            let mut plan = workload::plan(&mut world.random, world.scenario.workers, manifest, table.clone());
+            let mut plan =
+                workload::plan(&mut world.random, world.scenario.fleet_size(), manifest, table.clone());
+            if world.scenario.elastic > 0 && world.chance(0.3) {
+                // Elastic workers fetch such a plan in chunks.
+                plan.sql += &" ".repeat(world.random.random_range(10_000..150_000));
+            }
             if manifest.is_none() {
                 workload::lengthen(&mut plan, world.scenario.input_factor.into());
             }
             if manifest.is_none() && world.scenario.has_graphs {
-                workload::make_graph(&mut world.random, world.scenario.workers as u32, &mut plan);
+                workload::make_graph(&mut world.random, world.scenario.fleet_size() as u32, &mut plan);
             }
             if world.scenario.merges_on_reducers {
-                let workers = world.scenario.workers as u32;
+                let workers = world.scenario.fleet_size() as u32;
                 plan.exchanges.fill_with(|| workload::reduce_side_merge(&mut world.random, workers));
             }
             if world.scenario.splits_tasks {

@@ -9,6 +9,7 @@
 //! - `engine` runs attempts on runs with checkable contents, and stores files.
 //! - `clients` submit, retry, cancel, upload, read and drop. `inserts` adds clients that insert and compact.
 //! - `faults` crashes, pauses, partitions, wipes and corrupts, and `poison` makes tasks crash their workers.
+//! - `elastic` replaces elastic workers, with and without notice, and loses any share of them at once.
 //! - `slow` slows down processors, disks and links, and `meters` derives each worker's load from its attempts.
 //! - `history` records what clients were told, and `checks` holds that against the invariants.
 //! - `recorder` keeps the trace, the counts and the first violation.
@@ -25,6 +26,7 @@
 mod checks;
 mod clients;
 mod driver;
+mod elastic;
 mod engine;
 mod event;
 mod executor;
@@ -47,7 +49,7 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use scenario::{FaultProfile, InjectedBug, Poison, Rollback, Scenario, SlowResources};
+pub use scenario::{ElasticFaults, FaultProfile, InjectedBug, Poison, Rollback, Scenario, SlowResources};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Invariant {

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{Consensus, LogWrite, PersistentState, WriteId};
+use tidewater_consensus::{Consensus, LogWrite, Membership, PersistentState, WriteId};
 use tidewater_control::{CallId, ControlPlane, CrashCause};
 use tidewater_types::{
     AttemptId, Coverage, FileId, HashRanges, JobId, Member, Resource, RunRedirect, RunTag, WorkerId,
 };
 
+use crate::elastic::ElasticPeers;
 use crate::event::{Call, Pid, SimEvent};
 use crate::marker::Marker;
 use crate::workload::Content;
@@ -61,8 +62,13 @@ impl Machines {
         });
     }
 
+    /// Returns the machines of the members.
     pub fn present(&self) -> impl Iterator<Item = usize> {
-        (0..self.len()).filter(|&at| !self[at].is_gone)
+        (0..self.len()).filter(|&at| !self[at].is_gone && !self[at].member.id.is_elastic())
+    }
+
+    pub fn elastic(&self) -> impl Iterator<Item = usize> {
+        (0..self.len()).filter(|&at| !self[at].is_gone && self[at].member.id.is_elastic())
     }
 
     pub fn pid(&self, at: usize) -> Option<Pid> {
@@ -172,6 +178,8 @@ pub struct Process {
     pub activities: BTreeMap<(JobId, AttemptId), Activity>,
     pub runs: BTreeMap<(JobId, AttemptId), Run>,
     pub dead: BTreeSet<WorkerId>,
+    pub membership: Option<Arc<Membership>>,
+    pub elastic_peers: ElasticPeers,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
     /// The moves that each attempt has been told of and has not yet applied.
     pub redirects: BTreeMap<(JobId, AttemptId), Vec<Arc<[RunRedirect]>>>,

@@ -126,7 +126,7 @@ impl Window {
             disk: utilization(Resource::Disk, self.disk, 0.02),
             inbound: utilization(Resource::Link, self.inbound, 0.02),
             sent_bytes_per_second: self.sent_bytes_per_second as u64,
-            awaited_peer: awaited.and_then(|peer| world.machines.consensus(peer)?.id()),
+            awaited_peer: awaited.and_then(|peer| world.machines[peer].process.as_ref()?.control.id()),
             ..WorkerLoad::default()
         }
     }

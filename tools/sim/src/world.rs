@@ -99,6 +99,9 @@ impl World {
             message.encode(FormatVersion::NEWEST).expect("the newest version holds any message").concat(),
         );
         self.recorder.fingerprint(&frame);
+        if self.scenario.elastic > 0 && !self.machines[from].member.id.is_elastic() {
+            self.recorder.add("bytes sent by members", frame.len());
+        }
         if !self.network.is_cut(from, to) {
             self.transmit(from + to, || SimEvent::Frame { to, frame: frame.clone() });
         } else if self.has_bug(InjectedBug::StaleLeaderCommits)
@@ -165,7 +168,7 @@ impl World {
         match &machine.process {
             _ if is_cut || machine.is_off => Reachability::Silent,
             Some(process) if process.paused.is_some() => Reachability::Silent,
-            Some(process) if process.control.consensus().id() != Some(worker) => Reachability::Refused,
+            Some(process) if process.control.id() != Some(worker) => Reachability::Refused,
             Some(_) if machine.hung > 0 => Reachability::Silent,
             Some(_) => Reachability::Open(to),
             None => Reachability::Refused,
@@ -213,7 +216,9 @@ impl World {
     /// Adds a machine, and returns its address.
     pub fn add_machine(&mut self) -> usize {
         let at = self.machines.len();
-        let (memory, cores) = if self.chance(0.25) { (512, 3) } else { (64, 1) };
+        // The memory of the smallest member limits the fleet.
+        let (memory, cores) =
+            if self.chance(0.25) || self.scenario.elastic > 2100 { (512, 3) } else { (64, 1) };
         let failure_domain = self.scenario.racks.map_or(at, |racks| at % racks).to_string();
         self.machines.add(Member {
             id: WorkerId(0),
@@ -232,8 +237,11 @@ impl World {
         }
         self.recorder.trace(format_args!("machine {at} starts"));
         let pid = Pid { at, incarnation: self.random.random() };
-        // A founder always has the same peers. A later machine lists all the machines before it.
-        let peers = (0..at.max(self.scenario.workers)).map(|peer| peer.to_string()).collect();
+        // A founder always has the same peers. A later machine lists all the members before it.
+        let is_elastic = self.machines[at].member.id.is_elastic();
+        let listed = if is_elastic { self.machines.len() } else { at.max(self.scenario.workers) };
+        let peers = (0..listed).filter(|&peer| !self.machines[peer].member.id.is_elastic());
+        let peers = peers.map(|peer| peer.to_string()).collect();
         let mut config = ConsensusConfig::new(self.machines[at].member.clone(), peers, pid.incarnation);
         config.trust_disk = self.has_bug(InjectedBug::OldDiskVotes);
         let last_write = self.machines[at].disk.log.as_ref().map(PersistentState::last_write);
@@ -245,7 +253,10 @@ impl World {
         config.snapshot_threshold = ByteCount::kib([1, 8, 512][self.random.random_range(0..3)]);
         let crash_note = self.recover_crash_note(at);
         let machine = &mut self.machines[at];
-        let mut control = ControlPlane::new(config, machine.disk.log.clone(), Duration::ZERO);
+        let mut control = match is_elastic {
+            true => ControlPlane::elastic(config, Duration::ZERO),
+            false => ControlPlane::new(config, machine.disk.log.clone(), Duration::ZERO),
+        };
         for (&file, replica) in &machine.disk.files {
             control.handle(Duration::ZERO, ControlEvent::FileStored { file, owner: replica.owner });
         }
@@ -263,6 +274,8 @@ impl World {
             activities: BTreeMap::new(),
             runs: BTreeMap::new(),
             dead: BTreeSet::new(),
+            membership: None,
+            elastic_peers: Default::default(),
             relocated: BTreeMap::new(),
             redirects: BTreeMap::new(),
         });
@@ -331,6 +344,9 @@ impl World {
     }
 
     pub fn store_file(&mut self, at: usize, file: FileId, owner: JobId) {
+        if self.machines[at].member.id.is_elastic() {
+            self.recorder.violate(Invariant::Saved, format!("machine {at} is elastic, and was given {file}"));
+        }
         if self.has_bug(InjectedBug::ReplicaNotSynced) {
             self.machines[at].unsynced.push((self.now + WRITE_BACK, Undo::File(file, None)));
         }
@@ -390,7 +406,11 @@ impl World {
                 self.recorder.count("workers stopped", at);
                 return self.kill(at);
             }
+            let is_refused = matches!(action, ControlAction::JoinRefused(_));
             self.perform(pid, action);
+            if is_refused {
+                return self.kill(at);
+            }
         }
         let process = self.machines.process(pid);
         let id = process.control.consensus().id();
@@ -474,7 +494,13 @@ impl World {
             ControlAction::Diverged => unreachable!("no backup is of a cluster of one that has grown since"),
             ControlAction::CannotGrow => unreachable!("every cluster has at least three members"),
             ControlAction::Unsupported(_) => unreachable!("every build supports the cluster version"),
-            ControlAction::Membership(_) | ControlAction::Stop | ControlAction::Removed { .. } => {}
+            ControlAction::JoinRefused(reason) => {
+                self.recorder.count("joins refused", reason);
+                self.machines[pid.at].is_gone = true;
+            }
+            ControlAction::PeersFound(peers) => process.elastic_peers.record(&peers, self.now),
+            ControlAction::Membership(membership) => process.membership = Some(membership),
+            ControlAction::Stop | ControlAction::Removed { .. } => {}
         }
     }
 

@@ -81,7 +81,9 @@ impl DiskReserve {
 /// The limit on inbound connections of each kind. [`WorkerBudget::process`] includes their memory.
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionLimits {
+    /// The control connections of members. Elastic workers have their own limit, so they cannot delay an election.
     pub peers: usize,
+    pub elastic_peers: usize,
     pub peer_data: usize,
     pub clients: usize,
     pub client_data: usize,
@@ -91,7 +93,20 @@ impl ConnectionLimits {
     pub fn for_cap(cap: ByteCount) -> Self {
         const MAX_CONNECTIONS: u64 = 4096;
         let scaled = |at_64_mib: u64| (at_64_mib * (cap.0 >> 20) / 64).min(MAX_CONNECTIONS) as usize;
-        Self { peers: scaled(1280), peer_data: scaled(1024), clients: scaled(256), client_data: scaled(128) }
+        Self {
+            peers: scaled(1280),
+            // The connections of lost machines linger.
+            elastic_peers: Self::max_elastic_workers(cap) / 4 * 5,
+            peer_data: scaled(1024),
+            clients: scaled(256),
+            client_data: scaled(128),
+        }
+    }
+
+    /// Returns how many elastic workers a cluster admits if this is the smallest cap of its members.
+    pub fn max_elastic_workers(cap: ByteCount) -> usize {
+        const LARGEST_FLEET: u64 = 8192;
+        (32 * (cap.0 >> 20)).min(LARGEST_FLEET) as usize
     }
 }
 

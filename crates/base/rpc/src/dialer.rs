@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,12 +11,13 @@ use serde::Serialize;
 use tidewater_types::{ByteCount, WorkerId};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::IDLE_TIMEOUT;
 use crate::directory::{Directory, wait_until_dead};
 use crate::hello::{Established, Hello};
 use crate::limiter::ConnectionPermit;
+use crate::lookup::{AskLeader, PeerLookups};
 use crate::rate_limit::{RateLimiter, TrafficMeter};
 use crate::watchdog::{MAX_QUEUE_TIME, Ping, Watchdog};
 use crate::{
@@ -29,6 +30,9 @@ const MAX_POOLED: usize = 1280;
 
 /// This is shorter than the server's idle timeout, so a pooled connection is rarely found closed.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(IDLE_TIMEOUT.as_secs() / 2);
+
+/// Elastic workers come and go, so their addresses are forgotten when there are this many. No fleet is as large.
+const MAX_ADDRESSES: usize = 14_000;
 
 const PING_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -51,6 +55,8 @@ struct DialerState {
     credentials: Option<Credentials>,
     /// When a listener last answered that it is busy.
     last_busy: Mutex<Option<Instant>>,
+    /// Only a worker has this. A client learns of elastic workers from the cluster's status.
+    lookups: OnceLock<PeerLookups>,
 }
 
 impl Dialer {
@@ -71,6 +77,7 @@ impl Dialer {
             directory,
             pool: Mutex::default(),
             last_busy: Mutex::default(),
+            lookups: OnceLock::new(),
             rate_limiters: [(); 2].map(|()| rate.map(RateLimiter::new)),
             totals: Default::default(),
             credentials,
@@ -112,10 +119,15 @@ impl Dialer {
         self.0.directory.borrow().addresses.get(&worker).map(|address| address.to_string())
     }
 
-    /// Returns the workers in the directory that are not marked dead, in no particular order.
-    pub fn live_workers(&self) -> Vec<WorkerId> {
+    /// Returns the members in the directory that are not marked dead, in no particular order.
+    pub fn live_members(&self) -> Vec<WorkerId> {
         let directory = self.0.directory.borrow();
-        directory.addresses.keys().copied().filter(|worker| !directory.dead.contains(worker)).collect()
+        directory
+            .addresses
+            .keys()
+            .copied()
+            .filter(|worker| !worker.is_elastic() && !directory.dead.contains(worker))
+            .collect()
     }
 
     pub fn set_address(&self, worker: WorkerId, address: &str) {
@@ -124,6 +136,42 @@ impl Dialer {
             directory.addresses.insert(worker, address.into());
             false
         });
+    }
+
+    /// Lets this dialer ask about elastic peers. The answers must be passed to [`Self::record_lookup`].
+    pub fn enable_lookups(&self, ask_leader: AskLeader) {
+        self.0.lookups.get_or_init(|| PeerLookups::new(ask_leader));
+    }
+
+    /// Asks for the unknown addresses among these peers in one message, before each would be asked for by itself.
+    pub fn prefetch_addresses(&self, peers: impl Iterator<Item = WorkerId>) {
+        let directory = self.0.directory.borrow();
+        let unknown =
+            peers.filter(|peer| peer.is_elastic() && !directory.addresses.contains_key(peer)).collect();
+        drop(directory);
+        if let Some(lookups) = self.0.lookups.get() {
+            lookups.ask(unknown, true);
+        }
+    }
+
+    /// Records the leader's answer about an elastic peer. One that has no address is dead.
+    pub fn record_lookup(&self, peer: WorkerId, address: Option<&str>) {
+        self.0.directory.send_if_modified(|Directory { addresses, .. }| {
+            if addresses.len() >= MAX_ADDRESSES {
+                addresses.retain(|worker, _| !worker.is_elastic());
+            }
+            match address {
+                Some(address) => addresses.insert(peer, address.into()),
+                None => addresses.remove(&peer),
+            };
+            false
+        });
+        if address.is_none() {
+            self.0.pool.lock().retain(|(_, connection)| connection.peer() != peer);
+        }
+        if let Some(lookups) = self.0.lookups.get() {
+            lookups.answer(peer, address.is_some());
+        }
     }
 
     /// While a worker is marked dead, all data calls to or from it fail immediately, including those in progress.
@@ -151,6 +199,7 @@ impl Dialer {
             directory: watch::Sender::new(Directory { me: directory.me, addresses, dead: HashSet::new() }),
             pool: Mutex::default(),
             last_busy: Mutex::default(),
+            lookups: OnceLock::new(),
             rate_limiters: self.0.rate_limiters.clone(),
             totals: self.0.totals.clone(),
             credentials: self.0.credentials.clone(),
@@ -236,6 +285,15 @@ impl Dialer {
     }
 
     async fn dial_worker(&self, peer: WorkerId, service: Service) -> Result<Connection, NetError> {
+        if let Some(lookups) =
+            self.0.lookups.get().filter(|_| peer.is_elastic() && self.address(peer).is_none())
+        {
+            match Box::pin(timeout(IO_TIMEOUT, lookups.is_alive(peer, true))).await {
+                Ok(true) => {}
+                Ok(false) => return Err(NetErrorKind::PeerDead.with(peer)),
+                Err(_) => return Err(NetErrorKind::UnknownPeer.with(peer)),
+            }
+        }
         let address = self.address(peer).ok_or(NetErrorKind::UnknownPeer.with(peer))?;
         Ok(self.dial(&address, Hello { service, from: self.identity(), to: peer }).await?.0)
     }
@@ -252,6 +310,7 @@ impl Dialer {
             biased;
             () = wait_until_dead(&mut directory, to) => Err(NetErrorKind::PeerDead),
             result = hello_exchange => result,
+            () = self.0.clone().elastic_death(to) => Err(NetErrorKind::PeerDead),
             () = sleep(IO_TIMEOUT) => Err(NetErrorKind::TimedOut(IO_TIMEOUT)),
         };
         outcome.map_err(|error_kind| error_kind.with(to))
@@ -304,6 +363,15 @@ impl Ping for DialerState {
                 .is_err_and(|error| !matches!(error.kind, NetErrorKind::Busy))
             {
                 sleep(PING_RETRY_DELAY).await;
+            }
+        })
+    }
+
+    fn elastic_death(self: Arc<Self>, peer: WorkerId) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        Box::pin(async move {
+            match self.lookups.get().filter(|_| peer.is_elastic()) {
+                Some(lookups) => lookups.until_dead(peer).await,
+                None => std::future::pending().await,
             }
         })
     }

@@ -23,6 +23,7 @@ mod hello;
 mod identity;
 mod limiter;
 mod listener;
+mod lookup;
 mod rate_limit;
 mod socket;
 mod tls;

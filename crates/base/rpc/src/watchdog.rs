@@ -31,6 +31,9 @@ const PROGRESS_BYTES: usize = 16 << 10;
 pub(crate) trait Ping: Send + Sync {
     /// Completes when the peer has answered the hello on a new connection, which needs no buffer, disk or rate limit.
     fn ping(self: Arc<Self>, peer: WorkerId, service: Service) -> Pin<Box<dyn Future<Output = ()> + Send>>;
+
+    /// Completes when the leader answers that this elastic peer is dead.
+    fn elastic_death(self: Arc<Self>, peer: WorkerId) -> Pin<Box<dyn Future<Output = ()> + Send>>;
 }
 
 /// Ends a wait when the peer dies or stops making progress.
@@ -83,6 +86,14 @@ impl Watchdog {
     }
 
     pub async fn guard<T>(&mut self, io: impl Future<Output = io::Result<T>>) -> Result<T, NetError> {
+        // An idle connection asks the leader nothing, because there may be one for each pair of workers.
+        let may_ask = self.peer.is_elastic() && self.deadline < self.queue_deadline;
+        let elastic_death = async {
+            match self.pinger.as_ref().filter(|_| may_ask).and_then(Weak::upgrade) {
+                Some(pinger) => pinger.elastic_death(self.peer).await,
+                None => std::future::pending().await,
+            }
+        };
         let silence = async {
             while let Some(pinger) = self.pinger.as_ref().filter(|_| self.deadline < self.queue_deadline) {
                 sleep_until(self.deadline - PING_TIMEOUT).await;
@@ -98,6 +109,7 @@ impl Watchdog {
             biased;
             outcome = io => outcome.map_err(NetErrorKind::from),
             () = wait_until_dead(&mut self.directory, self.peer) => Err(NetErrorKind::PeerDead),
+            () = elastic_death => Err(NetErrorKind::PeerDead),
             () = silence => Err(NetErrorKind::TimedOut(self.timeout)),
         };
         outcome.map_err(|kind| kind.with(self.peer))

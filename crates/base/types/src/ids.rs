@@ -1,6 +1,7 @@
-//! Identifiers. No identifier is ever reused.
+//! Identifiers. None is ever reused, except an elastic worker's.
 
 use std::fmt;
+use std::hash::{DefaultHasher, Hasher};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -25,13 +26,41 @@ impl FromStr for ClusterId {
     }
 }
 
-/// Identifies a member of the cluster. A worker that loses its disk rejoins under a new id.
+/// Identifies a worker. The log numbers the members, and one that loses its disk rejoins under a new id.
+///
+/// An elastic worker's id is a hash of its address. So no leader has to assign it, the address of an id never changes,
+/// and a new process at an address counts as a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub u64);
 
+impl WorkerId {
+    const ELASTIC_BITS: u32 = 48;
+    const FIRST_ELASTIC: u64 = 1 << Self::ELASTIC_BITS;
+
+    /// Returns the id of the elastic worker at this address. Two of 4,000 have the same id once in 35 million times,
+    /// and the leader then refuses the second.
+    pub fn elastic(address: &str) -> Self {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(address.as_bytes());
+        Self(Self::FIRST_ELASTIC + hasher.finish() % Self::FIRST_ELASTIC)
+    }
+
+    pub fn is_elastic(self) -> bool {
+        self.0 >> Self::ELASTIC_BITS == 1
+    }
+
+    /// The worker's role, as users are shown it.
+    pub fn role(self) -> &'static str {
+        if self.is_elastic() { "elastic" } else { "member" }
+    }
+}
+
 impl fmt::Display for WorkerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "w{}", self.0)
+        match self.is_elastic() {
+            true => write!(f, "e{:012x}", self.0 - Self::FIRST_ELASTIC),
+            false => write!(f, "w{}", self.0),
+        }
     }
 }
 
@@ -40,7 +69,9 @@ impl FromStr for WorkerId {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let number = text.strip_prefix('w').and_then(|digits| digits.parse().ok());
-        number.map(Self).ok_or_else(|| format!("'{text}' is not a worker's id, such as w7"))
+        let hash = text.strip_prefix('e').and_then(|digits| u64::from_str_radix(digits, 16).ok());
+        let elastic = hash.filter(|&hash| hash < Self::FIRST_ELASTIC).map(|hash| Self::FIRST_ELASTIC + hash);
+        number.or(elastic).map(Self).ok_or_else(|| format!("'{text}' is not a worker's id, such as w7"))
     }
 }
 

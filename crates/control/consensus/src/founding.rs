@@ -47,6 +47,8 @@ pub enum AffiliationState {
     /// The worker has no log. But its folder or its settings name this cluster, or this cluster calls its address.
     Awaiting(ClusterId),
     Member(ClusterId),
+    /// The worker is elastic, and so is never a founder.
+    Elastic,
 }
 
 pub(crate) struct FoundingAttempt {

@@ -7,11 +7,13 @@ use bytes::Bytes;
 use serde::Serialize;
 use tidewater_consensus::{Consensus, ReadId};
 use tidewater_types::format::{self, Build, FormatError};
-use tidewater_types::{ClusterId, Failure, JobId, WorkerId};
+use tidewater_types::{ClusterId, Failure, JobId, Member, WorkerId};
 
 use crate::catalog::{Catalog, CatalogCommand, OpenJob, refusal};
 use crate::event::{CallId, ControlAction};
-use crate::message::{ControlMessage, Envelope, MessageKind, SessionMessage};
+use crate::job_copies::JobCopies;
+use crate::known_jobs::KnownJobs;
+use crate::message::{ControlMessage, ElasticMessage, Envelope, MessageKind, SessionMessage};
 use crate::protocol::{CatalogVersion, ClientReply};
 
 /// A running process gets an event at every tick. A longer gap than this means that it was paused.
@@ -28,6 +30,8 @@ pub(crate) struct ControlContext {
     pub uptime: Duration,
     /// This worker's id. It is 0 until the worker has joined.
     pub me: WorkerId,
+    /// Where other workers reach this one.
+    pub address: String,
     pub build: Build,
     pub source_hash: u64,
     pub cluster: ClusterId,
@@ -35,8 +39,15 @@ pub(crate) struct ControlContext {
     pub leader: Option<WorkerId>,
     /// The term of each of the latest leaders, and when this worker first heard of it.
     recent_leaders: VecDeque<(u64, Duration)>,
+    /// An elastic worker's is never started.
     pub consensus: Consensus,
+    /// An elastic worker's has only the members.
     pub catalog: Catalog,
+    /// The workers that are known from outside the log. The leader has the live elastic workers here, and an elastic
+    /// worker has its leader.
+    pub roster: BTreeMap<WorkerId, Member>,
+    /// Only an elastic worker has any.
+    pub job_copies: JobCopies,
     /// Wall clocks are not trusted, so every worker times every open job. Any later leader then knows the
     /// job's age.
     job_clocks: BTreeMap<JobId, JobClock>,
@@ -48,9 +59,9 @@ pub(crate) struct ControlContext {
 }
 
 /// The job's age was `age` at the time `at`.
-struct JobClock {
-    age: Duration,
-    at: Duration,
+pub(crate) struct JobClock {
+    pub age: Duration,
+    pub at: Duration,
 }
 
 impl ControlContext {
@@ -59,6 +70,7 @@ impl ControlContext {
             now,
             uptime: Duration::ZERO,
             me: WorkerId(0),
+            address: consensus.affiliation().address,
             build,
             source_hash: 0,
             cluster: ClusterId::default(),
@@ -67,6 +79,8 @@ impl ControlContext {
             recent_leaders: VecDeque::new(),
             consensus,
             catalog: Catalog::default(),
+            roster: BTreeMap::new(),
+            job_copies: JobCopies::default(),
             job_clocks: BTreeMap::new(),
             table_changes: BTreeMap::new(),
             actions: VecDeque::new(),
@@ -91,6 +105,24 @@ impl ControlContext {
         self.recent_leaders.get(MANY_LEADERS - 1).is_some_and(|&(_, at)| self.uptime < at + LEADER_RETENTION)
     }
 
+    /// Returns a member, or a live elastic worker.
+    pub fn worker(&self, id: WorkerId) -> Option<&Member> {
+        self.roster.get(&id).or_else(|| self.catalog.members.get(id))
+    }
+
+    /// At the leader, returns the members and then the live elastic workers, in the order of their ids.
+    pub fn workers(&self) -> impl Iterator<Item = &Member> {
+        self.catalog.members.iter().chain(self.roster.values())
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.catalog.members.count() + self.roster.len()
+    }
+
+    pub fn known_jobs(&self) -> &dyn KnownJobs {
+        if self.me.is_elastic() { &self.job_copies } else { &self.catalog }
+    }
+
     pub fn act(&mut self, action: ControlAction) {
         self.actions.push_back(action);
     }
@@ -101,20 +133,29 @@ impl ControlContext {
 
     pub fn redirect(&mut self, call_id: CallId) {
         let other = self.leader.filter(|&leader| leader != self.me);
-        let leader = other.and_then(|id| self.catalog.members.get(id)).map(|member| member.address.clone());
+        let leader = other.and_then(|id| self.worker(id)).map(|member| member.address.clone());
         self.reply(call_id, ClientReply::NotLeader { leader, is_recovering: self.consensus.is_recovering() });
     }
 
     pub fn send(&mut self, to: WorkerId, body: SessionMessage) {
-        let envelope = Envelope { cluster: self.cluster, from: self.me, to, term: self.term, body };
         if to == self.me {
-            self.loopback.push_back(envelope);
-        } else if let Some(member) = self.catalog.members.get(to) {
-            self.act(ControlAction::Send {
-                to: member.address.clone(),
-                message: ControlMessage(MessageKind::Session(envelope)),
-            });
+            self.loopback.push_back(self.envelope(to, body));
+        } else if let Some(worker) = self.worker(to) {
+            self.send_at(worker.address.clone(), to, body);
         }
+    }
+
+    pub fn send_at(&mut self, address: String, to: WorkerId, body: SessionMessage) {
+        let message = ControlMessage(MessageKind::Session(self.envelope(to, body)));
+        self.act(ControlAction::Send { to: address, message });
+    }
+
+    fn envelope(&self, to: WorkerId, body: SessionMessage) -> Envelope {
+        Envelope { cluster: self.cluster, from: self.me, to, term: self.term, body }
+    }
+
+    pub fn send_outside_session(&mut self, address: String, message: ElasticMessage) {
+        self.act(ControlAction::Send { to: address, message: ControlMessage(MessageKind::Elastic(message)) });
     }
 
     /// Returns the version at which the command will be applied, unless the leader changes first. Returns
@@ -155,7 +196,8 @@ impl ControlContext {
     }
 
     pub fn age(&self, job: JobId) -> Duration {
-        self.job_clocks.get(&job).map_or(Duration::ZERO, |clock| clock.age + (self.now - clock.at))
+        let clock = self.job_clocks.get(&job).or_else(|| self.job_copies.clock(job));
+        clock.map_or(Duration::ZERO, |clock| clock.age + (self.now - clock.at))
     }
 
     /// Keeps a clock for each open job, and advances any that is behind the age recorded in the log.

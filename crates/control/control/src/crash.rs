@@ -15,6 +15,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{JobId, TaskKey, WorkerId};
 
+use crate::catalog::Catalog;
 use crate::protocol::CatalogVersion;
 
 /// A job's history accepts no new suspects beyond this many entries, and no entries at all beyond twice as
@@ -56,6 +57,18 @@ pub(crate) struct CrashReport {
     pub cause: CrashCause,
     pub suspects: Vec<Suspect>,
     pub is_conclusive: bool,
+}
+
+impl CrashReport {
+    /// Whether each suspect's job has either ended or has this crash in its history.
+    pub fn is_logged(&self, catalog: &Catalog) -> bool {
+        self.suspects.iter().all(|suspect| {
+            let open = catalog.jobs.open(suspect.job).filter(|open| open.accepted == suspect.accepted);
+            catalog.version >= suspect.accepted
+                && open
+                    .is_none_or(|open| open.crashes.iter().any(|crash| crash.incarnation == self.incarnation))
+        })
+    }
 }
 
 /// The record that a worker leaves for its next process.

@@ -86,6 +86,12 @@ pub enum ControlEvent {
     },
     /// The peers of a [`ControlAction::CheckLinks`] that did not answer. The driver need not send an empty list.
     SilentPeers(Vec<WorkerId>),
+    /// Asks the leader where these elastic workers are. [`ControlAction::PeersFound`] follows, unless the session ends
+    /// first. A question that is not urgent waits for the next heartbeat.
+    LookUpPeers {
+        peers: Vec<WorkerId>,
+        is_urgent: bool,
+    },
     /// The last note that the previous process saved with [`ControlAction::SaveCrashNote`]. Deliver it before
     /// any message.
     CrashNoteFound {
@@ -183,12 +189,14 @@ pub enum ControlAction {
     },
     /// The membership has changed. A worker that has left never returns under the same id.
     Membership(Arc<Membership>),
-    /// The leader has declared a worker dead, or has heard from it again. Data transfers with a dead
+    /// The leader has declared a member dead, or has heard from it again. Data transfers with a dead
     /// worker should end at once, but [`ControlAction::Send`] must still try to reach it.
     Liveness {
         worker: WorkerId,
         alive: bool,
     },
+    /// Answers [`ControlEvent::LookUpPeers`]. A peer that has no address is dead at present.
+    PeersFound(Arc<[(WorkerId, Option<String>)]>),
     /// The graceful shutdown that [`ControlEvent::Stop`] began is complete, and the process may exit.
     Stop,
     /// This worker is no longer a member. Unless it has drained, it was removed or replaced in its
@@ -202,4 +210,6 @@ pub enum ControlAction {
     Diverged,
     /// The cluster has one or two members, and will never admit this worker. The process must exit.
     CannotGrow,
+    /// The leader does not admit this worker, for this reason. The process must exit.
+    JoinRefused(String),
 }

@@ -7,6 +7,7 @@
 //! - `worker` is the role that every process has. It runs attempts and keeps replicas.
 //! - `leader` is the role that one process also has, for one term. It is built from the catalog and from the
 //!   workers' reports, and is dropped as a whole, so nothing leaks from one term into the next.
+//! - An *elastic* worker has only the worker role, and no log. `job_copies` holds what the leader tells it instead.
 //! - `crash` collects the evidence by which a task that crashes workers fails its job.
 //! - `message` and `channel` carry the traffic between the two roles, and [`protocol`] is the client
 //!   protocol.
@@ -22,6 +23,8 @@ mod fingerprint;
 #[cfg(test)]
 mod golden;
 mod history;
+mod job_copies;
+mod known_jobs;
 mod leader;
 mod message;
 pub mod protocol;
@@ -36,7 +39,7 @@ use serde::Serialize;
 use tidewater_consensus::{Consensus, ConsensusConfig, ConsensusEvent, PersistentState};
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{self, FormatVersion};
-use tidewater_types::{ByteCount, WorkerId};
+use tidewater_types::{ByteCount, ClusterId, WorkerId};
 
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
@@ -44,10 +47,10 @@ pub use crate::crash::CrashCause;
 pub use crate::event::{CallId, ControlAction, ControlEvent, LINK_CHECK_TIMEOUT};
 use crate::leader::Leader;
 pub use crate::message::{ControlMessage, WorkerResources};
-use crate::message::{Envelope, MessageKind, SessionMessage};
-use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
+use crate::message::{ElasticMessage, Envelope, MessageKind, SessionMessage};
+use crate::protocol::{Affiliation, AffiliationState, CatalogVersion, ClientReply, ClientRequest};
 pub use crate::replay::ReplayedCatalog;
-use crate::worker::Worker;
+use crate::worker::{Lease, Worker};
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -79,6 +82,22 @@ impl ControlPlane {
         }
     }
 
+    /// Creates the control plane of an elastic worker. It joins the cluster of `config.peers`.
+    pub fn elastic(mut config: ConsensusConfig, now: Duration) -> Self {
+        config.me.id = WorkerId::elastic(&config.me.address);
+        let lease = Lease::new(config.me.clone(), std::mem::take(&mut config.peers), config.former_cluster);
+        let mut plane = Self::new(config, None, now);
+        plane.cx.me = lease.me.id;
+        plane.worker.lease = Some(lease);
+        plane
+    }
+
+    /// Returns this worker's id, once it has joined a cluster.
+    pub fn id(&self) -> Option<WorkerId> {
+        let has_joined = self.cx.cluster != ClusterId::default();
+        self.cx.consensus.id().or(has_joined.then_some(self.cx.me))
+    }
+
     /// Tells this program apart from others of the same release. Only workers with equal hashes share a job's tasks.
     pub fn with_source_hash(mut self, source_hash: u64) -> Self {
         self.cx.source_hash = source_hash;
@@ -91,6 +110,19 @@ impl ControlPlane {
         let cx = &mut self.cx;
         match event {
             ControlEvent::Timeout => self.handle_timeout(),
+            ControlEvent::Message(ControlMessage(MessageKind::Elastic(message))) => {
+                self.handle_elastic_message(message)
+            }
+            // They are meant for a member that had this address.
+            ControlEvent::Message(ControlMessage(MessageKind::Consensus(_))) if cx.me.is_elastic() => {}
+            ControlEvent::Request {
+                call_id,
+                request: ClientRequest::Affiliation | ClientRequest::Found(_),
+            } if cx.me.is_elastic() => {
+                let affiliation =
+                    Affiliation { state: AffiliationState::Elastic, ..cx.consensus.affiliation() };
+                cx.reply(call_id, ClientReply::Affiliation(affiliation))
+            }
             ControlEvent::Message(ControlMessage(MessageKind::Consensus(message))) => {
                 cx.consensus.handle_message(cx.now, message)
             }
@@ -131,6 +163,7 @@ impl ControlPlane {
             ControlEvent::Load(load) => self.worker.record_load(load),
             ControlEvent::ProbeEnded { rate } => self.worker.record_probe(rate),
             ControlEvent::SilentPeers(peers) => self.worker.report_silent_peers(peers),
+            ControlEvent::LookUpPeers { peers, is_urgent } => self.worker.look_up_peers(peers, is_urgent),
             ControlEvent::Stop { grace } => self.worker.begin_stop(cx, grace),
         }
         // A deposed leader role must be dropped before it can act on the next event.
@@ -154,6 +187,9 @@ impl ControlPlane {
         if self.leader.as_ref().is_some_and(Leader::has_requests_to_serve) {
             return self.cx.now;
         }
+        if self.cx.me.is_elastic() {
+            return self.next_tick;
+        }
         self.next_tick.min(self.cx.consensus.poll_timeout())
     }
 
@@ -162,10 +198,10 @@ impl ControlPlane {
         &self.cx.consensus
     }
 
-    /// Returns why this worker cannot be relied on to vote now, or `None` if it can.
+    /// Returns why this worker cannot be relied on to vote now, or `None` if it can. An elastic worker needs only a session.
     pub fn not_ready_reason(&self) -> Option<&'static str> {
         let consensus = &self.cx.consensus;
-        if consensus.id().is_none() {
+        if self.id().is_none() {
             Some("it has not joined a cluster yet")
         } else if self.worker.is_stopping() {
             Some("it is stopping")
@@ -173,6 +209,8 @@ impl ControlPlane {
             Some("its disk has stalled")
         } else if self.cx.leader.is_none() {
             Some("it knows of no leader")
+        } else if self.cx.me.is_elastic() {
+            (!self.worker.is_in_session(&self.cx)).then_some("the leader has not admitted it yet")
         } else if !consensus.is_caught_up()
             || consensus.has_outdated_resources()
             || !consensus.membership().is_voter(self.cx.me)
@@ -185,7 +223,9 @@ impl ControlPlane {
     }
 
     fn handle_timeout(&mut self) {
-        self.cx.consensus.handle_timeout(self.cx.now);
+        if !self.cx.me.is_elastic() {
+            self.cx.consensus.handle_timeout(self.cx.now);
+        }
         if self.cx.now < self.next_tick {
             return;
         }
@@ -206,6 +246,27 @@ impl ControlPlane {
             (SessionMessage::Heartbeat(report), Some(leader)) => leader.handle_heartbeat(cx, from, report),
             (SessionMessage::Heartbeat(_), None) => {}
             (SessionMessage::ShutdownAck { incarnation }, _) => self.worker.handle_shutdown_ack(incarnation),
+        }
+    }
+
+    fn handle_elastic_message(&mut self, message: ElasticMessage) {
+        let cx = &mut self.cx;
+        match message {
+            ElasticMessage::FindLeader { reply_to } => {
+                if let Some(leader) = cx.leader.and_then(|id| cx.worker(id)).cloned() {
+                    let answer =
+                        ElasticMessage::Leader { cluster: cx.cluster, term: cx.term, leader: Some(leader) };
+                    cx.send_outside_session(reply_to, answer);
+                }
+            }
+            ElasticMessage::Leader { cluster, term, leader } => self.worker.follow(cx, cluster, term, leader),
+            ElasticMessage::Refused { incarnation, reason } => {
+                self.worker.handle_refusal(cx, incarnation, reason)
+            }
+            ElasticMessage::PlanRequest { part, reply_to } => {
+                self.worker.plans.handle_request(cx, part, reply_to)
+            }
+            ElasticMessage::PlanChunk { part, bytes } => self.worker.plans.handle_chunk(cx, part, &bytes),
         }
     }
 
@@ -330,14 +391,16 @@ impl ControlPlane {
         if (term, leader) == (cx.term, cx.leader) {
             return;
         }
+        let earlier_term = cx.term;
         cx.set_leader(term, leader);
         if let Some(deposed) = self.leader.take() {
-            deposed.step_down(cx);
+            deposed.step_down(cx, earlier_term);
             cx.table_changes.clear();
         }
         if leader == Some(cx.me) {
             tracing::info!(term, "leading");
-            self.leader = Some(Leader::new(cx, &self.worker.down, &self.worker.silent));
+            self.leader =
+                Some(Leader::new(cx, &self.worker.down, &self.worker.silent, self.worker.elastic_workers));
         }
         self.worker.leader_changed();
     }

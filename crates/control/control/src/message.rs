@@ -1,19 +1,21 @@
 //! The messages between workers.
 //!
-//! Apart from consensus, messages flow only between the leader and each worker, within a *session*. The
+//! Apart from consensus and [`ElasticMessage`], messages flow only between the leader and each worker, within a *session*. The
 //! leader opens one when it first hears from a worker in its term, when the worker has restarted, and when a
 //! dead worker returns. A new session voids all work in progress: the worker cancels its attempts and reports
 //! the output that it holds. Within a session, commands and events arrive exactly once and in order, so the
 //! code above this layer never handles lost or duplicated messages.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_consensus::Membership;
 use tidewater_types::format::{self, Build, FormatError, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
-    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, ResourceProbe, RunRedirect, Slowdown,
-    TaskDescription, TaskError, TaskOutput, WorkerId, WorkerLoad,
+    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, ResourceProbe, RunRedirect, Slowdown,
+    TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId, WorkerLoad,
 };
 
 use crate::channel::Batch;
@@ -28,10 +30,12 @@ pub struct ControlMessage(pub(crate) MessageKind);
 pub(crate) enum MessageKind {
     Consensus(tidewater_consensus::ConsensusMessage),
     Session(Envelope),
+    Elastic(ElasticMessage),
 }
 
 const CONSENSUS: &[u8] = b"c";
 const SESSION: &[u8] = b"s";
+const ELASTIC: &[u8] = b"e";
 
 impl ControlMessage {
     /// Returns the parts of one frame. Large parts are shared with the copies of this message for other
@@ -42,6 +46,7 @@ impl ControlMessage {
                 [CONSENSUS.into()].into_iter().chain(message.encode(version)?).collect()
             }
             MessageKind::Session(envelope) => vec![SESSION.into(), format::encode(version, envelope)?.into()],
+            MessageKind::Elastic(message) => vec![ELASTIC.into(), format::encode(version, message)?.into()],
         })
     }
 
@@ -51,9 +56,70 @@ impl ControlMessage {
                 MessageKind::Consensus(tidewater_consensus::ConsensusMessage::decode(frame.slice(1..))?)
             }
             Some(SESSION) => MessageKind::Session(format::decode(&frame[1..])?),
+            Some(ELASTIC) => MessageKind::Elastic(format::decode(&frame[1..])?),
             _ => return Err(FormatError::Malformed),
         }))
     }
+}
+
+/// What an elastic worker asks outside its session, because it has no log, and the answers. It repeats each question
+/// until it is answered. Any worker may answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ElasticMessage {
+    FindLeader {
+        reply_to: String,
+    },
+    /// With no `leader`, it comes from the leader of this term, which has stepped down.
+    Leader {
+        cluster: ClusterId,
+        term: u64,
+        leader: Option<Member>,
+    },
+    /// The leader does not admit this incarnation.
+    Refused {
+        incarnation: u64,
+        reason: String,
+    },
+    PlanRequest {
+        part: PlanPart,
+        reply_to: String,
+    },
+    PlanChunk {
+        part: PlanPart,
+        bytes: Bytes,
+    },
+}
+
+/// A position in the encoded plan of an open job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PlanPart {
+    pub cluster: ClusterId,
+    pub job: JobId,
+    pub accepted: CatalogVersion,
+    pub offset: usize,
+}
+
+/// What an elastic worker is told of a job before its first task of it in a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct JobBrief {
+    pub id: JobId,
+    pub accepted: CatalogVersion,
+    pub age: Duration,
+    pub plan_bytes: usize,
+    /// The encoded plan if it is small, and otherwise empty.
+    pub plan: Bytes,
+    /// The address to ask first for a large plan. The members are asked after it.
+    pub plan_source: Option<String>,
+}
+
+/// What has changed for a job since it was planned, or since the previous update.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct JobUpdate {
+    pub id: JobId,
+    /// Input files, with their new holders.
+    pub moved_files: Vec<(FileId, Vec<WorkerId>)>,
+    /// The tasks that were running when a worker crashed.
+    pub crash_suspects: Vec<TaskKey>,
 }
 
 /// The receiver ignores an envelope unless it is the worker `to`, and has the same cluster and term.
@@ -88,6 +154,8 @@ pub(crate) struct CommandBatch {
     pub session_id: SessionId,
     /// The incarnation of the worker that the commands are meant for.
     pub incarnation: u64,
+    /// The number of elastic workers. Members keep it, so that the next leader knows how many to wait for.
+    pub elastic_workers: u32,
     pub batch: Batch<WorkerCommand>,
 }
 
@@ -108,6 +176,8 @@ pub(crate) struct Heartbeat {
     pub resources: WorkerResources,
     /// It is `None` if it would be empty, as in most heartbeats of a busy worker.
     pub health: Option<Box<HealthReport>>,
+    /// An elastic worker's record. It asks the leader for an answer, and for a session if the worker has none.
+    pub lease_request: Option<Box<Member>>,
     pub batch: Batch<WorkerEvent>,
 }
 
@@ -128,7 +198,7 @@ pub(crate) enum ShutdownUrgency {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum WorkerCommand {
-    /// The first command of each session. It lists all the workers that are declared dead.
+    /// The first command of each session. It lists all the members that are declared dead.
     Open {
         down: Arc<[WorkerId]>,
     },
@@ -155,7 +225,7 @@ pub(crate) enum WorkerCommand {
     /// The worker has been found slow. `None` means that it has recovered.
     Slow(Option<Slowdown>),
     Probe(ResourceProbe),
-    /// Lists all the workers that have fallen silent and are not declared dead yet. Workers keep it for the next leader.
+    /// Lists all the members that have fallen silent and are not declared dead yet. Members keep it for the next leader.
     #[serde(serialize_with = "Since::<11>::variant")]
     Silent(Arc<[WorkerId]>),
     /// Asks the worker to ping these peers, and to answer with [`WorkerEvent::SilentPeers`].
@@ -163,14 +233,36 @@ pub(crate) enum WorkerCommand {
     CheckLinks(Vec<WorkerId>),
     /// Read all the job's runs, and report those that are corrupt or gone.
     CheckRuns(JobId),
+    /// Answers [`WorkerEvent::LookUpPeers`]. A peer that has no address is dead.
+    PeersFound(Arc<[(WorkerId, Option<String>)]>),
+    Elastic(ElasticCommand),
+}
+
+/// Tells an elastic worker what a member would read in its log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ElasticCommand {
+    Membership(Arc<Membership>),
+    Job(Arc<JobBrief>),
+    JobUpdate(Arc<JobUpdate>),
+    JobEnded(JobId),
+    /// The crash of this incarnation need not be reported again.
+    CrashLogged(u64),
+    /// An operator has drained the worker.
+    Drain,
 }
 
 impl WorkerCommand {
-    /// Estimates the memory that the command's list of runs takes. Nothing else in a command grows with the
-    /// job.
+    /// Estimates the memory that the command's lists take, if they grow with the job.
     pub fn memory_size(&self) -> usize {
-        let Self::Run { task, .. } = self else { return 0 };
-        task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes()).sum()
+        const ENTRY_BYTES: usize = 64;
+        match self {
+            Self::Run { task, .. } => {
+                task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes()).sum()
+            }
+            Self::PeersFound(peers) => ENTRY_BYTES * peers.len(),
+            Self::Elastic(ElasticCommand::JobUpdate(update)) => ENTRY_BYTES * update.moved_files.len(),
+            _ => 0,
+        }
     }
 }
 
@@ -231,6 +323,8 @@ pub(crate) enum WorkerEvent {
         attempt: AttemptId,
         error: TaskError,
     },
+    /// See [`crate::ControlEvent::LookUpPeers`].
+    LookUpPeers(Vec<WorkerId>),
 }
 
 /// A worker's disk and memory, as last measured.

@@ -195,17 +195,22 @@ pub struct ClusterStatus {
     pub term: u64,
     pub as_of: CatalogVersion,
     pub cluster_version: FormatVersion,
+    /// The members, then the live elastic workers, and then those that have lately died or stopped.
     pub workers: Vec<WorkerStatus>,
 }
 
 impl ClusterStatus {
-    /// The newest format version that any worker supports.
+    pub fn members(&self) -> impl Iterator<Item = &WorkerStatus> {
+        self.workers.iter().filter(|worker| !worker.member.id.is_elastic())
+    }
+
+    /// The newest format version that any member supports.
     pub fn newest_version(&self) -> FormatVersion {
-        self.workers.iter().map(|worker| worker.build.formats.newest).fold(self.cluster_version, Ord::max)
+        self.members().map(|worker| worker.build.formats.newest).fold(self.cluster_version, Ord::max)
     }
 
     pub fn quorum_risk(&self) -> Option<QuorumRisk> {
-        QuorumRisk::find(self.workers.iter().map(|worker| &worker.member))
+        QuorumRisk::find(self.members().map(|worker| &worker.member))
     }
 }
 
@@ -245,7 +250,7 @@ pub struct ExclusionStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WorkerLiveness {
-    /// The worker votes and takes tasks.
+    /// The worker takes tasks, and votes if it is a member.
     Up,
     /// The worker is catching up, or a new leader has not heard from it yet.
     Joining,

@@ -190,6 +190,24 @@ impl DataFolder {
         DataFolderError::Unusable { folder: self.layout.root.clone(), source }
     }
 
+    /// Prepares the folder for an elastic worker. It refuses a member's folder, whose cluster counts on its vote and its
+    /// replicas.
+    pub fn claim_for_elastic_worker(&self) -> Result<(), DataFolderError> {
+        let claim = || {
+            if self.layout.log().try_exists()? || !tidewater_storage::list_replicas(&self.files())?.is_empty()
+            {
+                return Err(io::Error::other(
+                    "it holds a member's log or replicas: remove --elastic, or give --data an empty folder",
+                ));
+            }
+            match fs::remove_file(self.layout.departure_marker()) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                removed => removed,
+            }
+        };
+        claim().map_err(|source| self.unusable(source))
+    }
+
     /// Removes the runs before exiting. A failure is harmless, because the next start removes them too.
     pub fn discard_runs(&self) {
         let _ = fs::remove_dir_all(self.runs());

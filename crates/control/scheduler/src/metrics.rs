@@ -196,7 +196,7 @@ impl JobMetrics {
         result: &ResultTracker,
         receipt: Option<&CoverageReport>,
     ) -> JobReport {
-        let members = execution.workers.members();
+        let members = execution.workers.iter().filter(|worker| worker.failure_domain().is_some());
         let workers = members.map(|worker| WorkerReport {
             id: worker.id.to_string(),
             spilled_bytes: worker.spilled(),

@@ -1,7 +1,8 @@
 //! The files of the result and of materialized edges: where their replicas go, and whether enough of those are alive.
 //!
 //! Both kinds get the same number of replicas. The result needs two to survive, and a materialized file needs one.
-//! A result that is not saved needs only one while the live workers are a majority and all in one failure domain.
+//! A result that is not saved needs only one while the live members are a majority and all in one failure domain.
+//! Elastic workers write such files, but hold none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -113,10 +114,10 @@ impl ResultTracker {
     /// Call this whenever a worker comes or goes. It removes the files that no longer have enough
     /// replicas, and returns their tasks.
     pub fn workers_changed(&mut self, workers: &Workers) -> Vec<TaskId> {
-        self.has_two_domains = workers.span_failure_domains(|_| true);
-        self.has_two_live_domains = workers.span_failure_domains(is_alive);
-        self.has_live_majority =
-            2 * workers.members().filter(|it| is_alive(it)).count() > workers.members().count();
+        let members = || workers.members().filter(|it| !it.id.is_elastic());
+        self.has_two_domains = workers.span_failure_domains(|it| !it.id.is_elastic());
+        self.has_two_live_domains = workers.span_failure_domains(is_live_member);
+        self.has_live_majority = 2 * members().filter(|it| is_live_member(it)).count() > members().count();
         let needs_two = self.needs_two_replicas();
         let lost = self.files.extract_if(.., |task, files| {
             !retain_live_replicas(workers, files, needs_two && task.stage == self.last_stage)
@@ -152,19 +153,21 @@ impl ResultTracker {
         let serial = u64::from(writer) + *attempts;
         *attempts += 1;
         let placement = self.placement.get_or_insert_with(|| {
+            let members = workers.iter().filter(|it| !it.id.is_elastic());
             ReplicaPlacement::from_failure_domains(
-                workers.iter().filter_map(|it| Some((it.id, it.failure_domain()?))).collect(),
+                members.filter_map(|it| Some((it.id, it.failure_domain()?))).collect(),
             )
         });
-        let mut holders = vec![workers[writer].id];
+        let mut holders = Vec::from_iter(Some(workers[writer].id).filter(|id| !id.is_elastic()));
+        let local_replicas = holders.len();
         let mut add = |replicas: usize, admits: &dyn Fn(WorkerIdx) -> bool| {
             let usable = |id| workers.find(id).is_some_and(admits);
             holders.extend(placement.choose(&holders, replicas, serial, usable));
         };
         add(self.replicas_wanted, &|worker| workers[worker].is_usable());
         add(self.replicas_wanted, &|worker| exclusions.may_have_recovered(workers, worker));
-        add(self.replicas_wanted.min(2), &|worker| is_alive(&workers[worker]));
-        holders.split_off(1)
+        add(self.replicas_wanted.min(2), &|worker| is_live_member(&workers[worker]));
+        holders.split_off(local_replicas)
     }
 
     /// Fails once the remaining workers have been unable to finish the result for too long.
@@ -185,13 +188,14 @@ impl ResultTracker {
     }
 }
 
-fn is_alive(worker: &WorkerInfo) -> bool {
-    worker.state().holds_replicas()
+fn is_live_member(worker: &WorkerInfo) -> bool {
+    worker.state().holds_replicas() && !worker.id.is_elastic()
 }
 
 /// Removes dead holders from the files, and returns whether each file is still in enough failure domains.
 fn retain_live_replicas(workers: &Workers, files: &mut [StoredFile], needs_two: bool) -> bool {
-    let alive = |id: WorkerId| workers.find(id).map(|worker| &workers[worker]).filter(|it| is_alive(it));
+    let alive =
+        |id: WorkerId| workers.find(id).map(|worker| &workers[worker]).filter(|it| is_live_member(it));
     files.iter_mut().all(|file| {
         file.holders.retain(|&id| alive(id).is_some());
         let domain_names: BTreeSet<_> =

@@ -68,7 +68,9 @@ impl JobScheduler {
         now: Duration,
     ) -> Self {
         let members: Vec<_> = members.into_iter().collect();
-        let job = Arc::new(JobInfo::new(id, plan, members.len(), now));
+        // The time bound must hold even if every elastic worker is lost.
+        let staying = members.iter().filter(|member| !member.id.is_elastic()).count();
+        let job = Arc::new(JobInfo::new(id, plan, staying, now));
         let shapes = StageShape::from_plan(&job.plan, &job.splits, &members);
         let outcome = shapes.as_ref().err().cloned().map(Err);
         let graph = TaskGraph::new(shapes.unwrap_or_default(), term);
@@ -119,7 +121,7 @@ impl JobScheduler {
     }
 
     /// Returns the time after which the scheduler fails the job: 15 minutes, plus one second for each MiB of
-    /// input per worker and grouping set.
+    /// input per member and grouping set.
     pub fn time_bound(&self) -> Duration {
         self.job.timeout
     }
@@ -237,7 +239,9 @@ impl JobScheduler {
     pub fn worker_up(&mut self, member: &Member, now: Duration) {
         if self.outcome.is_none() {
             self.add_member(member, now);
-            self.recompute_unreplicated_results(now);
+            if !member.id.is_elastic() {
+                self.recompute_unreplicated_results(now);
+            }
         }
     }
 
@@ -287,7 +291,9 @@ impl JobScheduler {
         if transitions::mark_dead(&mut self.execution, worker, now) {
             self.adoption.forget_holder(worker);
             self.faults.worker_lost(worker);
-            self.recompute_unreplicated_results(now);
+            if !self.execution.workers[worker].id.is_elastic() {
+                self.recompute_unreplicated_results(now);
+            }
         }
     }
 
@@ -500,7 +506,7 @@ impl JobScheduler {
     }
 
     fn add_member(&mut self, member: &Member, now: Duration) {
-        if transitions::add_member(&mut self.execution, member, now) {
+        if transitions::add_member(&mut self.execution, member, now) && !member.id.is_elastic() {
             self.result.failure_domains_changed();
         }
     }

@@ -293,9 +293,11 @@ impl Workers {
         self.usable().any(|other| other != worker)
     }
 
-    /// Returns the workers that the job knows as members of the cluster, whether or not they are alive.
+    /// Returns the workers that the job knows as part of the cluster: the members, whether or not they are alive, and
+    /// the live elastic workers.
     pub fn members(&self) -> impl Iterator<Item = &WorkerInfo> {
-        self.iter().filter(|worker| worker.failure_domain.is_some())
+        let has_left = |worker: &WorkerInfo| worker.id.is_elastic() && worker.state == WorkerState::Dead;
+        self.iter().filter(move |worker| worker.failure_domain.is_some() && !has_left(worker))
     }
 
     /// Either measure can fail a task that most workers can run, because a task may borrow from the rest of the cap.

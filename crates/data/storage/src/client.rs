@@ -333,7 +333,7 @@ impl ReplicaClient {
         }
     }
 
-    /// Asks the live workers other than `known` for a replica of the file, and returns one that has it. A file never
+    /// Asks the live members other than `known` for a replica of the file, and returns one that has it. A file never
     /// changes, so any replica of it will do. It blocks, so it must not be called on the runtime.
     pub fn find_holder(&self, file: FileId, known: &[WorkerId]) -> Option<WorkerId> {
         self.runtime.block_on(self.search(file, known))
@@ -341,7 +341,7 @@ impl ReplicaClient {
 
     /// Like [`Self::find_holder`], on the runtime.
     pub(crate) async fn search(&self, file: FileId, known: &[WorkerId]) -> Option<WorkerId> {
-        let mut others = self.dialer.live_workers();
+        let mut others = self.dialer.live_members();
         others.retain(|worker| !known.contains(worker));
         let mut candidates = Candidates::new(file, &others);
         // The search has its own list of slow holders, because a worker is not slow for lacking this file.

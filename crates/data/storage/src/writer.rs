@@ -5,6 +5,8 @@
 //! replication, and when it ends, only the fsyncs remain to wait for.
 //!
 //! The buffers belong to the task, so a holder that stalls delays no other transfer.
+//!
+//! An elastic worker stores no files, so it only sends.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -40,7 +42,7 @@ pub struct ReplicatedWriter {
     meta: ReplicaMeta,
     holders: Vec<WorkerId>,
     cancel: CancellationToken,
-    temp: TempReplica,
+    temp: Option<TempReplica>,
     /// This is `None` once replication has failed.
     buffer: Option<PageBuffer>,
     filled: usize,
@@ -69,7 +71,9 @@ impl ReplicatedWriter {
         cancel: &CancellationToken,
     ) -> Result<Self, TaskError> {
         let meta = ReplicaMeta { id: FileId(rand::random()), owner, size: ByteCount(0) };
-        let (temp, replica) = replicas.create_temp(meta.id, Some(owner)).map_err(local)?;
+        let local_holder = Some(replica_client.dialer.worker_id()).filter(|me| !me.is_elastic());
+        let created = local_holder.map(|_| replicas.create_temp(meta.id, Some(owner)));
+        let (temp, replica) = created.transpose().map_err(local)?.unzip();
         let (full, pieces) = mpsc::channel(BUFFERS);
         let (emptied, mut empty) = mpsc::channel(BUFFERS);
         let bytes = (align_down((memory / BUFFERS) as u64) as usize).clamp(ALIGN, MAX_BUFFER_BYTES);
@@ -94,7 +98,7 @@ impl ReplicatedWriter {
         Ok(Self {
             replicas,
             meta,
-            holders: [replica_client.dialer.worker_id()].into_iter().chain(targets.iter().copied()).collect(),
+            holders: local_holder.into_iter().chain(targets.iter().copied()).collect(),
             cancel: cancel.clone(),
             temp,
             buffer: empty.try_recv().ok(),
@@ -124,7 +128,10 @@ impl ReplicatedWriter {
         let confirming =
             try_join_all(uploads.into_iter().map(|upload| upload.confirm(&replica_client.dialer)));
         let (committed, confirmed) = replica_client.runtime.block_on(async {
-            tokio::join!(run_blocking(move || temp.commit(meta)), unless_cancelled(&cancel, confirming))
+            tokio::join!(
+                run_blocking(move || temp.map_or(Ok(()), |temp| temp.commit(meta))),
+                unless_cancelled(&cancel, confirming)
+            )
         });
         committed.map_err(local)?;
         confirmed.inspect_err(|_| drop(replicas.delete(meta.id)))?;
@@ -134,7 +141,7 @@ impl ReplicatedWriter {
 
 /// Completes when the last buffer has been written locally and sent to every other holder.
 async fn replicate(
-    mut replica: ChecksumWriter,
+    mut replica: Option<ChecksumWriter>,
     mut uploads: Vec<Upload>,
     mut pieces: mpsc::Receiver<FilledBuffer>,
     emptied: mpsc::Sender<PageBuffer>,
@@ -149,9 +156,11 @@ async fn replicate(
         let buffer = Arc::new(buffer);
         let pages = buffer.clone();
         let writing = run_blocking(move || {
-            replica.append(&pages, filled)?;
-            if is_last {
-                replica.finish()?;
+            if let Some(replica) = &mut replica {
+                replica.append(&pages, filled)?;
+                if is_last {
+                    replica.finish()?;
+                }
             }
             Ok(replica)
         });

@@ -50,7 +50,7 @@ impl Client {
         loop {
             let status = self.cluster().await?;
             // A cluster that another client has just founded has workers that are joining, and an old one may have dead ones.
-            let awaited = status.workers.iter().find(|worker| match worker.state {
+            let awaited = status.members().find(|worker| match worker.state {
                 WorkerLiveness::Up => false,
                 WorkerLiveness::Joining => true,
                 WorkerLiveness::Down => is_new,
@@ -165,8 +165,10 @@ impl<'a> Survey<'a> {
         self.in_order().flat_map(|answer| &answer.peers).filter(|peer| known.insert(peer)).cloned().collect()
     }
 
+    /// Returns the answers of the possible founders.
     fn in_order(&self) -> impl Iterator<Item = &Affiliation> {
-        self.addresses.iter().filter_map(|address| self.answers.get(address))
+        let answers = self.addresses.iter().filter_map(|address| self.answers.get(address));
+        answers.filter(|answer| answer.state != AffiliationState::Elastic)
     }
 
     /// Returns the founders, once enough have answered. A silent peer may be the last member of an earlier cluster, so
@@ -201,8 +203,10 @@ impl<'a> Survey<'a> {
 
     /// Repeats the request for a while, and returns whether the first founder has become a member.
     async fn ask_to_found(&mut self, request: FoundingRequest) -> Result<bool> {
-        let first = self.answers.iter().min_by_key(|(_, answer)| &answer.address);
-        let (address, _) = first.ok_or_else(|| Failure::invalid("a cluster needs at least one worker"))?;
+        let founders = self.answers.iter().filter(|(_, answer)| answer.state != AffiliationState::Elastic);
+        let first = founders.min_by_key(|(_, answer)| &answer.address);
+        let (address, _) = first
+            .ok_or_else(|| Failure::invalid("a cluster needs at least one worker that is not elastic"))?;
         self.obstacle = format!(
             "{address} has not heard from every other founder. They must reach each other at the addresses that they \
              advertise, and no `cluster init` with other addresses may be running"

@@ -9,7 +9,7 @@ use tidewater_data_folder::DataFolderError;
 use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::{Credentials, NO_WORKER};
 use tidewater_types::format::{Build, FormatVersion};
-use tidewater_types::{ByteCount, ClusterId, Failure, Member};
+use tidewater_types::{ByteCount, ClusterId, Failure, Member, WorkerId};
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
@@ -22,7 +22,9 @@ pub struct WorkerConfig {
     pub health: Option<SocketAddr>,
     /// Where others reach this worker, as `host:port`, if not at `listen`.
     pub advertise: Option<String>,
-    /// The seeds of the cluster to join, which are used while the data folder is empty.
+    /// Whether the worker only runs tasks and holds runs, with no vote, log or replicas.
+    pub is_elastic: bool,
+    /// The seeds of the cluster to join, which are used while the data folder has no log.
     pub peers: Vec<String>,
     /// The only cluster that this worker may belong to. With it, the worker is never a founder.
     pub cluster_id: Option<ClusterId>,
@@ -62,6 +64,8 @@ pub enum WorkerError {
          more with `tidewater cluster init`, and copy the tables with `table get` and `table put`"
     )]
     CannotGrow,
+    #[error("this worker cannot join, because {0}")]
+    JoinRefused(String),
     #[error("{}", Build::CURRENT.refusal(*.0))]
     Unsupported(FormatVersion),
     #[error("the worker failed: {0}")]
@@ -73,7 +77,7 @@ impl WorkerConfig {
         self.credentials.as_ref().is_some_and(Credentials::encrypts)
     }
 
-    /// Returns this worker's member record, without an id. `bound` is the address on which it actually listens.
+    /// Returns this worker's record, in which a member has no id yet. `bound` is the address on which it actually listens.
     pub(crate) fn member(&self, bound: SocketAddr) -> Result<Member, WorkerError> {
         if self.advertise.is_none() && bound.ip().is_unspecified() {
             let message = format!("nobody can connect to {bound}: say where this worker is with --advertise");
@@ -84,7 +88,8 @@ impl WorkerConfig {
             None => kernel_name()?,
         };
         let address = self.advertise.clone().unwrap_or(bound.to_string());
-        Ok(Member { id: NO_WORKER, address, failure_domain, memory: self.memory, cores: self.cores.max(1) })
+        let id = if self.is_elastic { WorkerId::elastic(&address) } else { NO_WORKER };
+        Ok(Member { id, address, failure_domain, memory: self.memory, cores: self.cores.max(1) })
     }
 }
 

@@ -40,6 +40,8 @@ pub(crate) enum ExitReason {
     Diverged,
     /// The cluster is too small ever to admit the worker.
     CannotGrow,
+    /// The leader does not admit the worker, for this reason.
+    JoinRefused(String),
     /// The cluster has a format version that this build does not support.
     Unsupported(FormatVersion),
 }
@@ -71,6 +73,10 @@ impl Driver {
         events: EventSender,
     ) -> Self {
         let outbox = Outbox::new(dialer.credentials().cloned());
+        let lookups = events.clone();
+        dialer.enable_lookups(Box::new(move |peers, is_urgent| {
+            send_event(&lookups, ControlEvent::LookUpPeers { peers, is_urgent })
+        }));
         let replies = HashMap::new();
         Self {
             control,
@@ -86,6 +92,11 @@ impl Driver {
             replies,
             call_ids: 0,
         }
+    }
+
+    /// Sets the id in the hellos of control connections, by which their listeners tell elastic workers from members.
+    pub fn introduce_as(&self, worker: WorkerId) {
+        self.outbox.introduce_as(worker);
     }
 
     pub async fn run(
@@ -160,10 +171,17 @@ impl Driver {
                 self.blocking.announce(job, attempt, next)
             }
             ControlAction::StartAttempt { plan, plans, tables, task } => {
+                self.dialer.prefetch_addresses(task.sources.iter().map(|source| source.holder));
                 self.blocking.run(plan, plans, tables, task)
             }
             ControlAction::CancelAttempt { job, attempt } => self.blocking.cancel(job, attempt),
-            ControlAction::Redirect { job, attempt, moves } => self.blocking.redirect(job, attempt, moves),
+            ControlAction::Redirect { job, attempt, moves } => {
+                self.dialer.prefetch_addresses(moves.iter().map(|redirect| redirect.holder));
+                self.blocking.redirect(job, attempt, moves)
+            }
+            ControlAction::PeersFound(peers) => {
+                peers.iter().for_each(|(peer, address)| self.dialer.record_lookup(*peer, address.as_deref()))
+            }
             ControlAction::DropRun { job, attempt } => {
                 self.blocking.cleanup(CleanupTask::DropRun(job, attempt))
             }
@@ -179,7 +197,8 @@ impl Driver {
             }
             ControlAction::Joined { id, cluster } => {
                 let me = PeerIdentity { cluster, worker: id };
-                tracing::info!(worker = %me.worker, cluster = %me.cluster, "this worker is a member");
+                let role = if id.is_elastic() { "elastic" } else { "a member" };
+                tracing::info!(worker = %me.worker, cluster = %me.cluster, "this worker is {role}");
                 self.dialer.set_identity(me);
             }
             ControlAction::SaveCrashNote(note) => self.crash_notes.save(note),
@@ -189,6 +208,7 @@ impl Driver {
             ControlAction::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
             ControlAction::Diverged => return Some(ExitReason::Diverged),
             ControlAction::CannotGrow => return Some(ExitReason::CannotGrow),
+            ControlAction::JoinRefused(reason) => return Some(ExitReason::JoinRefused(reason)),
             ControlAction::Unsupported(version) => return Some(ExitReason::Unsupported(version)),
             ControlAction::Stop => return Some(ExitReason::Stopped),
             ControlAction::Removed { drained } => {

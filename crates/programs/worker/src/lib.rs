@@ -91,6 +91,9 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     process::raise_open_file_limit();
 
     let folder = retry_while_in_use(|| Ok(DataFolder::lock(&config.data)?))?;
+    if config.is_elastic {
+        folder.claim_for_elastic_worker()?;
+    }
     let bind_error = |source| WorkerError::Listen { address: config.listen, source };
     let listener = retry_while_in_use(|| RpcListener::bind(config.listen).map_err(bind_error))?;
     let me = config.member(listener.address()?)?;
@@ -189,7 +192,9 @@ async fn serve(
         tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.trust_disk = config.trust_disk;
     raft_config.former_cluster = config.cluster_id;
-    let (log, saved) = open_log(&folder.layout, &config.runtime_dir, &mut raft_config).map_err(unusable)?;
+    let opened =
+        (!config.is_elastic).then(|| open_log(&folder.layout, &config.runtime_dir, &mut raft_config));
+    let (log, saved) = opened.transpose().map_err(unusable)?.unzip();
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
     previous_note.into_iter().for_each(|found| send_event(&events, found));
 
@@ -209,14 +214,17 @@ async fn serve(
     let prober =
         load::start_monitor(memory.slots, executors.clone(), dialer.clone(), probe_file, events.clone())?;
     let (server, inbound) =
-        Server::new(me.memory, executors, store.clone(), blocking.export_service(memory.slots), data.clone());
+        Server::new(&me, executors, store.clone(), blocking.export_service(memory.slots), data.clone());
     if let Some(address) = config.health {
         let bind_error = |source| WorkerError::Listen { address, source };
         let listener = retry_while_in_use(|| std::net::TcpListener::bind(address).map_err(bind_error))?;
         health::serve(listener, server.inbound())?;
     }
-    let mut control =
-        ControlPlane::new(raft_config, saved, Duration::ZERO).with_source_hash(config.source_hash);
+    let control = match saved {
+        Some(saved) => ControlPlane::new(raft_config, saved, Duration::ZERO),
+        None => ControlPlane::elastic(raft_config, Duration::ZERO),
+    };
+    let mut control = control.with_source_hash(config.source_hash);
     // These bypass the queue of events, in which each would take several hundred bytes.
     for held in store.inventory() {
         control
@@ -226,6 +234,7 @@ async fn serve(
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
     let driver = Driver::new(control, dialer.clone(), store, blocking, prober, crash_notes, events.clone());
+    driver.introduce_as(me.id);
 
     if memory.must_unmap_code {
         // Plans, frames and connections need the memory that code which never runs would take.
@@ -327,6 +336,10 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder)
         ExitReason::Unsupported(version) => {
             let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
             Err(WorkerError::Unsupported(version))
+        }
+        ExitReason::JoinRefused(reason) => {
+            let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
+            Err(WorkerError::JoinRefused(reason))
         }
         ExitReason::CannotGrow => {
             let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));

@@ -13,6 +13,7 @@ use tidewater_control::ControlMessage;
 use tidewater_rpc::{
     Connection, Credentials, Dialer, LogThrottle, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service,
 };
+use tidewater_types::WorkerId;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -35,7 +36,7 @@ struct PeerQueue {
 pub(crate) struct Outbox {
     /// An address has an entry exactly as long as its task runs.
     queues: Arc<Mutex<HashMap<Arc<str>, PeerQueue>>>,
-    /// This dialer has no identity, because it must also reach workers with empty disks. Each message names its
+    /// This dialer names no cluster, because it must also reach workers with empty disks. Each message names its
     /// recipient.
     dialer: Dialer,
 }
@@ -46,6 +47,10 @@ impl Outbox {
             queues: Arc::default(),
             dialer: Dialer::with_credentials(PeerIdentity::UNKNOWN, None, credentials),
         }
+    }
+
+    pub fn introduce_as(&self, worker: WorkerId) {
+        self.dialer.set_identity(PeerIdentity { worker, ..PeerIdentity::UNKNOWN });
     }
 
     pub fn send(&self, address: &str, message: ControlMessage) {

@@ -21,7 +21,7 @@ use tidewater_rpc::{
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
 use tidewater_types::format::{self, FormatError, decode_untrusted};
-use tidewater_types::{ByteCount, Failure, WorkerId};
+use tidewater_types::{ByteCount, Failure, Member, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 
@@ -59,11 +59,13 @@ pub(crate) struct Server {
     data_runtime: Handle,
     /// Each kind of connection has its own limit, so that one kind cannot evict another.
     peer_limiter: ConnectionLimiter,
+    elastic_peer_limiter: ConnectionLimiter,
     data_limiter: ConnectionLimiter,
     client_limiter: ConnectionLimiter,
     client_data_limiter: ConnectionLimiter,
     frame_memory_bytes: usize,
     cap: ByteCount,
+    is_elastic: bool,
     must_unmap_code: bool,
     /// One permit for each byte, shared by all connections. A client must first get the same number from one of the
     /// next two semaphores, which are smaller, so some memory always remains for peers.
@@ -75,12 +77,13 @@ pub(crate) struct Server {
 impl Server {
     /// The server is leaked, because it lives as long as the process.
     pub fn new(
-        cap: ByteCount,
+        me: &Member,
         executors: Arc<ExecutorPool>,
         store: Arc<ReplicaStore>,
         exports: ExportService,
         data_runtime: Handle,
     ) -> (&'static Self, mpsc::Receiver<Box<Inbound>>) {
+        let cap = me.memory;
         let (inbound, queued) = mpsc::channel(MAX_QUEUED);
         let budget = WorkerBudget::new(cap, 1);
         let frame_memory = budget.frames.as_usize();
@@ -92,11 +95,13 @@ impl Server {
             exports,
             data_runtime,
             peer_limiter: ConnectionLimiter::new(limits.peers),
+            elastic_peer_limiter: ConnectionLimiter::new(limits.elastic_peers),
             data_limiter: ConnectionLimiter::new(limits.peer_data),
             client_limiter: ConnectionLimiter::new(limits.clients),
             client_data_limiter: ConnectionLimiter::new(limits.client_data),
             frame_memory_bytes: frame_memory,
             cap,
+            is_elastic: me.id.is_elastic(),
             must_unmap_code: budget.must_unmap_code,
             frame_memory: Semaphore::new(frame_memory),
             request_memory: Semaphore::new(MAX_MESSAGE_BYTES),
@@ -111,6 +116,7 @@ impl Server {
 
     pub fn limiter_for(&self, service: Service, peer: WorkerId) -> &ConnectionLimiter {
         match service {
+            Service::Control if peer.is_elastic() => &self.elastic_peer_limiter,
             Service::Control => &self.peer_limiter,
             Service::Client => &self.client_limiter,
             _ if peer == NO_WORKER => &self.client_data_limiter,
@@ -126,6 +132,8 @@ impl Server {
             Service::Control => spawn_on(here, incoming, |it| log_errors(self.serve_peer(it))),
             Service::Client => spawn_on(here, incoming, |it| log_errors(self.serve_client(it))),
             Service::Shuffle => spawn_on(data, incoming, |it| self.executors.serve(it)),
+            // Nothing would ever delete a file that was stored here.
+            Service::Store if self.is_elastic => {}
             Service::Store => spawn_on(data, incoming, |it| self.store.serve(it)),
             Service::Export => spawn_on(data, incoming, |it| log_errors(self.exports.serve(it))),
         }

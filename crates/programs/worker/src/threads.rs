@@ -77,7 +77,7 @@ impl WorkerThreads {
         slots: u32,
         executors: Arc<ExecutorPool>,
         store: Arc<ReplicaStore>,
-        log: MarkedLog,
+        log: Option<MarkedLog>,
         data_runtime: Handle,
         events: EventSender,
         io_limits: IoLimits,
@@ -101,7 +101,9 @@ impl WorkerThreads {
 
         let (writes, waiting) = mpsc::channel();
         let events = shared.events.clone();
-        named("log").spawn(move || write_log(log, &waiting, &events))?;
+        if let Some(log) = log {
+            named("log").spawn(move || write_log(log, &waiting, &events))?;
+        }
 
         Ok(Self { shared, attempts, cleanups, writes, data_runtime })
     }

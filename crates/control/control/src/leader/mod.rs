@@ -44,11 +44,15 @@ use self::waiting::PendingRequests;
 use crate::catalog::CatalogChange;
 use crate::context::ControlContext;
 use crate::event::CallId;
-use crate::message::{Heartbeat, SessionId, WorkerCommand, WorkerEvent};
+use crate::message::{ElasticCommand, ElasticMessage, Heartbeat, SessionId, WorkerCommand, WorkerEvent};
 use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 
 const SYNC_TIMEOUT: Duration = Duration::from_millis(300);
 const SYNC_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(1);
+/// Elastic workers take no part in the election, and must first find its winner. Idle ones look for it later.
+const BUSY_ELASTIC_SYNC_TIMEOUT: Duration = Duration::from_millis(400);
+const ELASTIC_SYNC_TIMEOUT: Duration = Duration::from_millis(1200);
+const SYNC_TIMEOUT_PER_ELASTIC_WORKER: Duration = Duration::from_micros(500);
 /// Clients and tasks call the addresses in the membership, so a sync waits this much longer for those to be corrected.
 const ADDRESS_UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
@@ -79,9 +83,19 @@ struct VersionQuery {
 
 impl Leader {
     /// `down` holds the workers that the previous leader had declared dead, and `silent` those that it was about to.
-    pub fn new(cx: &ControlContext, down: &BTreeSet<WorkerId>, silent: &BTreeSet<WorkerId>) -> Self {
-        let sync_deadline =
+    pub fn new(
+        cx: &ControlContext,
+        down: &BTreeSet<WorkerId>,
+        silent: &BTreeSet<WorkerId>,
+        elastic_workers: u32,
+    ) -> Self {
+        let mut sync_deadline =
             cx.uptime + SYNC_TIMEOUT + SYNC_TIMEOUT_PER_MEMBER * cx.catalog.members.count() as u32;
+        if elastic_workers > 0 {
+            let is_busy = cx.catalog.jobs.all_open().next().is_some();
+            sync_deadline += if is_busy { BUSY_ELASTIC_SYNC_TIMEOUT } else { ELASTIC_SYNC_TIMEOUT };
+            sync_deadline += SYNC_TIMEOUT_PER_ELASTIC_WORKER * elastic_workers;
+        }
         Self {
             sync_deadline: Some(sync_deadline),
             expected: cx
@@ -91,7 +105,7 @@ impl Leader {
                 .map(|member| member.id)
                 .filter(|id| !down.contains(id))
                 .collect(),
-            sessions: Sessions::new(cx, sync_deadline, down, silent),
+            sessions: Sessions::new(cx, sync_deadline, down, silent, elastic_workers),
             jobs: JobManager::default(),
             leases: Leases::new(cx),
             repair: Repair::new(),
@@ -146,8 +160,15 @@ impl Leader {
         waiting.applied(cx, &mut handler, version, reply);
     }
 
-    pub fn step_down(self, cx: &mut ControlContext) {
+    /// Ends the role that this worker had in `term`.
+    pub fn step_down(self, cx: &mut ControlContext, term: u64) {
         self.waiting.redirect_all(cx);
+        for worker in mem::take(&mut cx.roster).into_values() {
+            cx.send_outside_session(
+                worker.address,
+                ElasticMessage::Leader { cluster: cx.cluster, term, leader: None },
+            );
+        }
     }
 
     pub fn record_backlog(&mut self) {
@@ -163,6 +184,7 @@ impl Leader {
             CatalogChange::JobEnded(id) => {
                 reports::log_end(&cx.catalog, *id);
                 self.jobs.ended(cx, &self.sessions, *id);
+                self.sessions.job_ended(*id);
                 self.waiting.job_ended(cx, *id);
                 self.repair.mark_dirty();
             }
@@ -174,7 +196,10 @@ impl Leader {
             CatalogChange::CrashLogged(id) => self.jobs.crash_logged(cx, *id),
             CatalogChange::JobsAged => {}
             CatalogChange::Files => self.repair.mark_dirty(),
-            CatalogChange::FileMoved { file, holders } => self.jobs.file_moved(cx, *file, holders),
+            CatalogChange::FileMoved { file, holders } => {
+                self.sessions.briefings.file_moved(cx, *file, holders);
+                self.jobs.file_moved(cx, *file, holders)
+            }
         }
     }
 
@@ -240,6 +265,7 @@ impl Leader {
             self.next_maintenance = cx.uptime + MAINTENANCE_INTERVAL;
             upgrade::follow_most_workers(cx, &self.sessions);
             self.sessions.announce_silences(cx, &self.expected);
+            self.sessions.announce_elastic_workers(cx);
             self.leases.expire(cx);
             let placement = self.placement.get(cx);
             self.repair.run_pass(cx, &self.sessions, placement);
@@ -257,6 +283,7 @@ impl Leader {
             tracing::info!("synced with the workers, and starts to assign tasks");
             self.sessions.announce_silences(cx, &self.expected);
             self.jobs.end_sync(cx, &self.sessions);
+            self.jobs.review_own_tasks(cx, &self.sessions);
             self.jobs.sync_slow_workers(cx, &self.sessions);
             // Start the jobs first, so that waiting clients see their real progress and not that of a new
             // job.
@@ -264,6 +291,7 @@ impl Leader {
             self.jobs.advance(cx, &mut self.sessions);
         }
         if self.sync_deadline.is_none() {
+            self.jobs.review_own_tasks(cx, &self.sessions);
             let (waiting, mut handler) = self.clients();
             waiting.serve_turns(cx, &mut handler);
             self.jobs.advance(cx, &mut self.sessions);
@@ -310,7 +338,17 @@ impl Leader {
                     self.jobs.adopt(cx, &self.sessions, worker, job, Arc::unwrap_or_clone(output));
                 }
             }
-            WorkerEvent::History { job, counts, timeline } => self.jobs.merge_history(job, counts, timeline),
+            WorkerEvent::History { job, counts, timeline } => {
+                if worker.is_elastic() {
+                    self.sessions.record_kept_job(cx, worker, job);
+                }
+                self.jobs.merge_history(job, counts, timeline)
+            }
+            WorkerEvent::LookUpPeers(peers) => {
+                let found =
+                    peers.into_iter().map(|peer| (peer, cx.worker(peer).map(|it| it.address.clone())));
+                self.sessions.send(worker, WorkerCommand::PeersFound(found.collect()));
+            }
             WorkerEvent::Ready { stopping } => {
                 self.sessions.set_ready(worker, stopping);
                 self.jobs.offer(worker);
@@ -337,6 +375,9 @@ impl Leader {
             WorkerEvent::Received { file, planned } => self.repair.received(file, planned),
             WorkerEvent::UnlistedReplicas(files) => self.repair.set_unlisted(worker, files),
             WorkerEvent::SilentPeers(peers) => self.jobs.link_check.record(worker, peers),
+            WorkerEvent::Crashed(report) if worker.is_elastic() && report.is_logged(&cx.catalog) => self
+                .sessions
+                .send(worker, WorkerCommand::Elastic(ElasticCommand::CrashLogged(report.incarnation))),
             WorkerEvent::Crashed(report) => self.jobs.crash_reports.add(cx, worker, report),
             WorkerEvent::Drained(is_drained) => self.sessions.set_drained(worker, is_drained),
             WorkerEvent::MissingReplicas(files) => {

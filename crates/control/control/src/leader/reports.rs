@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::{
-    Failure, JobId, JobMetadata, JobReport, JobState, Statement, StatementReport, StatementState,
+    Failure, JobId, JobMetadata, JobReport, JobState, Member, Statement, StatementReport, StatementState,
 };
 
 use super::jobs::JobManager;
@@ -136,13 +136,15 @@ pub(super) fn tables(cx: &ControlContext, sessions: &Sessions) -> Vec<TableSumma
 
 pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManager) -> ClusterStatus {
     let members = &cx.catalog.members;
-    let workers = members.iter().map(|member| {
+    let describe = |member: &Member| {
         let session = sessions.get(member.id);
         let state = if sessions.liveness.is_reported_dead(member.id)
             || sessions.liveness.is_still_silent(member.id)
         {
             WorkerLiveness::Down
-        } else if session.is_some_and(|session| session.is_ready() && session.votes) {
+        } else if session
+            .is_some_and(|session| session.is_ready() && (session.votes || member.id.is_elastic()))
+        {
             WorkerLiveness::Up
         } else {
             WorkerLiveness::Joining
@@ -151,7 +153,12 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
         let draining = members.is_draining(member.id) || sessions.is_stopping(member.id);
         WorkerStatus {
             member: member.clone(),
-            build: cx.consensus.membership().build(member.id).unwrap_or(cx.build),
+            build: cx
+                .consensus
+                .membership()
+                .build(member.id)
+                .or(session.map(|it| it.build))
+                .unwrap_or(cx.build),
             state,
             draining,
             free_disk: resources.free_disk,
@@ -165,13 +172,19 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
             exclusion: jobs.exclusions.latest(member.id, cx.uptime),
             down_for: sessions.liveness.down_since(member.id).map(|since| cx.uptime.saturating_sub(since)),
         }
+    };
+    let departed = sessions.elastic.departures().map(|departure| WorkerStatus {
+        build: departure.build,
+        state: WorkerLiveness::Down,
+        down_for: Some(cx.uptime - departure.at),
+        ..describe(&departure.worker)
     });
     ClusterStatus {
         leader: cx.me,
         term: cx.term,
         as_of: cx.catalog.version,
         cluster_version: cx.consensus.cluster_version(),
-        workers: workers.collect(),
+        workers: cx.workers().map(describe).chain(departed).collect(),
     }
 }
 

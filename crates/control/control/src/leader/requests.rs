@@ -21,6 +21,7 @@ use super::sessions::Sessions;
 use super::{chunked_proposal, reports, upgrade};
 use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, bounded, listing, refusal};
 use crate::context::ControlContext;
+use crate::message::{ElasticCommand, WorkerCommand};
 use crate::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest, listed,
 };
@@ -167,6 +168,16 @@ impl RequestHandler<'_> {
                 Err(_) => RequestAction::Busy,
             },
             &ClientRequest::Abandon(id) => propose(cx, &CatalogCommand::Abandon(id), None, None),
+            &ClientRequest::Drain(worker) if cx.roster.contains_key(&worker) => {
+                self.sessions.send(worker, WorkerCommand::Elastic(ElasticCommand::Drain));
+                RequestAction::Reply(ClientReply::Done)
+            }
+            &ClientRequest::Remove(worker) if cx.roster.contains_key(&worker) => self.remove(cx, worker)?,
+            &ClientRequest::Drain(worker) | &ClientRequest::Remove(worker)
+                if self.sessions.elastic.forget(worker) =>
+            {
+                RequestAction::Reply(ClientReply::Done)
+            }
             &ClientRequest::Drain(worker) | &ClientRequest::Remove(worker)
                 if cx.catalog.members.get(worker).is_none() =>
             {
@@ -196,7 +207,7 @@ impl RequestHandler<'_> {
         }
         // While an earlier try may still be accepted, this one must not be refused, because that would mean
         // that nothing ran.
-        let with_files = match check_submission(&cx.catalog, submission) {
+        let with_files = match check_submission(cx, submission) {
             Err(_) if is_submitting => return Ok(RequestAction::Busy),
             checked => checked?,
         };
@@ -455,16 +466,17 @@ pub(super) fn propose(
 /// Keeps a plan out of the log if it is malformed, or if applying its entry or scheduling it would take too much memory.
 /// Returns the plan as the catalog would hold it, with the files of the tables that it names.
 fn check_submission(
-    catalog: &Catalog,
+    cx: &ControlContext,
     JobSubmission { plan, reads, .. }: &JobSubmission,
 ) -> Result<JobPlan, Failure> {
+    let catalog = &cx.catalog;
     plan.destination.table.as_deref().map(|name| check_save(catalog, name)).transpose()?;
     check_replicas(plan.destination.replicas)?;
     plan.all_inputs().try_for_each(JobInput::check)?;
     // An input may pin its table and its stored list of files, and the job may pin the table that it replaces.
     ensure_valid(reads.len() <= 2 * plan.all_inputs().count() + 1, "it reads too many tables")?;
     // This bounds the number of inputs before they are copied.
-    JobScheduler::check_plan(plan, catalog.members.iter())?;
+    JobScheduler::check_plan(plan, cx.workers())?;
     let mut with_files = plan.clone();
     catalog.list_files(&mut with_files, reads)?;
     Ok(with_files)

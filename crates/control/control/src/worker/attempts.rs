@@ -19,7 +19,7 @@ use crate::protocol::CatalogVersion;
 
 pub(super) struct LocalAttempts {
     slots: usize,
-    /// The attempts that wait for a slot, or for the catalog to include their job. The leader sends one more
+    /// The attempts that wait for a slot, or for the plan of their job. The leader sends one more
     /// attempt than there are slots.
     waiting: VecDeque<WaitingAttempt>,
     /// Each of these occupies a slot until the driver reports its end, even if it was cancelled.
@@ -75,6 +75,8 @@ impl LocalAttempts {
     pub fn begin_session(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) {
         self.waiting.clear();
         self.cancel_running(cx, |_| true);
+        // The leader will announce the end only of the jobs that are reported here.
+        cx.job_copies.retain(|job| self.jobs.contains_key(&job));
         for (&job, LocalJob { accepted, outputs, counts, timeline, .. }) in &self.jobs {
             for output in outputs.values().cloned() {
                 events.push(WorkerEvent::ExistingOutput { job, accepted: *accepted, output });
@@ -102,8 +104,7 @@ impl LocalAttempts {
     /// Whether the next attempt must wait, because it would run beside another job's attempt and one of the
     /// two tasks is suspected of crashing a worker.
     fn is_isolating(&self, cx: &ControlContext) -> bool {
-        let is_suspect =
-            |job, key| cx.catalog.jobs.open(job).is_some_and(|open| open.crashes.is_suspect(key));
+        let is_suspect = |job, key| cx.known_jobs().is_crash_suspect(job, key);
         self.waiting.front().is_some_and(|WaitingAttempt { task, .. }| {
             let mut others = self.running.iter().filter(|((job, _), _)| *job != task.job);
             others.any(|(&(job, _), other)| is_suspect(job, other.key) || is_suspect(task.job, task.key()))
@@ -120,8 +121,9 @@ impl LocalAttempts {
         let mut starting = Vec::new();
         while self.running.len() < self.slots
             && !self.is_isolating(cx)
-            && let Some(WaitingAttempt { task, accepted, .. }) =
-                self.waiting.pop_front_if(|next| next.accepted <= cx.catalog.version)
+            && let Some(WaitingAttempt { task, accepted, .. }) = self
+                .waiting
+                .pop_front_if(|next| cx.known_jobs().has_caught_up_with(next.task.job, next.accepted))
         {
             match self.plan(cx, task.job, accepted) {
                 Ok(plan) => {
@@ -131,7 +133,7 @@ impl LocalAttempts {
                         .entry(task.job)
                         .and_modify(|job| job.timeline.record_activity(task.stage, cx.age(task.job)));
                     let finished = self.jobs.values().map(|job| job.outputs.len()).sum();
-                    let plans = cx.catalog.jobs.plan_bytes()
+                    let plans = cx.known_jobs().plan_bytes()
                         + WorkerBudget::replicas_as_plans(replicas)
                         + WorkerBudget::finished_tasks_as_plans(finished);
                     starting.push(ControlAction::StartAttempt {
@@ -245,9 +247,7 @@ impl LocalAttempts {
     /// A job ends here through the catalog and not through a command, so a worker that missed the end still
     /// cleans up.
     pub fn drop_ended_jobs(&mut self, cx: &mut ControlContext) {
-        let jobs = &cx.catalog.jobs;
-        let has_ended =
-            |&id: &JobId, job: &mut LocalJob| jobs.open(id).is_none_or(|open| open.accepted != job.accepted);
+        let has_ended = |&id: &JobId, job: &mut LocalJob| cx.known_jobs().plan(id, job.accepted).is_none();
         let ended: Vec<JobId> = self.jobs.extract_if(.., has_ended).map(|(id, _)| id).collect();
         for id in ended {
             self.cancel_running(cx, |(job, _)| job == id);
@@ -286,13 +286,12 @@ impl LocalAttempts {
         id: JobId,
         accepted: CatalogVersion,
     ) -> Result<Arc<JobPlan>, TaskError> {
-        let open = cx.catalog.jobs.open(id).filter(|open| open.accepted == accepted);
-        let open = open.ok_or(TaskError::Cancelled)?;
+        let encoded = cx.known_jobs().plan(id, accepted).ok_or(TaskError::Cancelled)?;
         if let Some(job) = self.jobs.get(&id) {
             return Ok(job.plan.clone());
         }
-        let plan = open.plan();
-        self.relocations_are_stale |= open.job.reads.iter().any(Option::is_some);
+        let plan: Arc<JobPlan> = Arc::new(crate::decode_from_log(encoded));
+        self.relocations_are_stale |= !cx.known_jobs().moved_files(id, &plan).is_empty();
         self.jobs.insert(
             id,
             LocalJob {
@@ -308,7 +307,7 @@ impl LocalAttempts {
 
     fn relocate(&mut self, cx: &mut ControlContext) {
         let mut moved = BTreeMap::new();
-        moved.extend(self.jobs.iter().flat_map(|(&id, job)| cx.catalog.moved_input(id, &job.plan)));
+        moved.extend(self.jobs.iter().flat_map(|(&id, job)| cx.known_jobs().moved_files(id, &job.plan)));
         if mem::replace(&mut self.has_relocations, !moved.is_empty()) || !moved.is_empty() {
             cx.act(ControlAction::UpdateFileLocations(moved));
         }

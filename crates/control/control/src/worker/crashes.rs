@@ -43,12 +43,18 @@ impl CrashReporter {
         self.note.unreported.iter().cloned().for_each(|report| events.push(WorkerEvent::Crashed(report)));
     }
 
+    /// Drops a report on the leader's word that it is in the log, which an elastic worker cannot read.
+    pub fn forget(&mut self, incarnation: u64) {
+        self.note.unreported.retain(|report| report.incarnation != incarnation);
+        self.has_changed = true;
+    }
+
     /// Call this before the actions that start the attempts in `running` are queued.
     pub fn update(&mut self, cx: &mut ControlContext, running: Vec<Suspect>) {
         let note = &mut self.note;
         let unreported = note.unreported.len();
-        note.unreported.retain(|report| !is_logged(cx, report));
-        let has_several_jobs = !running.is_empty() && cx.catalog.jobs.all_open().nth(1).is_some();
+        note.unreported.retain(|report| !report.is_logged(&cx.catalog));
+        let has_several_jobs = !running.is_empty() && cx.known_jobs().are_several();
         let has_changed = std::mem::take(&mut self.has_changed)
             || note.unreported.len() != unreported
             || (&note.running, note.has_several_jobs) != (&running, has_several_jobs);
@@ -58,14 +64,4 @@ impl CrashReporter {
             cx.act(ControlAction::SaveCrashNote(is_needed.then(|| format::encode_oldest(note).into())));
         }
     }
-}
-
-/// Whether each suspect's job has either ended or has this crash in its history.
-fn is_logged(cx: &ControlContext, report: &CrashReport) -> bool {
-    report.suspects.iter().all(|suspect| {
-        let open = cx.catalog.jobs.open(suspect.job).filter(|open| open.accepted == suspect.accepted);
-        cx.catalog.version >= suspect.accepted
-            && open
-                .is_none_or(|open| open.crashes.iter().any(|crash| crash.incarnation == report.incarnation))
-    })
 }

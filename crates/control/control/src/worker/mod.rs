@@ -3,16 +3,22 @@
 mod attempts;
 mod crashes;
 mod file_queue;
+mod lease;
+mod plan_transfers;
 mod reconciler;
 mod stop;
 
 use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, JobId, TaskError, TaskOutput, WorkerId, WorkerLoad};
+use tidewater_types::{AttemptId, ClusterId, JobId, Member, TaskError, TaskOutput, WorkerId, WorkerLoad};
 
 use self::attempts::LocalAttempts;
 use self::crashes::CrashReporter;
+pub(crate) use self::lease::Lease;
+use self::plan_transfers::PlanTransfers;
 use self::reconciler::ReplicaReconciler;
 use self::stop::Stop;
 use crate::catalog::CatalogChange;
@@ -21,8 +27,8 @@ use crate::context::ControlContext;
 use crate::crash::CrashCause;
 use crate::event::ControlAction;
 use crate::message::{
-    CommandBatch, HealthReport, Heartbeat, SessionId, SessionMessage, WorkerCommand, WorkerEvent,
-    WorkerResources,
+    CommandBatch, ElasticCommand, HealthReport, Heartbeat, SessionId, SessionMessage, WorkerCommand,
+    WorkerEvent, WorkerResources,
 };
 
 /// The heartbeat interval of an idle worker. Six consecutive heartbeats must be lost for it to be declared
@@ -41,9 +47,18 @@ pub(crate) struct Worker {
     next_heartbeat: Duration,
     votes: bool,
     stop: Option<Stop>,
-    /// The workers that the latest leader has declared dead.
+    /// Only an elastic worker has one.
+    pub lease: Option<Lease>,
+    /// Whether an operator has drained this elastic worker.
+    is_drained: bool,
+    /// See [`CommandBatch::elastic_workers`].
+    pub elastic_workers: u32,
+    /// The elastic peers to ask the leader about.
+    lookups: BTreeSet<WorkerId>,
+    pub plans: PlanTransfers,
+    /// The members that the latest leader has declared dead.
     pub down: BTreeSet<WorkerId>,
-    /// The workers that had fallen silent under the latest leader.
+    /// The members that had fallen silent under the latest leader.
     pub silent: BTreeSet<WorkerId>,
     attempts: LocalAttempts,
     crashes: CrashReporter,
@@ -61,6 +76,11 @@ impl Worker {
             next_heartbeat: Duration::ZERO,
             votes: false,
             stop: None,
+            lease: None,
+            is_drained: false,
+            elastic_workers: 0,
+            lookups: BTreeSet::new(),
+            plans: PlanTransfers::default(),
             down: BTreeSet::new(),
             silent: BTreeSet::new(),
             attempts: LocalAttempts::new(slots),
@@ -75,6 +95,8 @@ impl Worker {
         if commands.incarnation != self.incarnation || commands.session_id < self.session_id {
             return;
         }
+        self.elastic_workers = commands.elastic_workers;
+        self.lease.iter_mut().for_each(|lease| lease.renew(cx.uptime));
         if commands.session_id > self.session_id {
             (self.session_id, self.channel) = (commands.session_id, Channel::new());
             self.crashes.begin_session(&mut self.channel);
@@ -115,7 +137,64 @@ impl Worker {
                 WorkerCommand::CurrentVersion { query_id, version } => {
                     self.reconciler.handle_current_version(query_id, version)
                 }
+                WorkerCommand::PeersFound(peers) => cx.act(ControlAction::PeersFound(peers)),
+                WorkerCommand::Elastic(command) if self.lease.is_some() => {
+                    self.handle_elastic_command(cx, command)
+                }
+                WorkerCommand::Elastic(_) => {}
             }
+        }
+    }
+
+    fn handle_elastic_command(&mut self, cx: &mut ControlContext, command: ElasticCommand) {
+        match command {
+            ElasticCommand::Membership(membership) => {
+                cx.catalog.set_membership(membership.clone());
+                cx.act(ControlAction::Membership(membership));
+            }
+            ElasticCommand::Job(brief) => {
+                cx.job_copies.insert(&brief, cx.now);
+                // It may replace an earlier job of the same id.
+                self.attempts.drop_ended_jobs(cx);
+                self.attempts.files_moved();
+                if !cx.known_jobs().has_caught_up_with(brief.id, brief.accepted) {
+                    self.plans.fetch(cx, &brief);
+                }
+            }
+            ElasticCommand::JobUpdate(update) => {
+                cx.job_copies.update(Arc::unwrap_or_clone(update));
+                self.attempts.files_moved();
+            }
+            ElasticCommand::JobEnded(ended) => {
+                cx.job_copies.retain(|job| job != ended);
+                self.attempts.drop_ended_jobs(cx);
+            }
+            ElasticCommand::CrashLogged(incarnation) => self.crashes.forget(incarnation),
+            ElasticCommand::Drain => {
+                self.is_drained = true;
+                self.begin_stop(cx, Duration::MAX);
+            }
+        }
+    }
+
+    /// Handles another worker's word on who leads. A member goes by its log instead.
+    pub fn follow(&mut self, cx: &mut ControlContext, cluster: ClusterId, term: u64, leader: Option<Member>) {
+        if self.lease.as_mut().is_some_and(|lease| lease.follow(cx, cluster, term, leader)) {
+            self.leader_changed();
+        }
+    }
+
+    pub fn handle_refusal(&self, cx: &mut ControlContext, incarnation: u64, reason: String) {
+        // A late refusal must not end a worker that has been admitted since.
+        if incarnation == self.incarnation && self.session_id == SessionId::default() {
+            cx.act(ControlAction::JoinRefused(reason));
+        }
+    }
+
+    pub fn look_up_peers(&mut self, peers: Vec<WorkerId>, is_urgent: bool) {
+        self.lookups.extend(peers);
+        if is_urgent {
+            self.next_heartbeat = Duration::ZERO;
         }
     }
 
@@ -212,8 +291,13 @@ impl Worker {
 
     pub fn tick(&mut self, cx: &mut ControlContext, elapsed: Duration) {
         if self.stop.as_ref().is_some_and(|stop| stop.is_due(cx.now)) {
-            cx.act(ControlAction::Stop);
+            cx.act(if self.is_drained {
+                ControlAction::Removed { drained: true }
+            } else {
+                ControlAction::Stop
+            });
         }
+        self.plans.tick(cx);
         if cx.consensus.is_disk_stalled(cx.now) && self.attempts.drop_all_jobs(cx) {
             // A new incarnation tells the leader that this worker has lost its runs.
             (self.incarnation, self.session_id) = (self.incarnation.wrapping_add(1), SessionId::default());
@@ -238,17 +322,24 @@ impl Worker {
         if !self.votes && cx.consensus.is_durable_voter() {
             (self.votes, self.next_heartbeat) = (true, Duration::ZERO);
         }
+        if let Some(lease) = &mut self.lease {
+            lease.search(cx, self.elastic_workers);
+        }
         // A worker with a stalled disk sends no heartbeats, so that its work is reassigned. Nor does one that
         // restarted with other resources, failure domain or build, until its record is updated: its tasks would be sized,
         // and its replicas placed, by the old one.
         let is_eligible = cx.consensus.is_caught_up()
             && !cx.consensus.has_outdated_resources()
             && !cx.consensus.is_disk_stalled(cx.now);
-        let Some(leader) = cx.leader.filter(|_| is_eligible) else { return };
+        let Some(leader) = cx.leader.filter(|_| is_eligible || self.lease.is_some()) else { return };
         let in_session = self.is_in_session(cx);
         while cx.now >= self.next_heartbeat || (in_session && self.channel.has_unsent()) {
             self.next_heartbeat =
                 cx.now + if self.attempts.has_jobs() { BUSY_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
+            if in_session && !self.lookups.is_empty() {
+                self.channel.push(WorkerEvent::LookUpPeers(Vec::from_iter(mem::take(&mut self.lookups))));
+            }
+            let is_busy = self.attempts.has_jobs();
             let batch = if in_session { self.channel.next_batch() } else { Batch::default() };
             let report = Heartbeat {
                 session_id: self.session_id,
@@ -259,6 +350,10 @@ impl Worker {
                 stopping: self.stop.as_mut().map(|stop| stop.report(cx.now)),
                 resources: self.resources,
                 health: self.take_health_report(),
+                lease_request: self
+                    .lease
+                    .as_mut()
+                    .and_then(|lease| lease.request(cx.uptime, in_session, is_busy)),
                 batch,
             };
             cx.send(leader, SessionMessage::Heartbeat(report));
@@ -273,7 +368,7 @@ impl Worker {
         (report != HealthReport::default()).then(|| Box::new(report))
     }
 
-    fn is_in_session(&self, cx: &ControlContext) -> bool {
+    pub fn is_in_session(&self, cx: &ControlContext) -> bool {
         cx.leader.is_some() && self.session_id.term == cx.term
     }
 

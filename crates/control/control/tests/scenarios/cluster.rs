@@ -433,9 +433,12 @@ impl TestCluster {
                 (machine.unsupported, machine.control) = (Some(version), None)
             }
             ControlAction::Removed { drained } => (machine.removed, machine.control) = (Some(drained), None),
-            ControlAction::Stop | ControlAction::CannotGrow => self.crash(index),
+            ControlAction::Stop | ControlAction::CannotGrow | ControlAction::JoinRefused(_) => {
+                self.crash(index)
+            }
             ControlAction::CancelAttempt { .. }
             | ControlAction::Probe(_)
+            | ControlAction::PeersFound(_)
             | ControlAction::CheckLinks(_)
             | ControlAction::Membership(_)
             | ControlAction::SaveCrashNote(_) => {}

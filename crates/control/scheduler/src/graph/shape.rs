@@ -52,8 +52,9 @@ impl StageShape {
     /// Returns the shape of each of a plan's stages. It refuses a plan that is malformed, or whose tasks and
     /// locality groups would not fit in a leader. Any of the `members` may become the leader.
     pub fn from_plan(plan: &JobPlan, splits: &JobSplits, members: &[&Member]) -> Result<Vec<Self>, Failure> {
+        let possible_leaders = members.iter().filter(|member| !member.id.is_elastic());
         let cap =
-            members.iter().map(|member| member.memory).min().unwrap_or_default().max(WorkerBudget::MIN_CAP);
+            possible_leaders.map(|member| member.memory).min().unwrap_or_default().max(WorkerBudget::MIN_CAP);
         check_shape(plan)?;
         let nodes = StageNode::all(plan, splits)?;
         let shapes: Vec<_> = nodes.into_iter().map(|node| Self::of(plan, node)).collect();

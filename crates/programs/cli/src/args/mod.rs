@@ -327,6 +327,10 @@ pub struct ClusterSize {
     /// memory.
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_WORKERS)))]
     pub workers: Option<u32>,
+    /// How many of the --workers are elastic: they run tasks, but have no vote and store no tables [default: as many
+    /// as before]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..i64::from(MAX_WORKERS)))]
+    pub elastic: Option<u32>,
     /// The memory cap of each local worker, including its executors [default: 64MiB]
     #[arg(long, value_name = "SIZE", value_parser = memory_cap)]
     pub memory: Option<ByteCount>,

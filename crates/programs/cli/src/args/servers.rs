@@ -66,6 +66,9 @@ pub struct NodeArgs {
     /// The addresses of some of the cluster's workers, through which this one joins it. `cluster init` founds a cluster
     #[arg(long, value_name = "ADDR,...", env = "TIDEWATER_PEERS", value_delimiter = ',')]
     pub peers: Vec<String>,
+    /// Run tasks and hold shuffle data, but have no vote and store no tables. Any number of such workers may be lost
+    #[arg(long, env = "TIDEWATER_ELASTIC")]
+    pub elastic: bool,
     /// Belong only to the cluster with this id, and never take part in founding one
     #[arg(long, value_name = "ID", env = "TIDEWATER_CLUSTER_ID")]
     pub cluster_id: Option<ClusterId>,

@@ -31,6 +31,10 @@ pub async fn execute(command: ClusterCommand) -> Result<()> {
             let stopped = count(LocalCluster::open(&folder.cluster)?.down()? as u64, "worker");
             note(format!("Stopped {stopped}. The data stays in {}.", folder.cluster.display()));
         }
+        ClusterCommand::Drain { worker, target } if worker.is_elastic() => {
+            connect(&target)?.drain(worker).await?;
+            note(format!("Draining {worker}. It exits once no job needs it."));
+        }
         ClusterCommand::Drain { worker, target } => {
             connect(&target)?.drain(worker).await?;
             note(format!(
@@ -76,14 +80,14 @@ async fn init(target: &ClusterArgs, is_temporary: bool) -> Result<()> {
         ClusterLocation::Local(_) => InitializedCluster { is_new: false, status: client.cluster().await? },
     };
     let id = client.cluster_id().expect("its leader has answered");
-    let workers = count(status.workers.len() as u64, "worker");
+    let workers = count(status.members().count() as u64, "worker");
     note(match is_new {
         true => format!("Founded cluster {id}, with {workers}."),
         false => format!("Nothing was changed, because cluster {id} exists already. It has {workers}."),
     });
     if is_new && !is_temporary {
         warn_of_quorum_risk(status.quorum_risk());
-        if status.workers.len() < MIN_MEMBERS_TO_RESIZE {
+        if status.members().count() < MIN_MEMBERS_TO_RESIZE {
             note("warning: a cluster of fewer than three workers can never grow.");
         }
     }
@@ -137,6 +141,7 @@ struct Status {
 struct WorkerJson {
     /// This is empty while no leader knows the worker.
     id: String,
+    role: &'static str,
     state: WorkerLiveness,
     leader: bool,
     address: String,
@@ -214,6 +219,7 @@ impl Status {
     fn new(id: Option<ClusterId>, cluster: Option<&ClusterStatus>, local_workers: Vec<LocalWorker>) -> Self {
         let known = cluster.iter().flat_map(|cluster| &cluster.workers).map(|worker| WorkerJson {
             id: worker.member.id.to_string(),
+            role: worker.member.id.role(),
             state: worker.state,
             leader: cluster.is_some_and(|cluster| cluster.leader == worker.member.id),
             address: worker.member.address.clone(),
@@ -263,13 +269,16 @@ impl Status {
         let at = match self.workers.iter().rposition(|worker| worker.address == local.address) {
             Some(at) => at,
             // The worker was drained or removed.
-            None if pid.is_none() && self.term.is_some() => return,
+            None if pid.is_none() && self.term.is_some() && (!local.is_elastic || local.is_removed()) => {
+                return;
+            }
             None => {
                 let id = String::new();
                 let state = WorkerLiveness::Joining;
                 let address = local.address;
                 self.workers.push(WorkerJson {
                     id,
+                    role: if local.is_elastic { "elastic" } else { "member" },
                     state,
                     leader: false,
                     address,
@@ -307,6 +316,7 @@ impl Status {
                 detail(|details| details.cores.to_string()),
                 detail(|details| format!("{} of {}", details.peak_rss_bytes, details.memory_bytes)),
                 detail(|details| details.free_disk_bytes.to_string()),
+                worker.role.into(),
             ]
         });
         print(table(
@@ -319,6 +329,7 @@ impl Status {
                 ">cores",
                 ">peak memory",
                 ">free disk",
+                "role",
             ],
             rows,
         ))?;

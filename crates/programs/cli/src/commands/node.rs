@@ -10,6 +10,11 @@ use crate::local;
 
 /// Runs a worker. No thread may start before the worker has set up the allocator.
 pub fn serve(node: NodeArgs) -> Result<()> {
+    if node.elastic && node.peers.is_empty() {
+        return Err(
+            Failure::invalid("an elastic worker needs --peers, with the addresses of some members").into()
+        );
+    }
     if let Some(parent) = node.die_with {
         local::die_with(parent)?;
     }
@@ -27,6 +32,7 @@ pub fn serve(node: NodeArgs) -> Result<()> {
         listen: node.listen,
         health: node.health,
         advertise: node.advertise,
+        is_elastic: node.elastic,
         peers: node.peers,
         cluster_id: node.cluster_id,
         memory: node.memory,

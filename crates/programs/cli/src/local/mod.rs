@@ -1,7 +1,7 @@
 //! A cluster on one machine. Each worker is a real process with its own port, folder and failure domain.
 //!
 //! ```text
-//! DIR/cluster.json   the workers' addresses, their memory cap, and the path of their credentials
+//! DIR/cluster.json   the workers' addresses and roles, their memory cap, and the path of their credentials
 //! DIR/local-keys/    the key of the workers and their clients, unless `cluster up` was given credentials
 //! DIR/workers/3/     the data folder of the third worker
 //! DIR/logs/3.log
@@ -10,7 +10,7 @@
 //! DIR/tidewater-unfounded   exists until the cluster has been founded, which happens only once for a folder
 //! ```
 //!
-//! A [`LocalWorker`] keeps its number and its address permanently, but gets a new worker id whenever its data
+//! A [`LocalWorker`] keeps its number, its role and its address permanently, but a member gets a new id whenever its data
 //! is lost. Each cluster has its own loopback IP address, so no other program takes a stopped worker's port,
 //! and no other cluster answers there. A worker that was drained or removed is not started again until the
 //! cluster is asked to grow.
@@ -21,7 +21,7 @@ mod start;
 mod supervisor;
 mod temporary;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -67,6 +67,9 @@ struct ClusterConfig {
     /// The number of workers that the cluster was created with.
     founders: usize,
     addresses: Vec<SocketAddr>,
+    /// The numbers of the elastic workers.
+    #[serde(default)]
+    elastic: BTreeSet<usize>,
     credentials: Option<PathBuf>,
     #[serde(default)]
     allow_paths: Vec<String>,
@@ -77,6 +80,7 @@ struct ClusterConfig {
 
 pub struct LocalWorker {
     number: usize,
+    pub is_elastic: bool,
     pub address: String,
     pub data: PathBuf,
     log: PathBuf,
@@ -95,7 +99,7 @@ impl LocalWorker {
         layout.log().exists() || !layout.marked_clusters().is_ok_and(|clusters| clusters.is_empty())
     }
 
-    fn is_removed(&self) -> bool {
+    pub fn is_removed(&self) -> bool {
         departure_marker(&self.data).exists()
     }
 }
@@ -129,7 +133,7 @@ impl LocalCluster {
             Some(cluster) => cluster,
             None => {
                 check_unclaimed(folder)?;
-                let founders = size.workers.map_or_else(default_workers, |workers| workers as usize);
+                let founders = size_of_new_cluster(size);
                 let config = ClusterConfig { memory: DEFAULT_MEMORY, founders, ..ClusterConfig::default() };
                 Self { folder: path::absolute(folder)?, config }
             }
@@ -142,7 +146,11 @@ impl LocalCluster {
             cluster.workers().into_iter().partition(LocalWorker::is_removed);
         let config = &mut cluster.config;
         let present = filled.len();
-        let usual = if present == 0 { config.founders } else { present };
+        let present_elastic = filled.iter().filter(|worker| worker.is_elastic).count();
+        let present_members = present - present_elastic;
+        let wanted_elastic = size.elastic.map_or(present_elastic, |elastic| elastic as usize);
+        let usual =
+            if present == 0 { config.founders } else { present.max(present_members + wanted_elastic) };
         let wanted = size.workers.map_or(usual, |workers| workers as usize);
         if wanted < present {
             return Err(Failure::invalid(format!(
@@ -151,7 +159,22 @@ impl LocalCluster {
             ))
             .into());
         }
-        if !is_new && wanted > present && present < MIN_MEMBERS_TO_RESIZE {
+        let wanted_members = wanted.saturating_sub(wanted_elastic);
+        if wanted_members == 0 {
+            return Err(Failure::invalid(
+                "--elastic must be less than --workers, because a cluster needs members",
+            )
+            .into());
+        }
+        if wanted_members < present_members || wanted_elastic < present_elastic {
+            return Err(Failure::invalid(format!(
+                "the cluster in {} has {present_members} members and {present_elastic} elastic workers, and none can change \
+                 its role: raise --workers with --elastic, or see `cluster drain`",
+                folder.display()
+            ))
+            .into());
+        }
+        if !is_new && wanted_members > present_members && present_members < MIN_MEMBERS_TO_RESIZE {
             let message = format!(
                 "the cluster in {} has fewer than three workers, so it keeps its size: start a larger one in another \
                  folder, and copy the tables with `table get` and `table put`",
@@ -162,11 +185,21 @@ impl LocalCluster {
         config.memory = size.memory.unwrap_or(config.memory);
         config.network_rate = size.network_rate.or(config.network_rate);
         config.cores = size.cores.or(config.cores);
-        config.grow_to(wanted.max(config.addresses.len()))?;
+        let mut reused = Vec::new();
+        for (is_elastic, added) in
+            [(false, wanted_members - present_members), (true, wanted_elastic - present_elastic)]
+        {
+            let vacant =
+                Vec::from_iter(empty.iter().filter(|worker| worker.is_elastic == is_elastic).take(added));
+            let known = config.addresses.len();
+            config.grow_to(known + added - vacant.len())?;
+            config.elastic.extend((known + 1..=config.addresses.len()).filter(|_| is_elastic));
+            reused.extend(vacant);
+        }
         if is_new {
             File::create(folder.join(UNFOUNDED_MARKER)).map_err(invalid_path(folder))?;
         }
-        for worker in empty.iter().take(wanted - present) {
+        for worker in reused {
             fs::remove_file(departure_marker(&worker.data)).map_err(invalid_path(&worker.data))?;
         }
         cluster.save().map_err(invalid_path(folder))?;
@@ -178,7 +211,7 @@ impl LocalCluster {
     /// else, so it cannot be stale after the cluster is founded again.
     pub fn id(&self) -> Option<ClusterId> {
         let mut folders = BTreeMap::<ClusterId, usize>::new();
-        for worker in self.workers() {
+        for worker in self.workers().iter().filter(|worker| !worker.is_elastic) {
             for cluster in DataFolderLayout::new(&worker.data).marked_clusters().unwrap_or_default() {
                 *folders.entry(cluster).or_default() += 1;
             }
@@ -244,6 +277,7 @@ impl LocalCluster {
     pub fn workers(&self) -> Vec<LocalWorker> {
         let worker = |(number, address): (usize, &SocketAddr)| LocalWorker {
             number,
+            is_elastic: self.config.elastic.contains(&number),
             address: address.to_string(),
             data: self.folder.join(format!("workers/{number}")),
             log: self.folder.join(format!("logs/{number}.log")),
@@ -266,8 +300,9 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Returns the addresses of the members.
     pub fn addresses(&self) -> Vec<String> {
-        self.config.addresses.iter().map(SocketAddr::to_string).collect()
+        self.workers().into_iter().filter(|worker| !worker.is_elastic).map(|worker| worker.address).collect()
     }
 
     pub fn memory(&self) -> ByteCount {
@@ -324,7 +359,7 @@ impl ClusterConfig {
 /// Returns the workers that a new local cluster of this size would have. If their stated cores do not fit
 /// this machine, they are planned as separate machines.
 pub fn hypothetical_members(size: ClusterSize) -> Vec<Member> {
-    let workers = size.workers.map_or_else(default_workers, |workers| workers as usize);
+    let workers = size_of_new_cluster(size);
     let are_apart = size.cores.is_some_and(|cores| workers * cores as usize > usable_cores());
     let member = |number: usize| Member {
         id: WorkerId(number as u64),
@@ -340,7 +375,7 @@ pub fn hypothetical_members(size: ClusterSize) -> Vec<Member> {
 /// with all the cores and most of the free memory, because more workers would only add copying between them.
 pub fn size_for_one_query(size: ClusterSize) -> ClusterSize {
     match available_memory() {
-        Some(available) if size.workers.is_none() && size.memory.is_none() => {
+        Some(available) if size.workers.is_none() && size.elastic.is_none() && size.memory.is_none() => {
             ClusterSize { workers: Some(1), memory: Some(worker_memory_within(ByteCount(available))), ..size }
         }
         _ => size,
@@ -357,6 +392,11 @@ fn worker_memory_within(available: ByteCount) -> ByteCount {
 /// Returns the number of cores that this process may use, given its affinity and its cgroup's quota.
 pub fn usable_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn size_of_new_cluster(size: ClusterSize) -> usize {
+    let with_three_members = MIN_MEMBERS_TO_RESIZE + size.elastic.unwrap_or(0) as usize;
+    size.workers.map_or(default_workers().max(with_three_members), |workers| workers as usize)
 }
 
 fn default_workers() -> usize {

@@ -38,7 +38,7 @@ struct Supervisor {
     /// The path is resolved once, because the file may be replaced while the cluster runs.
     program: PathBuf,
     cluster: LocalCluster,
-    /// The addresses of the workers. Those whose folders belong to the cluster come first.
+    /// The addresses of the members. Those whose folders belong to the cluster come first.
     seeds: Vec<String>,
     running: HashMap<Pid, SupervisedWorker>,
     /// The workers that have crashed, ordered by the time of their restart and then by their number.
@@ -125,6 +125,7 @@ impl Supervisor {
             "--failure-domain",
             &failure_domain(local.number),
         ]);
+        command.args(local.is_elastic.then_some("--elastic")).env_remove("TIDEWATER_ELASTIC");
         command.args(["--memory", &config.memory.0.to_string()]);
         command
             .args(["--cores", &config.cores.unwrap_or(cores_per_worker(config.addresses.len())).to_string()]);
@@ -152,6 +153,7 @@ impl Supervisor {
 
 fn seed_addresses(cluster: &LocalCluster) -> Vec<String> {
     let mut workers = cluster.active_workers();
+    workers.retain(|worker| !worker.is_elastic);
     workers.sort_by_cached_key(|worker| !worker.has_joined());
     workers.into_iter().map(|worker| worker.address).collect()
 }

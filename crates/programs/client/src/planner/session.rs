@@ -341,8 +341,8 @@ impl PlannerSession {
             stored: self.stored_files.clone(),
             external: openers.map(|input| input.opener.clone()).next(),
         };
-        let replicas =
-            request.destination.replicas.max(replicas_to_outlast_a_minority(request.workers.len()));
+        let members = request.workers.iter().filter(|worker| !worker.id.is_elastic()).count();
+        let replicas = request.destination.replicas.max(replicas_to_outlast_a_minority(members));
         let intermediate = || OutputDestination { table: None, replicas, ..request.destination.clone() };
         tidewater_planner::plan(PlanRequest {
             sql: &self.job_text,

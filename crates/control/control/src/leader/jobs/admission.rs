@@ -136,14 +136,14 @@ impl Admission {
     fn keep_those_with_memory(&mut self, cx: &ControlContext, oldest_first: &mut Vec<&OpenJob>) {
         self.job_sizes.retain(|&id, _| cx.catalog.jobs.open(id).is_some());
         let cap = cx.catalog.members.smallest_cap();
-        let max_tasks = WorkerBudget::max_finished_tasks(cap, cx.catalog.members.count());
+        let max_tasks = WorkerBudget::max_finished_tasks(cap, cx.worker_count());
         let mut total_bytes = 0;
         let mut total_tasks = 0;
         oldest_first.retain(|open| {
             let (ByteCount(bytes), tasks) = *self
                 .job_sizes
                 .entry(open.job.id)
-                .or_insert_with(|| JobScheduler::estimate_size(&open.plan(), cx.catalog.members.iter()));
+                .or_insert_with(|| JobScheduler::estimate_size(&open.plan(), cx.workers()));
             if bytes <= cap.0 / SMALL_JOB_SHARE_OF_CAP && tasks <= max_tasks / SMALL_JOB_SHARE_OF_TASKS {
                 return true;
             }

@@ -30,7 +30,8 @@ impl CrashReports {
 
 /// Passes all the crashes that the log holds for a job to its scheduler.
 pub(super) fn replay(cx: &ControlContext, open: &OpenJob, schedule: &mut JobScheduler) {
-    let is_member = |worker| cx.catalog.members.get(worker).is_some();
+    // An elastic worker keeps its id when it loses its disk.
+    let is_member = |worker: WorkerId| worker.is_elastic() || cx.catalog.members.get(worker).is_some();
     schedule.forget_crashes_of_former_members(is_member);
     for &TaskCrash { task, worker, incarnation, cause, is_conclusive } in open.crashes.iter() {
         if is_member(worker) {

@@ -31,14 +31,14 @@ pub(super) struct Crowding {
 
 /// Returns the worker that jobs are planned for.
 pub(super) fn typical_worker(cx: &ControlContext) -> Option<&Member> {
-    let mut members = Vec::from_iter(cx.catalog.members.iter());
+    let mut members = Vec::from_iter(cx.workers());
     members.sort_by_cached_key(|member| memory_rank(member));
     members.get(members.len() / 2).copied()
 }
 
 /// A worker with less memory than most does not fail a job, so its errors are no reason to hold one.
 pub(super) fn has_typical_memory(cx: &ControlContext, worker: WorkerId) -> bool {
-    cx.catalog.members.get(worker).map(memory_rank) >= typical_worker(cx).map(memory_rank)
+    cx.worker(worker).map(memory_rank) >= typical_worker(cx).map(memory_rank)
 }
 
 /// Whether a task on this worker has less memory beside `all` plans than beside its `own`.

@@ -36,7 +36,7 @@ impl LinkCheck {
         }
         let is_up =
             |&id: &WorkerId| sessions.get(id).is_some_and(Session::is_ready) && sessions.shares_build(id);
-        let workers = Vec::from_iter(cx.catalog.members.iter().map(|member| member.id).filter(is_up));
+        let workers = Vec::from_iter(cx.workers().map(|member| member.id).filter(is_up));
         let others = workers.len().saturating_sub(1);
         let count = others.min(PEERS_PER_WORKER);
         for (position, &worker) in workers.iter().enumerate() {

@@ -52,6 +52,8 @@ pub(super) struct JobManager {
     offers: BTreeSet<WorkerId>,
     queue_has_changed: bool,
     has_synced: bool,
+    /// Whether the cluster was last found large enough for the leader to run no tasks.
+    is_dedicated: Option<bool>,
     pub worker_lists: WorkerLists,
     pub exclusions: Exclusions,
     pub crash_reports: CrashReports,
@@ -71,7 +73,7 @@ impl JobManager {
     }
 
     pub fn worker_up(&mut self, cx: &ControlContext, sessions: &Sessions, worker: WorkerId) {
-        let Some(member) = cx.catalog.members.get(worker) else { return };
+        let Some(member) = cx.worker(worker) else { return };
         let is_draining = takes_no_tasks(cx, sessions, worker);
         self.losses.worker_returned(worker, cx.uptime);
         for job in self.running.values_mut() {
@@ -80,6 +82,20 @@ impl JobManager {
                 job.update_schedule(|schedule| schedule.worker_draining(worker, cx.uptime));
             }
             job.update_schedule(|schedule| self.losses.apply(schedule, cx.uptime));
+        }
+    }
+
+    /// Stops or resumes the leader's own tasks if the cluster has grown or shrunk. It may be the last worker left.
+    pub fn review_own_tasks(&mut self, cx: &ControlContext, sessions: &Sessions) {
+        let is_dedicated = cx.worker_count() >= MIN_WORKERS_FOR_DEDICATED_LEADER;
+        if sessions.get(cx.me).is_some_and(Session::is_active)
+            && self.is_dedicated.replace(is_dedicated) != Some(is_dedicated)
+        {
+            match is_dedicated {
+                true => self.worker_draining(cx, cx.me),
+                false if takes_no_tasks(cx, sessions, cx.me) => {}
+                false => self.worker_up(cx, sessions, cx.me),
+            }
         }
     }
 
@@ -98,7 +114,7 @@ impl JobManager {
         }
         if !has_two_domains {
             // They may be idle, because a result was waiting for a second failure domain.
-            self.offers.extend(cx.catalog.members.active().map(|member| member.id));
+            self.offers.extend(cx.workers().map(|member| member.id));
         }
     }
 
@@ -364,7 +380,7 @@ impl JobManager {
     /// Records which jobs have less memory because of the others' plans and finished tasks.
     fn record_crowds(&mut self, cx: &ControlContext) {
         // A bare majority of the workers may have run all of a job's tasks.
-        let workers = cx.catalog.members.count() / 2 + 1;
+        let workers = cx.worker_count() / 2 + 1;
         let records = |job: &RunningJob| {
             WorkerBudget::finished_tasks_as_plans(job.counts().attempts as usize / workers)
         };
@@ -387,7 +403,7 @@ impl JobManager {
             // An attempt that is still running has the smaller budget.
             if job.attempts == 0 && job.crowding.release(is_futile, cx.uptime) {
                 is_futile = false;
-                self.offers.extend(cx.catalog.members.iter().map(|member| member.id));
+                self.offers.extend(cx.workers().map(|member| member.id));
             }
         }
     }
@@ -437,12 +453,12 @@ impl JobManager {
             tracing::info!(job = %id, request_id = open.job.metadata.request_id, table = open.job.destination.table, "job running");
             let plan = open.plan();
             let mut schedule =
-                JobScheduler::new(id, cx.term as u32, plan.clone(), cx.catalog.members.iter(), cx.uptime);
+                JobScheduler::new(id, cx.term as u32, plan.clone(), cx.workers(), cx.uptime);
             for (file, holders) in cx.catalog.moved_input(id, &plan) {
                 schedule.file_moved(file, &holders, cx.uptime);
             }
             let mut awaited = Vec::new();
-            for worker in cx.catalog.members.iter().map(|member| member.id) {
+            for worker in cx.workers().map(|member| member.id) {
                 let is_up = sessions.get(worker).is_some_and(Session::is_up);
                 if !is_up && !self.has_synced {
                     awaited.push(worker);
@@ -489,7 +505,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
     /// trip. With several jobs there is no extra task, because it would delay a small job that needs the next
     /// free slot.
     fn fill(&mut self, cx: &ControlContext, sessions: &mut Sessions, worker: WorkerId) {
-        let Some(member) = cx.catalog.members.get(worker).filter(|_| sessions.shares_build(worker)) else {
+        let Some(member) = cx.worker(worker).filter(|_| sessions.shares_build(worker)) else {
             return;
         };
         let slots = tidewater_memory::slots(member) as usize;
@@ -508,6 +524,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
             job.attempts += 1;
             job.share.attempt_started(cx.uptime);
             session.attempts.insert((task.job, task.attempt));
+            sessions.brief(cx, worker, task.job);
             sessions.send(
                 worker,
                 WorkerCommand::Run { task: Arc::new(task), accepted: job.accepted, counts: job.counts() },
@@ -517,8 +534,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
 }
 
 fn takes_no_tasks(cx: &ControlContext, sessions: &Sessions, worker: WorkerId) -> bool {
-    let members = &cx.catalog.members;
-    members.is_draining(worker)
+    cx.catalog.members.is_draining(worker)
         || !sessions.shares_build(worker)
-        || (worker == cx.me && members.count() >= MIN_WORKERS_FOR_DEDICATED_LEADER)
+        || (worker == cx.me && cx.worker_count() >= MIN_WORKERS_FOR_DEDICATED_LEADER)
 }

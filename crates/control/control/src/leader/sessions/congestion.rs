@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use tidewater_types::WorkerId;
+
 use super::liveness::DEATH_TIMEOUT;
 use super::suspicion::SUSPICION_TIMEOUT;
 
@@ -47,8 +49,15 @@ impl Lateness {
 
 impl Congestion {
     /// `others` has an item for each session but the leader's own.
-    pub(super) fn review(&mut self, others: impl Iterator<Item = Lateness> + Clone, now: Duration) {
-        let gives_way = others.clone().any(Lateness::is_death_due) && are_most_late(others, now);
+    pub(super) fn review(
+        &mut self,
+        others: impl Iterator<Item = (WorkerId, Lateness)> + Clone,
+        now: Duration,
+    ) {
+        // Any share of the elastic workers may vanish at once, so only the members say something about the link.
+        let members = others.clone().filter(|(worker, _)| !worker.is_elastic()).map(|(_, lateness)| lateness);
+        let gives_way =
+            others.clone().any(|(_, lateness)| lateness.is_death_due()) && are_most_late(members, now);
         if gives_way && self.giving_way_since.is_none() {
             tracing::warn!("most workers are late, so this leader's link may be congested, and it gives way");
         }

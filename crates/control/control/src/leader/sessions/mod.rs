@@ -1,9 +1,12 @@
 //! The leader's session with each worker, and the cluster's single view of which workers are dead.
 //!
 //! Every member either has a session, is still awaited, or is down. Only this module moves a worker between
-//! those states. It broadcasts the changes of one tick in one command.
+//! those states. It broadcasts the changes of one tick in one command. An [elastic](elastic) worker has a session or is
+//! gone, and the others are not told which.
 
+mod briefings;
 mod congestion;
+mod elastic;
 mod false_deaths;
 mod liveness;
 mod suspicion;
@@ -14,9 +17,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_memory::DiskReserve;
+use tidewater_types::format::Build;
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
+use self::briefings::Briefings;
 use self::congestion::{Congestion, Lateness};
+use self::elastic::{Admission, ElasticFleet};
 use self::false_deaths::FalseDeaths;
 use self::liveness::Liveness;
 use self::suspicion::{SUSPICION_TIMEOUT, Suspects};
@@ -25,8 +31,8 @@ use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::message::{
-    CommandBatch, HealthReport, Heartbeat, SessionId, SessionMessage, ShutdownUrgency, WorkerCommand,
-    WorkerEvent, WorkerResources,
+    CommandBatch, ElasticCommand, ElasticMessage, HealthReport, Heartbeat, SessionId, SessionMessage,
+    ShutdownUrgency, WorkerCommand, WorkerEvent, WorkerResources,
 };
 
 /// When a stage begins, every worker is sent a task at once, and each task may list thousands of runs. No
@@ -42,6 +48,10 @@ pub(super) struct Sessions {
     /// Whether the driver has reported undelivered messages since the last tick.
     pub has_backlog: bool,
     pub liveness: Liveness,
+    pub elastic: ElasticFleet,
+    pub briefings: Briefings,
+    /// The latest [`CommandBatch::elastic_workers`] that was sent to all members.
+    announced_elastic_workers: u32,
     pub suspects: Suspects,
     pub slow: SlowWorkerDetector,
     pub congestion: Congestion,
@@ -73,6 +83,7 @@ pub(super) struct Session {
     pub votes: bool,
     /// Whether the worker runs another build than the leader, and so takes no part in computing its jobs.
     has_other_build: bool,
+    pub build: Build,
     /// It is `None` until a heartbeat of this session has arrived.
     pub source_hash: Option<u64>,
     stop: Option<ShutdownUrgency>,
@@ -142,12 +153,14 @@ impl Sessions {
         sync_deadline: Duration,
         down: &BTreeSet<WorkerId>,
         silent: &BTreeSet<WorkerId>,
+        elastic_workers: u32,
     ) -> Self {
         // Opening a session clears a worker's list. So this leader passes its own on at once, in case it does not last.
         let inherited = silent.iter().copied().collect();
         Self {
             liveness: Liveness::new(cx, sync_deadline, down, silent),
             silent: inherited,
+            elastic: ElasticFleet::new(elastic_workers, sync_deadline),
             ..Self::default()
         }
     }
@@ -213,17 +226,19 @@ impl Sessions {
         self.memory_size < MAX_UNACKNOWLEDGED_BYTES
     }
 
-    /// Whether every member has finished its sync, apart from those that are probably dead.
+    /// Whether every worker has finished its sync, apart from those that are probably dead.
     pub fn are_all_ready(&self) -> bool {
-        self.ready == self.sessions.len() && self.liveness.awaits_only_the_dead()
+        self.ready == self.sessions.len()
+            && self.liveness.awaits_only_the_dead()
+            && self.elastic.awaited() == 0
     }
 
-    /// Whether some worker is about to become usable, or to be declared dead.
+    /// Whether some member is about to become usable, or to be declared dead.
     pub fn is_anyone_starting(&self) -> bool {
         let has_no_disk_yet = |session: &Session| session.resources == WorkerResources::default();
         self.liveness.awaits_anyone()
             || self.liveness.is_anyone_returning()
-            || self.sessions.values().any(|session| !session.is_ready() || has_no_disk_yet(session))
+            || self.of_members().any(|(_, session)| !session.is_ready() || has_no_disk_yet(session))
     }
 
     /// Returns the free space of the active workers that are up. A file system that several share is counted once.
@@ -234,7 +249,7 @@ impl Sessions {
         let mut by_host = BTreeSet::new();
         let mut by_domain = BTreeSet::new();
         let mut free: u64 = 0;
-        for member in cx.catalog.members.active() {
+        for member in cx.catalog.members.active().chain(cx.roster.values()) {
             let Some(session) = self.get(member.id).filter(|session| session.is_up()) else { continue };
             let WorkerResources { device, free_disk, .. } = session.resources;
             let is_new_on_host = by_host.insert((member.host(), device));
@@ -253,6 +268,29 @@ impl Sessions {
             self.memory_size += memory_size;
             session.channel.push(command);
             self.due.insert(worker);
+        }
+    }
+
+    /// Tells an elastic worker what it does not know yet of an open job. This must precede each of its tasks.
+    pub fn brief(&mut self, cx: &ControlContext, worker: WorkerId, job: JobId) {
+        if let Some(open) = cx.catalog.jobs.open(job).filter(|_| worker.is_elastic()) {
+            for command in self.briefings.catch_up(cx, worker, open) {
+                self.send(worker, WorkerCommand::Elastic(command));
+            }
+        }
+    }
+
+    /// Handles an elastic worker's report that it has kept a job from an earlier session.
+    pub fn record_kept_job(&mut self, cx: &ControlContext, worker: WorkerId, job: JobId) {
+        match cx.catalog.jobs.open(job) {
+            Some(open) => self.briefings.record_holder(cx, worker, open),
+            None => self.send(worker, WorkerCommand::Elastic(ElasticCommand::JobEnded(job))),
+        }
+    }
+
+    pub fn job_ended(&mut self, job: JobId) {
+        for worker in self.briefings.job_ended(job) {
+            self.send(worker, WorkerCommand::Elastic(ElasticCommand::JobEnded(job)));
         }
     }
 
@@ -301,6 +339,9 @@ impl Sessions {
         if opens_session && cx.consensus.has_unapplied_resources(worker) {
             return HeartbeatOutcome::Nothing;
         }
+        if worker.is_elastic() && !self.handle_lease_request(cx, worker, &heartbeat) {
+            return HeartbeatOutcome::Nothing;
+        }
         let Some(session) = self.sessions.get_mut(&worker) else {
             if self.liveness.stop_awaiting(worker) {
                 if self.liveness.is_reported_dead(worker) {
@@ -321,12 +362,16 @@ impl Sessions {
             tracing::warn!(%worker, "restarted");
             let previous_incarnation = Some(session.incarnation);
             let ended = self.close(worker);
+            if let Some((known, record)) = cx.roster.get_mut(&worker).zip(heartbeat.lease_request) {
+                *known = *record;
+            }
             self.open(cx, worker, heartbeat.incarnation, previous_incarnation);
             return ended
                 .map_or(HeartbeatOutcome::Nothing, |session| HeartbeatOutcome::Restarted(Box::new(session)));
         }
         session.last_heartbeat_at = cx.uptime;
         session.votes = heartbeat.votes;
+        session.build = heartbeat.build;
         session.has_other_build = (heartbeat.build, heartbeat.source_hash) != (cx.build, cx.source_hash);
         if session.source_hash.replace(heartbeat.source_hash).is_none() && session.has_other_build {
             tracing::warn!(%worker, "runs another build than the leader, and gets no tasks");
@@ -348,21 +393,71 @@ impl Sessions {
         HeartbeatOutcome::Events { is_first, events }
     }
 
+    /// Answers an elastic worker that asks for that, and admits it if it has no session. Returns whether the heartbeat
+    /// concerns a session that was open already.
+    fn handle_lease_request(
+        &mut self,
+        cx: &mut ControlContext,
+        worker: WorkerId,
+        heartbeat: &Heartbeat,
+    ) -> bool {
+        let incarnation = heartbeat.incarnation;
+        let Some(record) = heartbeat.lease_request.as_deref().filter(|record| record.id == worker) else {
+            return self.get(worker).is_some_and(|session| session.incarnation == incarnation);
+        };
+        let admission = match cx.roster.get(&worker) {
+            Some(known) if known.address == record.address => {
+                self.due.insert(worker);
+                return true;
+            }
+            Some(known) => Admission::Refuse(format!(
+                "the worker at {} has the same id: use another port",
+                known.address
+            )),
+            None if heartbeat.stopping.is_some() && self.elastic.has_departed(worker) => {
+                cx.send_at(record.address.clone(), worker, SessionMessage::ShutdownAck { incarnation });
+                return false;
+            }
+            None => self.elastic.admit(cx, record, heartbeat.session_id == SessionId::default()),
+        };
+        match admission {
+            Admission::Admit => {
+                tracing::info!(%worker, address = record.address, "admitted an elastic worker");
+                cx.roster.insert(worker, record.clone());
+                self.open(cx, worker, incarnation, None);
+            }
+            Admission::Defer => {}
+            Admission::Refuse(reason) => {
+                tracing::warn!(address = record.address, reason, "refused an elastic worker");
+                cx.send_outside_session(
+                    record.address.clone(),
+                    ElasticMessage::Refused { incarnation, reason },
+                );
+            }
+        }
+        false
+    }
+
     /// Applies a membership change, and returns the sessions of the workers that have left.
     pub fn sync_membership(&mut self, cx: &ControlContext) -> Vec<(WorkerId, Session)> {
         let members = &cx.catalog.members;
         self.liveness.sync_membership(cx, |worker| self.sessions.contains_key(&worker));
         self.false_deaths.retain_workers(|worker| members.get(worker).is_some());
-        let left: Vec<_> = self.sessions.keys().copied().filter(|&id| members.get(id).is_none()).collect();
+        for &worker in cx.roster.keys() {
+            self.send_membership(cx, worker);
+        }
+        let left: Vec<_> =
+            self.of_members().map(|(id, _)| id).filter(|&id| members.get(id).is_none()).collect();
         left.into_iter().filter_map(|worker| Some((worker, self.close(worker)?))).collect()
     }
 
     /// Declares silent workers dead, and returning workers alive. Returns the sessions that have ended.
-    pub fn tick(&mut self, cx: &ControlContext, elapsed: Duration) -> Vec<(WorkerId, Session)> {
+    pub fn tick(&mut self, cx: &mut ControlContext, elapsed: Duration) -> Vec<(WorkerId, Session)> {
         // This worker sends no heartbeats until its record has its present build and resources, but it is not dead.
         if cx.consensus.has_outdated_resources() {
             self.liveness.extend_wait(cx.me, cx.uptime);
         }
+        self.elastic.expire(cx.uptime);
         let mut dead = self.liveness.take_overdue(cx.uptime);
         let counted = if mem::take(&mut self.has_backlog) { elapsed / BACKLOG_SLOWDOWN } else { elapsed };
         for (&worker, session) in &mut self.sessions {
@@ -376,15 +471,22 @@ impl Sessions {
         // If every link is congested, no successor does better, and each change of leader restarts the running attempts.
         if !cx.has_had_many_leaders() {
             let others = self.sessions.iter().filter(|&(&worker, _)| worker != cx.me);
-            self.congestion.review(others.map(|(_, session)| session.lateness), cx.uptime);
+            self.congestion.review(others.map(|(&worker, session)| (worker, session.lateness)), cx.uptime);
         }
         for (&worker, session) in &self.sessions {
             if session.lateness.is_death_due() && !self.congestion.is_giving_way() {
                 dead.push(worker);
-                self.false_deaths.record_death(worker, session.incarnation);
+                if !worker.is_elastic() {
+                    self.false_deaths.record_death(worker, session.incarnation);
+                }
             }
         }
-        let ended = dead.iter().filter_map(|&worker| Some((worker, self.close(worker)?))).collect();
+        let ended: Vec<_> = dead.iter().filter_map(|&worker| Some((worker, self.close(worker)?))).collect();
+        for (worker, session) in ended.iter().filter(|(worker, _)| worker.is_elastic()) {
+            tracing::warn!(%worker, "declared dead");
+            self.elastic.record_departure(cx, *worker, session.build);
+        }
+        dead.retain(|worker| !worker.is_elastic());
         let returning = self.liveness.take_returning();
         let deaths = dead.into_iter().map(|worker| (worker, false));
         self.declare(cx, deaths.chain(returning.keys().map(|&worker| (worker, true))).collect());
@@ -398,9 +500,14 @@ impl Sessions {
     /// Declares a stopping worker dead, and tells it that it may exit. Returns its session.
     pub fn release_stopping(&mut self, cx: &mut ControlContext, worker: WorkerId) -> Option<Session> {
         let session = self.close(worker)?;
-        self.liveness.mark_stopped(worker);
-        self.declare(cx, [(worker, false)].into());
         cx.send(worker, SessionMessage::ShutdownAck { incarnation: session.incarnation });
+        if worker.is_elastic() {
+            tracing::info!(%worker, "has stopped");
+            self.elastic.record_departure(cx, worker, session.build);
+        } else {
+            self.liveness.mark_stopped(worker);
+            self.declare(cx, [(worker, false)].into());
+        }
         Some(session)
     }
 
@@ -411,23 +518,33 @@ impl Sessions {
         self.suspects.review(silences, self.sessions.len(), cx.uptime)
     }
 
-    /// Tells every worker who has fallen silent, so that a change of leader does not start the timing again.
+    /// Tells the members how many elastic workers there are, if that has changed.
+    pub fn announce_elastic_workers(&mut self, cx: &ControlContext) {
+        let count = self.elastic_workers(cx);
+        if mem::replace(&mut self.announced_elastic_workers, count) != count {
+            self.due.extend(cx.catalog.members.iter().map(|member| member.id));
+        }
+    }
+
+    fn elastic_workers(&self, cx: &ControlContext) -> u32 {
+        (cx.roster.len() + self.elastic.awaited()) as u32
+    }
+
+    /// Tells every member which of them have fallen silent, so that a change of leader does not start the timing again.
     ///
     /// `expected` holds the members that were alive under the previous leader. One that has missed this leader's whole
     /// sync counts as silent too, or else it would never be shown as down while each leader lasts less than a second.
     pub fn announce_silences(&mut self, cx: &ControlContext, expected: &BTreeSet<WorkerId>) {
         let is_silent = |session: &Session| cx.uptime - session.last_heartbeat_at >= SUSPICION_TIMEOUT;
-        let silent =
-            self.sessions.iter().filter(|(_, session)| is_silent(session)).map(|(&worker, _)| worker);
+        let silent = self.of_members().filter(|(_, session)| is_silent(session)).map(|(worker, _)| worker);
         let unheard = expected.iter().copied().filter(|&id| id != cx.me && self.liveness.awaits(id));
         let silent: Arc<[_]> = silent.chain(unheard).collect();
         // A death has been announced already, and needs no second broadcast.
         let announced = self.silent.iter().filter(|&&worker| self.liveness.down_since(worker).is_none());
         if !announced.eq(silent.iter()) {
             self.silent = silent;
-            for (&worker, session) in &mut self.sessions {
-                session.channel.push(WorkerCommand::Silent(self.silent.clone()));
-                self.due.insert(worker);
+            for member in cx.catalog.members.iter() {
+                self.send(member.id, WorkerCommand::Silent(self.silent.clone()));
             }
         }
     }
@@ -441,7 +558,7 @@ impl Sessions {
         is_first: bool,
         report: HealthReport,
     ) {
-        let Some((session, member)) = self.sessions.get(&worker).zip(cx.catalog.members.get(worker)) else {
+        let Some((session, member)) = self.sessions.get(&worker).zip(cx.worker(worker)) else {
             return;
         };
         if is_first {
@@ -462,11 +579,13 @@ impl Sessions {
     }
 
     pub fn flush(&mut self, cx: &mut ControlContext) {
+        let elastic_workers = self.elastic_workers(cx);
         while let Some(worker) = self.due.pop_first() {
             let Some(session) = self.sessions.get_mut(&worker) else { continue };
             let commands = CommandBatch {
                 session_id: session.session_id,
                 incarnation: session.incarnation,
+                elastic_workers,
                 batch: session.channel.next_batch(),
             };
             cx.send(worker, SessionMessage::CommandBatch(commands));
@@ -476,7 +595,19 @@ impl Sessions {
         }
     }
 
-    /// Records deaths and returns, and broadcasts them to every worker.
+    /// Members have lower ids than elastic workers.
+    fn of_members(&self) -> impl Iterator<Item = (WorkerId, &Session)> {
+        self.sessions.iter().map(|(&id, session)| (id, session)).take_while(|(id, _)| !id.is_elastic())
+    }
+
+    fn send_membership(&mut self, cx: &ControlContext, worker: WorkerId) {
+        self.send(
+            worker,
+            WorkerCommand::Elastic(ElasticCommand::Membership(cx.consensus.membership().clone())),
+        );
+    }
+
+    /// Records the deaths and returns of members, and broadcasts them to every worker.
     fn declare(&mut self, cx: &ControlContext, changes: Arc<[(WorkerId, bool)]>) {
         if changes.is_empty() {
             return;
@@ -511,6 +642,7 @@ impl Sessions {
             last_replica_check: self.replica_checks,
             votes: false,
             has_other_build: true,
+            build: cx.build,
             source_hash: None,
             stop: None,
             resources: WorkerResources::default(),
@@ -522,7 +654,9 @@ impl Sessions {
         };
         self.sessions.insert(worker, session);
         self.send(worker, WorkerCommand::Open { down: self.liveness.reported_dead().collect() });
-        if !self.silent.is_empty() {
+        if worker.is_elastic() {
+            self.send_membership(cx, worker);
+        } else if !self.silent.is_empty() {
             self.send(worker, WorkerCommand::Silent(self.silent.clone()));
         }
     }
@@ -533,6 +667,7 @@ impl Sessions {
         self.memory_size -= session.memory_size;
         self.suspects.remove(worker);
         self.slow.end_session(worker);
+        self.briefings.session_ended(worker);
         Some(session)
     }
 }
