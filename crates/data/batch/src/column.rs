@@ -8,17 +8,18 @@ use arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, BinaryArray, BooleanArray, NullArray, StringArray, make_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
-use arrow::datatypes::DataType;
-use tidewater_sys::prefetch;
+use arrow::datatypes::{DataType, Int32Type};
+use tidewater_sys::{prefetch, prefetch_to_l2};
 use tidewater_types::Failure;
 
 use crate::value::{Order, Value};
 
 /// Stands for a missing row among the numbers of rows.
 pub const NO_ROW: u32 = u32::MAX;
-/// A string of up to this many bytes is copied with one load and one store.
-const SHORT_STRING_BYTES: usize = 32;
-const PREFETCH_ROWS: usize = 24;
+/// A string of up to this many bytes is copied without a call or a branch on its length.
+const SHORT_STRING_BYTES: usize = 64;
+const PREFETCH_ROWS: usize = 32;
+const CACHE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Column {
@@ -75,6 +76,13 @@ macro_rules! match_values {
 impl Column {
     /// `array` may have any physical type that a scan returns for `data_type`.
     pub fn of(array: &ArrayRef, data_type: &DataType) -> Result<Self, Failure> {
+        if let Some(dictionary) = array.as_dictionary_opt::<Int32Type>() {
+            // The key of a NULL may be any number.
+            let mut keys = Vec::from_iter(dictionary.keys().values().iter().map(|&key| key as u32));
+            let nulls = if_any(dictionary.logical_nulls());
+            nulls.iter().for_each(|nulls| (!nulls.inner()).set_indices().for_each(|row| keys[row] = NO_ROW));
+            return Ok(Self { values: Self::of(dictionary.values(), data_type)?.take_values(&keys), nulls });
+        }
         if array.data_type() != data_type && !data_type.is_null() {
             let converted = tidewater_expr::to_logical(array, data_type);
             return Self::of(&converted.map_err(|error| Failure::data(error.to_string()))?, data_type);
@@ -157,27 +165,25 @@ impl Column {
     }
 
     pub fn take(&self, rows: &[u32]) -> Self {
-        let values = match_values!(&self.values,
-            numbers => take_numbers(numbers, rows),
-            strings => Values::Strings(strings.take(rows)),
-        );
-        let take_nulls = |nulls: &NullBuffer| {
-            NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), |at| nulls.is_valid(rows[at] as usize)))
-        };
-        Self { values, nulls: if_any(self.nulls.as_ref().map(take_nulls)) }
+        Self {
+            values: self.take_values(rows),
+            nulls: self.nulls.as_ref().and_then(|nulls| take_nulls(nulls, rows)),
+        }
     }
 
     /// Like [`Self::take`], but [`NO_ROW`] gives NULL.
     pub fn take_or_null(&self, rows: &[u32]) -> Self {
-        let values = match_values!(&self.values,
+        match self.nulls {
+            Some(_) => self.take(rows),
+            None => Self { values: self.take_values(rows), nulls: nulls_unless(rows, |row| row != NO_ROW) },
+        }
+    }
+
+    fn take_values(&self, rows: &[u32]) -> Values {
+        match_values!(&self.values,
             numbers => take_numbers(numbers, rows),
             strings => Values::Strings(strings.take(rows)),
-        );
-        let is_valid = |at: usize| rows[at] != NO_ROW && !self.is_null(rows[at] as usize);
-        Self {
-            values,
-            nulls: if_any(Some(NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), is_valid)))),
-        }
+        )
     }
 
     /// Compares one of its rows with one of a column of the same type.
@@ -304,19 +310,48 @@ impl Strings {
         }
         assert!(total <= i32::MAX as usize, "batches are cut by their size");
         let mut bytes = vec![0u8; total + SHORT_STRING_BYTES];
-        for (at, (&start, ends)) in starts.iter().zip(offsets.windows(2)).enumerate() {
-            prefetch(source.1, starts.get(at + PREFETCH_ROWS).map_or(0, |&start| start as usize));
-            let len = (ends[1] - ends[0]) as usize;
-            let from = &source.1[start as usize..];
-            let to = &mut bytes[ends[0] as usize..];
-            match from.first_chunk::<SHORT_STRING_BYTES>() {
-                Some(chunk) if len <= SHORT_STRING_BYTES => to[..SHORT_STRING_BYTES].copy_from_slice(chunk),
-                _ => copy_long(&from[..len], to),
-            }
+        match total / rows.len().max(1) {
+            ..=12 => copy_strings::<16>(source.1, &starts, &offsets, &mut bytes),
+            13..=24 => copy_strings::<32>(source.1, &starts, &offsets, &mut bytes),
+            _ => copy_strings::<SHORT_STRING_BYTES>(source.1, &starts, &offsets, &mut bytes),
         }
         bytes.truncate(total);
         Self { offsets: offsets.into(), bytes: Buffer::from_vec(bytes) }
     }
+}
+
+fn copy_strings<const SHORT: usize>(source: &[u8], starts: &[u32], offsets: &[i32], bytes: &mut [u8]) {
+    for (at, (&start, ends)) in starts.iter().zip(offsets.windows(2)).enumerate() {
+        let ahead = starts.get(at + PREFETCH_ROWS).map_or(0, |&start| start as usize);
+        prefetch(source, ahead);
+        prefetch(source, ahead + SHORT - 1);
+        let len = (ends[1] - ends[0]) as usize;
+        let from = &source[start as usize..];
+        let to = &mut bytes[ends[0] as usize..];
+        match from.first_chunk::<SHORT>() {
+            Some(chunk) if len <= SHORT => to[..SHORT].copy_from_slice(chunk),
+            _ => copy_long(&from[..len], to),
+        }
+    }
+}
+
+/// NULL for each item that fails a test. It is `None` if all pass.
+#[inline(always)]
+pub fn nulls_unless<T: Copy>(items: &[T], is_valid: impl Fn(T) -> bool) -> Option<NullBuffer> {
+    let byte_of =
+        |items: &[T]| items.iter().rev().fold(0, |bits, &item| bits << 1 | u8::from(is_valid(item)));
+    let (whole, rest) = items.as_chunks::<8>();
+    let bits = Vec::from_iter(whole.iter().map(|items| byte_of(items)).chain([byte_of(rest)]));
+    if_any(Some(NullBuffer::new(BooleanBuffer::new(Buffer::from_vec(bits), 0, items.len()))))
+}
+
+/// [`NO_ROW`] gives NULL.
+fn take_nulls(nulls: &NullBuffer, rows: &[u32]) -> Option<NullBuffer> {
+    let (bits, offset) = (nulls.validity(), nulls.offset());
+    nulls_unless(rows, |row| {
+        let at = offset + row as usize;
+        bits.get(at / 8).unwrap_or(&0) >> (at % 8) & 1 != 0
+    })
 }
 
 /// The compiler would otherwise merge the copy of a short string into this call.
@@ -346,6 +381,13 @@ fn primitive_array(data_type: &DataType, len: usize, values: Buffer, nulls: Opti
 /// A row that does not exist gives an unspecified value.
 fn take_numbers<T: Value>(numbers: &[T], rows: &[u32]) -> Values {
     T::wrap(match numbers.len().checked_sub(1) {
+        Some(last) if size_of_val(numbers) > CACHE_BYTES => {
+            let take = |(at, &row): (usize, &u32)| {
+                prefetch_to_l2(numbers, rows[(at + 2 * PREFETCH_ROWS).min(rows.len() - 1)] as usize);
+                numbers[last.min(row as usize)]
+            };
+            Vec::from_iter(rows.iter().enumerate().map(take)).into()
+        }
         Some(last) => Vec::from_iter(rows.iter().map(|&row| numbers[last.min(row as usize)])).into(),
         None => vec![T::default(); rows.len()].into(),
     })

@@ -17,11 +17,11 @@ mod value;
 mod workspace;
 
 pub use builder::RowsBuilder;
-pub use column::{Column, NO_ROW, Strings, Values};
+pub use column::{Column, NO_ROW, Strings, Values, nulls_unless};
 pub use hash::hash_rows;
 pub use page_vec::PageVec;
 pub use rows::{Rows, batch_of};
 pub use sizes::{RowSizes, SizeLimit};
-pub use spill::{BlockId, SpillFile};
+pub use spill::{Block, BlockId, SpillFile};
 pub use value::{Order, Value};
 pub use workspace::{MAX_BATCH_ROWS, Sink, Workspace};

@@ -27,6 +27,12 @@ pub struct SpillFile {
     size: u64,
 }
 
+/// Rows in pages of their own, with room for a checksum at the end.
+pub struct Block {
+    pages: PageBuffer,
+    count: usize,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct BlockId {
     offset: u64,
@@ -48,6 +54,27 @@ impl SpillFile {
     }
 
     pub fn write(&mut self, rows: &Rows, workspace: &Workspace) -> Result<BlockId, TaskError> {
+        let mut pages = Block::of(rows).pages;
+        let (data, checksum) = pages.split_last_chunk_mut().expect("a block is at least a page");
+        *checksum = self.checksums.compute(self.size, data).to_le_bytes();
+        self.file.write_temporary(self.size, &pages).map_err(disk_error)?;
+        workspace.count_spill(pages.len());
+        let id = BlockId { offset: self.size, bytes: pages.len() as u32, rows: rows.count as u32 };
+        self.size += pages.len() as u64;
+        Ok(id)
+    }
+
+    pub fn read(&self, id: BlockId) -> Result<Rows, TaskError> {
+        let mut pages = PageBuffer::new(id.bytes as usize);
+        self.file.read(id.offset..id.offset + u64::from(id.bytes), &mut pages).map_err(disk_error)?;
+        let (data, checksum) = pages.split_last_chunk().expect("a block is at least a page");
+        self.checksums.verify(id.offset, data, u64::from_le_bytes(*checksum)).map_err(disk_error)?;
+        Ok(Block { pages, count: id.rows as usize }.rows(&self.layout))
+    }
+}
+
+impl Block {
+    pub fn of(rows: &Rows) -> Self {
         let nulls = Vec::from_iter(
             rows.columns.iter().map(|it| it.nulls.as_ref().map(|nulls| nulls.inner().sliced())),
         );
@@ -60,39 +87,34 @@ impl SpillFile {
             );
         }
         let bytes: usize = buffers.iter().map(|buffer| LENGTH_BYTES + buffer.len()).sum();
-        let mut block = PageBuffer::new(bytes + CHECKSUM_BYTES);
-        let (data, checksum) = block.split_last_chunk_mut().expect("a block is at least a page");
-        let mut rest = &mut *data;
+        let mut pages = PageBuffer::new(bytes + CHECKSUM_BYTES);
+        let mut rest = &mut pages[..];
         for buffer in buffers {
             for part in [&(buffer.len() as u32).to_le_bytes(), buffer] {
                 rest.split_off_mut(..part.len()).expect("the block has room").copy_from_slice(part);
             }
         }
         rest.fill(0);
-        *checksum = self.checksums.compute(self.size, data).to_le_bytes();
-        self.file.write_temporary(self.size, &block).map_err(disk_error)?;
-        workspace.count_spill(block.len());
-        let id = BlockId { offset: self.size, bytes: block.len() as u32, rows: rows.count as u32 };
-        self.size += block.len() as u64;
-        Ok(id)
+        Self { pages, count: rows.count }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pages.len()
     }
 
     /// Each buffer of the result is an allocation of its own, so a column does not keep the others in memory.
-    pub fn read(&self, id: BlockId) -> Result<Rows, TaskError> {
+    pub fn rows(&self, layout: &Rows) -> Rows {
         fn like<T: Value>(_: &ScalarBuffer<T>, bytes: &[u8]) -> Values {
             T::wrap(Buffer::from_slice_ref(bytes).into())
         }
-        let mut block = PageBuffer::new(id.bytes as usize);
-        self.file.read(id.offset..id.offset + u64::from(id.bytes), &mut block).map_err(disk_error)?;
-        let (mut data, checksum) = block.split_last_chunk().expect("a block is at least a page");
-        self.checksums.verify(id.offset, data, u64::from_le_bytes(*checksum)).map_err(disk_error)?;
+        let mut data = &self.pages[..];
         let mut next = || {
             let (length, rest) = data.split_first_chunk().expect("the block is intact");
             let buffer;
             (buffer, data) = rest.split_at(u32::from_le_bytes(*length) as usize);
             buffer
         };
-        let count = id.rows as usize;
+        let count = self.count;
         let read = |layout: &Column| {
             let bits = Some(next()).filter(|bits| !bits.is_empty());
             let nulls =
@@ -103,7 +125,7 @@ impl SpillFile {
             );
             Column { values, nulls }
         };
-        Ok(Rows { count, columns: self.layout.columns.iter().map(read).collect() })
+        Rows { count, columns: layout.columns.iter().map(read).collect() }
     }
 }
 

@@ -214,9 +214,20 @@ impl Slots {
         };
         let mut rows = Vec::from_iter(hashes.iter().enumerate().map(by_hash));
         if !self.is_exact {
-            for (at, row) in rows.iter_mut().enumerate() {
-                if *row != NO_ROW && !keys.equals(at, stored, *row as usize) {
-                    *row = slots[find(slots, hashes[at], |other| keys.equals(at, stored, other))][2];
+            for at in 0..rows.len() {
+                let ahead = |distance: usize| rows.get(at + distance).map_or(0, |&row| row as usize);
+                for column in &stored.columns {
+                    match_values!(&column.values,
+                        numbers => prefetch(numbers, ahead(PREFETCH_ROWS)),
+                        strings => {
+                            prefetch(&strings.offsets, ahead(PREFETCH_ROWS));
+                            let start = strings.offsets.get(ahead(PREFETCH_ROWS / 2));
+                            prefetch(&strings.bytes, start.map_or(0, |&start| start as usize));
+                        },
+                    );
+                }
+                if rows[at] != NO_ROW && !keys.equals(at, stored, rows[at] as usize) {
+                    rows[at] = slots[find(slots, hashes[at], |other| keys.equals(at, stored, other))][2];
                 }
             }
         }

@@ -5,23 +5,26 @@
 use std::ops::Range;
 
 use tidewater_batch::{
-    Column, Order, PageVec, RowSizes, Rows, RowsBuilder, SizeLimit, Strings, Value, match_values,
+    Column, Order, PageVec, RowSizes, Rows, RowsBuilder, SizeLimit, Strings, Value, Workspace, match_values,
 };
 
 use crate::keys::RowOrder;
 use crate::radix;
+use crate::top::TopFilter;
 
 /// A row's word, its scratch word, and its share of the list of ties.
 const ROW_OVERHEAD_BYTES: usize = 20;
-/// Fewer rows than this are sorted by comparing them.
-const MIN_RADIX_ROWS: usize = 8;
+const MIN_RADIX_ROWS: usize = 16;
+/// Another digit is not read for so few bits.
+const MAX_UNUSED_BITS: u32 = 3;
 
 /// Sorted rows, and how many have been read.
 pub struct SortedBuffer {
     rows: Rows,
     sizes: RowSizes,
     order: PageVec<u32>,
-    position: usize,
+    /// The part of `order` that has yet to be read.
+    unread: Range<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,13 +50,18 @@ impl SortedBuffer {
     pub fn new(rows: Rows, order: &RowOrder) -> Self {
         let row_bits = rows.count.next_power_of_two().ilog2();
         let order = Permuter { rows: &rows, order, row_bits }.sort();
-        Self { sizes: RowSizes::of(&rows.columns), rows, order, position: 0 }
+        Self { sizes: RowSizes::of(&rows.columns), unread: 0..rows.count, rows, order }
+    }
+
+    /// No row may have been read yet.
+    pub fn filter(&mut self, filter: &mut TopFilter, workspace: &Workspace) {
+        self.unread.end = filter.apply(&self.rows, &mut self.order, workspace);
     }
 
     pub fn next_rows(&mut self, limit: SizeLimit) -> Option<Rows> {
-        let rest = &self.order[self.position..];
+        let rest = &self.order[self.unread.clone()];
         let piece = self.sizes.pieces(rest.len(), limit, |at| rest[at] as usize).next()?;
-        self.position += piece.len();
+        self.unread.start += piece.len();
         Some(self.rows.take(&rest[piece]))
     }
 
@@ -80,7 +88,7 @@ impl Permuter<'_> {
             for tie in words.chunk_by_mut(|a, b| (a ^ b) >> self.row_bits == 0) {
                 match tie.len() {
                     1 => {}
-                    ..MIN_RADIX_ROWS => self.compare_and_sort(tie, position),
+                    ..MIN_RADIX_ROWS => self.sort_few(tie, position),
                     rows => ties.push((start..start + rows as u32, position)),
                 }
                 start += tie.len() as u32;
@@ -97,11 +105,44 @@ impl Permuter<'_> {
         word as usize & ((1 << self.row_bits) - 1)
     }
 
-    fn compare_and_sort(&self, words: &mut [u64], position: DigitPosition) {
-        let first = position.column as usize;
-        words.sort_unstable_by(|&a, &b| {
-            self.order.compare_from(first, self.rows, self.row_of(a), self.rows, self.row_of(b))
-        });
+    /// Sorts by one whole digit at a time.
+    fn sort_few(&self, words: &mut [u64], mut position: DigitPosition) {
+        let digits = &mut [0; MIN_RADIX_ROWS][..words.len()];
+        while let Some(next) = self.load_next(position, words, digits) {
+            position = next;
+            if digits.iter().all(|&digit| digit == digits[0]) {
+                continue;
+            }
+            for end in 1..words.len() {
+                let moved = (digits[end], words[end]);
+                let mut at = end;
+                while at > 0 && digits[at - 1] > moved.0 {
+                    (digits[at], words[at]) = (digits[at - 1], words[at - 1]);
+                    at -= 1;
+                }
+                (digits[at], words[at]) = moved;
+            }
+            let mut start = 0;
+            for tie in digits.chunk_by(u64::eq) {
+                if tie.len() > 1 {
+                    self.sort_few(&mut words[start..][..tie.len()], position);
+                }
+                start += tie.len();
+            }
+            return;
+        }
+    }
+
+    /// Reads the digit at `position` of each word's row, and returns the position after it. It is `None` at the end.
+    #[inline(always)]
+    fn load_next(&self, position: DigitPosition, words: &[u64], digits: &mut [u64]) -> Option<DigitPosition> {
+        let &(column, order) = self.order.columns.get(position.column as usize)?;
+        let column = &self.rows.columns[column];
+        let digit = position.digit.max(column.nulls.is_none().into());
+        Some(match self.load(column, order, digit as usize, words, digits) {
+            true => DigitPosition { digit: digit + 1, ..position },
+            false => DigitPosition { column: position.column + 1, digit: 0 },
+        })
     }
 
     /// Fills the high bits of the words with the digits from `position` on. Returns the first that did not fit whole.
@@ -110,13 +151,10 @@ impl Permuter<'_> {
         // With this few free bits, so few rows are likely to tie that reading another column for all does not pay.
         let enough = free_bits.saturating_sub(words.len().max(1).ilog2() + 2);
         words.iter_mut().for_each(|word| *word = self.row_of(*word) as u64);
-        while let Some(&(column, order)) = self.order.columns.get(position.column as usize)
-            && free_bits > if (position.column as usize) < self.order.key_count { 0 } else { enough }
-            && !words.is_empty()
+        while free_bits
+            > if (position.column as usize) < self.order.key_count { MAX_UNUSED_BITS } else { enough }
+            && let Some(next) = self.load_next(position, words, digits)
         {
-            let column = &self.rows.columns[column];
-            position.digit += u32::from(position.digit == 0 && column.nulls.is_none());
-            let has_more_digits = self.load(column, order, position.digit as usize, words, digits);
             let (least, greatest, differing) =
                 digits.iter().fold((u64::MAX, 0, 0), |(least, greatest, differing), &digit| {
                     (digit.min(least), digit.max(greatest), differing | (digit ^ digits[0]))
@@ -133,10 +171,7 @@ impl Permuter<'_> {
                     break;
                 }
             }
-            position = match has_more_digits {
-                true => DigitPosition { digit: position.digit + 1, ..position },
-                false => DigitPosition { column: position.column + 1, digit: 0 },
-            };
+            position = next;
         }
         position
     }

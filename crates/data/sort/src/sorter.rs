@@ -15,8 +15,8 @@ use crate::runs::{Merge, SortedRun};
 use crate::top::{Thresholds, TopFilter};
 
 const MAX_FAN_IN: usize = 64;
-/// The thresholds may take this share of the memory.
-const THRESHOLDS_SHARE: usize = 16;
+/// The thresholds may take this share of the memory, and so may those that will replace them.
+const THRESHOLDS_SHARE: usize = 32;
 /// After pruning has kept most rows, the buffer grows by this factor before the next try.
 const PRUNING_BACKOFF: usize = 8;
 
@@ -27,7 +27,8 @@ pub struct Sorter<'a> {
     buffer: RowsBuilder,
     /// Those with the fewest merges come last.
     runs: Vec<SortedRun>,
-    filter: Option<TopFilter>,
+    /// The rows to keep, and how many keys are those of their partition.
+    top: Option<(PartitionTop, usize)>,
     thresholds: Option<Thresholds>,
     /// The buffer is pruned once it has this many rows.
     pruning_rows: usize,
@@ -51,7 +52,7 @@ impl<'a> Sorter<'a> {
             schema,
             workspace: workspace.clone(),
             runs: Vec::new(),
-            filter: None,
+            top: None,
             thresholds: None,
             pruning_rows: usize::MAX,
         })
@@ -68,9 +69,10 @@ impl<'a> Sorter<'a> {
     }
 
     /// Keeps the first rows of each partition, whose keys are the first `partition_keys` of the sort.
-    pub fn with_top(self, partition_keys: usize, top: PartitionTop) -> Self {
-        let pruning_rows = (top.limit as usize).saturating_mul(2).max(self.min_pruning_rows());
-        Self { filter: Some(TopFilter::new(top, &self.order, partition_keys)), pruning_rows, ..self }
+    pub fn with_top(mut self, partition_keys: usize, top: PartitionTop) -> Self {
+        self.top = Some((top, partition_keys));
+        self.pruning_rows = (top.limit as usize).saturating_mul(2).max(self.min_pruning_rows());
+        self
     }
 
     /// A batch without rows may lack columns too.
@@ -102,14 +104,14 @@ impl<'a> Sorter<'a> {
 
     pub fn finish(mut self) -> Result<Sorted<'a>, TaskError> {
         if self.runs.is_empty() {
-            return Ok(self.sort_buffer());
+            return Ok(self.sort_buffer(false));
         }
         self.spill()?;
         while let Some(excess @ 1..) = self.runs.len().checked_sub(self.fan_in()) {
             self.merge_last(self.fan_in().min(excess + 1))?;
         }
         let runs = std::mem::take(&mut self.runs);
-        Ok(self.sorted(None, runs))
+        Ok(self.merged(runs))
     }
 
     /// The rest is for the thresholds and for batches.
@@ -117,8 +119,14 @@ impl<'a> Sorter<'a> {
         self.workspace.memory() / 8 * 7
     }
 
+    fn has_partitions(&self) -> bool {
+        self.top.is_some_and(|(_, partition_keys)| partition_keys > 0)
+    }
+
+    /// With partitions, pruning often finds nothing to drop, so a small input is not worth a try.
     fn min_pruning_rows(&self) -> usize {
-        MAX_BATCH_ROWS.min(self.workspace.block_limit().rows)
+        (MAX_BATCH_ROWS * if self.has_partitions() { PRUNING_BACKOFF } else { 1 })
+            .min(self.workspace.block_limit().rows)
     }
 
     fn fan_in(&self) -> usize {
@@ -126,38 +134,43 @@ impl<'a> Sorter<'a> {
             .clamp(2, MAX_FAN_IN)
     }
 
-    fn sorted(&self, buffer: Option<SortedBuffer>, runs: Vec<SortedRun>) -> Sorted<'a> {
+    fn merged(&self, runs: Vec<SortedRun>) -> Sorted<'a> {
         Sorted {
             schema: self.schema.clone(),
             order: self.order.clone(),
             workspace: self.workspace.clone(),
-            buffer,
+            buffer: None,
             merge: Merge::new(runs),
-            filter: self.filter.clone(),
+            filter: self.top.map(|(top, partition_keys)| TopFilter::new(top, &self.order, partition_keys)),
         }
     }
 
-    fn sort_buffer(&mut self) -> Sorted<'a> {
-        let buffer = SortedBuffer::new(self.buffer.finish(), &self.order);
-        self.sorted(Some(buffer), Vec::new())
+    fn sort_buffer(&mut self, finds_thresholds: bool) -> Sorted<'a> {
+        let rows = self.buffer.finish();
+        let mut sorted = self.merged(Vec::new());
+        if finds_thresholds {
+            sorted.filter =
+                sorted.filter.map(|it| it.collecting(&rows, self.workspace.memory() / THRESHOLDS_SHARE));
+        }
+        sorted.fill(rows);
+        sorted
     }
 
     fn prune(&mut self) -> Result<(), TaskError> {
         let rows = self.buffer.count();
-        let sorted = self.sort_buffer();
-        let thresholds = sorted.drain(self.workspace.batch_limit(), |kept| {
-            self.buffer.append(kept);
-            Ok(())
-        })?;
+        let mut sorted = self.sort_buffer(true);
+        while let Some(kept) = sorted.next_rows(self.workspace.batch_limit())? {
+            self.buffer.append(&kept);
+        }
         let has_paid = self.buffer.count() <= rows / 4 * 3;
-        self.thresholds = thresholds.filter(|_| has_paid).or(self.thresholds.take());
+        self.thresholds = sorted.into_thresholds().filter(|_| has_paid).or(self.thresholds.take());
         self.pruning_rows =
             (self.buffer.count() * if has_paid { 2 } else { PRUNING_BACKOFF }).max(self.min_pruning_rows());
         Ok(())
     }
 
     fn spill(&mut self) -> Result<(), TaskError> {
-        let sorted = self.sort_buffer();
+        let sorted = self.sort_buffer(!self.has_partitions());
         self.write_run(sorted, 0)?;
         while let Some(first) = self.runs.len().checked_sub(self.fan_in())
             && self.runs[first].level == self.runs[self.runs.len() - 1].level
@@ -170,17 +183,17 @@ impl<'a> Sorter<'a> {
     fn merge_last(&mut self, count: usize) -> Result<(), TaskError> {
         let runs = self.runs.split_off(self.runs.len() - count);
         let level = runs[0].level + 1;
-        self.write_run(self.sorted(None, runs), level)
+        self.write_run(self.merged(runs), level)
     }
 
-    fn write_run(&mut self, sorted: Sorted, level: u32) -> Result<(), TaskError> {
+    fn write_run(&mut self, mut sorted: Sorted, level: u32) -> Result<(), TaskError> {
         // A merge needs about three times the size of each run's block.
         let limit = self.workspace.with_memory(self.workspace.memory() / 3).block_limit();
         let mut run = SortedRun::new(&Rows::empty(&self.schema)?, level, &self.workspace)?;
-        let thresholds = sorted.drain(limit, |block| run.push(block, &self.workspace))?;
-        if self.filter.as_ref().is_some_and(|filter| filter.partition.is_empty()) {
-            self.thresholds = thresholds.or(self.thresholds.take());
+        while let Some(block) = sorted.next_rows(limit)? {
+            run.push(&block, &self.workspace)?;
         }
+        self.thresholds = sorted.into_thresholds().or(self.thresholds.take());
         self.runs.push(run);
         Ok(())
     }
@@ -194,44 +207,29 @@ impl Sorted<'_> {
 
     /// The next rows, of which there is at least one.
     pub fn next_rows(&mut self, limit: SizeLimit) -> Result<Option<Rows>, TaskError> {
-        Ok(self.next_with_thresholds(limit)?.map(|(rows, _)| rows))
-    }
-
-    fn next_with_thresholds(&mut self, limit: SizeLimit) -> Result<Option<(Rows, Vec<u32>)>, TaskError> {
-        while !self.filter.as_ref().is_some_and(TopFilter::is_done) {
+        loop {
             self.workspace.report_progress();
-            let Some(rows) = self.buffer.as_mut().and_then(|buffer| buffer.next_rows(limit)) else {
-                self.buffer = None;
-                let Some(rows) = self.merge.next_rows(&self.order)? else { break };
-                self.buffer = Some(SortedBuffer::new(rows, &self.order));
-                continue;
-            };
-            let Some(filter) = &mut self.filter else { return Ok(Some((rows, Vec::new()))) };
-            let kept = filter.apply(rows);
-            if kept.0.count > 0 {
-                return Ok(Some(kept));
+            if let Some(rows) = self.buffer.as_mut().and_then(|buffer| buffer.next_rows(limit)) {
+                return Ok(Some(rows));
             }
+            self.buffer = None;
+            if self.filter.as_ref().is_some_and(TopFilter::is_done) {
+                return Ok(None);
+            }
+            let Some(rows) = self.merge.next_rows(&self.order)? else { return Ok(None) };
+            self.fill(rows);
         }
-        Ok(None)
     }
 
-    /// Visits all rows, and returns as many of their thresholds as fit.
-    fn drain(
-        mut self,
-        limit: SizeLimit,
-        mut visit: impl FnMut(&Rows) -> Result<(), TaskError>,
-    ) -> Result<Option<Thresholds>, TaskError> {
-        let mut thresholds = RowsBuilder::like(&Rows::empty(&self.schema)?);
-        while let Some((rows, found)) = self.next_with_thresholds(limit)? {
-            visit(&rows)?;
-            let bytes = thresholds.bytes() + thresholds.count() * Thresholds::ROW_OVERHEAD_BYTES;
-            // The earlier thresholds exist until these replace them.
-            if !found.is_empty() && bytes < self.workspace.memory() / THRESHOLDS_SHARE / 2 {
-                thresholds.append(&rows.take(&found));
-            }
+    fn fill(&mut self, rows: Rows) {
+        let buffer = self.buffer.insert(SortedBuffer::new(rows, &self.order));
+        if let Some(filter) = &mut self.filter {
+            buffer.filter(filter, &self.workspace);
         }
-        let filter = self.filter.filter(|_| thresholds.count() > 0);
-        Ok(filter.map(|filter| Thresholds::new(thresholds.finish(), filter, self.order)))
+    }
+
+    fn into_thresholds(self) -> Option<Thresholds> {
+        self.filter?.into_thresholds(self.order)
     }
 }
 

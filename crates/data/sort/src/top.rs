@@ -3,19 +3,23 @@
 //! The row of a sorted buffer that reaches the limit is its partition's *threshold*. No row after it can be among the first,
 //! so such rows are dropped on arrival. A small limit therefore costs about one lookup and one comparison for each row.
 
-use tidewater_batch::{NO_ROW, Rows, hash_rows};
+use tidewater_batch::{NO_ROW, RowSizes, Rows, RowsBuilder, Workspace, hash_rows};
 use tidewater_expr::relation::{PartitionTop, Ranking};
 
 use crate::boundaries::{Boundaries, Ranks};
 use crate::keys::RowOrder;
 
 /// Filters one sequence of sorted rows.
-#[derive(Clone)]
 pub struct TopFilter {
     top: PartitionTop,
-    pub partition: Vec<usize>,
+    /// The columns that decide the ranking.
+    keys: Vec<usize>,
+    partition_keys: usize,
     boundaries: Boundaries,
     ranks: Ranks,
+    thresholds: Option<RowsBuilder>,
+    /// The room for more thresholds.
+    threshold_bytes: usize,
 }
 
 pub struct Thresholds {
@@ -31,43 +35,86 @@ pub struct Thresholds {
 impl TopFilter {
     /// The first `partition_keys` keys of the order are those of the partition.
     pub fn new(top: PartitionTop, order: &RowOrder, partition_keys: usize) -> Self {
-        let keys = Vec::from_iter(order.columns[..order.key_count].iter().map(|(column, _)| *column));
-        let partition = keys[..partition_keys].to_vec();
-        Self { top, partition, boundaries: Boundaries::new(keys, partition_keys), ranks: Ranks::default() }
+        let key_count = if top.ranking == Ranking::RowNumber { partition_keys } else { order.key_count };
+        Self {
+            top,
+            keys: order.columns[..key_count].iter().map(|(column, _)| *column).collect(),
+            partition_keys,
+            boundaries: Boundaries::new((0..key_count).collect(), partition_keys),
+            ranks: Ranks::default(),
+            thresholds: None,
+            threshold_bytes: 0,
+        }
     }
 
     /// Whether no later row can be kept.
     pub fn is_done(&self) -> bool {
-        self.partition.is_empty() && self.ranks.get(self.top.ranking) > self.top.limit
+        self.partition_keys == 0 && self.ranks.get(self.top.ranking) > self.top.limit
     }
 
-    /// Returns those of the next rows that are kept, and the positions among them of thresholds.
-    pub fn apply(&mut self, rows: Rows) -> (Rows, Vec<u32>) {
+    /// Filters the next rows, which `order` lists, by moving those that it keeps to the front. Returns how many it
+    /// keeps. It reads only their keys.
+    pub fn apply(&mut self, rows: &Rows, order: &mut [u32], workspace: &Workspace) -> usize {
         let PartitionTop { ranking, limit } = self.top;
-        let mut kept = Vec::with_capacity(rows.count);
+        let keys = rows.project(&self.keys);
+        let sizes = RowSizes::of(&keys.columns);
         let mut thresholds = Vec::new();
-        for (row, mark) in (0..).zip(self.boundaries.marks(&rows)) {
-            let ranks = self.ranks.advance(mark);
-            if ranks.get(ranking) <= limit {
+        let max_thresholds = self.threshold_bytes / Thresholds::ROW_OVERHEAD_BYTES;
+        let mut kept = 0;
+        for piece in
+            Vec::from_iter(sizes.pieces(order.len(), workspace.batch_limit(), |at| order[at] as usize))
+        {
+            if self.is_done() {
+                break;
+            }
+            for (mark, at) in self.boundaries.marks(&keys.take(&order[piece.clone()])).into_iter().zip(piece)
+            {
+                let ranks = self.ranks.advance(mark);
                 let is_threshold = match ranking {
-                    Ranking::DenseRank => ranks.dense_rank == limit && mark != 0,
+                    Ranking::DenseRank => (ranks.dense_rank == limit) & (mark != 0),
                     Ranking::RowNumber | Ranking::Rank => ranks.row_number == limit,
                 };
-                thresholds.extend(is_threshold.then_some(kept.len() as u32));
-                kept.push(row);
+                if thresholds.len() < max_thresholds && is_threshold {
+                    thresholds.push(order[at]);
+                }
+                order[kept] = order[at];
+                kept += usize::from(ranks.get(ranking) <= limit);
             }
         }
-        (if kept.len() == rows.count { rows } else { rows.take(&kept) }, thresholds)
+        self.add_thresholds(rows, &thresholds);
+        kept
+    }
+
+    fn add_thresholds(&mut self, rows: &Rows, found: &[u32]) {
+        let Some(thresholds) = self.thresholds.as_mut().filter(|_| !found.is_empty()) else { return };
+        let sizes = RowSizes::of(&rows.columns);
+        let fits = |&&row: &&u32| {
+            let left =
+                self.threshold_bytes.checked_sub(sizes.bytes(row as usize) + Thresholds::ROW_OVERHEAD_BYTES);
+            self.threshold_bytes = left.unwrap_or(0);
+            left.is_some()
+        };
+        thresholds.append(&rows.take(&found[..found.iter().take_while(fits).count()]));
+    }
+
+    /// Makes it collect as many thresholds as fit in some memory.
+    pub fn collecting(self, layout: &Rows, threshold_bytes: usize) -> Self {
+        Self { thresholds: Some(RowsBuilder::like(layout)), threshold_bytes, ..self }
+    }
+
+    pub fn into_thresholds(self, order: RowOrder) -> Option<Thresholds> {
+        let rows = Some(self.thresholds?.finish()).filter(|rows| rows.count > 0)?;
+        let order = if self.top.ranking == Ranking::RowNumber { order } else { order.without_tie_breaker() };
+        Some(Thresholds::new(rows, self.keys[..self.partition_keys].to_vec(), order))
     }
 }
 
 impl Thresholds {
     /// A hash, and up to eight slots.
-    pub const ROW_OVERHEAD_BYTES: usize = 40;
+    const ROW_OVERHEAD_BYTES: usize = 40;
 
-    pub fn new(rows: Rows, TopFilter { top, partition, .. }: TopFilter, order: RowOrder) -> Self {
+    fn new(rows: Rows, partition: Vec<usize>, order: RowOrder) -> Self {
         let keys = rows.project(&partition);
-        let order = if top.ranking == Ranking::RowNumber { order } else { order.without_tie_breaker() };
         let slots = vec![NO_ROW; (4 * rows.count).next_power_of_two()];
         let mut thresholds = Self { hashes: hash_rows(&keys, 0), partition, order, keys, rows, slots };
         for row in 0..thresholds.rows.count {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tidewater_batch::{BlockId, Column, Rows, SpillFile, Value, Workspace};
+use tidewater_batch::{Block, BlockId, Column, Rows, SpillFile, Value, Workspace};
 use tidewater_types::{Failure, TaskError};
 
 /// Stands for a missing row among the positions of rows.
@@ -12,22 +12,32 @@ pub const NO_POSITION: u64 = u64::MAX;
 /// Yields chunks of at least one row.
 type Source<'a> = Box<dyn FnMut() -> Result<Option<Rows>, TaskError> + 'a>;
 
+/// The cursors are usually within this many bytes of each other.
+const MAX_CACHE_BYTES: usize = 1 << 20;
+
+/// Only the latest chunks are cached as rows. The others are blocks, because the heap might not give their memory back.
 pub struct RowBuffer<'a> {
     source: Source<'a>,
     workspace: Workspace<'a>,
     chunks: VecDeque<Chunk>,
     fetched_rows: u64,
-    /// The first positions of the chunks in memory, in the order of their loading.
-    resident: VecDeque<u64>,
-    resident_bytes: usize,
+    /// Chunks with the positions of their first rows, in the order of their loading.
+    cache: VecDeque<(u64, Rows)>,
+    cache_bytes: usize,
+    block_bytes: usize,
     file: Option<SpillFile>,
     spilled_chunks: usize,
 }
 
 struct Chunk {
     start: u64,
-    rows: Option<Box<Rows>>,
-    block: Option<BlockId>,
+    place: Place,
+}
+
+enum Place {
+    CacheOnly,
+    Memory(Box<Block>),
+    Disk(BlockId),
 }
 
 impl<'a> RowBuffer<'a> {
@@ -40,8 +50,9 @@ impl<'a> RowBuffer<'a> {
             workspace,
             chunks: VecDeque::new(),
             fetched_rows: 0,
-            resident: VecDeque::new(),
-            resident_bytes: 0,
+            cache: VecDeque::new(),
+            cache_bytes: 0,
+            block_bytes: 0,
             file: None,
             spilled_chunks: 0,
         }
@@ -49,20 +60,26 @@ impl<'a> RowBuffer<'a> {
 
     /// The chunk that has a row, and the position of its first row. It is `None` after the last row.
     pub fn chunk_at(&mut self, position: u64) -> Result<Option<(u64, &Rows)>, TaskError> {
+        self.workspace.report_progress();
         while position >= self.fetched_rows {
             let Some(rows) = (self.source)()? else { return Ok(None) };
-            self.chunks.push_back(Chunk { start: self.fetched_rows, rows: None, block: None });
+            let start = self.fetched_rows;
             self.fetched_rows += rows.count as u64;
-            self.keep(self.chunks.len() - 1, rows)?;
+            self.chunks.push_back(Chunk { start, place: Place::CacheOnly });
+            self.add_to_cache(start, rows)?;
         }
-        let index = self.index_of(position).expect("the row has not been released");
-        if let (Chunk { rows: None, block: Some(block), .. }, Some(file)) = (&self.chunks[index], &self.file)
-        {
-            self.keep(index, file.read(*block)?)?;
+        let Chunk { start, ref place } =
+            self.chunks[self.index_of(position).expect("the row has not been released")];
+        if let Some(cached) = self.cache.iter().rposition(|(other, _)| *other == start) {
+            return Ok(Some((start, &self.cache[cached].1)));
         }
-        self.workspace.report_progress();
-        let chunk = &self.chunks[index];
-        Ok(Some((chunk.start, chunk.rows.as_deref().expect("it has been loaded"))))
+        let rows = match (place, &self.file) {
+            (Place::Memory(block), _) => block.rows(&self.cache[0].1),
+            (Place::Disk(block), Some(file)) => file.read(*block)?,
+            _ => unreachable!("a chunk gets a place when it leaves the cache"),
+        };
+        self.add_to_cache(start, rows)?;
+        Ok(self.cache.back().map(|(start, rows)| (*start, rows)))
     }
 
     /// Visits one column of some rows, chunk by chunk, with the position of the first row of each.
@@ -88,11 +105,14 @@ impl<'a> RowBuffer<'a> {
     /// The rows before this one will not be read again.
     pub fn release_before(&mut self, position: u64) {
         for chunk in self.chunks.drain(..self.index_of(position).unwrap_or(0)) {
-            self.resident_bytes -= chunk.rows.map_or(0, |rows| rows.bytes());
-            self.spilled_chunks -= usize::from(chunk.block.is_some());
+            match chunk.place {
+                Place::CacheOnly => {}
+                Place::Memory(block) => self.block_bytes -= block.bytes(),
+                Place::Disk(_) => self.spilled_chunks -= 1,
+            }
         }
-        while self.resident.front().is_some_and(|&start| self.index_of(start).is_none()) {
-            self.resident.pop_front();
+        while self.cache.len() > 1 && self.index_of(self.cache[0].0).is_none() {
+            self.cache_bytes -= self.cache.pop_front().map_or(0, |(_, rows)| rows.bytes());
         }
         self.file.take_if(|_| self.spilled_chunks == 0);
     }
@@ -101,27 +121,34 @@ impl<'a> RowBuffer<'a> {
         self.chunks.partition_point(|chunk| chunk.start <= position).checked_sub(1)
     }
 
-    /// Puts a chunk in memory, and evicts the oldest ones to make room.
-    fn keep(&mut self, index: usize, rows: Rows) -> Result<(), TaskError> {
-        self.resident_bytes += rows.bytes();
-        while self.resident_bytes > self.workspace.memory()
-            && let Some(oldest) = self.resident.pop_front()
+    /// Evicts the oldest chunks to make room.
+    fn add_to_cache(&mut self, start: u64, rows: Rows) -> Result<(), TaskError> {
+        let max_cache_bytes = MAX_CACHE_BYTES.min(self.workspace.memory() / 4);
+        self.cache_bytes += rows.bytes();
+        while self.cache_bytes > max_cache_bytes
+            && let Some((start, evicted)) = self.cache.pop_front()
         {
-            let Some(oldest) = self.index_of(oldest) else { continue };
-            let chunk = &mut self.chunks[oldest];
-            let evicted = chunk.rows.take().expect("it is resident");
-            self.resident_bytes -= evicted.bytes();
-            if chunk.block.is_none() {
-                let file = match &mut self.file {
-                    Some(file) => file,
-                    none => none.insert(SpillFile::like(&evicted, &self.workspace)?),
+            self.cache_bytes -= evicted.bytes();
+            let Some(index) =
+                self.index_of(start).filter(|&at| matches!(self.chunks[at].place, Place::CacheOnly))
+            else {
+                continue;
+            };
+            self.chunks[index].place =
+                if self.block_bytes + evicted.bytes() + max_cache_bytes < self.workspace.memory() {
+                    let block = Block::of(&evicted);
+                    self.block_bytes += block.bytes();
+                    Place::Memory(block.into())
+                } else {
+                    let file = match &mut self.file {
+                        Some(file) => file,
+                        none => none.insert(SpillFile::like(&evicted, &self.workspace)?),
+                    };
+                    self.spilled_chunks += 1;
+                    Place::Disk(file.write(&evicted, &self.workspace)?)
                 };
-                chunk.block = Some(file.write(&evicted, &self.workspace)?);
-                self.spilled_chunks += 1;
-            }
         }
-        self.resident.push_back(self.chunks[index].start);
-        self.chunks[index].rows = Some(Box::new(rows));
+        self.cache.push_back((start, rows));
         Ok(())
     }
 }

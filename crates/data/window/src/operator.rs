@@ -73,7 +73,7 @@ impl<'a> Window<'a> {
         let mut limit = workspace.batch_limit();
         limit.rows = (workspace.memory() / 16 / CALL_BYTES_PER_ROW / spec.calls.len()).clamp(1, limit.rows);
         let call_memory = memory_of_calls(&spec, &workspace);
-        let buffer_memory = (workspace.memory() / 8 * 7 - call_memory).saturating_sub(sorted.memory_bytes());
+        let buffer_memory = (workspace.memory() / 6 * 5 - call_memory).saturating_sub(sorted.memory_bytes());
         let keys = spec.partition.iter().copied().chain(spec.order.iter().map(|key| key.column));
         let mut boundaries = Boundaries::new(keys.collect(), spec.partition.len());
         let buffer = RowBuffer::new(workspace.with_memory(buffer_memory), move || {

@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use arrow::buffer::{BooleanBuffer, NullBuffer};
-use tidewater_batch::{Column, Value};
+use tidewater_batch::{Column, Value, nulls_unless};
 use tidewater_expr::relation::{Frame, FrameBound};
 use tidewater_types::TaskError;
 
@@ -119,8 +118,8 @@ impl<'a, A: Accumulator + 'a> Evaluator for Sliding<'a, A> {
         }
         let first_needed = self.first_needed(frames.last());
         self.occurrences.iter_mut().for_each(|occurrences| occurrences.release_before(first_needed));
-        let nulls = NullBuffer::new(BooleanBuffer::collect_bool(are_valid.len(), |row| are_valid[row]));
-        Ok(Results::Values(Column::new(results, Some(nulls))))
+
+        Ok(Results::Values(Column::new(results, nulls_unless(&are_valid, |is_valid| is_valid))))
     }
 
     fn first_needed(&self, frame: Range<u64>) -> u64 {
