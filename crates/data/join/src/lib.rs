@@ -23,5 +23,5 @@ mod probe;
 mod table;
 
 pub use build::{BuildSide, Builder};
-pub use plan::{HashJoin, Side};
+pub use plan::{HashJoin, Part, Side};
 pub use probe::Prober;

@@ -271,7 +271,7 @@ impl Walk<'_> {
                     );
                 }
             }
-            if plan.kind.has_right_columns() { out.emit(self.table, &rows) } else { Ok(()) }
+            if plan.emits_pairs() { out.emit(self.table, &rows) } else { Ok(()) }
         })
     }
 

@@ -19,12 +19,25 @@ pub enum Side {
     Right,
 }
 
+/// A part of a join's output. Tasks that share a build side can each emit the second, and one of them the third.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Whole,
+    /// The rows that come from a probe row, with or without a partner.
+    OfProbeRows,
+    /// The build rows that appear without a partner. They depend only on the set of the probe rows, and only on the
+    /// [`HashJoin::matched_columns`] of those.
+    BuildRowsAlone,
+}
+
 /// A compiled join, which can be run any number of times.
 #[derive(Clone)]
 pub struct HashJoin(Rc<Plan>);
 
+#[derive(Clone)]
 pub(crate) struct Plan {
     pub kind: JoinType,
+    part: Part,
     pub build: Input,
     pub probe: Input,
     null_equals_null: Vec<bool>,
@@ -32,6 +45,7 @@ pub(crate) struct Plan {
     pub outputs: Vec<Source>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Input {
     pub side: Side,
     pub schema: SchemaRef,
@@ -47,8 +61,9 @@ pub(crate) enum Source {
     Mark,
 }
 
+#[derive(Clone)]
 pub(crate) struct Condition {
-    pub evaluator: RowEvaluator,
+    pub evaluator: Rc<RowEvaluator>,
     pub operands: Vec<Source>,
     /// Whether it cannot fail. Only then may pairs be skipped, or their order would decide whether the job fails.
     pub is_total: bool,
@@ -82,12 +97,26 @@ impl HashJoin {
         let inputs = if build == Side::Left { (left_input, right_input) } else { (right_input, left_input) };
         Ok(Self(Rc::new(Plan {
             kind: spec.kind,
+            part: Part::Whole,
             build: inputs.0,
             probe: inputs.1,
             null_equals_null: spec.keys.iter().map(|key| key.null_equals_null).collect(),
             condition: condition.transpose()?,
             outputs: outputs.into_iter().map(output).collect(),
         })))
+    }
+
+    /// A [`JoinType::Single`] that builds its left side must run whole, to count each row's matches.
+    pub fn part(&self, part: Part) -> Self {
+        Self(Rc::new(Plan { part, ..Plan::clone(&self.0) }))
+    }
+
+    /// The probe side's columns that decide whether two rows match.
+    pub fn matched_columns(&self) -> Vec<usize> {
+        let operands = self.0.condition.iter().flat_map(|condition| &condition.operands);
+        let tested =
+            operands.filter_map(|source| if let Source::Probe(at) = source { Some(at) } else { None });
+        self.0.probe.keys.iter().chain(tested).copied().collect()
     }
 
     pub fn builder<'a>(&self, workspace: &Workspace<'a>) -> Builder<'a> {
@@ -107,7 +136,14 @@ impl HashJoin {
 impl Plan {
     /// Whether the output depends on which rows of this input have a match.
     pub fn tracks(&self, input: &Input) -> bool {
-        self.kind == JoinType::Full || self.kind != JoinType::Inner && input.side == Side::Left
+        let other_part = if input.side == self.build.side { Part::OfProbeRows } else { Part::BuildRowsAlone };
+        let is_preserved =
+            self.kind == JoinType::Full || self.kind != JoinType::Inner && input.side == Side::Left;
+        is_preserved && self.part != other_part
+    }
+
+    pub fn emits_pairs(&self) -> bool {
+        self.kind.has_right_columns() && self.part != Part::BuildRowsAlone
     }
 
     /// Whether only the set of the build side's keys matters.
@@ -159,7 +195,8 @@ impl Condition {
             evaluator: RowEvaluator::testing(
                 &operands,
                 &NamedExpr { column: condition.column.clone(), scalar },
-            )?,
+            )?
+            .into(),
             operands: read.into_iter().map(source).collect(),
         })
     }

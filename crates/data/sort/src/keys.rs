@@ -30,6 +30,20 @@ impl RowOrder {
         Self { columns: keys.iter().map(of_key).chain(others).collect(), key_count: keys.len() }
     }
 
+    /// Orders rows by just these columns.
+    pub fn of(columns: Vec<(usize, Order)>) -> Self {
+        Self { key_count: columns.len(), columns }
+    }
+
+    pub fn columns(&self) -> &[(usize, Order)] {
+        &self.columns
+    }
+
+    /// The order among rows that agree in the first keys.
+    pub fn without_first(mut self, keys: usize) -> Self {
+        Self { columns: self.columns.split_off(keys), key_count: self.key_count - keys }
+    }
+
     pub fn without_tie_breaker(mut self) -> Self {
         self.columns.truncate(self.key_count);
         self

@@ -46,8 +46,13 @@ pub struct Sorted<'a> {
 
 impl<'a> Sorter<'a> {
     pub fn new(schema: SchemaRef, keys: &[SortColumn], workspace: &Workspace<'a>) -> Result<Self, Failure> {
+        let order = RowOrder::new(&schema, keys);
+        Self::in_order(schema, order, workspace)
+    }
+
+    pub fn in_order(schema: SchemaRef, order: RowOrder, workspace: &Workspace<'a>) -> Result<Self, Failure> {
         Ok(Self {
-            order: RowOrder::new(&schema, keys),
+            order,
             buffer: RowsBuilder::like(&Rows::empty(&schema)?),
             schema,
             workspace: workspace.clone(),

@@ -15,5 +15,7 @@ mod buffer;
 mod function;
 mod gather;
 mod operator;
+mod segments;
 
 pub use operator::Window;
+pub use segments::{Carry, CarryWriter, Segmentation};

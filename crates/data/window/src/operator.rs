@@ -1,5 +1,7 @@
 //! The window operator: it sorts its input, and then computes every call for one chunk of rows after another.
 
+use std::ops::Range;
+
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use tidewater_batch::{Column, RowSizes, Rows, Sink, SizeLimit, Value, Workspace, batch_of};
@@ -11,6 +13,7 @@ use tidewater_types::{Failure, TaskError, ensure_valid};
 use crate::bounds::{Bound, Chunk};
 use crate::buffer::RowBuffer;
 use crate::function::{self, Evaluator, Frames, Results};
+use crate::segments::{Carry, Outside, Segmentation, Terms, with_explicit_frames};
 
 /// About what a call holds for each row of a chunk: its frame, its arguments and its result.
 const CALL_BYTES_PER_ROW: usize = 64;
@@ -20,6 +23,9 @@ pub struct Window<'a> {
     schema: SchemaRef,
     workspace: Workspace<'a>,
     sorter: Sorter<'a>,
+    outside: Outside,
+    /// The positions of the rows that are not copies from other segments.
+    own_rows: Range<u64>,
 }
 
 struct Call<'a> {
@@ -37,35 +43,80 @@ struct Evaluation<'a> {
     /// Calls share the bounds that they have in common.
     bounds: Vec<Bound>,
     calls: Vec<Call<'a>>,
+    own_rows: Range<u64>,
 }
 
 impl<'a> Window<'a> {
     pub fn new(spec: &WindowSpec, input: &[ColumnDef], workspace: &Workspace<'a>) -> Result<Self, Failure> {
+        Self::with_ties_ordered(false, spec, input, workspace)
+    }
+
+    /// A window for the rows of one segment, and for their carries.
+    pub fn for_segment(
+        spec: &WindowSpec,
+        input: &[ColumnDef],
+        workspace: &Workspace<'a>,
+    ) -> Result<Self, Failure> {
+        ensure_valid(spec.fits(input), "a window does not fit its columns")?;
+        // A copy is told from the segment's own rows only by its place in the order.
+        let has_copies_of_peers =
+            Segmentation::of(spec, &schema_of(input)).is_some_and(|it| it.copies_peers());
+        Self::with_ties_ordered(has_copies_of_peers, spec, input, workspace)
+    }
+
+    fn with_ties_ordered(
+        always: bool,
+        spec: &WindowSpec,
+        input: &[ColumnDef],
+        workspace: &Workspace<'a>,
+    ) -> Result<Self, Failure> {
         ensure_valid(spec.fits(input), "a window does not fit its columns")?;
         let schema = schema_of(input);
-        let partition =
-            spec.partition.iter().map(|&column| SortColumn { column, descending: false, nulls_first: true });
-        let keys = Vec::from_iter(partition.chain(spec.order.iter().copied()));
+        let keys = sort_keys(spec);
         let memory = workspace.memory() / 4 * 3 - memory_of_calls(spec, workspace);
         let mut sorter = Sorter::new(schema.clone(), &keys, &workspace.with_memory(memory))?;
         let numbers_rows = spec.top.is_some_and(|top| top.ranking == Ranking::RowNumber);
-        if !numbers_rows && !spec.calls.iter().any(function::tells_peers_apart) {
+        if !always && !numbers_rows && !spec.calls.iter().any(function::tells_peers_apart) {
             sorter = sorter.without_tie_breaker();
         }
         if let Some(top) = spec.top {
             sorter = sorter.with_top(spec.partition.len(), top);
         }
-        Ok(Self { spec: spec.clone(), schema, workspace: workspace.clone(), sorter })
+        let spec = with_explicit_frames(spec);
+        let outside = Outside::nothing(&spec.calls, &schema, &Rows::empty(&schema)?)?;
+        Ok(Self { spec, outside, own_rows: 0..0, schema, workspace: workspace.clone(), sorter })
     }
 
     /// A batch without rows may lack columns too.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<(), TaskError> {
+        self.own_rows.end += batch.num_rows() as u64;
         self.sorter.push(batch)
+    }
+
+    /// Adds what a [`CarryWriter`](crate::CarryWriter) has sent to a window [for a segment](Self::for_segment).
+    pub fn push_carry(&mut self, carry: Carry, rows: Rows) -> Result<(), TaskError> {
+        let totals = match carry {
+            Carry::EarlierRows | Carry::EarlierTotals => &mut self.outside.earlier,
+            Carry::LaterRows | Carry::LaterTotals => &mut self.outside.later,
+        };
+        if let Carry::EarlierTotals | Carry::LaterTotals = carry {
+            for (total, column) in totals.iter_mut().zip(&rows.columns) {
+                (0..rows.count).for_each(|row| total.merge_encoded(column.strings().get(row)));
+            }
+            return Ok(());
+        }
+        for (total, call) in totals.iter_mut().zip(&self.spec.calls) {
+            let terms = Terms::of(call, &self.schema, &rows)?;
+            (0..rows.count).for_each(|row| terms.change(total, row, -1));
+        }
+        let shift = if carry == Carry::EarlierRows { rows.count as u64 } else { 0 };
+        self.own_rows = self.own_rows.start + shift..self.own_rows.end + shift;
+        self.sorter.push_rows(rows)
     }
 
     /// The output is the same multiset of rows for any order of the input and any budget.
     pub fn finish(self, sink: &mut Sink) -> Result<(), TaskError> {
-        let Self { spec, schema, workspace, sorter } = self;
+        let Self { spec, schema, workspace, sorter, outside, own_rows } = self;
         let mut sorted = sorter.finish()?;
         if spec.calls.is_empty() {
             return sorted.try_for_each(|batch| sink(&batch?));
@@ -81,11 +132,18 @@ impl<'a> Window<'a> {
             rows.columns.push(Column::new(boundaries.marks(&rows), None));
             Ok(Some(rows))
         });
-        let mut evaluation = Evaluation { schema, limit, buffer, bounds: Vec::new(), calls: Vec::new() };
+        let mut evaluation =
+            Evaluation { schema, limit, buffer, bounds: Vec::new(), calls: Vec::new(), own_rows };
         let sorting_calls = spec.calls.iter().filter(|call| function::sorts_values(call)).count();
-        evaluation.add_calls(&spec, &workspace.with_memory(call_memory / sorting_calls.max(1)))?;
+        evaluation.add_calls(&spec, &outside, &workspace.with_memory(call_memory / sorting_calls.max(1)))?;
         evaluation.run(sink)
     }
+}
+
+pub(crate) fn sort_keys(spec: &WindowSpec) -> Vec<SortColumn> {
+    let partition =
+        spec.partition.iter().map(|&column| SortColumn { column, descending: false, nulls_first: true });
+    partition.chain(spec.order.iter().copied()).collect()
 }
 
 fn memory_of_calls(spec: &WindowSpec, workspace: &Workspace) -> usize {
@@ -93,9 +151,15 @@ fn memory_of_calls(spec: &WindowSpec, workspace: &Workspace) -> usize {
 }
 
 impl<'a> Evaluation<'a> {
-    fn add_calls(&mut self, spec: &WindowSpec, workspace: &Workspace<'a>) -> Result<(), TaskError> {
-        for call in &spec.calls {
-            let (frame, evaluator) = function::compile(call, &self.schema, &mut self.buffer, workspace)?;
+    fn add_calls(
+        &mut self,
+        spec: &WindowSpec,
+        outside: &Outside,
+        workspace: &Workspace<'a>,
+    ) -> Result<(), TaskError> {
+        for (call, outside) in spec.calls.iter().zip(outside.earlier.iter().zip(&outside.later)) {
+            let (frame, evaluator) =
+                function::compile(call, &self.schema, outside.into(), &mut self.buffer, workspace)?;
             let start = self.add_bound(spec, frame.start, false);
             let end = self.add_bound(spec, frame.end, true);
             self.calls.push(Call { evaluator, data_type: call.column.data_type.0.clone(), start, end });
@@ -129,13 +193,21 @@ impl<'a> Evaluation<'a> {
                 results.push(call.evaluator.evaluate(&chunk, frames, &mut self.buffer)?);
                 first_needed = first_needed.min(call.evaluator.first_needed(frames.last()));
             }
-            self.emit(rows, results, sink)?;
+            let place = |position: u64| (position.saturating_sub(chunk.start) as usize).min(rows.count);
+            let own = place(self.own_rows.start)..place(self.own_rows.end);
+            self.emit(rows, own, results, sink)?;
             self.buffer.release_before(first_needed);
         }
         Ok(())
     }
 
-    fn emit(&mut self, rows: Rows, results: Vec<Results>, sink: &mut Sink) -> Result<(), TaskError> {
+    fn emit(
+        &mut self,
+        rows: Rows,
+        own: Range<usize>,
+        results: Vec<Results>,
+        sink: &mut Sink,
+    ) -> Result<(), TaskError> {
         let mut lengths = Vec::new();
         for (results, call) in results.iter().zip(&self.calls) {
             if let (Results::OfRows(gather), DataType::Utf8 | DataType::Binary) = (results, &call.data_type) {
@@ -144,9 +216,10 @@ impl<'a> Evaluation<'a> {
             }
         }
         let input = rows.into_batch(&self.schema);
-        for piece in
-            RowSizes::cut(input.num_rows(), self.limit, lengths.is_empty().then_some(0), |row| lengths[row])
-        {
+        for piece in RowSizes::cut(own.len(), self.limit, lengths.is_empty().then_some(0), |row| {
+            lengths[own.start + row]
+        }) {
+            let piece = own.start + piece.start..own.start + piece.end;
             let slice = |array: &ArrayRef| array.slice(piece.start, piece.len());
             let mut columns = Vec::from_iter(input.columns().iter().map(slice));
             for (results, call) in results.iter().zip(&self.calls) {

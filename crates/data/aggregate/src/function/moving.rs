@@ -10,7 +10,7 @@ use crate::sum::{FLOAT_UNIT_EXPONENT, divide, divide_small, round};
 
 const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct MovingAggregate {
     function: Function,
     rows: u64,
@@ -53,13 +53,11 @@ impl MovingAggregate {
 
     /// Adds the arguments of a row that has no NULL among them.
     pub fn add(&mut self, arguments: &[f64]) {
-        self.rows += 1;
         self.change(arguments, 1);
     }
 
     /// Removes a row that was added.
     pub fn remove(&mut self, arguments: &[f64]) {
-        self.rows -= 1;
         self.change(arguments, -1);
     }
 
@@ -69,7 +67,9 @@ impl MovingAggregate {
         self.sums.fill_with(MovingSum::default);
     }
 
-    fn change(&mut self, arguments: &[f64], sign: i64) {
+    /// Adds a row if `sign` is 1, and removes it if that is -1. A row may be removed before it is added.
+    pub fn change(&mut self, arguments: &[f64], sign: i64) {
+        self.rows = self.rows.wrapping_add_signed(sign);
         let Function::Moment(moment) = self.function else { return self.sums[0].change(arguments[0], sign) };
         for (&[left, right], sums) in moment.pairs().iter().zip(self.sums.chunks_mut(Moment::SUMS_PER_PAIR)) {
             let [x, y] = [arguments[left], arguments[right]];
@@ -93,7 +93,7 @@ impl MovingAggregate {
 
     /// Adds the rows of another aggregate of the same function, given its [`Self::state`].
     pub fn merge(&mut self, mut state: &[u8]) {
-        self.rows += take_word(&mut state) as u64;
+        self.rows = self.rows.wrapping_add_signed(take_word(&mut state));
         for sum in &mut self.sums {
             sum.nans += take_word(&mut state);
             sum.positive_infinities += take_word(&mut state);
@@ -105,7 +105,7 @@ impl MovingAggregate {
         }
     }
 
-    /// Encodes the sums. The encoding never leaves the process.
+    /// Encodes the sums. Equal sums have equal encodings, which only the same build may read.
     pub fn state(&self) -> Vec<u8> {
         let mut state = self.rows.to_le_bytes().to_vec();
         for sum in &self.sums {

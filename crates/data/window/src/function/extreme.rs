@@ -17,7 +17,8 @@ use crate::gather::Gather;
 const MIN_BLOCK_ROWS: u64 = 64;
 
 pub struct Extreme {
-    result: usize,
+    /// The arguments, from the one that decides to the one that is the result.
+    keys: Vec<usize>,
     /// The row being considered, at each end of the frame.
     entering: Cursor,
     leaving: Cursor,
@@ -51,11 +52,12 @@ impl Extreme {
             _ => return None,
         };
         // A second argument is the order, and the first then breaks its ties.
-        let cursor = Cursor::new(&Vec::from_iter(arguments.iter().rev().copied()));
+        let keys = Vec::from_iter(arguments.iter().rev().copied());
+        let cursor = Cursor::new(&keys);
         let order = Order { descending, nulls_first: !descending, is_bitwise: false };
         let best = Best { position: NO_POSITION, cursor: cursor.clone(), order, required_columns };
         Some(Self {
-            result: arguments[0],
+            keys,
             entering: cursor.clone(),
             leaving: cursor,
             front: best.clone(),
@@ -65,6 +67,18 @@ impl Extreme {
             suffixes: Vec::new(),
             block_end: 0,
         })
+    }
+
+    /// The order in which the best row comes first.
+    pub fn order(&self) -> Vec<(usize, Order)> {
+        let by =
+            |is_bitwise| self.keys.iter().map(move |&key| (key, Order { is_bitwise, ..self.back.order }));
+        by(false).chain(by(true)).collect()
+    }
+
+    /// It skips the rows that have a NULL in one of these.
+    pub fn required_columns(&self) -> &[usize] {
+        &self.keys[..self.back.required_columns]
     }
 
     fn best_of(&mut self, frame: Range<u64>, buffer: &mut RowBuffer) -> Result<u64, TaskError> {
@@ -148,6 +162,6 @@ impl Best {
 impl Evaluator for Extreme {
     fn evaluate(&mut self, _: &Chunk, frames: Frames, buffer: &mut RowBuffer) -> Result<Results, TaskError> {
         let positions = frames.iter().map(|frame| self.best_of(frame, buffer)).collect::<Result<_, _>>()?;
-        Ok(Results::OfRows(Gather { column: self.result, positions, default: None }))
+        Ok(Results::OfRows(Gather { column: self.keys[self.keys.len() - 1], positions, default: None }))
     }
 }

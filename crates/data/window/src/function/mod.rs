@@ -11,18 +11,20 @@ mod value;
 use std::ops::Range;
 
 use arrow::datatypes::Schema;
-use tidewater_aggregate::{AggregateExpr, MovingAggregate};
+use tidewater_aggregate::AggregateExpr;
 use tidewater_batch::{Column, Workspace};
 use tidewater_expr::relation::{Frame, FrameBound, Ranking, WindowCall, WindowFunction};
 use tidewater_types::{Failure, TaskError};
 
-use self::extreme::Extreme;
+pub use self::extreme::Extreme;
 use self::occurrences::Occurrences;
 use self::percentile::MovingPercentile;
 use self::sliding::Sliding;
+pub use self::sums::{Summation, WideSum};
 use crate::bounds::Chunk;
 use crate::buffer::{Cursor, RowBuffer};
 use crate::gather::Gather;
+use crate::segments::Total;
 
 /// An estimate cannot forget a value, so over a window it is the exact count.
 const APPROX_COUNT_DISTINCT: &str = "approx_count_distinct";
@@ -91,12 +93,16 @@ fn is_distinct(aggregate: &AggregateExpr) -> bool {
 pub fn compile<'a>(
     call: &WindowCall,
     schema: &Schema,
+    outside: [&Total; 2],
     buffer: &mut RowBuffer,
     workspace: &Workspace<'a>,
 ) -> Result<(Frame, Box<dyn Evaluator + 'a>), TaskError> {
     use WindowFunction::*;
+    let in_every_frame = Total::within(call.frame, outside).unwrap_or_default();
     Ok(match &call.function {
-        Ranking(_) | PercentRank | CumeDist | Ntile(_) => rank::compile(&call.function),
+        Ranking(_) | PercentRank | CumeDist | Ntile(_) => {
+            rank::compile(&call.function, outside.map(|total| total.rows))
+        }
         Shift { value, offset, default, ignore_nulls } => {
             value::shift(*value, *offset, default, *ignore_nulls)?
         }
@@ -104,14 +110,20 @@ pub fn compile<'a>(
         Aggregate(aggregate) => {
             let occurrences = is_distinct(aggregate)
                 .then(|| Occurrences::find(aggregate.arguments[0], schema, buffer, workspace));
-            (call.frame, compile_aggregate(aggregate, call.frame, schema, occurrences.transpose()?)?)
+            (
+                call.frame,
+                compile_aggregate(aggregate, call.frame, schema, in_every_frame, occurrences.transpose()?)?,
+            )
         }
         &Percentile { value, fraction, distinct } => {
             let half = workspace.with_memory(workspace.memory() / 2);
             let occurrences =
                 distinct.then(|| Occurrences::find(value, schema, buffer, workspace)).transpose()?;
             let percentile = MovingPercentile::new(value, fraction, distinct, half);
-            (call.frame, Sliding::boxed(percentile, Cursor::new(&[value]), call.frame, occurrences))
+            (
+                call.frame,
+                Sliding::boxed(percentile, Cursor::new(&[value]), call.frame, in_every_frame, occurrences),
+            )
         }
     })
 }
@@ -120,33 +132,35 @@ fn compile_aggregate<'a>(
     aggregate: &AggregateExpr,
     frame: Frame,
     schema: &Schema,
+    outside: Total,
     occurrences: Option<Occurrences<'a>>,
 ) -> Result<Box<dyn Evaluator + 'a>, Failure> {
     let name = aggregate.function.name();
-    let types = Vec::from_iter(aggregate.arguments.iter().map(|&at| schema.field(at).data_type().clone()));
-    let arguments = Cursor::new(&aggregate.arguments);
     if let Some(extreme) = Extreme::named(name, &aggregate.arguments) {
         return Ok(Box::new(extreme));
     }
-    Ok(match name {
-        "count_star" => Box::new(sums::CountRows),
-        "count" | APPROX_COUNT_DISTINCT => Sliding::boxed(sums::Count, arguments, frame, occurrences),
-        "count_if" => {
-            Sliding::boxed(sums::Count, arguments.converting(sums::null_unless_true), frame, occurrences)
+    let summation = Summation::of(aggregate, schema)
+        .ok_or_else(|| Failure::internal(format!("{name} has no window function")))?;
+    let types = Vec::from_iter(aggregate.arguments.iter().map(|&at| schema.field(at).data_type().clone()));
+    let arguments = Cursor::new(&aggregate.arguments).converting({
+        let (summation, types) = (summation.clone(), types.clone());
+        move |at, column| summation.convert(column, &types[at])
+    });
+    Ok(match summation {
+        Summation::Count if types.is_empty() => Box::new(sums::CountRows(outside.rows)),
+        Summation::Count | Summation::CountTrue => {
+            Sliding::boxed(sums::Count, arguments, frame, outside, occurrences)
         }
-        "sum" if !types[0].is_floating() => {
-            let sum = sums::DecimalSum::new(aggregate.name.clone());
-            Sliding::boxed(sum, arguments.converting(sums::to_decimals), frame, occurrences)
+        Summation::Decimals if name == "sum" => Sliding::boxed(
+            sums::DecimalSum::new(aggregate.name.clone()),
+            arguments,
+            frame,
+            outside,
+            occurrences,
+        ),
+        Summation::Decimals => {
+            Sliding::boxed(sums::DecimalMean::new(&types[0]), arguments, frame, outside, occurrences)
         }
-        "avg" if !types[0].is_floating() => {
-            let mean = sums::DecimalMean::new(&types[0]);
-            Sliding::boxed(mean, arguments.converting(sums::to_decimals), frame, occurrences)
-        }
-        _ => {
-            let moving = MovingAggregate::named(name)
-                .ok_or_else(|| Failure::internal(format!("{name} has no window function")))?;
-            let arguments = arguments.converting(move |at, column| sums::to_doubles(column, &types[at]));
-            Sliding::boxed(moving, arguments, frame, occurrences)
-        }
+        Summation::Floats(moving) => Sliding::boxed(moving, arguments, frame, outside, occurrences),
     })
 }

@@ -16,6 +16,7 @@ use tidewater_types::TaskError;
 use super::occurrences::ascending;
 use super::sliding::Accumulator;
 use crate::buffer::{Cursor, RowBuffer};
+use crate::segments::Total;
 
 /// A node of a B-tree is at least half full, and a new tree is made from a list.
 const BYTES_PER_VALUE: usize = 3 * size_of::<(u64, u64)>();
@@ -49,6 +50,11 @@ impl<'a> MovingPercentile<'a> {
             pivot: 0,
             rows_below: 0,
         }
+    }
+
+    fn clear(&mut self) {
+        self.counts.clear();
+        (self.band, self.pivot, self.rows_below) = (ALL_VALUES, 0, 0);
     }
 
     fn max_values(&self) -> usize {
@@ -144,9 +150,8 @@ impl Accumulator for MovingPercentile<'_> {
         }
     }
 
-    fn clear(&mut self) {
-        self.counts.clear();
-        (self.band, self.pivot, self.rows_below) = (ALL_VALUES, 0, 0);
+    fn reset(&mut self, _: &Total) {
+        self.clear();
     }
 
     fn result(

@@ -14,16 +14,22 @@ use crate::buffer::{NO_POSITION, RowBuffer};
 struct Rank {
     function: WindowFunction,
     ranks: Ranks,
+    /// The partition's rows that the buffer lacks, before its first row and after its last.
+    earlier_rows: u64,
+    later_rows: u64,
 }
 
-pub fn compile(function: &WindowFunction) -> (Frame, Box<dyn Evaluator>) {
+pub fn compile(
+    function: &WindowFunction,
+    [earlier_rows, later_rows]: [u64; 2],
+) -> (Frame, Box<dyn Evaluator>) {
     let frame = match function {
         // It needs no frame, and this one is found without looking ahead.
         WindowFunction::Ranking(_) => Frame { start: FrameBound::Unbounded, end: FrameBound::Rows(-1) },
         WindowFunction::CumeDist => Frame { start: FrameBound::Groups(1), end: FrameBound::Unbounded },
         _ => Frame::WHOLE_PARTITION,
     };
-    (frame, Box::new(Rank { function: function.clone(), ranks: Ranks::default() }))
+    (frame, Box::new(Rank { function: function.clone(), ranks: Ranks::default(), earlier_rows, later_rows }))
 }
 
 impl Rank {
@@ -39,7 +45,16 @@ impl Rank {
         let results =
             Vec::from_iter(chunk.marks.iter().zip(frames.iter()).enumerate().map(|(at, (&mark, frame))| {
                 let first = chunk.start + at as u64 + 1 - ranks.advance(mark).row_number;
-                result(ranks, frame.start - first..frame.end - first)
+                let Self { earlier_rows, later_rows, .. } = *self;
+                let whole = Ranks {
+                    row_number: ranks.row_number + earlier_rows,
+                    rank: ranks.rank + earlier_rows,
+                    ..ranks
+                };
+                result(
+                    whole,
+                    frame.start - first + earlier_rows..frame.end - first + earlier_rows + later_rows,
+                )
             }));
         self.ranks = ranks;
         Column::new(results, None)

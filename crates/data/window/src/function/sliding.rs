@@ -10,6 +10,7 @@ use super::occurrences::Occurrences;
 use super::{Evaluator, Frames, Results};
 use crate::bounds::Chunk;
 use crate::buffer::{Cursor, RowBuffer};
+use crate::segments::Total;
 
 /// It gets only the rows that have no NULL among their arguments, and with DISTINCT only one row for each value.
 pub trait Accumulator {
@@ -21,7 +22,8 @@ pub trait Accumulator {
 
     fn remove(&mut self, arguments: &Cursor, at: usize);
 
-    fn clear(&mut self);
+    /// Removes all rows but those outside the segment.
+    fn reset(&mut self, outside: &Total);
 
     /// It holds `rows` rows of the frame.
     fn result(
@@ -41,6 +43,8 @@ pub struct Sliding<'a, A: Accumulator> {
     entering: Cursor,
     leaving: Cursor,
     removes_rows: bool,
+    /// The rows of other segments that every frame has.
+    outside: Total,
     occurrences: Option<Occurrences<'a>>,
 }
 
@@ -49,11 +53,13 @@ impl<'a, A: Accumulator + 'a> Sliding<'a, A> {
         accumulator: A,
         arguments: Cursor,
         frame: Frame,
+        outside: Total,
         occurrences: Option<Occurrences<'a>>,
     ) -> Box<dyn Evaluator + 'a> {
         Box::new(Self {
             accumulator,
             held: 0..0,
+            outside,
             rows: 0,
             result: None,
             entering: arguments.clone(),
@@ -67,8 +73,8 @@ impl<'a, A: Accumulator + 'a> Sliding<'a, A> {
     fn move_to(&mut self, frame: Range<u64>, buffer: &mut RowBuffer) -> Result<(), TaskError> {
         let has_values = |cursor: &Cursor, at| cursor.columns.iter().all(|column| !column.is_null(at));
         if frame.start >= self.held.end {
-            self.accumulator.clear();
-            (self.held, self.rows) = (frame.start..frame.start, 0);
+            self.accumulator.reset(&self.outside);
+            (self.held, self.rows) = (frame.start..frame.start, self.outside.rows);
         }
         for position in self.held.start..frame.start {
             let at = self.leaving.seek(buffer, position)?;

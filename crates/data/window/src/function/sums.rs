@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, i256};
-use tidewater_aggregate::{MovingAggregate, decimal_mean};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Schema, i256};
+use tidewater_aggregate::{AggregateExpr, MovingAggregate, decimal_mean};
 use tidewater_batch::{Column, Value, Values};
 use tidewater_types::{Failure, TaskError};
 
@@ -13,8 +13,10 @@ use super::sliding::Accumulator;
 use super::{Evaluator, Frames, Results};
 use crate::bounds::Chunk;
 use crate::buffer::{Cursor, NO_POSITION, RowBuffer};
+use crate::segments::Total;
 
-pub struct CountRows;
+/// Every frame has this many rows more than the buffer shows.
+pub struct CountRows(pub u64);
 
 pub struct Count;
 
@@ -29,16 +31,48 @@ pub struct DecimalMean {
 }
 
 /// A sum that has wrapped around `wraps` times.
-#[derive(Default)]
-struct WideSum {
-    low: i128,
-    wraps: i64,
+#[derive(Clone, Copy, Default)]
+pub struct WideSum {
+    pub low: i128,
+    pub wraps: i64,
+}
+
+/// What an aggregate adds up.
+#[derive(Clone)]
+pub enum Summation {
+    Count,
+    CountTrue,
+    Decimals,
+    /// It holds the sums of no rows.
+    Floats(MovingAggregate),
+}
+
+impl Summation {
+    pub fn of(aggregate: &AggregateExpr, input: &Schema) -> Option<Self> {
+        match aggregate.function.name() {
+            "count_star" | "count" | super::APPROX_COUNT_DISTINCT => Some(Self::Count),
+            "count_if" => Some(Self::CountTrue),
+            "sum" | "avg" if !input.field(aggregate.arguments[0]).data_type().is_floating() => {
+                Some(Self::Decimals)
+            }
+            name => MovingAggregate::named(name).map(Self::Floats),
+        }
+    }
+
+    pub fn convert(&self, argument: Column, data_type: &DataType) -> Result<Column, Failure> {
+        match self {
+            Self::Count => Ok(argument),
+            Self::CountTrue => Ok(null_unless_true(argument)),
+            Self::Decimals => Ok(to_decimals(argument)),
+            Self::Floats(_) => to_doubles(argument, data_type),
+        }
+    }
 }
 
 impl Evaluator for CountRows {
     fn evaluate(&mut self, _: &Chunk, frames: Frames, _: &mut RowBuffer) -> Result<Results, TaskError> {
         Ok(Results::Values(Column::new(
-            frames.iter().map(|frame| (frame.end - frame.start) as i64).collect(),
+            frames.iter().map(|frame| (self.0 + frame.end - frame.start) as i64).collect(),
             None,
         )))
     }
@@ -55,7 +89,7 @@ impl Accumulator for Count {
 
     fn remove(&mut self, _: &Cursor, _: usize) {}
 
-    fn clear(&mut self) {}
+    fn reset(&mut self, _: &Total) {}
 
     #[inline(always)]
     fn result(&mut self, rows: u64, _: Range<u64>, _: &mut RowBuffer) -> Result<Option<i64>, TaskError> {
@@ -65,7 +99,7 @@ impl Accumulator for Count {
 
 impl WideSum {
     #[inline(always)]
-    fn add(&mut self, value: i128) {
+    pub fn add(&mut self, value: i128) {
         let has_wrapped;
         (self.low, has_wrapped) = self.low.overflowing_add(value);
         if has_wrapped {
@@ -93,8 +127,8 @@ impl Accumulator for DecimalSum {
         self.sum.add(arguments.number::<i128>(0, at).wrapping_neg());
     }
 
-    fn clear(&mut self) {
-        self.sum = WideSum::default();
+    fn reset(&mut self, outside: &Total) {
+        self.sum = outside.decimal;
     }
 
     #[inline(always)]
@@ -131,8 +165,8 @@ impl Accumulator for DecimalMean {
         self.sum.add(arguments.number::<i128>(0, at).wrapping_neg());
     }
 
-    fn clear(&mut self) {
-        self.sum = WideSum::default();
+    fn reset(&mut self, outside: &Total) {
+        self.sum = outside.decimal;
     }
 
     #[inline(always)]
@@ -155,8 +189,11 @@ impl Accumulator for MovingAggregate {
         self.remove(&[0, arguments.columns.len() - 1].map(|column| arguments.number(column, at)));
     }
 
-    fn clear(&mut self) {
-        self.clear();
+    fn reset(&mut self, outside: &Total) {
+        match &outside.floats {
+            Some(floats) => self.clone_from(floats),
+            None => self.clear(),
+        }
     }
 
     #[inline(always)]
@@ -165,13 +202,13 @@ impl Accumulator for MovingAggregate {
     }
 }
 
-pub fn null_unless_true(_: usize, conditions: Column) -> Result<Column, Failure> {
+fn null_unless_true(conditions: Column) -> Column {
     let bytes = u8::unwrap(&conditions.values);
     let is_true = NullBuffer::new(BooleanBuffer::collect_bool(bytes.len(), |row| bytes[row] != 0));
-    Ok(Column { nulls: NullBuffer::union(conditions.nulls.as_ref(), Some(&is_true)), ..conditions })
+    Column { nulls: NullBuffer::union(conditions.nulls.as_ref(), Some(&is_true)), ..conditions }
 }
 
-pub fn to_decimals(_: usize, column: Column) -> Result<Column, Failure> {
+fn to_decimals(column: Column) -> Column {
     fn widen<T: Copy + Into<i128>>(integers: &[T]) -> Values {
         Values::I128(Vec::from_iter(integers.iter().map(|&integer| integer.into())).into())
     }
@@ -186,10 +223,10 @@ pub fn to_decimals(_: usize, column: Column) -> Result<Column, Failure> {
         Values::U64(integers) => widen(&integers),
         decimals => decimals,
     };
-    Ok(Column { values, ..column })
+    Column { values, ..column }
 }
 
-pub fn to_doubles(column: Column, data_type: &DataType) -> Result<Column, Failure> {
+fn to_doubles(column: Column, data_type: &DataType) -> Result<Column, Failure> {
     let doubles = cast(&column.into_array(data_type), &DataType::Float64);
     Column::of(&doubles.map_err(|error| Failure::internal(error.to_string()))?, &DataType::Float64)
 }

@@ -6,11 +6,13 @@ use rand::prelude::*;
 use tidewater_aggregate::{
     AggregateExpr, AggregateFunctionRef, DistinctEffect, MovingAggregate, ParameterType, decimal_mean,
 };
+use tidewater_batch::{Rows, Workspace};
 use tidewater_expr::relation::{
     Frame, FrameBound, FrameRow, PartitionTop, Ranking, SortColumn, WindowCall, WindowFunction, WindowSpec,
 };
-use tidewater_expr::{Literal, Percentile};
-use tidewater_window::Window;
+use tidewater_expr::{Literal, Percentile, schema_of};
+use tidewater_sort::RangeBounds;
+use tidewater_window::{Carry, CarryWriter, Segmentation, Window};
 
 use crate::table::*;
 
@@ -309,15 +311,101 @@ fn agrees_with_listing_each_frame() {
         let spilled_bytes = for_each_budget(|workspace| {
             let mut window = Window::new(&spec, &table.columns, workspace).unwrap();
             table.shuffled_batches(random).iter().for_each(|batch| window.push(batch).unwrap());
-            let mut found = Vec::new();
-            let finished = window.finish(&mut |batch| {
-                found.extend(rows_of(batch, &spec.output_columns(&table.columns)));
-                Ok(())
-            });
-            finished.unwrap();
+            let mut found = finish(window, &spec, &table);
             found.sort_by(compare_whole);
             assert_same_rows(&found, &expected, &(&spec, workspace.memory()));
         });
         assert!(spilled_bytes > 0 || expected.len() < 500);
     });
+}
+
+fn finish(window: Window, spec: &WindowSpec, table: &Table) -> Vec<Row> {
+    let mut found = Vec::new();
+    let finished = window.finish(&mut |batch| {
+        found.extend(rows_of(batch, &spec.output_columns(&table.columns)));
+        Ok(())
+    });
+    finished.map(|()| found).unwrap()
+}
+
+/// Sends a producer's rows and carries to the segments of one partition, and returns the carries.
+fn produce(
+    spec: &WindowSpec,
+    table: &Table,
+    bounds: &RangeBounds,
+    segments: &mut [Window],
+    workspace: &Workspace,
+    random: &mut StdRng,
+) -> Vec<Row> {
+    // The segments of another partition come first.
+    const FIRST: u32 = 2;
+    let schema = schema_of(&table.columns);
+    let mut writer = CarryWriter::new(spec, &schema, &[FIRST, segments.len() as u32], workspace).unwrap();
+    for batch in table.shuffled_batches(random).iter().filter(|batch| batch.num_rows() > 0) {
+        let rows = Rows::of(batch, &schema).unwrap();
+        let targets = bounds.ranges(&rows);
+        writer.add(&rows, &Vec::from_iter(targets.iter().map(|segment| FIRST + segment))).unwrap();
+        targets
+            .iter()
+            .enumerate()
+            .for_each(|(row, &to)| segments[to as usize].push(&batch.slice(row, 1)).unwrap());
+    }
+    let mut sent = Vec::new();
+    let mut send = |carry: Carry, rows: &Rows, targets: &[u32]| {
+        let schema = carry.schema(spec, &schema);
+        let columns =
+            Vec::from_iter(schema.fields().iter().map(|field| column_def(field.data_type().clone())));
+        for (row, values) in rows_of(&rows.clone().into_batch(&schema), &columns).into_iter().enumerate() {
+            let Some(to) = targets[row].checked_sub(FIRST) else { continue };
+            segments[to as usize].push_carry(carry, rows.slice(row..row + 1))?;
+            sent.push([vec![(carry as u8).into(), to.into()], values].concat());
+        }
+        Ok(())
+    };
+    writer.finish(&mut send).unwrap();
+    sent.sort_by(compare_whole);
+    sent
+}
+
+#[test]
+fn segments_with_carries_agree_with_the_whole_partition() {
+    let cut_cases = std::cell::Cell::new(0);
+    for_each_seed(500, |random| {
+        let (mut spec, table) = random_case(random);
+        let schema = schema_of(&table.columns);
+        spec.partition.clear();
+        let alone = spec.clone();
+        spec.calls.retain(|call| {
+            Segmentation::of(&WindowSpec { calls: vec![call.clone()], ..alone.clone() }, &schema).is_some()
+        });
+        let segmentation =
+            Segmentation::of(&spec, &schema).filter(|_| !spec.calls.is_empty() && !table.rows.is_empty());
+        let Some(Segmentation { order, .. }) = segmentation else { return };
+        cut_cases.update(|cases| cases + 1);
+        let sample = Rows::of(&table.shuffled_batches(random)[0], &schema).unwrap();
+        let mut bounds = Vec::from_iter((0..sample.count.min(20)).map(|row| order.bound_at(&sample, row)));
+        bounds.sort();
+        let ranges = RangeBounds::new(order, &bounds);
+        let expected = reference(&spec, &table);
+        let producer_rows = table.rows.len().div_ceil(random.random_range(1..4));
+        let mut first_attempt = None;
+        for_each_budget(|workspace| {
+            let mut segments = Vec::from_iter(
+                (0..=bounds.len()).map(|_| Window::for_segment(&spec, &table.columns, workspace).unwrap()),
+            );
+            let parts = table
+                .rows
+                .chunks(producer_rows)
+                .map(|rows| Table { columns: table.columns.clone(), rows: rows.to_vec() });
+            let carries = Vec::from_iter(
+                parts.flat_map(|part| produce(&spec, &part, &ranges, &mut segments, workspace, random)),
+            );
+            assert_same_rows(&carries, first_attempt.get_or_insert_with(|| carries.clone()), &spec);
+            let mut found =
+                Vec::from_iter(segments.into_iter().flat_map(|window| finish(window, &spec, &table)));
+            found.sort_by(compare_whole);
+            assert_same_rows(&found, &expected, &spec);
+        });
+    });
+    assert!(cut_cases.get() > 100);
 }
