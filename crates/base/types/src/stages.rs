@@ -90,6 +90,11 @@ impl JobPlan {
         self.stage_kinds().nth(id.0.into()).expect("a stage of this plan")
     }
 
+    /// The position in `stages` of this stage, or of the stage that this merge level feeds.
+    pub fn position_of(&self, id: StageId) -> usize {
+        self.expanded_stages().nth(id.0.into()).expect("a stage of this plan").0
+    }
+
     /// Refuses a plan whose stages do not form a graph in which each comes after all that it reads.
     fn check_edges(&self) -> Result<(), Failure> {
         let levels: usize = self.exchanges.iter().map(|exchange| exchange.merges.len()).sum();

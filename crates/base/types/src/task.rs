@@ -219,6 +219,9 @@ pub struct TaskStats {
     pub grouped_rows: u64,
     /// The largest of those groups.
     pub hot_keys: HotKeyTracker,
+    /// The plain rows that the task wrote to an exchange, and those that it read from one. A merge counts neither.
+    pub sent: RowTally,
+    pub received: RowTally,
     /// The size of the run that the task wrote.
     pub run_bytes: ByteCount,
     /// The bytes that the task wrote to disk, except for the result. It includes what the worker has evicted of the
@@ -228,6 +231,34 @@ pub struct TaskStats {
     pub received_bytes: ByteCount,
     /// A histogram of the sizes of the task's transfers from other workers. See [`TaskStats::record_transfer`].
     pub transfers: Vec<(ByteCount, u32)>,
+}
+
+/// A count and a checksum of some rows, which do not depend on their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowTally {
+    pub rows: u64,
+    /// The sum of the rows' hashes.
+    pub checksum: u64,
+}
+
+impl std::ops::AddAssign for RowTally {
+    fn add_assign(&mut self, other: Self) {
+        self.rows = self.rows.wrapping_add(other.rows);
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+    }
+}
+
+impl RowTally {
+    /// Fails unless a `stage` has `received` exactly these rows, which were sent to it.
+    pub fn check_received(self, received: Self, stage: &str) -> Result<(), crate::Failure> {
+        if self == received {
+            return Ok(());
+        }
+        Err(crate::Failure::internal(format!(
+            "the rows do not add up: {} with the checksum {:x} were sent to the {stage} stage, but it read {} with {:x}",
+            self.rows, self.checksum, received.rows, received.checksum
+        )))
+    }
 }
 
 impl TaskStats {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidewater_types::{
     ByteCount, CoverageReport, ExchangeCoverageReport, Failure, HotKeyTracker, InputReport, JobInput,
-    JobReport, OutputReport, PrunedReport, RedoneReport, ShuffleReport, StageKind, StageReport, StageSource,
-    TaskReport, TaskStats, WorkerReport,
+    JobReport, OutputReport, PrunedReport, RedoneReport, RowTally, ShuffleReport, StageKind, StageReport,
+    StageSource, TaskReport, TaskStats, WorkerReport,
 };
 
 use crate::connections::ConnectionSet;
@@ -35,6 +35,8 @@ pub struct JobMetrics {
     kept_rows: u64,
     routed_rows: u64,
     grouped_rows: u64,
+    /// For each exchange, the plain rows that its producers have sent and those that its reducers have read.
+    tallies: BTreeMap<usize, (RowTally, RowTally)>,
     input_rows: u64,
     pruned: PrunedReport,
     hottest: HotKeyTracker,
@@ -102,6 +104,15 @@ impl JobMetrics {
             self.routed_rows = self.routed_rows.saturating_add(stats.routed_rows);
             self.grouped_rows = self.grouped_rows.saturating_add(stats.grouped_rows);
             self.hottest.merge(&stats.hot_keys);
+            let node = execution.graph[task.stage].node();
+            if let StageKind::Reduce { exchange } = node.kind {
+                self.tallies.entry(exchange).or_default().1 += stats.received;
+            }
+            if let Some(StageKind::Reduce { exchange } | StageKind::Merge { exchange, .. }) =
+                node.consumer.map(|consumer| execution.graph[consumer].node().kind)
+            {
+                self.tallies.entry(exchange).or_default().0 += stats.sent;
+            }
         }
     }
 
@@ -177,9 +188,11 @@ impl JobMetrics {
             _ => None,
         });
         let Self { kept_rows, routed_rows, grouped_rows, .. } = *self;
-        Some(
-            CoverageReport { exchanges: exchanges.collect(), kept_rows, routed_rows, grouped_rows }.checked(),
-        )
+        let tallied = self.tallies.iter().try_for_each(|(&exchange, &(sent, received))| {
+            sent.check_received(received, &job.plan.exchanges[exchange].name)
+        });
+        let report = CoverageReport { exchanges: exchanges.collect(), kept_rows, routed_rows, grouped_rows };
+        Some(tallied.and_then(|()| report.checked()))
     }
 
     /// A suspected worker counts as lost only if the job has ended without it.

@@ -8,9 +8,8 @@ use std::collections::HashSet;
 
 use datafusion_common::ScalarValue;
 
-use crate::job_query::{Pipeline, RowPlan};
 use crate::like::Like;
-use crate::query::AggregateQuery;
+use crate::query::{AggregateQuery, NamedExpr};
 use crate::regex;
 use crate::scalar::{Operation, ScalarExpr};
 
@@ -36,15 +35,17 @@ pub struct ExpressionFootprint {
 }
 
 impl ExpressionFootprint {
-    /// The footprint of all of a job's expressions.
-    pub fn of(rows: &RowPlan, aggregations: &[&AggregateQuery]) -> Self {
+    /// The footprint of all of a job's expressions: those of its aggregations, and the `others`.
+    pub fn of(others: &[&NamedExpr], aggregations: &[&AggregateQuery]) -> Self {
         let mut footprint = Self::default();
         let mut operations = HashSet::new();
-        let in_pipelines = rows.pipelines().flat_map(Pipeline::expressions);
         // A filter is compiled a second time, to prune row groups.
         let filters = aggregations.iter().flat_map(|query| &query.filter);
-        for expression in
-            aggregations.iter().flat_map(|query| query.expressions()).chain(filters).chain(in_pipelines)
+        for expression in aggregations
+            .iter()
+            .flat_map(|query| query.expressions())
+            .chain(filters)
+            .chain(others.iter().copied())
         {
             footprint.expressions += COPIES * expression.column.name.len();
             footprint.add(&expression.scalar, &mut operations);

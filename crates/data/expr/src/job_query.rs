@@ -15,7 +15,8 @@ use tidewater_types::{Failure, ensure_valid};
 
 use crate::pruning::PruningPredicate;
 use crate::query::{AggregateQuery, ColumnDef, NamedExpr, schema_of};
-use crate::scalar::SerializedType;
+use crate::relation::{JoinKey, JoinSpec, JoinType, NodeId, Relation, RelationalPlan, TableRead};
+use crate::scalar::{ScalarExpr, SerializedType};
 
 /// With two exchanges of three levels each, a longer chain would exceed the scheduler's limit on stages.
 pub const MAX_AGGREGATIONS: usize = 5;
@@ -103,13 +104,6 @@ pub struct Dimension {
     pub is_key_set: bool,
 }
 
-/// What one scan needs from its table.
-pub struct TableRead {
-    pub table: usize,
-    pub columns: SchemaRef,
-    pub pruning: Option<PruningPredicate>,
-}
-
 impl JobQuery {
     /// One aggregation directly over one table.
     pub fn over_table(table: usize, query: AggregateQuery) -> Self {
@@ -126,6 +120,66 @@ impl JobQuery {
     pub fn table_reads(&self) -> Vec<TableRead> {
         let inputs = self.rows.scans.iter().map(|scan| scan.read(self.aggregations.first()));
         inputs.chain(self.rows.dimension_scans().map(|scan| scan.read(None))).collect()
+    }
+}
+
+impl JobQuery {
+    pub fn to_relation(&self) -> RelationalPlan {
+        let mut plan = RelationalPlan::default();
+        let mut node = self.add_scans(&mut plan, &self.rows.scans, "the input");
+        for (position, query) in self.aggregations.iter().enumerate() {
+            node = plan.push(Relation::Aggregate { input: node, query: query.clone().into() }, 0);
+            if let Some(link) = self.rows.links.get(position) {
+                node = self.add_pipeline(&mut plan, node, link);
+            }
+        }
+        plan
+    }
+
+    fn add_scans(&self, plan: &mut RelationalPlan, scans: &[TableScan], name: &str) -> NodeId {
+        let inputs = Vec::from_iter(scans.iter().map(|TableScan { table, pipeline }| {
+            let scan = Relation::Scan { table: *table, name: name.into(), columns: pipeline.columns.clone() };
+            let scan = plan.push(scan, 0);
+            self.add_pipeline(plan, scan, pipeline)
+        }));
+        if let [only] = inputs[..] { only } else { plan.push(Relation::UnionAll { inputs }, 0) }
+    }
+
+    fn add_pipeline(&self, plan: &mut RelationalPlan, input: NodeId, pipeline: &Pipeline) -> NodeId {
+        pipeline.operators.iter().cloned().fold(input, |input, operator| match operator {
+            RowOperator::Project { filter, outputs } => {
+                plan.push(Relation::Project { input, filter, outputs }, 0)
+            }
+            RowOperator::Join(join) => self.add_join(plan, input, join),
+        })
+    }
+
+    fn add_join(&self, plan: &mut RelationalPlan, left: NodeId, join: Join) -> NodeId {
+        let dimension = &self.rows.dimensions[join.dimension];
+        let right = self.add_scans(plan, &dimension.scans, &dimension.name);
+        let width = plan.columns(left).len();
+        let past_keys = |at| if at < width { at } else { at + join.keys.len() };
+        let kind = match join.kind {
+            JoinKind::Inner => JoinType::Inner,
+            JoinKind::Left => JoinType::Left,
+            JoinKind::Exists => JoinType::Mark,
+            JoinKind::In => JoinType::NullAwareMark,
+        };
+        let keys =
+            (0..).zip(&join.keys).map(|(right, &left)| JoinKey { left, right, null_equals_null: false });
+        let condition = join.condition.clone().map(|it| NamedExpr {
+            scalar: it.scalar.map_columns(&|at| Some(past_keys(at))).expect("every column has a position"),
+            ..it
+        });
+        let spec = JoinSpec { kind, keys: keys.collect(), condition };
+        let input = plan.push(Relation::Join { left, right, spec }, 0);
+        if kind.has_mark() {
+            return input;
+        }
+        let output =
+            |at: usize| NamedExpr { column: plan.columns(input)[at].clone(), scalar: ScalarExpr::Column(at) };
+        let outputs = (0..width + dimension.payload.len()).map(past_keys).map(output).collect();
+        plan.push(Relation::Project { input, filter: None, outputs }, 0)
     }
 }
 
@@ -199,13 +253,6 @@ impl Pipeline {
         self.operators.iter().filter_map(|operator| match operator {
             RowOperator::Join(join) => Some(join),
             RowOperator::Project { .. } => None,
-        })
-    }
-
-    pub(crate) fn expressions(&self) -> impl Iterator<Item = &NamedExpr> {
-        self.operators.iter().flat_map(|operator| match operator {
-            RowOperator::Project { filter, outputs } => filter.iter().chain(&outputs[..]),
-            RowOperator::Join(join) => join.condition.iter().chain(&[][..]),
         })
     }
 

@@ -55,11 +55,12 @@ pub use fails::FAILS;
 pub use footprint::ExpressionFootprint;
 pub use job_query::{
     Dimension, JobQuery, Join, JoinKind, MAX_AGGREGATIONS, MAX_DIMENSIONS, MAX_OPERATORS, Pipeline,
-    RowOperator, RowPlan, TableRead, TableScan,
+    RowOperator, RowPlan, TableScan,
 };
 pub use like::with_backslash_escapes;
 pub use pruning::PruningPredicate;
 pub use query::{AggregateQuery, ColumnDef, MAX_GROUPING_SETS, NamedExpr, SortKey, schema_of};
 pub use ranks::{MAX_RANKED_VALUES, Percentile, RankSelection};
+pub use relation::TableRead;
 pub use scalar::{Literal, Operation, ScalarExpr, SerializedType};
 pub use top_k::TopKFilter;

@@ -3,7 +3,7 @@
 //! The planner has already resolved names, coerced types and folded constants. It has also reduced most of
 //! SQL's syntax to a few operations, so a worker runs little code before it can evaluate an expression.
 
-use arrow::array::{Array, ArrayData, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, make_array};
 use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, TimeUnit};
 use bytes::Bytes;
@@ -48,6 +48,18 @@ impl ScalarExpr {
                 Self::Apply(operation.clone(), operands.collect::<Option<_>>()?)
             }
         })
+    }
+
+    /// Puts `values` in place of the columns that follow the first `kept`.
+    pub fn with_constants(&self, kept: usize, values: &[Literal]) -> Self {
+        match self {
+            &Self::Column(position) if position >= kept => Self::Literal(values[position - kept].clone()),
+            Self::Column(_) | Self::Literal(_) => self.clone(),
+            Self::Apply(operation, operands) => {
+                let operands = operands.iter().map(|operand| operand.with_constants(kept, values));
+                Self::Apply(operation.clone(), operands.collect())
+            }
+        }
     }
 
     /// Marks the columns that this reads.
@@ -112,6 +124,11 @@ impl Literal {
 
     pub fn data_type(&self) -> &DataType {
         &self.data_type.0
+    }
+
+    /// The first value of an array that has any physical type for `data_type`.
+    pub fn first_of(array: &ArrayRef, data_type: &DataType) -> Result<Self> {
+        Self::new(&ScalarValue::try_from_array(&crate::to_logical(array, data_type)?, 0)?)
     }
 
     pub fn bytes(&self) -> usize {

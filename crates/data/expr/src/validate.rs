@@ -55,7 +55,7 @@ impl AggregateQuery {
 }
 
 impl NamedExpr {
-    pub(crate) fn fits(&self, input: &[ColumnDef]) -> bool {
+    pub fn fits(&self, input: &[ColumnDef]) -> bool {
         match self.scalar {
             ScalarExpr::Column(at) => {
                 input.get(at).is_some_and(|column| column.data_type == self.column.data_type)

@@ -4,38 +4,40 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::ops::Deref;
 use std::path::Path;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use tidewater_aggregate::{Combiner, Grouping, TableSizeHints};
-use tidewater_expr::{Pipeline, RowPlan};
-use tidewater_physical_plan::{AggregationPlan, ExchangeSpec, PhysicalPlan};
+use tidewater_batch::Workspace;
+use tidewater_memory::TaskBudget;
+use tidewater_physical_plan::{AggregationPlan, ExchangeContent, ExchangeSpec, PhysicalPlan};
 use tidewater_record::Codebook;
 use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, RunWriter, SpillSink};
 use tidewater_types::{
-    ByteCount, Exchange, Fragment, HashRanges, JobPlan, JobSplits, StageId, TaskDescription, TaskError,
+    ByteCount, Exchange, Fragment, HashRanges, JobPlan, JobSplits, StageId, StagePlan, StageSink,
+    StageSource, TaskDescription, TaskError,
 };
 
 use crate::exchange::ExchangeContext;
-use crate::pipeline::{DimensionTables, PipelineEvaluator, SideInputs};
+use crate::pipeline::BroadcastCache;
 use crate::services::{InputStats, WorkerServices};
 
 /// A job's plan, prepared once for all of its tasks in this executor.
 pub struct JobContext {
     pub plan: Arc<JobPlan>,
     pub splits: JobSplits,
-    pub rows: RowPlan,
+    /// Its aggregations have been moved to `aggregations`.
+    pub physical: PhysicalPlan,
     pub aggregations: Vec<AggregationContext>,
-    pub dimensions: RefCell<DimensionTables>,
+    pub exchanges: Vec<Rc<ExchangeContext>>,
+    pub broadcasts: RefCell<BroadcastCache>,
     pub program_text: ByteCount,
 }
 
-/// One aggregation of a job. It numbers its own exchanges from zero, so its tasks are the same wherever in the chain
-/// it lies.
+/// One aggregation of a job. It numbers its own exchanges from zero, so its tasks are the same wherever in the job it lies.
 pub struct AggregationContext {
-    /// Its position in the chain.
-    pub position: usize,
     pub physical: AggregationPlan,
-    pub exchanges: Vec<ExchangeContext>,
+    pub exchanges: Vec<Rc<ExchangeContext>>,
     pub grouping: Grouping,
     size_hints: RefCell<HashMap<(StageId, CombinerRole), TableSizeHints>>,
 }
@@ -52,43 +54,48 @@ pub enum CombinerRole {
 impl JobContext {
     /// Lowers the plan's budget to `task_memory` if necessary. A worker that joined after planning may have less
     /// memory than the plan assumes, and so may one that holds other jobs' large plans.
-    pub fn prepare(plan: Arc<JobPlan>, physical: PhysicalPlan, task_memory: ByteCount) -> Self {
+    pub fn prepare(plan: Arc<JobPlan>, mut physical: PhysicalPlan, task_memory: ByteCount) -> Self {
+        physical.broadcast_bytes =
+            physical.broadcast_bytes.min(physical.overhead().max_broadcast_bytes(task_memory));
         let overhead = physical.overhead();
         let available = overhead.task_budget(task_memory, physical.reads_object_store).available;
-        let shapes = physical.shapes(&plan);
-        let aggregations = physical.aggregations.into_iter().zip(shapes).enumerate();
-        let aggregations = aggregations.map(|(position, (physical, shapes))| {
-            AggregationContext::prepare(position, physical, shapes, available)
-        });
+        let aggregations = std::mem::take(&mut physical.aggregations).into_iter().enumerate();
+        let aggregations = Vec::from_iter(aggregations.map(|(position, aggregation)| {
+            let shapes = Vec::from_iter(physical.exchanges_of(position).map(|at| &plan.exchanges[at]));
+            AggregationContext::prepare(aggregation, &shapes, available)
+        }));
+        let exchange = |(content, shape): (&ExchangeContent, _)| match content {
+            &ExchangeContent::Aggregation { aggregation, step } => {
+                aggregations[aggregation].exchanges[step].clone()
+            }
+            ExchangeContent::Rows(rows) => {
+                ExchangeContext::new(shape, rows.buckets_per_range(), physical.budget).into()
+            }
+        };
+        let exchanges = physical.exchanges.iter().zip(&plan.exchanges).map(exchange).collect();
+        physical.budget = physical.budget.limited_to(available);
         Self {
-            aggregations: aggregations.collect(),
             splits: JobSplits::new(&plan.inputs),
             plan,
-            rows: physical.rows,
-            dimensions: RefCell::default(),
+            physical,
+            aggregations,
+            exchanges,
+            broadcasts: RefCell::default(),
             program_text: overhead.program_text(),
         }
     }
 
-    /// The aggregation that one of the job's exchanges belongs to, and the exchange's number there.
-    pub fn locate(&self, mut exchange: usize) -> (&AggregationContext, usize) {
-        for aggregation in &self.aggregations {
-            match exchange.checked_sub(aggregation.exchanges.len()) {
-                Some(later) => exchange = later,
-                None => return (aggregation, exchange),
-            }
-        }
-        unreachable!("every exchange of a valid plan belongs to an aggregation")
+    /// A task's budget, less what the loaded broadcasts take beyond the plan's estimate.
+    pub fn budget_beside_broadcasts(&self) -> TaskBudget {
+        let PhysicalPlan { budget, broadcast_bytes, .. } = self.physical;
+        let excess = (self.broadcasts.try_borrow().map_or(0, |it| it.memory_bytes()) as u64)
+            .saturating_sub(broadcast_bytes.0);
+        budget.limited_to(ByteCount(budget.available.0 - excess.min(budget.available.0 / 2)))
     }
 }
 
 impl AggregationContext {
-    fn prepare(
-        position: usize,
-        mut physical: AggregationPlan,
-        shapes: &[Exchange],
-        available: ByteCount,
-    ) -> Self {
+    fn prepare(mut physical: AggregationPlan, shapes: &[&Exchange], available: ByteCount) -> Self {
         let grouping = physical.grouping();
         // Only the first exchange has record kinds with presets, so one codebook serves all exchanges.
         let codebook = physical.codebook(&grouping);
@@ -97,11 +104,11 @@ impl AggregationContext {
             merged_sub_buckets: spec.sub_buckets,
             codebook: codebook.clone(),
             sorts_blocks: physical.sorts_blocks,
-            ..ExchangeContext::new(&shapes[step], spec.buckets_per_range, physical.budget)
+            ..ExchangeContext::new(shapes[step], spec.buckets_per_range, physical.budget)
         };
-        let exchanges = physical.exchanges.iter().enumerate().map(exchange).collect();
+        let exchanges = physical.exchanges.iter().enumerate().map(exchange).map(Rc::new).collect();
         physical.budget = physical.budget.limited_to(available);
-        Self { position, physical, exchanges, grouping, size_hints: RefCell::default() }
+        Self { physical, exchanges, grouping, size_hints: RefCell::default() }
     }
 
     /// The codebook of the runs that a task spills and reads back itself.
@@ -116,6 +123,7 @@ pub struct TaskContext<'a> {
     pub services: &'a dyn WorkerServices,
     /// The folder for temporary files.
     pub temp_dir: &'a Path,
+    workspace: Workspace<'a>,
     temporary_memory: RunMemory,
     temporary_runs: Cell<u32>,
     spilled: Cell<ByteCount>,
@@ -139,12 +147,6 @@ impl<'a> Deref for AggregationTask<'a> {
 }
 
 impl AggregationTask<'_> {
-    /// The context in which this attempt feeds the next aggregation, if there is one.
-    pub fn for_next_aggregation(&self) -> Option<Self> {
-        let aggregation = self.context.job.aggregations.get(self.aggregation.position + 1)?;
-        Some(Self { context: self.context, aggregation })
-    }
-
     /// Returns a combiner whose tables start at the sizes that the stage's last task in this executor needed.
     pub fn combiner(&self, role: CombinerRole, memory: usize) -> Combiner {
         let AggregationContext { grouping, physical, size_hints, .. } = self.aggregation;
@@ -167,26 +169,44 @@ impl<'a> TaskContext<'a> {
             task,
             services,
             temp_dir,
-            temporary_memory: RunMemory::new(job.aggregations[0].physical.budget.temporary_runs()),
+            workspace: Workspace::new(0, temp_dir, || services.report_progress()),
+            temporary_memory: RunMemory::new(job.physical.budget.temporary_runs()),
             temporary_runs: Cell::new(0),
             spilled: Cell::default(),
         }
     }
 
-    /// Loads the dimensions that a pipeline joins, unless an earlier task did. Call this before the task's buffers are
-    /// allocated, because loading uses their memory.
-    pub fn prepare_pipeline(&self, pipeline: &Pipeline) -> Result<PipelineEvaluator, TaskError> {
-        let side = SideInputs {
-            rows: &self.job.rows,
-            inputs: &self.job.plan.side_inputs,
-            opener: self.services.input_files(),
-            scan_memory: self.job.aggregations[0].physical.budget.dimension_scan(),
-            temp_dir: self.temp_dir,
-        };
-        self.job.dimensions.borrow_mut().prepare(pipeline, &side, &mut |_| {
-            self.report_progress();
-            Ok(())
-        })
+    pub fn for_aggregation(&self, position: usize) -> AggregationTask<'_> {
+        AggregationTask { context: self, aggregation: &self.job.aggregations[position] }
+    }
+
+    /// The task's position among those of its stage, unless it is a merge.
+    pub fn task_number(&self) -> u32 {
+        match self.edges().source {
+            StageSource::Exchange(_) => self.task.ranges.start,
+            _ => self.task.coverage.iter().next().expect("a map task covers its own number"),
+        }
+    }
+
+    /// The task's stage must read an exchange.
+    pub fn input_exchange(&self) -> &'a ExchangeContext {
+        let StageSource::Exchange(exchange) = self.edges().source else { unreachable!("it is a map") };
+        &self.job.exchanges[exchange]
+    }
+
+    /// The task's stage must write an exchange.
+    pub fn output_exchange(&self) -> &'a ExchangeContext {
+        let StageSink::Exchange(exchange) = self.edges().sink else { unreachable!("it writes files") };
+        &self.job.exchanges[exchange]
+    }
+
+    fn edges(&self) -> &StagePlan {
+        &self.job.plan.stages[self.job.plan.position_of(self.task.stage)]
+    }
+
+    /// The resources of a join, a sort or a window with this much memory.
+    pub fn workspace(&self, memory: usize) -> Workspace<'a> {
+        self.workspace.with_memory(memory)
     }
 
     /// Every loop whose length depends on the data calls this, at least once for each batch.
@@ -240,7 +260,7 @@ impl<'a> TaskContext<'a> {
     }
 
     pub fn spilled(&self) -> ByteCount {
-        self.spilled.get()
+        self.spilled.get() + ByteCount(self.workspace.spilled_bytes())
     }
 
     pub fn count_spill(&self, bytes: u64) {

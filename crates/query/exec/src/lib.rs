@@ -1,15 +1,24 @@
-//! The operators that a worker's tasks run: partitioned hash aggregation with map-side combining.
+//! The tasks that a worker runs.
+//!
+//! A task of a `stage` takes rows from a source, passes them through a `pipeline`, and gives them to a sink:
 //!
 //! ```text
-//! map       input -> filter, keys -> column vectors ---------> combiner -> run
+//! a split of a table (`scan`)       -+                             +-> an aggregation (`mapper`)
+//! earlier files (`materialized`)     |   filters, projections,     |
+//! a range of plain `rows`, joined    +-> broadcast joins, windows -+-> an exchange of plain `rows`
+//! an aggregation's result (`reduce`) |   and sorts                 |
+//! constants                         -+                             +-> `files`
+//! ```
+//!
+//! An aggregation is a partitioned hash aggregation with map-side combining, and has stages of its own:
+//!
+//! ```text
+//! map       rows -> filter, keys -> column vectors ----------> combiner -> run
 //! merge     a part of some runs -----------------------------> combiner -> run
 //! distinct  a range of all runs -> each value counted once --> combiner -> run
 //! group     a range of all runs -> complete groups -> HAVING -> result, or top rows -> run
 //! order     all runs -> sorted ------------------------------> result
 //! ```
-//!
-//! Rows pass through a `pipeline` of filters and joins before the map encodes them. In an aggregation of an
-//! aggregation, a group task passes its rows to the next aggregation as if it were a map task.
 //!
 //! When the leader splits a reduce task, `repartition` first sorts its range into new buckets.
 //!
@@ -18,27 +27,31 @@
 
 mod context;
 mod exchange;
-mod map;
+mod files;
+mod local;
 mod mapper;
+mod materialized;
 mod merge;
 mod pipeline;
 mod reader;
 mod reduce;
 mod repartition;
+mod rows;
+mod scan;
 mod services;
+mod stage;
 mod writer;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
-use tidewater_physical_plan::PhysicalPlan;
+use tidewater_physical_plan::{ExchangeContent, PhysicalPlan};
 use tidewater_types::{ByteCount, Fragment, JobPlan, StageKind, TaskDescription, TaskError, TaskStats};
 
-use crate::context::{AggregationTask, JobContext, TaskContext};
-pub use crate::pipeline::{
-    DimensionTables, JoinTable, LoadProgress, PipelineEvaluator, PipelineSink, SideInputs,
-};
+use crate::context::{JobContext, TaskContext};
+pub use crate::local::LocalJob;
+pub use crate::pipeline::compile_join;
 pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 
 /// A job's plan, validated and prepared for any of its tasks.
@@ -61,9 +74,9 @@ impl ExecutableJob {
         self.0.program_text
     }
 
-    /// The memory of the dimension tables that are kept for the job's later tasks.
+    /// The memory of the broadcasts that are kept for the job's later tasks.
     pub fn cached_bytes(&self) -> usize {
-        self.0.dimensions.borrow().memory_bytes()
+        self.0.broadcasts.borrow().memory_bytes()
     }
 
     /// Runs one attempt on this thread. Its temporary files go in the folder `temp_dir`.
@@ -73,21 +86,37 @@ impl ExecutableJob {
         services: &dyn WorkerServices,
         temp_dir: &Path,
     ) -> Result<TaskStats, TaskError> {
-        let stage = self.0.plan.stage(task.stage);
-        let (aggregation, exchange) = self.0.locate(match stage {
-            StageKind::Map => 0,
-            StageKind::Merge { exchange, .. } | StageKind::Reduce { exchange } => exchange,
-        });
-        let context = &TaskContext::new(&self.0, task, services, temp_dir);
-        let attempt = AggregationTask { context, aggregation };
-        let stats = match (stage, &task.fragment) {
-            (StageKind::Map, _) => map::run(&attempt),
-            (StageKind::Merge { level, .. }, _) => merge::run(&attempt, exchange, level),
-            (StageKind::Reduce { .. }, &Some(Fragment::Repartition(partitioning))) => {
-                repartition::run(&attempt, exchange, partitioning)
-            }
-            (StageKind::Reduce { .. }, _) => reduce::run(&attempt, exchange),
-        }?;
+        let attempt = TaskContext::new(&self.0, task, services, temp_dir);
+        let stats = dispatch(&attempt)?;
         Ok(TaskStats { spilled_bytes: attempt.spilled(), ..stats })
+    }
+}
+
+fn dispatch(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
+    let TaskContext { job, task, .. } = *attempt;
+    let position = job.plan.position_of(task.stage);
+    let has_pipeline = !job.physical.stages[position].branches.is_empty()
+        && !matches!(task.fragment, Some(Fragment::Repartition(_)));
+    let (exchange, level) = match job.plan.stage(task.stage) {
+        StageKind::Merge { exchange, level } => (exchange, Some(level)),
+        StageKind::Reduce { exchange } if !has_pipeline => (exchange, None),
+        StageKind::Map | StageKind::Reduce { .. } => return stage::run(attempt, position),
+    };
+    job.broadcasts.borrow_mut().evict(&[], job.physical.broadcast_bytes.as_usize());
+    let hashed = match job.physical.exchanges[exchange] {
+        ExchangeContent::Aggregation { aggregation, step } => {
+            Some((attempt.for_aggregation(aggregation), step))
+        }
+        ExchangeContent::Rows(_) => None,
+    };
+    let hashed = hashed.filter(|(it, step)| it.aggregation.physical.exchanges[*step].kind.is_splittable());
+    match (hashed, level, &task.fragment) {
+        (None, Some(level), _) => rows::merge(attempt, &job.exchanges[exchange], level),
+        (None, None, _) => unreachable!("in a valid plan, only hashed records are repartitioned"),
+        (Some((attempt, step)), Some(level), _) => merge::run(&attempt, step, level),
+        (Some((attempt, step)), None, &Some(Fragment::Repartition(partitioning))) => {
+            repartition::run(&attempt, step, partitioning)
+        }
+        (Some((attempt, step)), None, _) => reduce::run(&attempt, step),
     }
 }

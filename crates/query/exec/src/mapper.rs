@@ -4,6 +4,7 @@ use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_expr::{EvaluatedRows, RowEvaluator};
+use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{AggregationPlan, DistinctRoute};
 use tidewater_types::TaskError;
 
@@ -24,22 +25,30 @@ pub struct Mapper<'a> {
 }
 
 impl<'a> Mapper<'a> {
-    pub fn new(attempt: &'a AggregationTask, evaluator: &'a RowEvaluator) -> Result<Self, TaskError> {
+    pub fn new(
+        attempt: &'a AggregationTask,
+        evaluator: &'a RowEvaluator,
+        budget: OperatorBudgets,
+    ) -> Result<Self, TaskError> {
         let AggregationContext { physical, grouping, .. } = attempt.aggregation;
         let hot = |route: &DistinctRoute| match route {
             DistinctRoute::ByValue { hot } if !hot.is_empty() => Some(HotValues::new(hot)),
             _ => None,
         };
         let columns = physical.query.keys().len() + physical.query.aggregates().len();
-        Ok(Self {
+        let mut mapper = Self {
             attempt,
             evaluator,
             encoder: InputEncoder::new(grouping, physical.budget.max_record()),
             hot: physical.routes.iter().map(hot).collect(),
             step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
-            output: ShuffleWriter::new(attempt, 0, 0, None, physical.map_budget())?,
+            output: ShuffleWriter::new(attempt, 0, 0, None, budget)?,
             rows: 0,
-        })
+        };
+        if attempt.task_number() == 0 {
+            mapper.add_empty_groups()?;
+        }
+        Ok(mapper)
     }
 
     /// The rows that have passed the aggregation's filter so far.
@@ -49,7 +58,7 @@ impl<'a> Mapper<'a> {
 
     /// A grouping set without keys has one group even if there are no rows. This adds those groups. They count no
     /// rows, so it does no harm if several tasks add them.
-    pub fn add_empty_groups(&mut self) -> Result<(), TaskError> {
+    fn add_empty_groups(&mut self) -> Result<(), TaskError> {
         let grouping = &self.attempt.aggregation.grouping;
         let mut groups = (0..grouping.sets()).filter_map(|set| Some((set, grouping.empty_group(set)?)));
         groups.try_for_each(|(set, group)| self.output.add(RecordKind::Partials { set }, &group))

@@ -3,7 +3,6 @@
 //! It is the inner node of a tree, the first hop of a grid, and the only hop of a reduce-side merge. It combines
 //! what fits in its memory and passes the rest on, so an oversized range never holds it up.
 
-use tidewater_physical_plan::ExchangeKind;
 use tidewater_types::{TaskError, TaskStats};
 
 use crate::context::AggregationTask;
@@ -19,12 +18,7 @@ pub fn run(attempt: &AggregationTask, exchange: usize, level: usize) -> Result<T
         ShuffleReader::new(attempt, &aggregation.exchanges[exchange], level, &spans, budget.input)?;
 
     let mut output = ShuffleWriter::new(attempt, exchange, level + 1, Some(attempt.task.ranges), budget)?;
-    match kind {
-        ExchangeKind::Order => {
-            reader.read_span(&spans[0], &mut |_, rows| output.partition_writer.push_to_ranges(&rows))?
-        }
-        ExchangeKind::Distinct | ExchangeKind::Group => output.add_span(&mut reader, &spans[0])?,
-    }
+    output.add_span(&mut reader, &spans[0])?;
     output.finish()?;
     Ok(TaskStats::default())
 }

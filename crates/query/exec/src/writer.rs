@@ -162,16 +162,6 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         self.writer.forward(&mut self.partitioner, block)
     }
 
-    /// Adds records whose first column vector is the range that each goes to.
-    pub fn push_to_ranges(&mut self, batch: &ColumnarBatch) -> Result<(), TaskError> {
-        self.attempt.report_progress();
-        let ranges = Buckets::all(self.attempt.aggregation.exchanges[self.exchange].shape.ranges);
-        self.hashes.clear();
-        self.hashes
-            .extend(batch.vectors[0].words(batch.rows).iter().map(|&range| ranges.min_hash(range as u32)));
-        self.writer.add(&mut self.partitioner, RecordKindId(0), batch, &self.hashes)
-    }
-
     /// Ends the run with what is left in the buffer.
     fn spill_rest(&mut self) -> Result<(), TaskError> {
         self.writer.spill(&mut self.partitioner)?;

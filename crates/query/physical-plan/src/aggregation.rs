@@ -5,9 +5,11 @@
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Grouping, KeyDictionary, RecordKind, RecordKindId};
 use tidewater_expr::AggregateQuery;
-use tidewater_memory::{MapRequirements, OperatorBudgets, TaskBudget};
+use tidewater_memory::{OperatorBudgets, TaskBudget};
 use tidewater_record::{Codebook, Preset, PresetFields};
 use tidewater_types::ByteCount;
+
+use crate::budget::{SinkKind, SourceKind, stage_budget};
 
 /// The sample is always hashed with this seed, so that the same input gives the same estimates and the same plan.
 /// Values that are chosen to collide under it can only spoil an estimate, or be taken for hot.
@@ -16,7 +18,7 @@ const SAMPLE_SEED: u64 = 0x243f_6a88_85a3_08d3;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AggregationPlan {
     pub query: AggregateQuery,
-    /// Whether map tasks feed it. Otherwise the group tasks of the aggregation before it do.
+    /// Whether the tasks that feed it scan tables.
     pub is_first: bool,
     /// Whether its rows are the job's result.
     pub is_last: bool,
@@ -80,6 +82,8 @@ pub enum ExchangeKind {
     Group,
     /// Sort the result.
     Order,
+    /// Join or sort plain rows. No aggregation has such an exchange.
+    Rows,
 }
 
 impl ExchangeKind {
@@ -89,7 +93,13 @@ impl ExchangeKind {
             Self::Distinct => "distinct",
             Self::Group => "group",
             Self::Order => "order",
+            Self::Rows => "rows",
         }
+    }
+
+    /// Whether its records are routed by a hash that a later task can compute again, and so divide more finely.
+    pub fn is_splittable(self) -> bool {
+        matches!(self, Self::Distinct | Self::Group)
     }
 }
 
@@ -141,6 +151,13 @@ impl AggregationPlan {
         )
     }
 
+    /// The exchanges that its query needs, in order.
+    pub fn exchange_kinds(&self) -> impl Iterator<Item = ExchangeKind> {
+        let distinct = (self.grouping().distinct_columns() > 0).then_some(ExchangeKind::Distinct);
+        let order = self.query.is_ordered().then_some(ExchangeKind::Order);
+        [distinct, Some(ExchangeKind::Group), order].into_iter().flatten()
+    }
+
     pub fn routes_by_value(&self) -> bool {
         self.routes.iter().any(|route| matches!(route, DistinctRoute::ByValue { .. }))
     }
@@ -174,22 +191,16 @@ impl AggregationPlan {
 
     /// The budgets of the tasks that feed the first exchange.
     pub fn map_budget(&self) -> OperatorBudgets {
-        if !self.is_first {
-            return self.budget.group_to_aggregation();
-        }
-        let columns = self.input_columns;
-        self.budget.map(MapRequirements {
-            columns,
-            dictionaries: self.input_dictionaries,
-            combines: self.map_combines,
-        })
+        let scan = SourceKind::Scan { columns: self.input_columns, dictionaries: self.input_dictionaries };
+        let source = if self.is_first { scan } else { SourceKind::Groups };
+        stage_budget(self.budget, source, SinkKind::Aggregation { combines: self.map_combines })
     }
 
     pub fn merge_budget(&self, kind: ExchangeKind) -> OperatorBudgets {
         match kind {
             ExchangeKind::Distinct => self.budget.merge(self.sends_only_rows()),
             ExchangeKind::Group => self.budget.merge(false),
-            ExchangeKind::Order => self.budget.merge_to_order(),
+            ExchangeKind::Order | ExchangeKind::Rows => self.budget.merge_to_order(),
         }
     }
 
@@ -197,10 +208,10 @@ impl AggregationPlan {
         let result_columns = self.query.result_schema().fields().len();
         match kind {
             ExchangeKind::Distinct => self.budget.distinct(self.routes_by_value()),
-            ExchangeKind::Group if !self.is_last => self.budget.group_to_aggregation(),
             ExchangeKind::Group if self.query.is_ordered() => self.budget.group_to_order(),
+            ExchangeKind::Group if !self.is_last => self.budget.group_to_aggregation(),
             ExchangeKind::Group => self.budget.group(result_columns),
-            ExchangeKind::Order => self.budget.order(result_columns),
+            ExchangeKind::Order | ExchangeKind::Rows => self.budget.order(result_columns),
         }
     }
 }

@@ -1,23 +1,39 @@
 //! The physical plan of a whole job.
 
 use serde::{Deserialize, Serialize};
-use tidewater_expr::{AggregateQuery, RowPlan};
+use tidewater_expr::ColumnDef;
 use tidewater_memory::TaskBudget;
 use tidewater_types::format::{self, decode_untrusted};
-use tidewater_types::{ByteCount, Exchange, Failure, JobPlan, StagePlan, ensure_valid};
+use tidewater_types::{ByteCount, Failure, JobPlan};
 
 use crate::aggregation::AggregationPlan;
-use crate::overhead::QueryOverhead;
+use crate::overhead::{QueryOverhead, QueryShape};
+use crate::rows::RowExchange;
+use crate::stage::{Branch, Broadcast, Stage};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhysicalPlan {
-    pub rows: RowPlan,
-    /// The chain of aggregations. The job's exchanges are those of each aggregation in turn.
+    /// One for each of the job's stages.
+    pub stages: Vec<Stage>,
+    /// One for each of the job's exchanges.
+    pub exchanges: Vec<ExchangeContent>,
     pub aggregations: Vec<AggregationPlan>,
-    /// The memory that the dimension tables took together when the planner loaded them.
-    pub dimension_bytes: ByteCount,
+    pub broadcasts: Vec<Broadcast>,
+    pub budget: TaskBudget,
+    /// What an executor sets aside for broadcasts, beside `budget`. A task whose own take more has less for its buffers.
+    pub broadcast_bytes: ByteCount,
     /// Whether some input is in S3, whose client takes some of each task's memory.
     pub reads_object_store: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ExchangeContent {
+    /// The records of one of [`AggregationPlan::exchanges`], which is at the position `step`.
+    Aggregation {
+        aggregation: usize,
+        step: usize,
+    },
+    Rows(Box<RowExchange>),
 }
 
 impl PhysicalPlan {
@@ -34,45 +50,42 @@ impl PhysicalPlan {
         Ok(physical)
     }
 
+    /// The branches of all stages and broadcasts.
+    pub fn branches(&self) -> impl Iterator<Item = &Branch> + Clone {
+        let of_stages = self.stages.iter().flat_map(|stage| &stage.branches);
+        of_stages.chain(self.broadcasts.iter().flat_map(|broadcast| &broadcast.branches))
+    }
+
+    pub fn row_exchanges(&self) -> impl Iterator<Item = &RowExchange> {
+        self.exchanges.iter().filter_map(|content| match content {
+            ExchangeContent::Rows(rows) => Some(&**rows),
+            ExchangeContent::Aggregation { .. } => None,
+        })
+    }
+
+    /// The job's numbers for the exchanges of an aggregation, in order.
+    pub fn exchanges_of(&self, own: usize) -> impl Iterator<Item = usize> {
+        let is_own = move |&at: &usize| matches!(self.exchanges[at], ExchangeContent::Aggregation { aggregation, .. } if aggregation == own);
+        (0..self.exchanges.len()).filter(is_own)
+    }
+
+    /// The columns that a stage writes. It must have a branch.
+    pub fn output_columns(&self, stage: usize) -> Vec<ColumnDef> {
+        self.stages[stage].branches[0].output_columns(&self.broadcasts)
+    }
+
     pub fn overhead(&self) -> QueryOverhead {
-        QueryOverhead::of(&self.rows, &self.queries()).with_dimensions(self.dimension_bytes)
-    }
-
-    /// Divides the job's exchanges among the aggregations.
-    pub fn shapes<'a>(&self, plan: &'a JobPlan) -> Vec<&'a [Exchange]> {
-        let mut rest = &plan.exchanges[..];
-        let own = |aggregation: &AggregationPlan| {
-            rest.split_off(..aggregation.exchanges.len()).expect("the number of exchanges has been checked")
+        let shuffled = self.row_exchanges().flat_map(|exchange| &exchange.join);
+        let joins = self.broadcasts.iter().map(|broadcast| &broadcast.join).chain(shuffled);
+        let conditions = joins.flat_map(|join| &join.spec.condition);
+        let sides = self.row_exchanges().flat_map(|exchange| &exchange.sides);
+        let shape = QueryShape {
+            expressions: self.branches().flat_map(Branch::expressions).chain(conditions).collect(),
+            aggregations: self.aggregations.iter().map(|aggregation| &aggregation.query).collect(),
+            pipeline_length: self.branches().map(|branch| branch.operators.len()).max().unwrap_or(0),
+            shuffled_columns: sides.map(|side| side.columns.len()).max(),
+            result_columns: self.output_columns(self.stages.len() - 1).len(),
         };
-        self.aggregations.iter().map(own).collect()
-    }
-
-    fn queries(&self) -> Vec<&AggregateQuery> {
-        self.aggregations.iter().map(|aggregation| &aggregation.query).collect()
-    }
-
-    fn check(&self, plan: &JobPlan, task_memory: ByteCount) -> Result<(), Failure> {
-        self.rows.check(&self.queries())?;
-        self.overhead().check_task(task_memory)?;
-        let scans = (self.rows.scans.len(), self.rows.dimension_scans().count());
-        ensure_valid(
-            scans == (plan.inputs.len(), plan.side_inputs.len()),
-            "its inputs do not match its scans",
-        )?;
-        let exchanges: usize = self.aggregations.iter().map(|aggregation| aggregation.exchanges.len()).sum();
-        ensure_valid(exchanges == plan.exchanges.len(), "its exchanges do not fit its query")?;
-        ensure_valid(
-            plan.stages == StagePlan::chain(plan.inputs.len(), exchanges),
-            "its stages do not fit its query",
-        )?;
-        for (position, (aggregation, shapes)) in self.aggregations.iter().zip(self.shapes(plan)).enumerate() {
-            let ends = (position == 0, position + 1 == self.aggregations.len());
-            ensure_valid(
-                (aggregation.is_first, aggregation.is_last) == ends,
-                "its aggregations do not form a chain",
-            )?;
-            aggregation.check(shapes, task_memory)?;
-        }
-        Ok(())
+        QueryOverhead::of(&shape).with_broadcasts(self.broadcast_bytes)
     }
 }

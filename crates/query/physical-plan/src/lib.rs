@@ -4,13 +4,19 @@
 //! and not on the planner, so they never run its sampling or its cost model.
 
 mod aggregation;
+mod budget;
 mod check;
 mod job;
 mod overhead;
+mod rows;
+mod stage;
 
 pub use aggregation::{AggregationPlan, DistinctRoute, ExchangeKind, ExchangeSpec};
-pub use job::PhysicalPlan;
-pub use overhead::{QueryOverhead, key_vector_bytes, refusal};
+pub use budget::{SinkKind, SourceKind, stage_budget};
+pub use job::{ExchangeContent, PhysicalPlan};
+pub use overhead::{QueryOverhead, QueryShape, key_vector_bytes, refusal};
+pub use rows::{ExchangeSide, Routing, RowExchange};
+pub use stage::{Branch, Broadcast, JoinPlan, Operator, Source, Stage};
 
 #[test]
 fn the_formats_match_the_golden_files() {

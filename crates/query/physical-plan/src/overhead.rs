@@ -6,7 +6,7 @@
 
 use tidewater_aggregate::StateSize;
 use tidewater_datasource::WRITER_BYTES_PER_COLUMN;
-use tidewater_expr::{AggregateQuery, ExpressionFootprint, RowPlan};
+use tidewater_expr::{AggregateQuery, ExpressionFootprint, NamedExpr};
 use tidewater_memory::{QueryRequirements, TaskBudget};
 use tidewater_types::{ByteCount, Failure};
 
@@ -25,12 +25,29 @@ const KIND_BYTES: usize = 400;
 const FREE_BYTES: usize = 1 << 20;
 /// Each operator of a pipeline holds one piece of its output while the later ones work on it.
 const OPERATOR_BYTES: usize = 256 << 10;
+/// The code that shuffles, joins and sorts plain rows, and computes windows.
+const ROW_OPERATOR_TEXT_BYTES: usize = 1 << 20;
+/// The most column vectors that a column of a plain row has.
+const VECTORS_PER_COLUMN: usize = 3;
 /// A block can describe at most 65,536 column vectors.
 const MAX_VECTORS: usize = 60_000;
 
 /// The cost of one more column vector of a key, in a query with this many record kinds.
 pub fn key_vector_bytes(kinds: usize) -> usize {
     VECTOR_BYTES + kinds * VECTOR_BYTES_PER_SET
+}
+
+/// The parts of a query on which its overhead depends.
+#[derive(Default)]
+pub struct QueryShape<'a> {
+    /// Those outside its aggregations.
+    pub expressions: Vec<&'a NamedExpr>,
+    pub aggregations: Vec<&'a AggregateQuery>,
+    /// The most operators in one pipeline.
+    pub pipeline_length: usize,
+    /// The most columns in an exchange of plain rows, if it has one.
+    pub shuffled_columns: Option<usize>,
+    pub result_columns: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +58,7 @@ pub struct QueryOverhead {
     expressions: usize,
     pattern: usize,
     program_text: usize,
-    dimensions: usize,
+    broadcasts: usize,
     has_expressions: bool,
 }
 
@@ -60,32 +77,33 @@ fn aggregation_size(query: &AggregateQuery) -> (usize, usize) {
 }
 
 impl QueryOverhead {
-    /// The overhead of a valid query, without its dimension tables.
-    pub fn of(rows: &RowPlan, aggregations: &[&AggregateQuery]) -> Self {
+    /// The overhead of a valid query, without its broadcasts.
+    pub fn of(shape: &QueryShape) -> Self {
+        let QueryShape { expressions, aggregations, .. } = shape;
         let sizes: Vec<_> = aggregations.iter().map(|query| aggregation_size(query)).collect();
-        let result_columns = aggregations.last().map_or(0, |last| last.select.len());
-        let footprint = ExpressionFootprint::of(rows, aggregations);
-        let operators = rows.pipelines().map(|pipeline| pipeline.operators.len()).max().unwrap_or(0);
+        let footprint = ExpressionFootprint::of(expressions, aggregations);
+        let row_vectors = shape.shuffled_columns.unwrap_or(0) * VECTORS_PER_COLUMN;
         Self {
-            vectors: sizes.iter().map(|&(vectors, _)| vectors).max().unwrap_or(0),
+            vectors: sizes.iter().map(|&(vectors, _)| vectors).fold(row_vectors, usize::max),
             aggregates: sizes.iter().map(|&(_, bytes)| bytes).sum(),
-            result: result_columns * WRITER_BYTES_PER_COLUMN,
-            expressions: footprint.expressions + operators * OPERATOR_BYTES,
+            result: shape.result_columns * WRITER_BYTES_PER_COLUMN + row_vectors * VECTOR_BYTES,
+            expressions: footprint.expressions + shape.pipeline_length * OPERATOR_BYTES,
             pattern: footprint.pattern,
-            program_text: footprint.program_text,
-            dimensions: 0,
-            has_expressions: operators > 0
+            program_text: footprint.program_text
+                + shape.shuffled_columns.map_or(0, |_| ROW_OPERATOR_TEXT_BYTES),
+            broadcasts: 0,
+            has_expressions: !expressions.is_empty()
                 || aggregations.iter().any(|query| query.has_computed_expressions()),
         }
     }
 
-    pub fn with_dimensions(self, bytes: ByteCount) -> Self {
-        Self { dimensions: bytes.as_usize(), ..self }
+    pub fn with_broadcasts(self, bytes: ByteCount) -> Self {
+        Self { broadcasts: bytes.as_usize(), ..self }
     }
 
-    /// The memory that the query's dimension tables may take together, on workers with this much for a `task`.
-    pub fn max_dimension_bytes(self, task: ByteCount) -> ByteCount {
-        let others = Self { dimensions: 0, ..self }.bytes();
+    /// The memory that the broadcasts of one stage should take together, on workers with this much for a `task`.
+    pub fn max_broadcast_bytes(self, task: ByteCount) -> ByteCount {
+        let others = Self { broadcasts: 0, ..self }.bytes();
         let remaining =
             TaskBudget::max_overhead(task, ByteCount(self.program_text as u64)).0.saturating_sub(others);
         TaskBudget::max_dimensions(task).min(ByteCount(remaining))
@@ -109,7 +127,7 @@ impl QueryOverhead {
     /// The overhead in bytes. It leaves out the program text, which is mapped and not allocated.
     pub fn bytes(self) -> u64 {
         let total = (self.aggregates + self.result + self.expressions).saturating_add(self.pattern);
-        total.saturating_sub(FREE_BYTES).saturating_add(self.dimensions) as u64
+        total.saturating_sub(FREE_BYTES).saturating_add(self.broadcasts) as u64
     }
 
     /// Whether the overhead leaves enough of the memory for a `task`.
@@ -133,7 +151,8 @@ impl QueryOverhead {
 
     /// The same check for a worker, which knows only its own memory for a `task`.
     pub fn check_task(self, task: ByteCount) -> Result<(), Failure> {
-        if self.vectors <= MAX_VECTORS && self.fits(task) {
+        // A worker with less memory than the plan assumes spills its broadcasts.
+        if self.vectors <= MAX_VECTORS && self.with_broadcasts(ByteCount(0)).fits(task) {
             return Ok(());
         }
         let (problem, remedy) = self.largest_part();
@@ -143,7 +162,6 @@ impl QueryOverhead {
     /// Names the largest part of the overhead, and how a user can reduce it.
     fn largest_part(self) -> (&'static str, &'static str) {
         let parts = [
-            (self.dimensions, "too large a dimension table", "filter it, or use fewer of its columns"),
             (self.result, "too many result columns", "divide them among several queries"),
             (self.program_text, "too many different functions", "divide them among several queries"),
             (self.expressions, "too many expressions", "use fewer or smaller expressions and constants"),

@@ -1,13 +1,20 @@
 //! The text of `EXPLAIN`: a plan's stages, their memory, and the reason for each choice.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use tidewater_expr::{Join, JoinKind, Pipeline, PruningPredicate, RowPlan, TableRead};
+use tidewater_expr::relation::JoinType;
+use tidewater_expr::{PruningPredicate, TableRead};
 use tidewater_memory::{OperatorBudgets, WorkerBudget};
-use tidewater_physical_plan::{AggregationPlan, ExchangeKind};
-use tidewater_types::{ByteCount, InputFormat, IoLimits, JobInput, Member, PartitionColumns};
+use tidewater_physical_plan::{
+    AggregationPlan, Branch, ExchangeContent, ExchangeKind, JoinPlan, Operator, Routing, Source,
+};
+use tidewater_types::{
+    ByteCount, Exchange, InputFormat, IoLimits, JobInput, JobPlan, Member, PartitionColumns, StageNode,
+    StageSink, StageSource,
+};
 
 use crate::cost::{ClusterModel, CostEstimate};
-use crate::job::SampledJob;
+use crate::cut::{BroadcastSize, DraftScan};
+use crate::job::{JobShape, PlannedInput, StagedJob};
 use crate::sample::SampleStats;
 use crate::shape::{PlannedExchange, Topology};
 use crate::strategy::Strategy;
@@ -17,41 +24,33 @@ use crate::text::{format_count, pluralize, size};
 const MAX_SHOWN: usize = 8;
 
 pub struct PlanDescription<'a> {
-    pub rows: &'a RowPlan,
-    pub job: &'a SampledJob,
+    pub plan: &'a JobPlan,
+    pub nodes: &'a [StageNode],
+    pub job: &'a StagedJob,
     pub strategies: &'a [Strategy],
-    pub planned: &'a [PlannedExchange<'a>],
+    pub shape: &'a JobShape<'a>,
     /// The worker with the median amount of memory, which the plan was made for.
     pub worker: &'a Member,
-    pub disk: ByteCount,
     pub estimate: CostEstimate,
 }
 
 impl PlanDescription<'_> {
     pub fn text(&self) -> String {
         let mut lines = self.summary();
-        lines.extend(self.map_stage());
-        let mut exchanges = self.planned;
-        for (position, strategy) in self.strategies.iter().enumerate() {
-            lines.extend(self.aggregation(position).into_iter().map(|line| format!("  {line}")));
-            if position == 0 {
-                lines.push(memory(self.job.aggregations[0].map_budget()));
-            }
-            let own = exchanges.split_off(..strategy.flows.len()).expect("each flow has an exchange");
-            lines.extend(own.iter().flat_map(|planned| exchange(planned, self.job.cluster)));
-        }
+        lines.extend((0..self.plan.stages.len()).flat_map(|position| self.stage(position)));
         lines.push(self.worker_memory());
         lines.join("\n") + "\n"
     }
 
     fn summary(&self) -> Vec<String> {
-        let SampledJob { cluster, inputs, scans, input_bytes, .. } = self.job;
-        let files: usize = inputs.iter().map(|input| input.files.len()).sum();
+        let cluster = self.job.cluster;
+        let files: usize = self.plan.inputs.iter().map(|input| input.files.len()).sum();
+        let input_bytes: ByteCount = self.job.scans().map(DraftScan::size).sum();
         vec![
             format!(
                 "Input: {input_bytes} in {}, about {} rows",
                 pluralize(files as u32, "file"),
-                format_count(scans.rows)
+                format_count(self.job.scans().fold(0.0, |all, scan| all + scan.estimate.rows))
             ),
             format!(
                 "Cluster: {} on {} to take tasks, running {} at once",
@@ -62,8 +61,8 @@ impl PlanDescription<'_> {
             io_limits(cluster.io_limits),
             format!(
                 "Estimates come from a sample of {} rows. The job needs about {} of disk.",
-                format_count(scans.sampled_rows as f64),
-                self.disk
+                format_count(self.job.scans().map(|scan| scan.estimate.sampled_rows).sum::<usize>() as f64),
+                self.plan.peak_disk
             ),
             format!(
                 "It is expected to take {:.1} s, to send {} over the network and to spill {}.",
@@ -74,71 +73,142 @@ impl PlanDescription<'_> {
         ]
     }
 
-    fn map_stage(&self) -> Vec<String> {
-        let SampledJob { inputs, splits, aggregations, .. } = self.job;
-        let mut lines = vec![
-            format!("\nStage map: {} of about {}", pluralize(*splits, "split"), inputs[0].split_size),
-            "  Each worker gets many splits, so that fast workers take more and lost work is redone by many."
-                .into(),
-        ];
-        for (number, (input, scan)) in (1..).zip(inputs.iter().zip(&self.rows.scans)).take(MAX_SHOWN) {
+    fn name(&self, stage: usize) -> &str {
+        &self.nodes.iter().rfind(|node| node.position == stage).expect("each stage has a node").name
+    }
+
+    fn stage(&self, position: usize) -> Vec<String> {
+        let physical = &self.job.physical;
+        let mut lines = self.source(position);
+        let branches = &physical.stages[position].branches;
+        for (number, branch) in (1..).zip(branches).take(MAX_SHOWN) {
             let mut indent = "  ";
-            if inputs.len() > 1 {
+            if let (&Source::Table(input), 2..) = (&branch.source, branches.len()) {
+                let input = &self.plan.inputs[input];
                 let files = pluralize(input.files.len() as u32, "file");
                 lines.push(format!(
                     "  UNION ALL input {number} of {}: {} in {files}.",
-                    inputs.len(),
+                    branches.len(),
                     input.size()
                 ));
                 indent = "    ";
             }
-            let read = scan.read(Some(&aggregations[0].query));
-            let details = inferred_types(input, &read)
-                .into_iter()
-                .chain(pruning(input, &read))
-                .chain(self.joins(&scan.pipeline));
-            lines.extend(details.map(|line| format!("{indent}{line}")));
+            lines.extend(self.branch(branch).into_iter().map(|line| format!("{indent}{line}")));
+        }
+        match self.plan.stages[position].sink {
+            StageSink::Exchange(exchange) => {
+                let sent = match physical.exchanges[exchange] {
+                    ExchangeContent::Aggregation { aggregation, step: 0 } => self.aggregation(aggregation),
+                    ExchangeContent::Aggregation { .. } => Vec::new(),
+                    ExchangeContent::Rows(_) => vec![self.routing(position, exchange)],
+                };
+                lines.extend(sent.into_iter().map(|line| format!("  {line}")));
+                if matches!(self.plan.stages[position].source, StageSource::Inputs(_)) {
+                    lines.push(memory(self.shape.exchanges[exchange].flow.producer));
+                }
+            }
+            StageSink::Files if position + 1 < self.plan.stages.len() => lines
+                .push(format!("  It saves about {} for later stages.", size(self.job.file_bytes(position)))),
+            StageSink::Files => {}
         }
         lines
     }
 
-    fn joins(&self, pipeline: &Pipeline) -> Vec<String> {
-        let describe = |join: &Join| {
-            let dimension = &self.rows.dimensions[join.dimension];
-            let table = self.job.dimensions.get(join.dimension);
-            let kind = match join.kind {
-                JoinKind::Inner => "inner",
-                JoinKind::Left => "left",
-                JoinKind::Exists | JoinKind::In => "semi or anti",
-            };
-            let keys = Vec::from_iter(dimension.keys.iter().map(|key| key.name.as_str())).join(", ");
-            let keys = if keys.is_empty() {
-                "with no equal keys, so every pair of rows is tested".into()
-            } else {
-                format!("on {keys}")
-            };
-            format!(
-                "Broadcast {kind} join to {} {keys}: each executor holds its {} rows in {}.",
-                dimension.name,
-                format_count(table.rows() as f64),
-                ByteCount(table.memory_bytes() as u64)
-            )
+    /// A stage's heading, with those of the merge levels before it.
+    fn source(&self, position: usize) -> Vec<String> {
+        let (name, tasks) = (self.name(position), self.shape.phases[position].tasks);
+        match self.plan.stages[position].source {
+            StageSource::Inputs(ref own) => {
+                let split_size = self.plan.inputs[own.start].split_size;
+                let why = "  Each worker gets many splits, so that fast workers take more and lost work is redone by many.";
+                let heading = format!("\nStage {name}: {} of about {split_size}", pluralize(tasks, "split"));
+                [heading].into_iter().chain((own.start == 0).then(|| why.into())).collect()
+            }
+            StageSource::Generated { .. } => vec![format!("\nStage {name}: {}", pluralize(tasks, "task"))],
+            StageSource::Materialized(writer) => {
+                let tasks = pluralize(tasks, "task");
+                vec![format!("\nStage {name}: {tasks}, which read what stage {} saved", self.name(writer))]
+            }
+            StageSource::Exchange(at) => {
+                let mut lines =
+                    exchange(&self.plan.exchanges[at], &self.shape.exchanges[at], self.job.cluster);
+                if let ExchangeContent::Rows(rows) = &self.job.physical.exchanges[at] {
+                    let joins = rows.join.iter();
+                    lines.extend(
+                        joins.map(|it| format!("  Shuffle {} join {}.", join_kind(it), join_keys(it))),
+                    );
+                }
+                lines
+            }
+        }
+    }
+
+    fn branch(&self, branch: &Branch) -> Vec<String> {
+        let broadcasts = &self.job.physical.broadcasts;
+        let mut lines = Vec::new();
+        if let Source::Table(input) = branch.source {
+            let PlannedInput { scan, input } = &self.job.inputs[input];
+            let DraftScan { name, read, .. } = &self.job.draft.scans[*scan];
+            lines.extend((self.plan.inputs.len() > 1).then(|| format!("It scans {name}.")));
+            lines.extend(inferred_types(input, read).into_iter().chain(pruning(input, read)));
+        }
+        let mut columns = branch.columns.clone();
+        for operator in &branch.operators {
+            let names =
+                |at: Vec<usize>| Vec::from_iter(at.iter().map(|&at| columns[at].name.as_str())).join(", ");
+            lines.extend(match operator {
+                Operator::Project { .. } => None,
+                Operator::Join(at) => {
+                    let BroadcastSize { name, rows, bytes } = &self.job.draft.broadcast_sizes[*at];
+                    let (kind, keys) = (join_kind(&broadcasts[*at].join), join_keys(&broadcasts[*at].join));
+                    let (rows, bytes) = (format_count(*rows), size(*bytes));
+                    Some(format!("Broadcast {kind} join to {name} {keys}: each executor holds its {rows} rows in {bytes}."))
+                }
+                Operator::Window(spec) => {
+                    let top = spec.top.map_or(String::new(), |top| format!(", keeping the top {} of each", top.limit));
+                    Some(format!("Window over the partitions ({}){top}.", names(spec.partition.clone())))
+                }
+                Operator::Sort(spec) => {
+                    let limit = spec.limit.map_or(String::new(), |limit| format!(", keeping {limit} rows"));
+                    Some(format!("Sort by ({}){limit}.", names(spec.order.iter().map(|it| it.column).collect())))
+                }
+                Operator::Head(rows) => Some(format!("Each task stops after {rows} rows.")),
+            });
+            columns = operator.output_columns(columns, broadcasts);
+        }
+        lines
+    }
+
+    fn routing(&self, stage: usize, exchange: usize) -> String {
+        let ExchangeContent::Rows(rows) = &self.job.physical.exchanges[exchange] else {
+            unreachable!("an aggregation routes its own records")
         };
-        pipeline.joins().map(describe).collect()
+        let side = self.job.physical.stages[stage].side;
+        let how = match &rows.sides[side].routing {
+            Routing::Hash(keys) if keys.is_empty() => String::new(),
+            Routing::Hash(keys) => {
+                let names =
+                    Vec::from_iter(keys.iter().map(|&key| rows.sides[side].columns[key].name.as_str()));
+                format!(" by the hash of {}", names.join(", "))
+            }
+            Routing::Order { .. } => " by ranges of its order".into(),
+        };
+        let role = rows.join.as_ref().map_or("", |_| [", as its build side", ", as its probe side"][side]);
+        let count = format_count(self.job.draft.exchanges[exchange].sides[side].records);
+        format!("About {count} rows go to stage {}{how}{role}.", self.plan.exchanges[exchange].name)
     }
 
     /// What the tasks that feed an aggregation do with its rows.
     fn aggregation(&self, position: usize) -> Vec<String> {
-        let physical = &self.job.aggregations[position];
+        let physical = &self.job.physical.aggregations[position];
         let mut lines = Vec::new();
         if position > 0 {
             lines.push(format!(
-                "Its finished groups are the input of aggregation {}, without being saved.",
+                "Its rows are the input of aggregation {}, without being saved.",
                 position + 1
             ));
-            lines.extend(self.joins(&self.rows.links[position - 1]));
         }
-        lines.extend(groups(physical, &self.job.samples[position]));
+        lines.extend(groups(physical, &self.job.draft.samples[position]));
         lines.extend(self.strategies[position].reasons.iter().cloned());
         if physical.sorts_blocks {
             lines
@@ -164,7 +234,7 @@ impl PlanDescription<'_> {
             "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
              {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the \
              program.\n  This job's tasks use up to {} each, and spill what does not fit.",
-            self.worker.memory, self.job.aggregations[0].budget.available,
+            self.worker.memory, self.job.physical.budget.available,
         )
     }
 }
@@ -262,8 +332,25 @@ fn groups(physical: &AggregationPlan, sample: &SampleStats) -> Vec<String> {
     lines
 }
 
-fn exchange(planned: &PlannedExchange, cluster: ClusterModel) -> Vec<String> {
-    let (exchange, flow) = (&planned.exchange, planned.flow);
+fn join_kind(join: &JoinPlan) -> &'static str {
+    match join.spec.kind {
+        JoinType::Inner => "inner",
+        JoinType::Left | JoinType::Single => "left",
+        JoinType::Full => "full",
+        JoinType::Semi | JoinType::Anti | JoinType::Mark | JoinType::NullAwareMark => "semi or anti",
+    }
+}
+
+fn join_keys(join: &JoinPlan) -> String {
+    let keys = Vec::from_iter(join.spec.keys.iter().map(|key| join.right[key.right].name.as_str()));
+    match keys.is_empty() {
+        true => "with no equal keys, so every pair of rows is tested".into(),
+        false => format!("on {}", keys.join(", ")),
+    }
+}
+
+fn exchange(exchange: &Exchange, planned: &PlannedExchange, cluster: ClusterModel) -> Vec<String> {
+    let flow = planned.flow;
     let mut lines = Vec::new();
     for (number, (level, bytes)) in (1..).zip(exchange.merges.iter().zip(&planned.level_bytes)) {
         lines.push(format!(

@@ -1,139 +1,191 @@
-//! Samples of the rows that reach each aggregation.
+//! Samples of the rows at each point of a plan.
 //!
-//! The first aggregation's sample is drawn from each scanned table, in proportion to its size. A later aggregation's
-//! sample is the groups of the sample before it. Either passes through the same pipelines that the workers run.
+//! A sample is drawn from each scanned table, and passes through the same operators that the workers run.
 
 use arrow::array::RecordBatch;
+use tidewater_batch::{Rows, Sink, SizeLimit, Workspace, batch_of, hash_rows};
 use tidewater_datasource::{FileOpener, InputTable};
-use tidewater_exec::{DimensionTables, PipelineEvaluator};
-use tidewater_expr::{Pipeline, RowPlan, schema_of};
+use tidewater_expr::{ColumnDef, NamedExpr, RowEvaluator, schema_of};
 use tidewater_types::{ByteCount, Failure, TaskError};
+
+use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
 
 /// The assumed selectivity of a filter that rejected the whole sample.
 pub const DEFAULT_SELECTIVITY: f64 = 0.1;
 /// However small a share of the input a table is, this many of its rows are sampled.
-const MIN_ROWS_PER_TABLE: usize = 1024;
-/// A join can multiply the rows and the work, so a pipeline is stopped when its output is this many times its input,
-/// or has this many bytes, or when it has done this many pieces of work.
+pub const MIN_ROWS_PER_TABLE: usize = 1024;
+/// A join can multiply the rows, so an operator is stopped when its output is this many times its input, or has this many
+/// bytes.
 const MAX_GROWTH: usize = 2;
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
-const MAX_PIECES: usize = 4096;
+const OPERATOR_MEMORY: usize = 128 << 20;
+const PIECE: SizeLimit = SizeLimit { rows: 4096, bytes: 1 << 20 };
 
-/// Some of the rows that reach an aggregation, before its own filter.
-#[derive(Default)]
+/// Some of the rows of a relation.
+#[derive(Clone, Default)]
 pub struct RowSample {
     pub batches: Vec<RecordBatch>,
-    /// The estimated number of all such rows.
+    /// The estimated number of all its rows.
     pub total_rows: f64,
-    /// Whether some filter or join rejected the whole sample, and was therefore ignored.
+    /// Whether some filter or join could not be applied to the sample, so that this number is a guess.
     pub ignores_filter: bool,
 }
 
-/// What sampling has shown about the tables that the map tasks read.
-#[derive(Default)]
+/// What sampling has shown about a table that is scanned.
 pub struct InputEstimate {
     pub sampled_rows: usize,
     pub rows: f64,
-    /// The number of values in the columns that are read, and their size.
-    pub values: f64,
+    /// The size of the columns that are read.
     pub column_bytes: f64,
-    pub max_columns: usize,
     /// The size of the Parquet dictionaries.
     pub dictionary_bytes: ByteCount,
-    /// For each table, the size below which its splits would often be empty, because a row group is never divided.
-    pub min_split_sizes: Vec<ByteCount>,
-    /// An upper estimate of the string bytes in one row.
-    pub max_row_bytes: usize,
+    /// The size below which its splits would often be empty, because a row group is never divided.
+    pub min_split_size: ByteCount,
 }
 
-pub struct Sampler<'a> {
-    pub rows: &'a RowPlan,
-    pub dimensions: &'a DimensionTables,
+/// How often the values of some columns repeat in a sample.
+pub struct KeySample {
+    pub cardinality: CardinalityEstimate,
+    pub max_occurrences: usize,
+}
+
+/// The resources of an operator that runs on a sample.
+pub fn workspace() -> Workspace<'static> {
+    Workspace::new(OPERATOR_MEMORY, &std::env::temp_dir(), || {})
 }
 
 impl RowSample {
+    /// Samples about `wanted` rows of a table. The estimates are multiplied by `scale`.
+    pub fn scan(
+        table: &InputTable,
+        columns: &[ColumnDef],
+        open: &dyn FileOpener,
+        wanted: usize,
+        scale: f64,
+    ) -> Result<(Self, InputEstimate), Failure> {
+        let wanted = wanted.max(MIN_ROWS_PER_TABLE);
+        let sample = tidewater_datasource::sample(table, &schema_of(columns), wanted, open)?;
+        let total_rows = sample.estimated_rows as f64 * scale;
+        let rows = Self { batches: sample.batches, total_rows, ignores_filter: false };
+        let estimate = InputEstimate {
+            sampled_rows: rows.rows(),
+            rows: total_rows,
+            column_bytes: sample.column_bytes.0 as f64 * scale,
+            dictionary_bytes: sample.dictionary_bytes,
+            // This is a little less than a row group, so that no split gets two where one would do.
+            min_split_size: ByteCount(sample.row_group_bytes.0 / 4 * 3),
+        };
+        Ok((rows, estimate))
+    }
+
     pub fn rows(&self) -> usize {
         self.batches.iter().map(RecordBatch::num_rows).sum()
     }
 
     /// Whether these are only some of the rows.
     pub fn is_partial(&self) -> bool {
-        self.total_rows > self.rows() as f64
+        self.total_rows > self.rows() as f64 + 0.5
     }
-}
 
-impl Sampler<'_> {
-    /// Samples about `wanted` rows of `tables`, which has one entry for each scan. The estimates are multiplied by
-    /// `scale`.
-    pub fn scan(
+    /// Unless the sample `is_exact`, a filter that rejects all of it may still accept much of the input, as a filter for
+    /// one day of many does. It is then ignored.
+    pub fn project(
         &self,
-        tables: &[InputTable],
-        open: &dyn FileOpener,
-        wanted: usize,
-        scale: f64,
-    ) -> Result<(RowSample, InputEstimate), Failure> {
-        let total_bytes = tables.iter().map(size_of_table).sum::<ByteCount>().0.max(1);
-        let mut all = RowSample::default();
-        let mut stats = InputEstimate::default();
-        for (scan, table) in self.rows.scans.iter().zip(tables) {
-            let share = size_of_table(table).0 as f64 / total_bytes as f64;
-            let wanted = ((wanted as f64 * share) as usize).max(MIN_ROWS_PER_TABLE);
-            let columns = &scan.pipeline.columns;
-            let sample = tidewater_datasource::sample(table, &schema_of(columns), wanted, open)?;
-            let total_rows = sample.estimated_rows as f64 * scale;
-            let scanned = RowSample { batches: sample.batches, total_rows, ignores_filter: false };
-            stats.sampled_rows += scanned.rows();
-            stats.rows += total_rows;
-            stats.values += total_rows * columns.len() as f64;
-            stats.column_bytes += sample.column_bytes.0 as f64 * scale;
-            stats.max_columns = stats.max_columns.max(columns.len());
-            stats.dictionary_bytes = stats.dictionary_bytes.max(sample.dictionary_bytes);
-            // This is a little less than a row group, so that no split gets two where one would do.
-            stats.min_split_sizes.push(ByteCount(sample.row_group_bytes.0 / 4 * 3));
-            stats.max_row_bytes = stats.max_row_bytes.max(max_row_bytes(&scanned.batches));
-
-            let output = self.through(&scan.pipeline, scanned)?;
-            all.batches.extend(output.batches);
-            all.total_rows += output.total_rows;
-            all.ignores_filter |= output.ignores_filter;
-        }
-        Ok((all, stats))
-    }
-
-    pub fn through(&self, pipeline: &Pipeline, input: RowSample) -> Result<RowSample, Failure> {
-        if pipeline.operators.is_empty() {
-            return Ok(input);
-        }
-        let output = run(&self.dimensions.evaluator(pipeline, self.rows)?, &input);
-        if output.rows() > 0 || !input.is_partial() {
+        columns: &[ColumnDef],
+        filter: Option<&NamedExpr>,
+        outputs: &[NamedExpr],
+        is_exact: bool,
+    ) -> Result<Self, Failure> {
+        let evaluator = RowEvaluator::projecting(columns, filter, outputs)?;
+        let output = self.through(usize::MAX, |batch, sink| {
+            evaluator.slices(batch).try_for_each(|rows| rows.map(|it| sink(&batch_of(it.count, it.keys)))?)
+        });
+        if output.rows() > 0 || is_exact || filter.is_none() {
             return Ok(output);
         }
-        let output = run(&self.dimensions.unfiltered_evaluator(pipeline, self.rows)?, &input);
-        Ok(RowSample { total_rows: output.total_rows * DEFAULT_SELECTIVITY, ignores_filter: true, ..output })
+        let output = self.project(columns, None, outputs, false)?;
+        Ok(Self { total_rows: output.total_rows * DEFAULT_SELECTIVITY, ignores_filter: true, ..output })
     }
-}
 
-fn run(evaluator: &PipelineEvaluator, input: &RowSample) -> RowSample {
-    let mut batches = Vec::new();
-    let max_rows = MAX_GROWTH * input.rows().max(MIN_ROWS_PER_TABLE);
-    let [mut input_rows, mut rows, mut bytes, mut pieces] = [0; 4];
-    for batch in &input.batches {
-        input_rows += batch.num_rows();
-        let outcome = evaluator.push(batch, &mut |output| {
-            pieces += 1;
-            rows += output.num_rows();
-            bytes += output.num_rows() * max_row_bytes(std::slice::from_ref(output));
-            batches.extend((output.num_rows() > 0).then(|| output.clone()));
-            let is_enough = rows > max_rows || bytes > MAX_OUTPUT_BYTES || pieces > MAX_PIECES;
-            if is_enough { Err(TaskError::Cancelled) } else { Ok(()) }
-        });
-        // Evaluation errors are ignored here. The job reports them.
-        if matches!(outcome, Err(TaskError::Cancelled)) {
-            break;
+    /// Passes up to `max_rows` of the sample through an operator that holds no rows.
+    pub fn through(
+        &self,
+        max_rows: usize,
+        mut push: impl FnMut(&RecordBatch, &mut Sink) -> Result<(), TaskError>,
+    ) -> Self {
+        let mut batches = Vec::new();
+        let max_output_rows = MAX_GROWTH * self.rows().max(MIN_ROWS_PER_TABLE);
+        let rows_per_batch =
+            if self.rows() <= max_rows { max_rows } else { max_rows / self.batches.len() + 1 };
+        let [mut input_rows, mut rows, mut bytes] = [0; 3];
+        let mut is_enough = false;
+        for batch in &self.batches {
+            let batch = batch.slice(0, rows_per_batch.min(batch.num_rows()));
+            input_rows += batch.num_rows();
+            // Evaluation errors are ignored here. The job reports them.
+            _ = push(&batch, &mut |output| {
+                batches.extend((output.num_rows() > 0 && !is_enough).then(|| output.clone()));
+                rows += output.num_rows();
+                bytes += output.num_rows() * max_row_bytes(std::slice::from_ref(output));
+                is_enough = rows > max_output_rows || bytes > MAX_OUTPUT_BYTES;
+                if bytes > 2 * MAX_OUTPUT_BYTES { Err(TaskError::Cancelled) } else { Ok(()) }
+            });
+            if is_enough || input_rows >= max_rows {
+                break;
+            }
+        }
+        let total_rows = self.total_rows / input_rows.max(1) as f64 * rows as f64;
+        Self { batches, total_rows, ignores_filter: self.ignores_filter }
+    }
+
+    /// Visits some `chosen` of its `columns` in pieces, of at most `rows_per_batch` rows from each batch.
+    pub fn for_each_piece(
+        &self,
+        columns: &[ColumnDef],
+        chosen: &[usize],
+        rows_per_batch: usize,
+        mut visit: impl FnMut(Rows),
+    ) {
+        let schema = schema_of(chosen.iter().map(|&at| &columns[at]));
+        for batch in &self.batches {
+            let count = batch.num_rows().min(rows_per_batch);
+            let batch = batch_of(count, chosen.iter().map(|&at| batch.column(at).slice(0, count)).collect());
+            _ = Rows::for_each_piece(&batch, &schema, PIECE, |rows| {
+                visit(rows);
+                Ok(())
+            });
         }
     }
-    let total_rows = input.total_rows / input_rows.max(1) as f64 * rows as f64;
-    RowSample { batches, total_rows, ignores_filter: input.ignores_filter }
+
+    /// The mean size of a row in memory.
+    pub fn row_bytes(&self, columns: &[ColumnDef]) -> f64 {
+        const ROWS_PER_BATCH: usize = 64;
+        let [mut count, mut bytes] = [0; 2];
+        self.for_each_piece(columns, &Vec::from_iter(0..columns.len()), ROWS_PER_BATCH, |rows| {
+            count += rows.count;
+            bytes += rows.bytes();
+        });
+        if count == 0 { (size_of::<u64>() * columns.len()) as f64 } else { bytes as f64 / count as f64 }
+    }
+
+    pub fn keys(&self, columns: &[ColumnDef], keys: &[usize]) -> KeySample {
+        // An occurrence is a hash with the number of its piece in the low bits, so that one sort orders by both.
+        const PIECE_MASK: u64 = 0xffff;
+        let mut all = Vec::new();
+        let mut piece = 0;
+        self.for_each_piece(columns, keys, usize::MAX, |rows| {
+            all.extend(hash_rows(&rows, 0).iter().map(|hash| hash & !PIECE_MASK | piece & PIECE_MASK));
+            piece += 1;
+        });
+        all.sort_unstable();
+        let mut spectrum = FrequencySpectrum::default();
+        let mut max_occurrences = 0;
+        for occurrences in all.chunk_by(|a, b| a ^ b <= PIECE_MASK) {
+            spectrum.add_key(occurrences.len(), occurrences[occurrences.len() - 1] - occurrences[0] <= 1);
+            max_occurrences = max_occurrences.max(occurrences.len());
+        }
+        KeySample { cardinality: spectrum.cardinality(), max_occurrences }
+    }
 }
 
 /// An upper estimate of the string bytes in one row.
@@ -142,8 +194,4 @@ pub fn max_row_bytes(batches: &[RecordBatch]) -> usize {
         batch.columns().iter().map(|array| tidewater_datasource::max_value_len(array)).sum()
     };
     batches.iter().map(row_bytes).max().unwrap_or(0)
-}
-
-pub fn size_of_table(table: &InputTable) -> ByteCount {
-    table.files.iter().map(|file| file.size).sum()
 }

@@ -1,200 +1,372 @@
-//! The steps of planning that concern a whole job: its inputs, its dimensions and its chain of aggregations.
+//! Completes a draft of a job: divides its inputs into splits, and gives each exchange its ranges and its levels.
 
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashMap};
 
-use tidewater_datasource::{FileOpener, InputTable, build_input};
-use tidewater_exec::DimensionTables;
-use tidewater_expr::{AggregateQuery, JobQuery, RowPlan};
-use tidewater_physical_plan::{AggregationPlan, ExchangeKind};
-use tidewater_types::{ByteCount, Failure, JobInput, JobSplits};
+use tidewater_datasource::{FileOpener, build_input};
+use tidewater_memory::TaskBudget;
+use tidewater_physical_plan::{
+    AggregationPlan, Branch, ExchangeContent, ExchangeKind, PhysicalPlan, Routing, SinkKind, Source,
+    SourceKind, stage_budget,
+};
+use tidewater_types::{
+    ByteCount, Exchange, Failure, InputSplits, JobInput, StagePlan, StageSink, StageSource,
+};
 
 use crate::compression::subdivide_map_buckets;
-use crate::cost::ClusterModel;
-use crate::input_sample::{InputEstimate, RowSample, Sampler, size_of_table};
+use crate::cost::{ClusterModel, CostEstimate, Load};
+use crate::cut::{DraftExchange, DraftJob, DraftScan};
 use crate::overrides::PlanOverrides;
 use crate::resources::Resources;
 use crate::sample::SampleStats;
-use crate::shape::PlannedExchange;
-use crate::strategy::Strategy;
+use crate::shape::{self, Phase, PlannedExchange};
+use crate::strategy::{ExchangeFlow, Strategy};
 
-/// One task reads all of a dimension, so its files are not divided.
+/// One task reads all of a broadcast, so its files are not divided.
 const WHOLE_FILES: ByteCount = tidewater_types::MAX_FILE_SIZE;
-/// The routes of a later aggregation are chosen before the number of tasks that feed it, so that number is assumed.
+/// The routes of an aggregation are chosen before the number of reduce tasks that feed it, so that number is assumed.
 const ASSUMED_PRODUCERS_PER_SLOT: u32 = 3;
+/// Each task writes files of its own, so a stage that writes files has splits that are this many times larger.
+const FILE_SPLIT_GROWTH: u64 = 4;
 
-/// A job's inputs and aggregations, with all that sampling has shown about them.
-pub struct SampledJob {
+pub struct StagedJob {
     pub cluster: ClusterModel,
-    pub input_bytes: ByteCount,
-    pub inputs: Vec<JobInput>,
-    pub splits: u32,
-    pub side_inputs: Vec<JobInput>,
-    pub dimensions: DimensionTables,
-    pub scans: InputEstimate,
-    pub aggregations: Vec<AggregationPlan>,
-    pub samples: Vec<SampleStats>,
+    /// What sampling has shown. Its stages' branches, its broadcasts and its aggregations have moved to `physical`.
+    pub draft: DraftJob,
+    pub physical: PhysicalPlan,
+    pub stages: Vec<StagePlan>,
+    pub inputs: Vec<PlannedInput>,
+    pub side_inputs: Vec<PlannedInput>,
 }
 
-impl SampledJob {
+pub struct PlannedInput {
+    /// A position in [`DraftJob::scans`].
+    pub scan: usize,
+    pub input: JobInput,
+}
+
+/// A shape for each of a job's exchanges.
+pub struct JobShape<'a> {
+    pub exchanges: Vec<PlannedExchange<'a>>,
+    /// The tasks of each stage, with the load of reading their source.
+    pub phases: Vec<Phase>,
+    /// The number of tasks that write each exchange.
+    producers: Vec<u32>,
+}
+
+impl StagedJob {
     pub fn new(
-        query: &JobQuery,
-        tables: &[InputTable],
-        open: &Arc<dyn FileOpener>,
+        mut draft: DraftJob,
         resources: &mut Resources,
         cluster: ClusterModel,
+        open: &dyn FileOpener,
         overrides: PlanOverrides,
-        dictionary_room: usize,
     ) -> Result<Self, Failure> {
-        let rows = &query.rows;
-        let (tables, dimension_tables) = tables.split_at(rows.scans.len());
-        let side_inputs = dimension_tables.iter().map(|table| build_input(table, WHOLE_FILES, &**open));
-        let side_inputs = side_inputs.collect::<Result<Vec<_>, _>>()?;
-        let dimensions = resources.load_dimensions(rows, dimension_tables, &side_inputs, open)?;
-        resources.check_scans(rows, tables, &**open)?;
-        let task_memory =
-            resources.task_budget().available.min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
-
-        let real_bytes: ByteCount = tables.iter().map(size_of_table).sum();
-        let input_bytes = overrides.input_size.unwrap_or(real_bytes);
-        let compresses = overrides.compress.unwrap_or(true);
-        let new_plan = |(position, aggregation): (usize, &AggregateQuery)| AggregationPlan {
-            is_first: position == 0,
-            sorts_blocks: overrides.compress.unwrap_or(cluster.is_short_of_bandwidth()),
-            is_last: position + 1 == query.aggregations.len(),
-            ..AggregationPlan::new(aggregation.clone(), task_memory, cluster.workers, compresses)
+        let read_exchanges = order_exchanges(&mut draft);
+        let mut physical = PhysicalPlan {
+            stages: draft.stages.iter_mut().map(|it| std::mem::take(&mut it.stage)).collect(),
+            exchanges: draft.exchanges.iter().map(|it| it.content.clone()).collect(),
+            aggregations: std::mem::take(&mut draft.aggregations),
+            broadcasts: std::mem::take(&mut draft.broadcasts),
+            budget: resources.task_budget(),
+            broadcast_bytes: ByteCount(0),
+            reads_object_store: resources.reads_object_store,
         };
-        let mut aggregations: Vec<_> = query.aggregations.iter().enumerate().map(new_plan).collect();
-        aggregations
-            .iter_mut()
-            .for_each(|plan| plan.budget = plan.budget.limited_to(resources.buffer_memory()));
+        resources.set_overhead(physical.overhead())?;
+        physical.broadcast_bytes =
+            ByteCount(draft.broadcast_bytes as u64).min(resources.max_broadcast_bytes(overrides));
+        resources.set_overhead(physical.overhead())?;
+        let task_memory = resources.task_memory(overrides);
+        physical.budget = TaskBudget::from_bytes(task_memory)
+            .limited_to(resources.buffer_memory())
+            .reserve_for_long_rows(draft.max_row_bytes);
+        physical.aggregations.iter_mut().for_each(|plan| plan.budget = physical.budget);
 
-        let sampler = Sampler { rows, dimensions: &dimensions };
-        let scale = input_bytes.0 as f64 / real_bytes.0.max(1) as f64;
-        let (input, scans) =
-            sampler.scan(tables, &**open, SampleStats::wanted_rows(&aggregations[0]), scale)?;
-        let samples = sample_chain(&mut aggregations, input, &sampler, cluster.workers, dictionary_room)?;
-        aggregations[0].input_dictionaries = scans.dictionary_bytes;
-        aggregations[0].input_columns = scans.max_columns;
-        let max_row_bytes =
-            samples.iter().map(|sample| sample.max_row_bytes).fold(scans.max_row_bytes, usize::max);
-        aggregations
-            .iter_mut()
-            .for_each(|plan| plan.budget = plan.budget.reserve_for_long_rows(max_row_bytes));
-
-        let usual_split_size = cluster.split_size(input_bytes, scans.rows, task_memory);
-        let cut = |(table, &min_size)| {
-            build_input(table, overrides.split_size.unwrap_or(usual_split_size.max(min_size)), &**open)
-        };
-        let inputs = tables.iter().zip(&scans.min_split_sizes).map(cut).collect::<Result<Vec<_>, _>>()?;
-        let splits = count_splits(&inputs, overrides);
-        Ok(Self {
-            cluster,
-            input_bytes,
-            inputs,
-            splits,
-            side_inputs,
-            dimensions,
-            scans,
-            aggregations,
-            samples,
-        })
+        let mut job = Self { cluster, draft, physical, stages: vec![], inputs: vec![], side_inputs: vec![] };
+        for branch in job.physical.broadcasts.iter_mut().flat_map(|it| &mut it.branches) {
+            add_input(branch, &mut job.side_inputs, &job.draft.scans, open, |_| WHOLE_FILES)?;
+        }
+        for (position, exchange) in read_exchanges.into_iter().enumerate() {
+            let first_input = job.inputs.len();
+            job.add_inputs(position, task_memory, open, overrides)?;
+            let branches = &job.physical.stages[position].branches;
+            let source = exchange.map(StageSource::Exchange).unwrap_or_else(|| match branches[0].source {
+                Source::Materialized(stage) => StageSource::Materialized(stage),
+                Source::Values(_) => StageSource::Generated { tasks: branches.len() as u32 },
+                _ => StageSource::Inputs(first_input..job.inputs.len()),
+            });
+            let broadcasts = job.materialized_broadcasts(branches);
+            job.stages.push(StagePlan { source, broadcasts, sink: job.draft.stages[position].sink });
+        }
+        Ok(job)
     }
 
-    /// Makes the job's splits and merges this many times larger. `tables` are those that the job was made from.
-    pub fn enlarge_tasks(
+    fn add_inputs(
         &mut self,
-        factor: f64,
-        tables: &[InputTable],
+        stage: usize,
+        task_memory: ByteCount,
         open: &dyn FileOpener,
         overrides: PlanOverrides,
     ) -> Result<(), Failure> {
-        self.cluster.merge_scale *= factor;
-        for (input, table) in self.inputs.iter_mut().zip(tables) {
-            let split_size = ByteCount((input.split_size.0 as f64 * factor) as u64);
-            *input = build_input(table, split_size.min(WHOLE_FILES), open)?;
-        }
-        self.splits = count_splits(&self.inputs, overrides);
-        Ok(())
+        let (branches, scans) = (&mut self.physical.stages[stage].branches, &self.draft.scans);
+        let own = branches.iter().filter_map(|branch| match branch.source {
+            Source::Table(scan) => Some(&scans[scan]),
+            _ => None,
+        });
+        let growth = if self.draft.stages[stage].sink == StageSink::Files { FILE_SPLIT_GROWTH } else { 1 };
+        let bytes: ByteCount = own.clone().map(DraftScan::size).sum();
+        let rows: f64 = own.map(|scan| scan.estimate.rows).sum();
+        let usual = self.cluster.split_size(ByteCount(bytes.0 * growth), rows * growth as f64, task_memory);
+        let size = |scan: &DraftScan| overrides.split_size.unwrap_or(usual.max(scan.estimate.min_split_size));
+        branches.iter_mut().try_for_each(|branch| add_input(branch, &mut self.inputs, scans, open, size))
     }
 
-    pub fn choose_strategies(&mut self, overrides: PlanOverrides) -> Vec<Strategy> {
-        let choose = |(plan, sample): (&mut AggregationPlan, _)| {
-            let producers = if plan.is_first {
-                self.splits
-            } else {
-                self.splits.min(ASSUMED_PRODUCERS_PER_SLOT * self.cluster.slots)
-            };
-            let strategy = Strategy::choose(sample, plan, producers);
-            // Combined records shrink too little for compression to pay.
-            plan.compresses &= plan.routes_by_value() || overrides.compress.is_some();
-            strategy
-        };
-        self.aggregations.iter_mut().zip(&self.samples).map(choose).collect()
-    }
-
-    /// Completes each aggregation with what depends on its exchanges, and numbers the names of those after the first.
-    pub fn fit_to_exchanges(&mut self, strategies: &[Strategy], mut exchanges: &mut [PlannedExchange]) {
-        let mut producers = self.splits;
-        for (position, (plan, strategy)) in self.aggregations.iter_mut().zip(strategies).enumerate() {
-            let own = exchanges.split_off_mut(..strategy.flows.len()).expect("each flow has an exchange");
-            fit_to_exchanges(plan, &self.samples[position], own, producers);
-            for planned in own {
-                producers = planned.exchange.ranges;
-                if position > 0 {
-                    planned.exchange.name += &format!(" {}", position + 1);
+    /// The stages whose files are read by the broadcasts that some branches probe, or by those that these probe in turn.
+    fn materialized_broadcasts(&self, branches: &[Branch]) -> Vec<usize> {
+        let mut stages = BTreeSet::new();
+        let mut pending = BTreeSet::from_iter(branches.iter().flat_map(Branch::joins));
+        while let Some(broadcast) = pending.pop_last() {
+            for branch in &self.physical.broadcasts[broadcast].branches {
+                pending.extend(branch.joins());
+                if let Source::Materialized(stage) = branch.source {
+                    stages.insert(stage);
                 }
             }
         }
+        stages.into_iter().collect()
     }
 
-    pub fn result_bytes(&self) -> f64 {
-        let last = self.aggregations.len() - 1;
-        if self.aggregations[last].query.limit().is_some() { 0.0 } else { self.samples[last].result_bytes() }
+    /// Makes the job's splits and merges this many times larger.
+    pub fn enlarge_tasks(&mut self, factor: f64, open: &dyn FileOpener) -> Result<(), Failure> {
+        self.cluster.merge_scale *= factor;
+        for PlannedInput { scan, input } in &mut self.inputs {
+            let split_size = ByteCount((input.split_size.0 as f64 * factor) as u64);
+            *input = build_input(&self.draft.scans[*scan].table, split_size.min(WHOLE_FILES), open)?;
+        }
+        Ok(())
     }
 
-    /// Each join and each grouping set processes a row once more, and a join may also multiply the rows.
-    pub fn work_factor(&self, rows: &RowPlan) -> u32 {
-        let growth = |sample: &SampleStats| (sample.rows / self.scans.rows.max(1.0)).max(1.0);
-        let sets = self
-            .aggregations
-            .iter()
-            .zip(&self.samples)
-            .map(|(plan, sample)| plan.query.sets().len() as f64 * growth(sample));
-        (sets.sum::<f64>().round() as u32).saturating_add(rows.dimensions.len() as u32)
+    /// The scan of each of the job's inputs.
+    pub fn scans(&self) -> impl Iterator<Item = &DraftScan> + Clone {
+        self.inputs.iter().map(|input| &self.draft.scans[input.scan])
     }
-}
 
-fn count_splits(inputs: &[JobInput], overrides: PlanOverrides) -> u32 {
-    match overrides.input_size {
-        Some(size) => size.0.div_ceil(inputs[0].split_size.0).clamp(1, u32::MAX.into()) as u32,
-        None => JobSplits::new(inputs).count(),
+    /// The stages that write an exchange.
+    pub fn producers(&self, exchange: usize) -> impl Iterator<Item = usize> {
+        (0..self.stages.len()).filter(move |&stage| self.stages[stage].sink == StageSink::Exchange(exchange))
     }
-}
 
-/// Samples each aggregation in turn, which gives its plan its dictionaries. `input` is the first one's sample.
-fn sample_chain(
-    plans: &mut [AggregationPlan],
-    mut input: RowSample,
-    sampler: &Sampler,
-    workers: u32,
-    mut dictionary_room: usize,
-) -> Result<Vec<SampleStats>, Failure> {
-    let mut all = Vec::new();
-    for (position, plan) in plans.iter_mut().enumerate() {
-        let (stats, results) = SampleStats::take(plan, &input, workers, &mut dictionary_room)?;
-        all.push(stats);
-        if let Some(link) = sampler.rows.links.get(position) {
-            input = sampler.through(link, results)?;
+    fn scan_phase(&self, inputs: &[PlannedInput]) -> Phase {
+        let phase = |PlannedInput { scan, input }: &PlannedInput| {
+            let scan = &self.draft.scans[*scan];
+            let tasks = match scan.scale {
+                1.0 => InputSplits::new(input).count(),
+                _ => scan.size().0.div_ceil(input.split_size.0).clamp(1, u32::MAX.into()) as u32,
+            };
+            let values = scan.estimate.rows * scan.read.columns.fields().len() as f64;
+            Phase { load: Load::scan(values, scan.estimate.column_bytes), tasks }
+        };
+        together(inputs.iter().map(phase))
+    }
+
+    /// Returns each aggregation's strategy, and an estimate of what goes through each of the job's exchanges.
+    pub fn choose_strategies(&mut self, overrides: PlanOverrides) -> (Vec<Strategy>, Vec<ExchangeFlow>) {
+        let assumed =
+            self.scan_phase(&self.inputs).tasks.clamp(1, ASSUMED_PRODUCERS_PER_SLOT * self.cluster.slots);
+        let mut strategies = Vec::new();
+        for position in 0..self.physical.aggregations.len() {
+            let first = self.physical.exchanges_of(position).next().expect("an aggregation has an exchange");
+            let tasks = self.producers(first).map(|stage| match &self.stages[stage].source {
+                StageSource::Inputs(own) => self.scan_phase(&self.inputs[own.clone()]).tasks,
+                _ => assumed,
+            });
+            let producers = tasks.fold(0, u32::saturating_add);
+            let plan = &mut self.physical.aggregations[position];
+            strategies.push(Strategy::choose(&self.draft.samples[position], plan, producers));
+            // Combined records shrink too little for compression to pay.
+            plan.compresses &= plan.routes_by_value() || overrides.compress.is_some();
+        }
+        let flow = |(position, exchange): (usize, &DraftExchange)| match exchange.content {
+            ExchangeContent::Aggregation { aggregation, step } => strategies[aggregation].flows[step].clone(),
+            ExchangeContent::Rows(_) => self.row_flow(position),
+        };
+        let flows = self.draft.exchanges.iter().enumerate().map(flow).collect();
+        (strategies, flows)
+    }
+
+    fn row_flow(&self, position: usize) -> ExchangeFlow {
+        let (exchange, budget) = (&self.draft.exchanges[position], self.physical.budget);
+        let is_final = self.stages[self.reducer(position)].sink == StageSink::Files;
+        let sink = if is_final { SinkKind::Files { columns: 0 } } else { SinkKind::Rows };
+        let scans =
+            self.producers(position).any(|it| !matches!(self.stages[it].source, StageSource::Exchange(_)));
+        let scan = SourceKind::Scan { columns: 0, dictionaries: ByteCount(0) };
+        ExchangeFlow {
+            kind: ExchangeKind::Rows,
+            parts: exchange.sides.clone(),
+            max_ranges: exchange.max_partitions,
+            is_final,
+            producer: stage_budget(budget, if scans { scan } else { SourceKind::Rows }, SinkKind::Rows),
+            merger: budget.merge_to_order(),
+            reducer: stage_budget(budget, SourceKind::Rows, sink),
         }
     }
-    Ok(all)
+
+    fn reducer(&self, exchange: usize) -> usize {
+        let reads_it = |stage: &StagePlan| stage.source == StageSource::Exchange(exchange);
+        self.stages.iter().position(reads_it).expect("every exchange is read")
+    }
+
+    pub fn shape<'a>(&self, flows: &'a [ExchangeFlow], overrides: PlanOverrides) -> JobShape<'a> {
+        let mut shape = JobShape { exchanges: Vec::new(), phases: Vec::new(), producers: Vec::new() };
+        for stage in &self.stages {
+            shape.phases.push(match stage.source {
+                StageSource::Inputs(ref own) => self.scan_phase(&self.inputs[own.clone()]),
+                StageSource::Generated { tasks } => Phase { load: Load::default(), tasks },
+                StageSource::Materialized(writer) => {
+                    let bytes = self.draft.stages[writer].file_bytes;
+                    Phase { load: Load::scan(bytes / 4.0, bytes), tasks: shape.phases[writer].tasks }
+                }
+                StageSource::Exchange(exchange) => {
+                    let producer = together(self.producers(exchange).map(|stage| shape.phases[stage]));
+                    let flow = &flows[exchange..=exchange];
+                    shape.producers.push(producer.tasks);
+                    shape.exchanges.extend(shape::exchanges(flow, self.cluster, producer, overrides));
+                    shape.exchanges[exchange].reducer
+                }
+            });
+        }
+        shape
+    }
+
+    /// Completes the physical plan with what depends on the shapes of its exchanges, and returns those.
+    pub fn fit_to(&mut self, shape: &JobShape) -> Vec<Exchange> {
+        for position in 0..self.physical.aggregations.len() {
+            let own = Vec::from_iter(self.physical.exchanges_of(position));
+            let exchanges = Vec::from_iter(own.iter().map(|&at| &shape.exchanges[at]));
+            let (plan, sample) = (&mut self.physical.aggregations[position], &self.draft.samples[position]);
+            fit_to_exchanges(plan, sample, &exchanges, shape.producers[own[0]]);
+        }
+        let mut names = HashMap::<&str, usize>::new();
+        let mut exchanges = Vec::new();
+        for (position, (planned, draft)) in shape.exchanges.iter().zip(&self.draft.exchanges).enumerate() {
+            let mut exchange = planned.exchange.clone();
+            // The first rows of a task are not those of its fragments together.
+            let branches = &self.physical.stages[self.reducer(position)].branches;
+            exchange.is_splittable &= branches.iter().all(|branch| branch.blocking_operators() == 0);
+            let number = match &mut self.physical.exchanges[position] {
+                ExchangeContent::Aggregation { aggregation, .. } => *aggregation + 1,
+                ExchangeContent::Rows(rows) => {
+                    rows.partitions_per_range =
+                        planned.spec.buckets_per_range.min(draft.max_partitions / exchange.ranges).max(1);
+                    if let Routing::Order { bounds, .. } = &mut rows.sides[0].routing {
+                        *bounds = draft.sort_keys.range_bounds(exchange.ranges * rows.partitions_per_range);
+                    }
+                    *names.entry(draft.name).and_modify(|count| *count += 1).or_insert(1)
+                }
+            };
+            exchange.name = if number == 1 { draft.name.into() } else { format!("{} {number}", draft.name) };
+            exchanges.push(exchange);
+        }
+        exchanges
+    }
+
+    /// The size of the files that a stage writes.
+    pub fn file_bytes(&self, stage: usize) -> f64 {
+        let is_result = stage + 1 == self.stages.len();
+        match self.physical.aggregations.iter().zip(&self.draft.samples).find(|it| is_result && it.0.is_last)
+        {
+            Some((plan, _)) if plan.query.limit().is_some() => 0.0,
+            Some((_, sample)) => sample.result_bytes(),
+            None => self.draft.stages[stage].file_bytes,
+        }
+    }
+
+    pub fn estimate(&self, shape: &JobShape) -> CostEstimate {
+        let writers = (0..self.stages.len()).filter(|&stage| self.stages[stage].sink == StageSink::Files);
+        let writing = |stage: usize| {
+            let Phase { load, tasks } = shape.phases[stage];
+            Phase { load: load + Load::write_result(self.file_bytes(stage)), tasks }
+        };
+        shape::estimate(&shape.exchanges, &Vec::from_iter(writers.map(writing)), self.cluster)
+    }
+
+    /// About how many times the job processes each row of its inputs.
+    pub fn work_factor(&self) -> u32 {
+        let input_rows: f64 = self.scans().map(|scan| scan.estimate.rows).sum();
+        ((self.draft.processed_rows / input_rows.max(1.0)).round() as u32).max(1)
+    }
+}
+
+impl JobShape<'_> {
+    pub fn tasks(&self) -> u64 {
+        let merges = self.exchanges.iter().zip(&self.producers).flat_map(|(planned, &pieces)| {
+            planned.exchange.merges.iter().map(move |level| level.task_count(pieces))
+        });
+        self.phases.iter().map(|phase| u64::from(phase.tasks)).chain(merges).sum()
+    }
+}
+
+impl DraftScan {
+    pub fn size(&self) -> ByteCount {
+        ByteCount((self.table.size().0 as f64 * self.scale).round() as u64)
+    }
+}
+
+fn together(phases: impl Iterator<Item = Phase>) -> Phase {
+    phases.fold(Phase { load: Load::default(), tasks: 0 }, |all, phase| Phase {
+        load: all.load + phase.load,
+        tasks: all.tasks.saturating_add(phase.tasks),
+    })
+}
+
+/// If a branch reads one of the draft's `scans`, makes that the next of `inputs`.
+fn add_input(
+    branch: &mut Branch,
+    inputs: &mut Vec<PlannedInput>,
+    scans: &[DraftScan],
+    open: &dyn FileOpener,
+    split_size: impl Fn(&DraftScan) -> ByteCount,
+) -> Result<(), Failure> {
+    if let Source::Table(number) = &mut branch.source {
+        let scan = std::mem::replace(number, inputs.len());
+        inputs.push(PlannedInput {
+            scan,
+            input: build_input(&scans[scan].table, split_size(&scans[scan]), open)?,
+        });
+    }
+    Ok(())
+}
+
+/// Numbers the exchanges in the order of the stages that read them. Returns the one that each stage reads.
+fn order_exchanges(draft: &mut DraftJob) -> Vec<Option<usize>> {
+    let read =
+        Vec::from_iter(draft.stages.iter().map(|stage| match (stage.stage.branches.first(), stage.sink) {
+            (Some(Branch { source: Source::Exchange(exchange), .. }), _) => Some(*exchange),
+            // The exchanges of an aggregation were added one after another.
+            (None, StageSink::Exchange(next)) => Some(next - 1),
+            _ => None,
+        }));
+    let number =
+        |old: usize| read.iter().flatten().position(|&it| it == old).expect("every exchange is read");
+    for stage in &mut draft.stages {
+        if let StageSink::Exchange(exchange) = &mut stage.sink {
+            *exchange = number(*exchange);
+        }
+        if let Some(Branch { source: Source::Exchange(exchange), .. }) = stage.stage.branches.first_mut() {
+            *exchange = number(*exchange);
+        }
+    }
+    let mut exchanges = Vec::from_iter(draft.exchanges.drain(..).enumerate());
+    exchanges.sort_by_cached_key(|&(old, _)| number(old));
+    draft.exchanges.extend(exchanges.into_iter().map(|(_, exchange)| exchange));
+    read.iter().map(|exchange| exchange.map(number)).collect()
 }
 
 /// Completes a plan with what depends on its `exchanges`, which this many `producers` feed.
 fn fit_to_exchanges(
     plan: &mut AggregationPlan,
     sample: &SampleStats,
-    exchanges: &[PlannedExchange],
+    exchanges: &[&PlannedExchange],
     producers: u32,
 ) {
     plan.exchanges = exchanges.iter().map(|planned| planned.spec).collect();

@@ -1,13 +1,15 @@
 //! The planner, which turns a query and a sample of its input into a job's plan.
 //!
-//! It runs in a child process of the client. It checks the job against the workers' memory (`resources`), samples
-//! the input (`input_sample`, `sample`), chooses how records are routed (`strategy`), and gives each exchange its ranges and levels (`shape`). A
+//! It runs in a child process of the client. It checks the job against the workers' memory (`resources`), and `cut`s the
+//! relational plan into stages while it samples their rows (`input_sample`, `sample`). Then it chooses how records are
+//! routed (`strategy`), and gives each exchange of the `job` its ranges and levels (`shape`). A
 //! wrong estimate can cost time, but it cannot break the memory cap or change the answer, because tasks measure
 //! what they really receive and spill the excess.
 
 mod cardinality;
 mod compression;
 mod cost;
+mod cut;
 mod explain;
 mod groups;
 mod input_sample;
@@ -24,21 +26,19 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{FileOpener, InputTable};
-use tidewater_expr::{JobQuery, RowOperator, RowPlan};
-use tidewater_physical_plan::{PhysicalPlan, QueryOverhead};
+use tidewater_expr::relation::RelationalPlan;
+use tidewater_physical_plan::{ExchangeKind, Operator, Source};
 use tidewater_types::{
-    ByteCount, Exchange, Failure, IoLimits, JobPlan, JobReport, Member, OutputDestination, PlanEstimates,
-    StagePlan,
+    ByteCount, Failure, IoLimits, JobPlan, JobReport, JobSplits, Member, OutputDestination, PlanEstimates,
+    StageNode,
 };
 
 pub use cost::CostEstimate;
 pub use overrides::PlanOverrides;
 
-use crate::cost::{ClusterModel, Load};
 use crate::explain::PlanDescription;
-use crate::job::SampledJob;
+use crate::job::{PlannedInput, StagedJob};
 use crate::resources::Resources;
-use crate::shape::Phase;
 use crate::strategy::ExchangeFlow;
 
 /// A job with too many tasks gets larger ones. Not every task can grow, so that may take several steps.
@@ -47,8 +47,8 @@ const ENLARGEMENT_MARGIN: f64 = 1.2;
 
 pub struct PlanRequest<'a> {
     pub sql: &'a str,
-    pub query: JobQuery,
-    /// One table for each of [`JobQuery::table_reads`], without the files that its filter rules out.
+    pub query: &'a RelationalPlan,
+    /// One table for each of [`RelationalPlan::table_reads`], without the files that its filter rules out.
     pub tables: &'a [InputTable],
     pub open: Arc<dyn FileOpener>,
     /// The workers that are up, with the leader first.
@@ -64,6 +64,8 @@ pub struct PlanRequest<'a> {
 #[derive(Serialize, Deserialize)]
 pub struct PlannedJob {
     pub plan: JobPlan,
+    /// The client's number for the table of each of [`JobPlan::all_inputs`].
+    pub tables: Vec<usize>,
     /// What `EXPLAIN` prints.
     pub explanation: String,
     pub estimate: CostEstimate,
@@ -71,103 +73,85 @@ pub struct PlannedJob {
     pub min_disk: ByteCount,
 }
 
-/// Plans a job. This function blocks, because it reads the dimension tables and a sample of the input.
+/// Plans a job. This function blocks, because it reads a sample of each input.
 pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let overrides = request.overrides;
     overrides.check()?;
-    let JobQuery { rows, aggregations } = &request.query;
-    let overhead = QueryOverhead::of(rows, &Vec::from_iter(aggregations));
-    let mut resources = Resources::new(request.workers, request.is_encrypted, request.tables, overhead)?;
+    let mut resources = Resources::new(&request)?;
     let cluster = resources.cluster(overrides.io_limits.or(request.io_limits));
-    let query_bytes = request.sql.len() + tidewater_types::format::encode_oldest(&request.query).len();
-    let dictionary_room = resources.dictionary_room(query_bytes);
-    let mut job = SampledJob::new(
-        &request.query,
-        request.tables,
-        &request.open,
-        &mut resources,
-        cluster,
-        overrides,
-        dictionary_room,
-    )?;
+    let draft = cut::into_stages(&request, &resources, cluster)?;
+    let mut job = StagedJob::new(draft, &mut resources, cluster, &*request.open, overrides)?;
 
-    let strategies = job.choose_strategies(overrides);
-    let flows: Vec<_> = strategies.iter().flat_map(|strategy| strategy.flows.clone()).collect();
-    let shape_exchanges = |job: &SampledJob| {
-        let map = Phase { load: Load::scan(job.scans.values, job.scans.column_bytes), tasks: job.splits };
-        shape::exchanges(&flows, job.cluster, map, overrides)
-    };
-    let mut planned = shape_exchanges(&job);
+    let (strategies, flows) = job.choose_strategies(overrides);
+    let mut shape = job.shape(&flows, overrides);
     for _ in 0..MAX_ENLARGEMENTS {
-        let tasks = Exchange::count_tasks(planned.iter().map(|planned| &planned.exchange), job.splits);
-        let excess = tasks as f64 / resources.max_tasks() as f64;
+        let excess = shape.tasks() as f64 / resources.max_tasks() as f64;
         if excess <= 1.0 {
             break;
         }
-        job.enlarge_tasks(excess * ENLARGEMENT_MARGIN, request.tables, &*request.open, overrides)?;
-        planned = shape_exchanges(&job);
+        job.enlarge_tasks(excess * ENLARGEMENT_MARGIN, &*request.open)?;
+        shape = job.shape(&flows, overrides);
     }
-    job.fit_to_exchanges(&strategies, &mut planned);
-    let result_bytes = job.result_bytes();
-    let estimate = shape::estimate(&planned, cluster, result_bytes);
+    let exchanges = job.fit_to(&shape);
+    let estimate = job.estimate(&shape);
 
     // The leader queues a job until this much disk is free, so a mere guess must not count.
-    let run_bytes: f64 = planned.iter().map(|planned| planned.stored_bytes).sum();
-    let is_guess = job.samples.iter().any(|sample| sample.ignores_filter);
-    let disk =
-        if is_guess { 0.0 } else { run_bytes + result_bytes * f64::from(request.destination.replicas) };
-    let min_disk = ByteCount(min_disk(rows, &flows[0], cluster).min(disk) as u64);
-    let explanation = PlanDescription {
-        rows,
-        job: &job,
-        strategies: &strategies,
-        planned: &planned,
-        worker: resources.typical,
-        disk: ByteCount(disk as u64),
-        estimate,
-    }
-    .text();
-    let estimates = PlanEstimates {
-        rows: job.samples[0].rows as u64,
-        hot_keys: job.samples[0].hottest.clone(),
-        explanation: tidewater_types::abbreviated(&explanation, JobReport::MAX_PLAN_BYTES),
-        time_ms: (estimate.seconds * 1e3) as u64,
-    };
+    let run_bytes: f64 = shape.exchanges.iter().map(|planned| planned.stored_bytes).sum();
+    let file_bytes: f64 = (0..job.stages.len()).map(|stage| job.file_bytes(stage)).sum();
+    let disk = run_bytes + file_bytes * f64::from(request.destination.replicas);
+    let disk = if job.draft.has_guess { 0.0 } else { disk };
+    let inputs = |inputs: &[PlannedInput]| inputs.iter().map(|it| it.input.clone()).collect();
     let mut plan = JobPlan {
         sql: request.sql.into(),
         extension: None,
-        stages: StagePlan::chain(job.inputs.len(), planned.len()),
-        exchanges: planned.iter().map(|planned| planned.exchange.clone()).collect(),
+        stages: job.stages.clone(),
+        exchanges,
         result_schema: tidewater_datasource::encode_schema(&request.query.result_schema()),
-        work_factor: job.work_factor(rows),
-        physical_plan: PhysicalPlan {
-            rows: request.query.rows,
-            aggregations: job.aggregations,
-            dimension_bytes: ByteCount(job.dimensions.memory_bytes() as u64),
-            reads_object_store: resources.reads_object_store,
-        }
-        .encode()
-        .into(),
-        inputs: job.inputs,
-        side_inputs: job.side_inputs,
+        work_factor: job.work_factor(),
+        physical_plan: job.physical.encode().into(),
+        inputs: inputs(&job.inputs),
+        side_inputs: inputs(&job.side_inputs),
         peak_disk: ByteCount(disk as u64),
         room_for_plans: ByteCount(0),
-        estimates,
-        destination: request.destination,
+        estimates: PlanEstimates::default(),
+        destination: request.destination.clone(),
+    };
+    let nodes = StageNode::all(&plan, &JobSplits::new(&plan.inputs))?;
+    let explanation = PlanDescription {
+        plan: &plan,
+        nodes: &nodes,
+        job: &job,
+        strategies: &strategies,
+        shape: &shape,
+        worker: resources.typical,
+        estimate,
+    }
+    .text();
+    let first = job.draft.samples.iter().zip(&job.physical.aggregations).find(|(_, plan)| plan.is_first);
+    plan.estimates = PlanEstimates {
+        rows: first.map_or(0, |(sample, _)| sample.rows as u64),
+        hot_keys: first.map(|(sample, _)| sample.hottest.clone()).unwrap_or_default(),
+        explanation: tidewater_types::abbreviated(&explanation, JobReport::MAX_PLAN_BYTES),
+        time_ms: (estimate.seconds * 1e3) as u64,
     };
     plan.room_for_plans = resources.room_for_plans(&plan);
-    Ok(PlannedJob { explanation, plan, estimate, min_disk })
+    let tables = job.inputs.iter().chain(&job.side_inputs).map(|it| job.draft.scans[it.scan].read.table);
+    let min_disk = ByteCount(min_disk(&job, &flows).min(disk) as u64);
+    Ok(PlannedJob { explanation, plan, tables: tables.collect(), estimate, min_disk })
 }
 
 /// A sample bounds neither how many rows pass a filter or a join, nor how many groups there are. So only the rows that an
-/// unfiltered map sends without combining them are sure to need disk. Half their size allows for an untypical sample.
-fn min_disk(rows: &RowPlan, first: &ExchangeFlow, cluster: ClusterModel) -> f64 {
-    let mut operators = rows.scans.iter().flat_map(|scan| &scan.pipeline.operators);
-    if operators.any(|operator| !matches!(operator, RowOperator::Project { filter: None, .. })) {
-        return 0.0;
-    }
-    let uncombined = first.parts.iter().filter(|part| part.key_stats.is_none());
+/// unfiltered scan sends without combining them are sure to need disk. Half their size allows for an untypical sample.
+fn min_disk(job: &StagedJob, flows: &[ExchangeFlow]) -> f64 {
+    let is_unfiltered = |&(exchange, flow): &(usize, &ExchangeFlow)| {
+        let keeps_rows = |operator: &Operator| matches!(operator, Operator::Project { filter: None, .. });
+        let mut branches = job.producers(exchange).flat_map(|stage| &job.physical.stages[stage].branches);
+        flow.kind != ExchangeKind::Order
+            && branches.all(|it| matches!(it.source, Source::Table(_)) && it.operators.iter().all(keeps_rows))
+    };
+    let parts = flows.iter().enumerate().filter(is_unfiltered).flat_map(|(_, flow)| &flow.parts);
+    let uncombined = parts.filter(|part| part.key_stats.is_none());
     let bytes: f64 = uncombined.map(|part| part.records * part.record_bytes * part.compression_ratio).sum();
-    let in_memory = cluster.run_memory.0 as f64 * f64::from(cluster.workers);
+    let in_memory = job.cluster.run_memory.0 as f64 * f64::from(job.cluster.workers);
     (bytes / 2.0 - in_memory).max(0.0)
 }

@@ -5,9 +5,12 @@
 //! small, and one task may get most of the rows. The result is correctly ordered wherever the bounds lie.
 
 use tidewater_aggregate::{EncodedInput, Grouping};
-use tidewater_expr::AggregateQuery;
+use tidewater_expr::relation::SortColumn;
+use tidewater_expr::{AggregateQuery, ColumnDef, schema_of};
+use tidewater_sort::RowOrder;
 
 use crate::groups::finish_groups;
+use crate::input_sample::RowSample;
 
 /// A prefix of a sort key is as good a bound as the whole key, unless many keys share it.
 const MAX_BOUND_BYTES: usize = 128;
@@ -33,6 +36,18 @@ impl SortKeys {
         Self(all)
     }
 
+    /// The keys of plain rows include the tie-breaker, so they can divide rows whose `order` columns are equal.
+    pub fn of_rows(sample: &RowSample, columns: &[ColumnDef], order: &[SortColumn]) -> Self {
+        let order = RowOrder::new(&schema_of(columns), order);
+        let mut all = Vec::new();
+        sample.for_each_piece(columns, &Vec::from_iter(0..columns.len()), usize::MAX, |rows| {
+            all.extend((0..rows.count).map(|row| order.bound_at(&rows, row)));
+        });
+        all.iter_mut().for_each(|key| key.truncate(MAX_BOUND_BYTES));
+        all.sort_unstable();
+        Self(all)
+    }
+
     /// The largest number of ranges that these keys can separate.
     pub fn max_ranges(&self) -> u32 {
         let bytes: usize = self.0.iter().map(|key| key.len() + size_of_val(key)).sum();
@@ -42,6 +57,6 @@ impl SortKeys {
     /// The lowest key of each range except the first.
     pub fn range_bounds(&self, ranges: u32) -> Vec<Vec<u8>> {
         let ranges = ranges as usize;
-        (1..ranges).map(|range| self.0[range * self.0.len() / ranges].clone()).collect()
+        (1..ranges).filter_map(|range| self.0.get(range * self.0.len() / ranges).cloned()).collect()
     }
 }

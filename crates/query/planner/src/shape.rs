@@ -158,7 +158,7 @@ pub struct PlannedExchange<'a> {
     pub stored_bytes: f64,
     /// The phase that writes its runs and merges them, and the phase that reduces them.
     producer: Phase,
-    reducer: Phase,
+    pub reducer: Phase,
     /// Time that the loads of those phases do not account for.
     overhead_s: f64,
     /// The topologies that were compared, each with its modelled time.
@@ -189,11 +189,13 @@ pub fn exchanges(
     flows.iter().map(choose).collect()
 }
 
-/// Each exchange's producer includes the reducer of the exchange before, so only the last reducer is added.
-pub fn estimate(exchanges: &[PlannedExchange], cluster: ClusterModel, result_bytes: f64) -> CostEstimate {
-    let last = exchanges.last().expect("a plan has an exchange").reducer;
-    let last = Phase { load: last.load + Load::write_result(result_bytes), ..last };
-    let phases = || exchanges.iter().map(|planned| planned.producer).chain([last]);
+/// Each stage is part of the producer of the exchange that it writes, unless it is one of the `file_writers`.
+pub fn estimate(
+    exchanges: &[PlannedExchange],
+    file_writers: &[Phase],
+    cluster: ClusterModel,
+) -> CostEstimate {
+    let phases = || exchanges.iter().map(|planned| planned.producer).chain(file_writers.iter().copied());
     let overhead_s: f64 = exchanges.iter().map(|planned| planned.overhead_s).sum();
     let total = phases().fold(Load::default(), |sum, phase| sum + phase.load);
     CostEstimate {
@@ -386,7 +388,7 @@ impl<'a> ExchangePlanner<'a> {
             ranges,
             merges,
             is_reduce_side_merge: false,
-            is_splittable: flow.kind != ExchangeKind::Order,
+            is_splittable: flow.kind.is_splittable(),
         };
         let spec = ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets: 1 };
         let considered = Vec::new();
@@ -455,7 +457,7 @@ impl<'a> ExchangePlanner<'a> {
                 ranges,
                 merges: vec![level],
                 is_reduce_side_merge: true,
-                is_splittable: flow.kind != ExchangeKind::Order,
+                is_splittable: flow.kind.is_splittable(),
             },
             spec: ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets },
             is_one_pass,

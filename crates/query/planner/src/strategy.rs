@@ -102,6 +102,15 @@ impl ExchangeFlow {
 
     /// The reducers' total state, as a multiple of one task's memory.
     pub fn memory_fills(&self) -> f64 {
+        /// A plain row takes about this many times its packed size while it is joined or sorted.
+        const UNPACKED_GROWTH: f64 = 2.5;
+        /// With more rows than fit in this, a join or a sort mostly waits for the memory.
+        const MAX_PARTITION_BYTES: usize = 32 << 20;
+        // Only the first side is held in memory.
+        if let (ExchangeKind::Rows, [held, ..]) = (self.kind, &self.parts[..]) {
+            let memory = self.reducer.table.min(MAX_PARTITION_BYTES);
+            return held.records * held.record_bytes * UNPACKED_GROWTH / memory as f64;
+        }
         let memory_fills = |part: &RecordFlow| match part.key_stats {
             Some(key_stats) => {
                 key_stats.distinct_in(part.records) * key_stats.table_bytes / self.reducer.table as f64

@@ -57,7 +57,7 @@ fn check(rows: usize, string_length: usize, value: &str) {
     let query = tidewater_sql::plan(&format!("SELECT max({value}) FROM t GROUP BY i, s"), &table.schema())
         .unwrap()
         .query;
-    let footprint = tidewater_expr::ExpressionFootprint::of(&Default::default(), &[&query]);
+    let footprint = tidewater_expr::ExpressionFootprint::of(&[], &[&query]);
     let before = ALLOCATED.get();
     PEAK.set(before);
     RowEvaluator::new(&query).unwrap().slices(&table).for_each(|slice| drop(slice.unwrap()));

@@ -58,6 +58,11 @@ impl JoinType {
 }
 
 impl JoinSpec {
+    /// Whether it appends the same values to every left row, as for a subquery that does not refer to that row.
+    pub fn is_scalar_subquery(&self) -> bool {
+        self.kind == JoinType::Single && self.keys.is_empty() && self.condition.is_none()
+    }
+
     pub fn output_columns(&self, left: &[ColumnDef], right: &[ColumnDef]) -> Vec<ColumnDef> {
         let mut columns = left.to_vec();
         if self.kind.has_right_columns() {

@@ -7,6 +7,7 @@
 
 mod display;
 mod join;
+mod sources;
 mod window;
 
 use arrow::datatypes::{DataType, SchemaRef};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::{Failure, ensure_valid};
 
 pub use self::join::{JoinKey, JoinSpec, JoinType};
+pub use self::sources::{TableRead, batch_of_values};
 pub use self::window::{
     Frame, FrameBound, FrameRow, PartitionTop, Ranking, SortColumn, WindowCall, WindowFunction, WindowSpec,
 };

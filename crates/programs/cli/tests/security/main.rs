@@ -112,7 +112,7 @@ impl RawClient {
         let (destination, open) = (OutputDestination::new(None, 2), std::sync::Arc::new(PathOpener));
         let request = tidewater_planner::PlanRequest {
             sql,
-            query: tidewater_expr::JobQuery::over_table(0, query),
+            query: &tidewater_expr::JobQuery::over_table(0, query).to_relation(),
             tables: &[source],
             open,
             workers: &workers,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidewater_datasource::{
     AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, decode_schema, encode_schema,
 };
-use tidewater_expr::{JobQuery, PruningPredicate, TableRead};
+use tidewater_expr::{PruningPredicate, TableRead};
 use tidewater_lake::open_table;
 use tidewater_planner::{CostEstimate, PlanRequest, PlannedJob};
 use tidewater_sql::{
@@ -18,7 +18,7 @@ use tidewater_sql::{
 };
 use tidewater_sys::process;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
+    ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
 };
 
 use super::protocol::{
@@ -245,7 +245,7 @@ impl PlannerSession {
         loop {
             let phase = &self.plan.phases()[0];
             let position = self.inputs.results.len();
-            if let Some(job) = phase.jobs.get(position) {
+            if position < phase.jobs.len() {
                 let is_final = phase.is_final(position);
                 let mut planned = self
                     .planned
@@ -257,7 +257,7 @@ impl PlannerSession {
                 // The parent numbers the results of all phases together.
                 let renumber =
                     |table| table + if table < self.inputs.tables.len() { 0 } else { self.earlier_results };
-                let tables = job.tables().into_iter().map(renumber).collect();
+                let tables = planned.tables.iter().copied().map(renumber).collect();
                 return Ok(PlannerProgress::Job { planned: planned.into(), tables, is_final });
             }
             let local = phase.local.as_ref().ok_or_else(out_of_order)?;
@@ -305,24 +305,7 @@ impl PlannerSession {
         position: usize,
         request: &JobRequest,
     ) -> Result<PlannedJob, Failure> {
-        let query = phase.jobs[position].query.clone();
-        let mut unchecked = query.clone();
-        unchecked.rows.drop_key_checks();
-        let has_checks = unchecked != query;
-        let plan = |query| self.plan_query(query, phase.is_final(position), request);
-        match plan(query) {
-            // The checks have dimensions of their own, for which there may be no room.
-            Err(failure) if has_checks && failure.kind == FailureKind::Invalid => plan(unchecked),
-            planned => planned,
-        }
-    }
-
-    fn plan_query(
-        &self,
-        query: JobQuery,
-        is_final: bool,
-        request: &JobRequest,
-    ) -> Result<PlannedJob, Failure> {
+        let (query, is_final) = (&phase.jobs[position].query.to_relation(), phase.is_final(position));
         let reads = query.table_reads();
         let pruned = |read: &TableRead| {
             let input = read

@@ -1,15 +1,13 @@
 //! The reduce task that merges each group's partials, and computes the result's rows from them.
 
 use tidewater_aggregate::RecordKind;
-use tidewater_expr::{GroupEvaluator, ResultRows, RowEvaluator, TopKFilter};
+use tidewater_batch::Sink;
+use tidewater_expr::{GroupEvaluator, ResultRows, TopKFilter};
 use tidewater_types::{TaskError, TaskStats};
 
 use super::context::ReduceContext;
 use super::external_aggregate::ExternalHashAggregate;
 use super::order::SortWriter;
-use super::result::ResultSink;
-use crate::context::AggregationTask;
-use crate::mapper::Mapper;
 
 /// A group in a table is about this many times the size of a packed partial.
 const UNPACKED_GROWTH: usize = 4;
@@ -42,38 +40,16 @@ impl GroupOutput for SortWriter<'_> {
     }
 }
 
-pub fn run(reduce: ReduceContext, stats: &mut TaskStats) -> Result<(), TaskError> {
-    if let Some(next) = reduce.attempt.for_next_aggregation() {
-        feed_next_aggregation(reduce, &next, stats)
-    } else if reduce.attempt.aggregation.physical.query.is_ordered() {
-        let mut sort_writer = SortWriter::new(reduce)?;
-        finish_groups(reduce, stats, &mut sort_writer)?;
-        sort_writer.finish()
-    } else {
-        let mut files = ResultSink::new(reduce);
-        finish_groups(reduce, stats, &mut |finished: ResultRows| files.write(&finished.rows))?;
-        files.finish()
-    }
+/// Sends the result's rows on to be sorted.
+pub fn send_to_order(reduce: ReduceContext, stats: &mut TaskStats) -> Result<(), TaskError> {
+    let mut sort_writer = SortWriter::new(reduce)?;
+    finish_groups(reduce, stats, &mut sort_writer)?;
+    sort_writer.finish()
 }
 
-/// The groups are complete and exact, so what reaches the next aggregation is the same in every attempt.
-fn feed_next_aggregation(
-    reduce: ReduceContext,
-    next: &AggregationTask,
-    stats: &mut TaskStats,
-) -> Result<(), TaskError> {
-    let attempt = reduce.attempt;
-    let pipeline = next.prepare_pipeline(&attempt.job.rows.links[attempt.aggregation.position])?;
-    let evaluator = RowEvaluator::new(&next.aggregation.physical.query)?;
-    let mut mapper = Mapper::new(next, &evaluator)?;
-    if attempt.task.ranges.start == 0 {
-        mapper.add_empty_groups()?;
-    }
-    finish_groups(reduce, stats, &mut |finished: ResultRows| {
-        pipeline.push(&finished.rows, &mut |rows| mapper.add(rows))
-    })?;
-    stats.routed_rows = mapper.finish()?;
-    Ok(())
+/// The groups are complete and exact, so `sink` gets the same rows in every attempt.
+pub fn run(reduce: ReduceContext, stats: &mut TaskStats, sink: &mut Sink) -> Result<(), TaskError> {
+    finish_groups(reduce, stats, &mut |finished: ResultRows| sink(&finished.rows))
 }
 
 fn finish_groups(

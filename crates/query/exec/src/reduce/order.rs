@@ -5,15 +5,14 @@
 
 use arrow::array::{Array, BinaryArray};
 use tidewater_aggregate::{ColumnVector, ColumnarBatch};
+use tidewater_batch::Sink;
 use tidewater_expr::ResultRows;
 use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, TaskError};
 
 use super::context::ReduceContext;
 use super::ranks::{Carries, RankSelector, encode_payloads};
-use super::result::ResultSink;
-use crate::context::OutputSink;
-use crate::writer::PartitionWriter;
+use crate::rows::BucketWriter;
 
 /// A sorter that keeps only the first OFFSET plus LIMIT rows.
 fn sorter(reduce: ReduceContext<'_>, memory: usize) -> ExternalSorter<'_> {
@@ -45,13 +44,14 @@ pub struct SortWriter<'a> {
     /// This is `None` without a limit, because sorting here would then gain nothing.
     top_k: Option<ExternalSorter<'a>>,
     carries: Option<Carries<'a>>,
-    partition_writer: PartitionWriter<'a, OutputSink<'a>>,
+    partition_writer: BucketWriter<'a>,
 }
 
 impl<'a> SortWriter<'a> {
     pub fn new(reduce: ReduceContext<'a>) -> Result<Self, TaskError> {
         let ReduceContext { attempt, exchange, budget, .. } = reduce;
-        let partition_writer = PartitionWriter::output(attempt, exchange + 1, 0, None, budget.buffer)?;
+        let partition_writer =
+            BucketWriter::new(attempt, &attempt.aggregation.exchanges[exchange + 1], 0, None, budget.buffer)?;
         let physical = &attempt.aggregation.physical;
         let top_k = physical.query.limit().map(|_| sorter(reduce, budget.result));
         let carries = physical.query.ranks.as_ref().map(|ranks| Carries::new(ranks, &physical.range_bounds));
@@ -120,17 +120,17 @@ fn head_of(key: &[u8]) -> u128 {
 }
 
 fn send(
-    partition_writer: &mut PartitionWriter<OutputSink>,
+    partition_writer: &mut BucketWriter,
     ranges: &[u32],
     keys: BinaryArray,
     payloads: BinaryArray,
 ) -> Result<(), TaskError> {
     let range_vector = ranges.iter().map(|&range| i64::from(range)).collect();
     let vectors = vec![range_vector, ColumnVector::Bytes(keys), ColumnVector::Bytes(payloads)];
-    partition_writer.push_to_ranges(&ColumnarBatch { rows: ranges.len(), vectors })
+    partition_writer.push(&ColumnarBatch { rows: ranges.len(), vectors })
 }
 
-pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
+pub fn run(reduce: ReduceContext, sink: &mut Sink) -> Result<(), TaskError> {
     let query = &reduce.attempt.aggregation.physical.query;
     let max_row_bytes = reduce.attempt.aggregation.physical.budget.max_sort_row();
     let mut sorter = sorter(reduce, reduce.budget.table).with_room_for_rows_of(max_row_bytes);
@@ -143,18 +143,17 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
         };
         sorter.push(&strings(1), &strings(2))
     })?;
-    let mut files = ResultSink::new(reduce);
     if let Some(ranks) = &query.ranks {
         let mut selector = RankSelector::new(ranks, query.result_schema())?;
-        drain(reduce, sorter, |keys, payloads| selector.select(&keys, &payloads, |rows| files.write(rows)))?;
+        drain(reduce, sorter, |keys, payloads| selector.select(&keys, &payloads, |rows| sink(rows)))?;
     } else {
         let mut to_skip = query.offset();
         drain(reduce, sorter, |_, payloads| {
             let skipped = to_skip.min(payloads.len() as u64);
             to_skip -= skipped;
             let rest = payloads.slice(skipped as usize, payloads.len() - skipped as usize);
-            files.write(&tidewater_sort::decode(query.result_schema(), &rest)?)
+            sink(&tidewater_sort::decode(query.result_schema(), &rest)?)
         })?;
     }
-    files.finish()
+    Ok(())
 }

@@ -3,8 +3,6 @@
 //! Every query runs in several ways: directly, through merge levels, in so little memory that it spills, and with each
 //! reduce task split into fragments. All must give the same rows.
 
-mod worker;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::Path;
@@ -15,12 +13,13 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tidewater_datasource::{PathOpener, resolve_table};
+use tidewater_exec::LocalJob;
 use tidewater_memory::WorkerBudget;
 use tidewater_planner::{PlanOverrides, PlanRequest};
 use tidewater_sql::{PlanningCatalog, QueryPhase, QueryPlan, TableInfo};
-use tidewater_types::{ByteCount, JobPlan, Member, OutputDestination, Partitioning, TaskStats, WorkerId};
-
-use crate::worker::InProcessWorker;
+use tidewater_types::{
+    ByteCount, InputFile, JobPlan, Member, OutputDestination, Partitioning, TaskError, TaskStats, WorkerId,
+};
 
 const MEMORY_CAP: ByteCount = ByteCount::mib(64);
 const WORKERS: u64 = 4;
@@ -61,7 +60,7 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
     let catalog = PlanningCatalog { tables: names.iter().map(info).collect(), ..PlanningCatalog::default() };
     let statement = QueryPlan::new(sql, catalog).unwrap();
     let [QueryPhase { jobs, local: None, .. }] = statement.phases() else { panic!("{sql} is not one job") };
-    let query = jobs[0].query.clone();
+    let query = &jobs[0].query.to_relation();
     let tables = Vec::from_iter(query.table_reads().iter().map(|read| open(&names[read.table])));
     let member = |id| Member {
         id: WorkerId(id),
@@ -84,10 +83,13 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
     tidewater_planner::plan(request).unwrap().plan
 }
 
-fn read_result(folder: &Path) -> Vec<Row> {
-    let files = BTreeSet::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
+fn start(plan: JobPlan, folder: &Path) -> Result<LocalJob, TaskError> {
+    LocalJob::new(plan, WorkerBudget::new(MEMORY_CAP, 1), Arc::new(PathOpener), folder)
+}
+
+fn read_result(files: &[InputFile]) -> Vec<Row> {
     let mut rows = Vec::new();
-    for path in files {
+    for path in files.iter().map(InputFile::name) {
         for batch in
             ParquetRecordBatchReaderBuilder::try_new(File::open(path).unwrap()).unwrap().build().unwrap()
         {
@@ -118,11 +120,8 @@ fn check(sql: &str, mut expected: Vec<Row>) -> bool {
     for (overrides, partitioning) in ways {
         let folder = tempfile::tempdir().unwrap();
         let plan = plan(sql, folder.path(), overrides);
-        let mut worker =
-            InProcessWorker::new(plan, WorkerBudget::new(MEMORY_CAP, 1), folder.path(), partitioning)
-                .unwrap();
-        worker.run_job().unwrap();
-        let mut found = read_result(&folder.path().join("result"));
+        let mut job = start(plan, folder.path()).unwrap().with_split_tasks(partitioning);
+        let mut found = read_result(&job.run().unwrap());
         if !sql.contains("ORDER BY") {
             found.sort();
             expected.sort();
@@ -132,7 +131,7 @@ fn check(sql: &str, mut expected: Vec<Row>) -> bool {
             "{sql}\n{overrides:?} {partitioning:?}\n{:?}",
             &found[..found.len().min(5)]
         );
-        let total = |count: fn(&TaskStats) -> u64| worker.stats.iter().map(count).sum::<u64>();
+        let total = |count: fn(&TaskStats) -> u64| job.stats().iter().map(count).sum::<u64>();
         assert_eq!(total(|stats| stats.routed_rows), total(|stats| stats.grouped_rows));
         has_spilled |= total(|stats| stats.spilled_bytes.0) > 0;
     }
@@ -286,7 +285,7 @@ fn a_plan_whose_inputs_do_not_match_its_scans_is_refused() {
     let mut plan =
         plan("SELECT count(*) FROM facts JOIN dimension USING (k)", folder.path(), PlanOverrides::default());
     plan.side_inputs.clear();
-    let outcome = InProcessWorker::new(plan, WorkerBudget::new(MEMORY_CAP, 1), folder.path(), None);
+    let outcome = start(plan, folder.path());
     assert!(outcome.is_err_and(|error| error.to_string().contains("its inputs do not match its scans")));
 }
 

@@ -1,0 +1,35 @@
+//! The tasks that write, merge and reduce an [exchange of plain rows](tidewater_physical_plan::RowExchange).
+//!
+//! The first column vector of each record is its bucket. So a merge task passes records on without knowing how they
+//! were routed, and a producer is free to send a row anywhere, or to several places.
+//!
+//! Coverage proves that a reduce task has read each producer once, but not that two attempts of a producer wrote the
+//! same rows. So both ends add up the hashes of their records, and the leader compares the sums.
+
+mod codec;
+mod reduce;
+mod writer;
+
+use tidewater_types::{TaskError, TaskStats};
+
+pub use self::reduce::Reducer;
+pub use self::writer::{BucketWriter, RowWriter};
+use crate::context::TaskContext;
+use crate::exchange::ExchangeContext;
+use crate::reader::ShuffleReader;
+
+/// The merge task of any exchange that a [`BucketWriter`] writes.
+pub fn merge(
+    attempt: &TaskContext,
+    exchange: &ExchangeContext,
+    level: usize,
+) -> Result<TaskStats, TaskError> {
+    let budget = attempt.job.physical.budget.merge_to_order();
+    let ranges = Some(attempt.task.ranges);
+    let spans = [exchange.buckets(level, ranges).span];
+    let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;
+    let mut output = BucketWriter::new(attempt, exchange, level + 1, ranges, budget.buffer)?;
+    reader.read_span(&spans[0], &mut |_, records| output.push(&records))?;
+    output.finish()?;
+    Ok(TaskStats::default())
+}

@@ -1,0 +1,87 @@
+//! Scans a split of a table, without the row groups and the rows that its first filter rules out.
+
+use tidewater_datasource::{RowFilter, ScanOutput, SplitScan};
+use tidewater_expr::{AggregateQuery, NamedExpr, PruningPredicate, RowEvaluator, schema_of};
+use tidewater_memory::OperatorBudgets;
+use tidewater_physical_plan::{Branch, Operator, Source};
+use tidewater_types::{JobInput, Split, TaskError, TaskStats};
+
+use crate::context::TaskContext;
+use crate::pipeline::Pipeline;
+use crate::stage::Output;
+
+pub struct TableScan<'a> {
+    pub attempt: &'a TaskContext<'a>,
+    pub branch: &'a Branch,
+    /// The aggregation that the branch feeds. Its filter is the first if the branch has none.
+    pub aggregation: Option<(&'a AggregateQuery, &'a RowEvaluator)>,
+    pub budget: OperatorBudgets,
+}
+
+impl TableScan<'_> {
+    pub fn open(&self, input: &JobInput, split: Split, pipeline: &Pipeline) -> SplitScan {
+        let Self { attempt, branch, budget, .. } = *self;
+        let (columns, opener) = (schema_of(&branch.columns), attempt.services.input_files());
+        let scan = tidewater_datasource::scan(input, split, columns, budget.input, opener);
+        let mut scan = scan.with_spill_dir(attempt.temp_dir).with_dictionary_memory(budget.dictionaries);
+        if attempt.job.budget_beside_broadcasts().is_exhausted_by(budget.input) {
+            scan = scan.with_small_batches();
+        }
+        match self.pruning(pipeline) {
+            Some(pruning) => scan.with_pruning(Box::new(move |bounds| pruning.may_match(bounds))),
+            None => scan,
+        }
+    }
+
+    /// Reads a split of the stage's input.
+    pub fn run(
+        &self,
+        split: Split,
+        pipeline: &mut Pipeline,
+        output: &mut Output,
+        stats: &mut TaskStats,
+    ) -> Result<(), TaskError> {
+        let Source::Table(input) = self.branch.source else { unreachable!("only a table has splits") };
+        let mut scan = self.open(&self.attempt.job.plan.inputs[input], split, pipeline);
+        let own_filter = pipeline.first_filter();
+        let next_filter = self.aggregation.filter(|_| self.branch.operators.is_empty()).map(|it| it.1);
+        let first_filter = own_filter.as_deref().or(next_filter);
+        let may_keep_any = |rows, columns: &[_]| first_filter.is_none_or(|it| it.may_keep_any(rows, columns));
+        let reads = first_filter.map_or(&[][..], RowEvaluator::filter_columns);
+        let filter = reads.contains(&false).then_some(RowFilter { reads, may_keep_any: &may_keep_any });
+
+        // Rows that the scan returns are filtered again here, so the scan applies the filter only while nothing passes
+        // it.
+        let mut kept_nothing = true;
+        let mut kept_rows = 0;
+        while !pipeline.has_enough()
+            && let Some(scanned) = scan.next_filtered(filter.filter(|_| kept_nothing))
+        {
+            self.attempt.report_progress();
+            match scanned? {
+                ScanOutput::Rows(batch) => {
+                    stats.input_rows += batch.num_rows() as u64;
+                    pipeline.push(&batch, &mut |rows| output.add(rows))?;
+                }
+                ScanOutput::Skipped(rows) => stats.input_rows += rows as u64,
+            }
+            let kept = if own_filter.is_some() { pipeline.first_filtered_rows() } else { output.kept_rows() };
+            kept_nothing = std::mem::replace(&mut kept_rows, kept) == kept;
+        }
+        stats.kept_rows = output.kept_rows();
+        stats.pruned_row_groups = scan.pruned_row_groups();
+        Ok(())
+    }
+
+    /// The filter may come after scalar subqueries, whose values are known by now.
+    fn pruning(&self, pipeline: &Pipeline) -> Option<PruningPredicate> {
+        let (subqueries, values) = pipeline.leading_constants();
+        let filter: &NamedExpr = match self.branch.operators.get(subqueries) {
+            None => self.aggregation?.0.filter.as_ref()?,
+            Some(Operator::Project { filter, .. }) => filter.as_ref()?,
+            Some(_) => return None,
+        };
+        let filter = filter.scalar.with_constants(self.branch.columns.len(), &values);
+        Some(PruningPredicate::for_filter(schema_of(&self.branch.columns), &filter))
+    }
+}

@@ -1,0 +1,71 @@
+//! An exchange of plain rows, which feeds a shuffle join, a window or a sort.
+//!
+//! Each range is cut into *partitions*, which its task finishes one after another. A partition has one bucket for each
+//! side, so the build side of a join arrives just before its probe side.
+//!
+//! A row's partition depends only on the row and the plan. A reader can therefore mix the buckets of two attempts.
+
+use serde::{Deserialize, Serialize};
+use tidewater_expr::ColumnDef;
+use tidewater_expr::relation::SortColumn;
+use tidewater_types::{ByteCount, Exchange, Failure, ensure_valid};
+
+use crate::check::check_buckets;
+use crate::stage::{JoinPlan, have_same_types};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RowExchange {
+    /// The build side and then the probe side of a join. Any other exchange has one side.
+    pub sides: Vec<ExchangeSide>,
+    pub join: Option<JoinPlan>,
+    pub partitions_per_range: u32,
+    /// This many of the first operators of the stage that reads it are finished after each partition.
+    pub partitioned_operators: usize,
+    pub seed: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeSide {
+    pub columns: Vec<ColumnDef>,
+    pub routing: Routing,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Routing {
+    /// By the hash of these columns.
+    Hash(Vec<usize>),
+    /// By the row's place in an order. `bounds` has the start of each partition but the first.
+    Order { order: Vec<SortColumn>, bounds: Vec<Vec<u8>> },
+}
+
+impl RowExchange {
+    pub fn buckets_per_range(&self) -> u32 {
+        self.partitions_per_range.saturating_mul(self.sides.len() as u32)
+    }
+
+    /// The columns that reach the pipeline of the stage that reads it.
+    pub fn output_columns(&self) -> Vec<ColumnDef> {
+        self.join.as_ref().map_or_else(|| self.sides[0].columns.clone(), JoinPlan::output_columns)
+    }
+
+    pub(crate) fn check(&self, shape: &Exchange, task_memory: ByteCount) -> Result<(), Failure> {
+        self.join.iter().try_for_each(JoinPlan::check)?;
+        let has_sides = match (&self.join, &self.sides[..]) {
+            (Some(join), [build, probe]) => {
+                have_same_types(join.build(), &build.columns) && have_same_types(join.probe(), &probe.columns)
+            }
+            (join, sides) => join.is_none() && sides.len() == 1,
+        };
+        ensure_valid(has_sides, "the sides of an exchange do not fit its join")?;
+        ensure_valid(!shape.is_splittable, "a task that reads plain rows cannot be split")?;
+        check_buckets(shape, self.buckets_per_range(), task_memory)?;
+        let partitions = (shape.ranges * self.partitions_per_range) as usize;
+        let is_routed = |ExchangeSide { columns, routing }: &ExchangeSide| match routing {
+            Routing::Hash(keys) => keys.iter().all(|&key| key < columns.len()),
+            Routing::Order { order, bounds } => {
+                order.iter().all(|key| key.column < columns.len()) && bounds.len() < partitions
+            }
+        };
+        ensure_valid(self.sides.iter().all(is_routed), "the routing of an exchange does not fit its rows")
+    }
+}

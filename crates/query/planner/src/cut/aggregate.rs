@@ -1,0 +1,80 @@
+//! Cuts an aggregation into its stages, and analyses its sample.
+
+use tidewater_expr::AggregateQuery;
+use tidewater_expr::relation::NodeId;
+use tidewater_physical_plan::{AggregationPlan, ExchangeContent, Source, Stage};
+use tidewater_types::{Failure, StageSink};
+
+use super::flow::{Distribution, Flow};
+use super::{Cutter, Demand, DraftExchange, DraftStage};
+use crate::range_bounds::SortKeys;
+use crate::sample::SampleStats;
+
+impl Cutter<'_> {
+    pub(super) fn aggregate(
+        &mut self,
+        node: NodeId,
+        input: NodeId,
+        query: &AggregateQuery,
+        demand: Demand,
+    ) -> Result<Flow, Failure> {
+        let compress = self.request.overrides.compress;
+        let memory = self.resources.task_budget().available;
+        let mut plan = AggregationPlan {
+            sorts_blocks: compress.unwrap_or(self.cluster.is_short_of_bandwidth()),
+            is_last: node == self.request.query.root(),
+            ..AggregationPlan::new(query.clone(), memory, self.cluster.workers, compress.unwrap_or(true))
+        };
+        let demand = Demand { rows: SampleStats::wanted_rows(&plan), ..demand };
+        let AggregateQuery { filter, keys, arguments, columns, .. } = &mut plan.query;
+        let mut flow =
+            self.cut_for(input, filter.iter_mut().chain(keys).chain(arguments).collect(), demand)?;
+        if columns.len() != flow.columns.len() {
+            columns.clone_from(&flow.columns);
+        }
+        plan.is_first = flow.branches.iter().all(|branch| matches!(branch.source, Source::Table(_)));
+        plan.input_columns = flow.branches.iter().map(|branch| branch.columns.len()).max().unwrap_or(0);
+        self.end_in(&mut flow, StageSink::Exchange(self.job.exchanges.len()), 0);
+        plan.input_dictionaries = self.job.stages[self.job.stages.len() - 1].stage.dictionaries;
+
+        let (stats, mut sample) =
+            SampleStats::take(&mut plan, &flow.sample, self.cluster.workers, &mut self.dictionary_room)?;
+        sample.total_rows = sample.total_rows.min(query.limit().map_or(f64::INFINITY, |limit| limit as f64));
+        let selectivity = (stats.rows / flow.unfiltered_rows.max(1.0)).clamp(f64::EPSILON, 1.0);
+        let unfiltered_rows = stats.groups.iter().map(|it| it.distinct_in(stats.rows / selectivity)).sum();
+        let source = self.add_exchanges(&plan);
+        self.job.has_guess |= stats.ignores_filter;
+        self.job.max_row_bytes = self.job.max_row_bytes.max(stats.max_row_bytes);
+        self.job.processed_rows += stats.rows.max(flow.source_rows) * query.sets().len() as f64;
+        self.job.aggregations.push(plan);
+        self.job.samples.push(stats);
+
+        let is_in_one_task = query.limit().is_some() || query.sets() == [Vec::<usize>::new()];
+        Ok(Flow {
+            is_exact: false,
+            unfiltered_rows,
+            scanned_bytes: flow.scanned_bytes,
+            distribution: if is_in_one_task { Distribution::OneTask } else { Distribution::Any },
+            ..Flow::new(source, self.request.query.columns(node), &format!("groups of {}", flow.name), sample)
+        })
+    }
+
+    /// Adds the exchanges of the next aggregation, and the stages between them. Returns the last exchange.
+    fn add_exchanges(&mut self, plan: &AggregationPlan) -> Source {
+        let aggregation = self.job.aggregations.len();
+        for (step, kind) in plan.exchange_kinds().enumerate() {
+            if step > 0 {
+                let sink = StageSink::Exchange(self.job.exchanges.len());
+                self.job.stages.push(DraftStage { stage: Stage::default(), sink, file_bytes: 0.0 });
+            }
+            self.job.exchanges.push(DraftExchange {
+                name: kind.name(),
+                content: ExchangeContent::Aggregation { aggregation, step },
+                sides: Vec::new(),
+                max_partitions: u32::MAX,
+                sort_keys: SortKeys::default(),
+            });
+        }
+        Source::Exchange(self.job.exchanges.len() - 1)
+    }
+}

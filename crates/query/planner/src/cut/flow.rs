@@ -1,0 +1,114 @@
+//! The rows of one node of a relational plan, on their way to a stage's sink.
+
+use tidewater_expr::{ColumnDef, NamedExpr, ScalarExpr};
+use tidewater_physical_plan::{Branch, Operator, Source};
+
+use crate::input_sample::RowSample;
+
+/// The pipelines that produce a node's rows, which no sink has ended yet, and what is known about those rows.
+#[derive(Clone)]
+pub struct Flow {
+    /// There are several after a `UNION ALL`.
+    pub branches: Vec<Branch>,
+    pub columns: Vec<ColumnDef>,
+    /// What `EXPLAIN` calls the rows.
+    pub name: String,
+    pub sample: RowSample,
+    /// Whether the sample has all of the rows, with their true values.
+    pub is_exact: bool,
+    /// How many rows there would be without any filter. A unique key has this many possible values.
+    pub unfiltered_rows: f64,
+    /// How many rows the sources of the branches produce.
+    pub source_rows: f64,
+    /// The size of all the scans that the rows derive from.
+    pub scanned_bytes: f64,
+    /// The memory of the broadcasts that one branch probes.
+    pub broadcast_bytes: f64,
+    pub distribution: Distribution,
+}
+
+/// Which rows are known to be together.
+#[derive(Clone, PartialEq)]
+pub enum Distribution {
+    Any,
+    /// The only branch reads an exchange of rows, in which those that agree in these columns are in one partition.
+    Partitioned(Vec<usize>),
+    OneTask,
+}
+
+impl Flow {
+    pub fn new(source: Source, columns: &[ColumnDef], name: &str, sample: RowSample) -> Self {
+        Self {
+            branches: vec![Branch::new(source, columns)],
+            columns: columns.to_vec(),
+            name: name.into(),
+            is_exact: !sample.is_partial(),
+            unfiltered_rows: sample.total_rows,
+            source_rows: sample.total_rows,
+            sample,
+            scanned_bytes: 0.0,
+            broadcast_bytes: 0.0,
+            distribution: Distribution::Any,
+        }
+    }
+
+    /// The same rows, as a later stage reads them from `source`.
+    pub fn read_from(self, source: Source, distribution: Distribution) -> Self {
+        let branches = vec![Branch::new(source, &self.columns)];
+        Self { branches, source_rows: self.rows(), broadcast_bytes: 0.0, distribution, ..self }
+    }
+
+    pub fn rows(&self) -> f64 {
+        self.sample.total_rows
+    }
+
+    pub fn row_bytes(&self) -> f64 {
+        self.sample.row_bytes(&self.columns)
+    }
+
+    pub fn bytes(&self) -> f64 {
+        self.rows() * self.row_bytes()
+    }
+
+    /// Whether a task can compute the rows again by itself, at little cost.
+    pub fn is_repeatable(&self) -> bool {
+        let streams = |operator: &Operator| matches!(operator, Operator::Project { .. } | Operator::Join(_));
+        self.branches.iter().all(|branch| {
+            !matches!(branch.source, Source::Exchange(_)) && branch.operators.iter().all(streams)
+        })
+    }
+
+    /// Leaves the columns and the sample to the caller.
+    pub fn push(&mut self, operator: &Operator) {
+        self.branches.iter_mut().for_each(|branch| branch.operators.push(operator.clone()));
+    }
+
+    pub fn set_sample(&mut self, sample: RowSample) {
+        self.is_exact &= !sample.is_partial();
+        self.sample = sample;
+    }
+
+    pub fn union(mut self, mut other: Self) -> Self {
+        self.branches.append(&mut other.branches);
+        self.sample.batches.append(&mut other.sample.batches);
+        self.sample.total_rows += other.rows();
+        self.sample.ignores_filter |= other.sample.ignores_filter;
+        Self {
+            is_exact: self.is_exact && other.is_exact,
+            unfiltered_rows: self.unfiltered_rows + other.unfiltered_rows,
+            source_rows: self.source_rows + other.source_rows,
+            scanned_bytes: self.scanned_bytes + other.scanned_bytes,
+            broadcast_bytes: self.broadcast_bytes.max(other.broadcast_bytes),
+            distribution: Distribution::Any,
+            ..self
+        }
+    }
+}
+
+impl Distribution {
+    pub fn after_projecting(&self, outputs: &[NamedExpr]) -> Self {
+        let Self::Partitioned(keys) = self else { return self.clone() };
+        let position = |&key: &usize| outputs.iter().position(|it| it.scalar == ScalarExpr::Column(key));
+        keys.iter().map(position).collect::<Option<_>>().map_or(Self::Any, Self::Partitioned)
+    }
+}

@@ -1,0 +1,112 @@
+//! Chooses a join's build side, and whether that is broadcast or both sides are shuffled.
+//!
+//! Either way the join spills what does not fit, so a wrong choice costs only time.
+
+use tidewater_expr::relation::{JoinKey, JoinType, NodeId, Relation};
+use tidewater_physical_plan::{Broadcast, JoinPlan, Operator, Routing};
+use tidewater_types::Failure;
+
+use super::flow::{Distribution, Flow};
+use super::join_estimate::JoinEstimate;
+use super::{BroadcastSize, Cutter, Demand};
+
+/// A right side of up to this many rows is read whole, which tells exactly what the join does to the left sample.
+const DIMENSION_SAMPLE_ROWS: usize = 128 << 10;
+/// What a hash table takes for each row, beside the row itself.
+const INDEX_BYTES_PER_ROW: f64 = 12.0;
+/// Shuffling a row takes about as long as adding this many rows to a hash table.
+const SHUFFLE_COST_ROWS: f64 = 3.0;
+/// Building a table of this many rows takes less time than one more stage.
+const STAGE_COST_ROWS: f64 = 1e6;
+/// Each executor scans a build side itself, unless that reads this many times more rows than it keeps.
+const MAX_SCANNED_PER_KEPT_ROW: f64 = 3.0;
+
+impl Cutter<'_> {
+    /// `outputs` selects among the join's columns.
+    pub(super) fn join(
+        &mut self,
+        node: NodeId,
+        outputs: Option<Vec<usize>>,
+        demand: Demand,
+    ) -> Result<Flow, Failure> {
+        let query = self.request.query;
+        let Relation::Join { left, right, spec } = &query.nodes[node].relation else {
+            unreachable!("it is a join")
+        };
+        let left = self.cut(*left, demand)?;
+        let right = self.cut(*right, Demand { rows: DIMENSION_SAMPLE_ROWS, scale: 1.0 })?;
+        let mut plan = JoinPlan {
+            spec: spec.clone(),
+            left: left.columns.clone(),
+            right: right.columns.clone(),
+            builds_left: false,
+            outputs: outputs.unwrap_or_else(|| (0..query.columns(node).len()).collect()),
+        };
+        let estimate = JoinEstimate::new(&plan, &left, &right)?;
+        let left_bytes = left.rows() * (left.row_bytes() + INDEX_BYTES_PER_ROW);
+        let right_bytes = estimate.right_table_rows * (right.row_bytes() + INDEX_BYTES_PER_ROW);
+        plan.builds_left = left_bytes < right_bytes;
+        let has_keys = !partition_keys(&plan).is_empty();
+        let fits = |build: &Flow, probe: &Flow, bytes| !has_keys || self.suits_broadcast(build, probe, bytes);
+
+        let columns = plan.output_columns();
+        let scanned_bytes = left.scanned_bytes + right.scanned_bytes;
+        let flow = match spec.kind {
+            JoinType::Inner if plan.builds_left && fits(&left, &right, left_bytes) => {
+                self.broadcast(plan, left, right, left_bytes)
+            }
+            kind if kind != JoinType::Full && fits(&right, &left, right_bytes) => {
+                self.broadcast(JoinPlan { builds_left: false, ..plan }, right, left, right_bytes)
+            }
+            _ => self.shuffle(plan, left, right),
+        };
+        let JoinEstimate { sample, is_exact, unfiltered_rows, pairs, .. } = estimate;
+        self.job.processed_rows += pairs;
+        self.job.has_guess |= sample.ignores_filter;
+        Ok(Flow { columns, sample, is_exact, unfiltered_rows, scanned_bytes, ..flow })
+    }
+
+    /// Every executor builds a broadcast at the same time, while the work of a shuffle is divided among them.
+    fn suits_broadcast(&self, build: &Flow, probe: &Flow, bytes: f64) -> bool {
+        let shuffle_cost = SHUFFLE_COST_ROWS * (build.rows() + probe.rows()) / f64::from(self.cluster.slots);
+        probe.broadcast_bytes + bytes <= self.max_broadcast_bytes()
+            && build.rows() <= STAGE_COST_ROWS + shuffle_cost
+    }
+
+    fn max_broadcast_bytes(&self) -> f64 {
+        self.resources.max_broadcast_bytes(self.request.overrides).0 as f64
+    }
+
+    fn broadcast(&mut self, join: JoinPlan, mut build: Flow, mut probe: Flow, bytes: f64) -> Flow {
+        let is_cheap = build.source_rows <= STAGE_COST_ROWS + MAX_SCANNED_PER_KEPT_ROW * build.rows();
+        let has_room = build.broadcast_bytes == 0.0
+            || probe.broadcast_bytes + 2.0 * build.broadcast_bytes + bytes <= self.max_broadcast_bytes();
+        if !(build.is_repeatable() && is_cheap && has_room) {
+            build = self.materialize(build);
+        }
+        probe.push(&Operator::Join(self.job.broadcasts.len()));
+        probe.broadcast_bytes += bytes;
+        if probe.distribution != Distribution::OneTask {
+            probe.distribution = Distribution::Any;
+        }
+        self.job.broadcast_sizes.push(BroadcastSize { rows: build.rows(), name: build.name, bytes });
+        self.job.broadcasts.push(Broadcast { branches: build.branches, join });
+        probe
+    }
+
+    fn shuffle(&mut self, join: JoinPlan, mut left: Flow, mut right: Flow) -> Flow {
+        let routing =
+            |side: fn(&JoinKey) -> usize| Routing::Hash(partition_keys(&join).iter().map(side).collect());
+        let mut sides = vec![(&mut right, routing(|key| key.right)), (&mut left, routing(|key| key.left))];
+        if join.builds_left {
+            sides.reverse();
+        }
+        let source = self.exchange("join", sides, Some(join.clone()));
+        Flow { columns: join.output_columns(), ..left }.read_from(source, Distribution::Any)
+    }
+}
+
+/// The keys that are equal in all pairs of rows that affect each other. In an `IN`, a NULL affects every value.
+fn partition_keys(join: &JoinPlan) -> &[JoinKey] {
+    &join.spec.keys[usize::from(join.spec.kind == JoinType::NullAwareMark)..]
+}

@@ -1,0 +1,143 @@
+//! Brings together the rows of a sort or a window, after dropping those that cannot be among its first.
+
+use tidewater_batch::batch_of;
+use tidewater_expr::relation::{SortColumn, SortSpec, WindowSpec};
+use tidewater_physical_plan::{Branch, ExchangeContent, Operator, Routing, Source};
+use tidewater_types::Failure;
+use tidewater_window::Window;
+
+use super::flow::{Distribution, Flow};
+use super::{Cutter, MAX_BLOCKING_OPERATORS};
+use crate::input_sample::{RowSample, workspace};
+use crate::range_bounds::SortKeys;
+
+/// Each task finds its own first rows of every partition only if that is expected to drop this share of its rows.
+const MIN_DROPPED_SHARE: f64 = 0.5;
+/// The assumed number of rows in one task.
+const TASK_ROWS: f64 = 1e6;
+/// A window is computed for only this many rows of a sample, because some frames take long.
+const MAX_WINDOW_SAMPLE_ROWS: usize = 16 << 10;
+
+impl Cutter<'_> {
+    pub(super) fn window(&mut self, mut flow: Flow, spec: &WindowSpec) -> Result<Flow, Failure> {
+        let partitions = flow.sample.keys(&flow.columns, &spec.partition).cardinality;
+        let kept_of = |rows: f64| match spec.top {
+            Some(top) if spec.partition.is_empty() => rows.min(top.limit as f64),
+            Some(top) => rows.min(partitions.keys_in(rows) * top.limit as f64),
+            None => rows,
+        };
+        let sample = RowSample { total_rows: kept_of(flow.rows()), ..window_sample(&flow, spec)? };
+        let is_together = match &flow.distribution {
+            Distribution::Any => false,
+            Distribution::Partitioned(keys) => keys.iter().all(|key| spec.partition.contains(key)),
+            Distribution::OneTask => true,
+        };
+        if !(is_together && has_room(&flow)) {
+            let task_rows = flow.rows().clamp(1.0, TASK_ROWS);
+            let kept_share = kept_of(task_rows) / task_rows;
+            if kept_share <= 1.0 - MIN_DROPPED_SHARE {
+                flow.push(&Operator::Window(WindowSpec { calls: Vec::new(), ..spec.clone() }));
+                flow.sample.total_rows *= kept_share;
+            }
+            let source =
+                self.exchange("window", vec![(&mut flow, Routing::Hash(spec.partition.clone()))], None);
+            flow = flow.read_from(source, Distribution::Partitioned(spec.partition.clone()));
+        }
+        flow.push(&Operator::Window(spec.clone()));
+        if flow.distribution != Distribution::OneTask {
+            self.finish_by_partition(&flow);
+        }
+        flow.set_sample(sample);
+        Ok(Flow { columns: spec.output_columns(&flow.columns), is_exact: false, ..flow })
+    }
+
+    pub(super) fn sort(&mut self, mut flow: Flow, spec: &SortSpec) -> Flow {
+        let columns = flow.columns[..spec.kept_columns].to_vec();
+        let sample = sort_sample(&flow.sample, spec);
+        let counts_rows = spec.limit.is_some() || spec.offset > 0;
+        if counts_rows || flow.distribution == Distribution::OneTask {
+            flow = self.sort_in_one_task(flow, spec.clone());
+        } else {
+            let keys = SortKeys::of_rows(&flow.sample, &flow.columns, &spec.order);
+            let routing = Routing::Order { order: spec.order.clone(), bounds: Vec::new() };
+            let source = self.exchange("sort", vec![(&mut flow, routing)], None);
+            let exchange = self.job.exchanges.last_mut().expect("it has just been added");
+            exchange.max_partitions = keys.max_ranges();
+            exchange.sort_keys = keys;
+            flow = flow.read_from(source, Distribution::Any);
+            flow.push(&Operator::Sort(spec.clone()));
+            self.finish_by_partition(&flow);
+        }
+        Flow { columns, sample, is_exact: flow.is_exact && !counts_rows, ..flow }
+    }
+
+    fn sort_in_one_task(&mut self, mut flow: Flow, mut spec: SortSpec) -> Flow {
+        let needs_exchange = flow.distribution != Distribution::OneTask || !has_room(&flow);
+        if let Some(wanted) = spec.limit.map(|limit| (limit + spec.offset).min(i64::MAX as u64)) {
+            if spec.order.is_empty() && flow.branches.iter().all(has_fixed_order) {
+                spec.order.push(SortColumn {
+                    column: flow.columns.len(),
+                    descending: false,
+                    nulls_first: true,
+                });
+                flow.push(&Operator::Head(wanted));
+                flow.columns = Operator::Head(wanted).output_columns(flow.columns, &[]);
+            } else if needs_exchange {
+                let kept_columns = flow.columns.len();
+                flow.push(&Operator::Sort(SortSpec {
+                    limit: Some(wanted),
+                    offset: 0,
+                    kept_columns,
+                    ..spec.clone()
+                }));
+            }
+            let total_rows = flow.rows().min(wanted as f64 * (flow.source_rows / TASK_ROWS).max(1.0));
+            flow.sample = RowSample { total_rows, ..RowSample::default() };
+            flow.scanned_bytes = 0.0;
+        }
+        if needs_exchange {
+            let source = self.exchange("sort", vec![(&mut flow, Routing::Hash(Vec::new()))], None);
+            flow = flow.read_from(source, Distribution::OneTask);
+        }
+        flow.push(&Operator::Sort(spec));
+        flow
+    }
+
+    /// Lets all the operators so far finish each partition of the exchange that a flow reads before they start the next.
+    fn finish_by_partition(&mut self, flow: &Flow) {
+        if let [Branch { source: Source::Exchange(exchange), operators, .. }] = &flow.branches[..]
+            && let ExchangeContent::Rows(rows) = &mut self.job.exchanges[*exchange].content
+        {
+            rows.partitioned_operators = operators.len();
+        }
+    }
+}
+
+fn has_room(flow: &Flow) -> bool {
+    flow.branches.iter().all(|branch| branch.blocking_operators() < MAX_BLOCKING_OPERATORS)
+}
+
+/// Whether every attempt of a task sees the rows in the same order.
+fn has_fixed_order(branch: &Branch) -> bool {
+    matches!(branch.source, Source::Table(_) | Source::Values(_))
+        && branch.operators.iter().all(|operator| matches!(operator, Operator::Project { .. }))
+}
+
+fn window_sample(flow: &Flow, spec: &WindowSpec) -> Result<RowSample, Failure> {
+    let mut window = Window::new(spec, &flow.columns, &workspace())?;
+    let mut sample = flow.sample.through(MAX_WINDOW_SAMPLE_ROWS, |batch, _| window.push(batch));
+    // A sum may overflow on part of a partition and not on the whole, so errors are left to the job.
+    _ = window.finish(&mut |batch| {
+        sample.batches.push(batch.clone());
+        Ok(())
+    });
+    Ok(sample)
+}
+
+fn sort_sample(input: &RowSample, spec: &SortSpec) -> RowSample {
+    let limit = spec.limit.map_or(usize::MAX, |limit| limit as usize);
+    let kept = input.through(limit, |batch, sink| {
+        sink(&batch_of(batch.num_rows(), batch.columns()[..spec.kept_columns].to_vec()))
+    });
+    RowSample { total_rows: input.total_rows.min(limit as f64), ..kept }
+}
