@@ -198,6 +198,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [tokio-rustls wherever it fits](standard-tls.md) | Our own record layer carries only the connections that a small worker has no buffers for | |
 | [Who is trusted with what](trust.md) | Each role has a key, and everything from a client is validated | `40a11b4` |
 | [Founding a cluster](cluster-init.md) | Only a client's command founds one, and the workers pledge to one attempt | |
+| [Removing dead members](removing-dead-members.md) | Each join replaces one dead member, which stays until its files are verified elsewhere | |
 | [The smallest cluster that may change](three-members.md) | One or two members for ever, or never fewer than three | |
 | [The default failure domain](kernel-failure-domains.md) | The kernel's boot id, in place of the host's name | |
 | [When a recovery has succeeded](recover-success.md) | Only if the missing logs cannot have a later save | |

@@ -36,6 +36,7 @@ mod history;
 mod inserts;
 mod machine;
 mod marker;
+mod member_turnover;
 mod meters;
 mod network;
 mod poison;

@@ -400,7 +400,7 @@ impl World {
         let before = leadership(process.control.consensus());
         process.control.handle(now - process.started, event);
         while let Some(action) = self.machines.process(pid).control.poll_action() {
-            if let ControlAction::Removed { drained } = action {
+            if let ControlAction::Removed { drained, .. } = action {
                 return self.retire(at, drained);
             } else if let ControlAction::Stop = action {
                 self.recorder.count("workers stopped", at);

@@ -120,7 +120,10 @@ pub enum ConsensusEvent {
     /// This read and all earlier ones may be answered from the current state.
     ReadConfirmed(ReadId),
     /// This id has been removed permanently. The worker can rejoin only with an empty log.
-    Removed,
+    Removed {
+        /// The address of the member that said so.
+        informant: String,
+    },
     /// This worker has led alone from a copy of its log that was made before release 0.2 grew its cluster. The process
     /// must stop at once. The worker can rejoin only with an empty log.
     Diverged,

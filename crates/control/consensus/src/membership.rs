@@ -172,6 +172,11 @@ impl Membership {
         (self.last_id as usize).saturating_sub(self.records.len())
     }
 
+    /// Whether this is the id of a present or a former member.
+    pub fn has_admitted(&self, id: WorkerId) -> bool {
+        (1..=self.last_id).contains(&id.0)
+    }
+
     pub(crate) fn has_removed(&self, id: WorkerId) -> bool {
         id <= self.last_id() && !self.records.contains_key(&id)
     }

@@ -15,6 +15,7 @@ use crate::job_copies::JobCopies;
 use crate::known_jobs::KnownJobs;
 use crate::message::{ControlMessage, ElasticMessage, Envelope, MessageKind, SessionMessage};
 use crate::protocol::{CatalogVersion, ClientReply};
+use crate::recent_joins::RecentJoins;
 
 /// A running process gets an event at every tick. A longer gap than this means that it was paused.
 const MAX_UNPAUSED_GAP: Duration = Duration::from_millis(500);
@@ -48,6 +49,7 @@ pub(crate) struct ControlContext {
     pub roster: BTreeMap<WorkerId, Member>,
     /// Only an elastic worker has any.
     pub job_copies: JobCopies,
+    pub recent_joins: RecentJoins,
     /// Wall clocks are not trusted, so every worker times every open job. Any later leader then knows the
     /// job's age.
     job_clocks: BTreeMap<JobId, JobClock>,
@@ -81,6 +83,7 @@ impl ControlContext {
             catalog: Catalog::default(),
             roster: BTreeMap::new(),
             job_copies: JobCopies::default(),
+            recent_joins: RecentJoins::default(),
             job_clocks: BTreeMap::new(),
             table_changes: BTreeMap::new(),
             actions: VecDeque::new(),

@@ -203,6 +203,8 @@ pub enum ControlAction {
     /// absence, and may join again under a fresh id.
     Removed {
         drained: bool,
+        /// The address of the member that said so. An elastic worker needs none.
+        informant: Option<String>,
     },
     /// The cluster has this format version, which this build does not support. The process must exit.
     Unsupported(FormatVersion),

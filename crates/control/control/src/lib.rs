@@ -28,6 +28,7 @@ mod known_jobs;
 mod leader;
 mod message;
 pub mod protocol;
+mod recent_joins;
 mod replay;
 mod version;
 mod worker;
@@ -233,6 +234,9 @@ impl ControlPlane {
         let elapsed = self.cx.uptime - self.last_tick_uptime;
         (self.next_tick, self.last_tick_uptime) = (self.cx.now + TICK, self.cx.uptime);
         self.worker.tick(&mut self.cx, elapsed);
+        if !self.worker.down.iter().any(|&id| self.cx.consensus.membership().member(id).is_some()) {
+            self.cx.recent_joins.expire(self.cx.uptime);
+        }
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.cx, elapsed);
         }
@@ -337,6 +341,7 @@ impl ControlPlane {
             }
             ConsensusEvent::Committed { index, command } => self.apply(CatalogVersion(index), &command),
             ConsensusEvent::Membership(membership) => {
+                cx.recent_joins.set_membership(cx.uptime, &membership);
                 cx.catalog.set_membership(membership.clone());
                 self.worker.membership_changed();
                 cx.act(ControlAction::Membership(membership));
@@ -350,9 +355,11 @@ impl ControlPlane {
                     leader.confirmed(cx, read);
                 }
             }
-            ConsensusEvent::Removed => {
+            ConsensusEvent::Removed { informant } => {
                 self.set_leader(self.cx.term, None);
-                self.cx.act(ControlAction::Removed { drained: self.draining });
+                // One that was down when it was removed still has its replicas, and joins again to have them verified.
+                let drained = self.draining && self.worker.reconciler.replica_count() == 0;
+                self.cx.act(ControlAction::Removed { drained, informant: Some(informant) });
             }
             ConsensusEvent::Diverged => {
                 self.set_leader(self.cx.term, None);

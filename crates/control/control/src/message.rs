@@ -312,6 +312,8 @@ pub(crate) enum WorkerEvent {
     SilentPeers(Vec<WorkerId>),
     /// Whether the worker is draining, and has no replica left. It is false until reported.
     Drained(bool),
+    /// The dead members in whose place the worker holds a file that the other holders have not verified yet.
+    UnverifiedFor(Vec<WorkerId>),
     /// Answers [`WorkerCommand::CheckRuns`].
     RunsChecked {
         job: JobId,

@@ -37,6 +37,8 @@ const MAX_PENDING_PROBES: usize = 128;
 const SEARCH_BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 /// When the leader has been silent for this long, the client asks the other workers whether it still leads.
 const LEADER_RECHECK_DELAY: Duration = WATCH_TIMEOUT.saturating_mul(3);
+/// The list of members is fetched again when it is this old, so that some of them still run when the leader is lost.
+const MAX_MEMBER_LIST_AGE: Duration = Duration::from_secs(10);
 const MAX_IDLE_CONNECTIONS: usize = 8;
 /// How long to wait for the handshake of a seed address that is not a member of the cluster that answered.
 const UNKNOWN_ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,8 +60,10 @@ pub(crate) struct LeaderClient {
 
 #[derive(Default)]
 struct LeaderState {
-    /// The seed addresses, followed by every member that the client has learned of.
+    /// The seed addresses, followed by the other members.
     addresses: Vec<String>,
+    seeds: usize,
+    members_listed_at: Option<Instant>,
     /// The position in `addresses` of the next worker to probe.
     next: usize,
     leader: Option<String>,
@@ -74,6 +78,16 @@ struct LeaderState {
 }
 
 impl LeaderState {
+    /// Returns `None` if it is time for a search, which then begins with the leader.
+    fn remembered_leader(&mut self) -> Option<String> {
+        if self.members_listed_at.take_if(|at| at.elapsed() > MAX_MEMBER_LIST_AGE).is_some() {
+            let position = self.addresses.iter().position(|it| Some(it) == self.leader.as_ref());
+            self.next = position.unwrap_or(self.next);
+            return None;
+        }
+        self.leader.clone()
+    }
+
     fn describe_failure(&mut self) -> String {
         match &self.is_recovering {
             Some(address) => format!(
@@ -94,7 +108,7 @@ impl LeaderClient {
         credentials: Option<Credentials>,
     ) -> Self {
         let binding = watch::Sender::new(ClusterBinding::new(&addresses, pinned));
-        let state = Mutex::new(LeaderState { addresses, ..LeaderState::default() });
+        let state = Mutex::new(LeaderState { seeds: addresses.len(), addresses, ..LeaderState::default() });
         let dialer = Dialer::with_credentials(
             PeerIdentity { cluster: pinned.unwrap_or_default(), worker: NO_WORKER },
             None,
@@ -218,7 +232,7 @@ impl LeaderClient {
             return ClientReply::Refused(failure);
         }
         loop {
-            let remembered = self.state.lock().leader.clone();
+            let remembered = self.state.lock().remembered_leader();
             let address = match remembered {
                 Some(address) => address,
                 None => match self.find_leader().await {
@@ -402,6 +416,9 @@ impl LeaderClient {
     /// Updates the dialer's list of members. Marking a worker as dead also aborts any transfer with it.
     fn update_members(&self, cluster: &ClusterStatus) {
         let mut state = self.state.lock();
+        let seeds = state.seeds;
+        state.addresses.truncate(seeds);
+        state.members_listed_at = Some(Instant::now());
         let old: HashSet<_> = state.addresses.iter().cloned().collect();
         state.last_error = None;
         for worker in &cluster.workers {

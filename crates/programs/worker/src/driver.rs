@@ -34,8 +34,8 @@ pub(crate) enum ExitReason {
     Stopped,
     /// The worker was drained, and has left the cluster.
     Drained,
-    /// The cluster removed or replaced the worker's id while the worker was away.
-    Removed,
+    /// The cluster removed or replaced the worker's id while the worker was away. The member at this address said so.
+    Removed(Option<String>),
     /// The worker has led alone from an old copy of its data folder, and has now heard from the real cluster.
     Diverged,
     /// The cluster is too small ever to admit the worker.
@@ -211,8 +211,8 @@ impl Driver {
             ControlAction::JoinRefused(reason) => return Some(ExitReason::JoinRefused(reason)),
             ControlAction::Unsupported(version) => return Some(ExitReason::Unsupported(version)),
             ControlAction::Stop => return Some(ExitReason::Stopped),
-            ControlAction::Removed { drained } => {
-                return Some(if drained { ExitReason::Drained } else { ExitReason::Removed });
+            ControlAction::Removed { drained, informant } => {
+                return Some(if drained { ExitReason::Drained } else { ExitReason::Removed(informant) });
             }
         }
         None

@@ -61,6 +61,8 @@ use crate::server::Server;
 pub use crate::stderr::QueuedStderr;
 use crate::threads::{EventSender, WorkerThreads, send_event};
 
+/// A removed worker passes a member's address to its next process in this, because all of its `--peers` may have left.
+const REJOIN_SEED_VARIABLE: &str = "TIDEWATER_REJOIN_SEED";
 /// One data thread can transfer about as much as this many tasks write and read.
 const SLOTS_PER_DATA_THREAD: u32 = 4;
 /// The worker's own heap is small, since tasks have theirs in other processes.
@@ -190,6 +192,7 @@ async fn serve(
     tidewater_sys::reserve_disk(disk_reserve.0);
     let mut raft_config =
         tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
+    raft_config.peers.extend(std::env::var(REJOIN_SEED_VARIABLE));
     raft_config.trust_disk = config.trust_disk;
     raft_config.former_cluster = config.cluster_id;
     let opened =
@@ -345,13 +348,9 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder)
             let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
             Err(WorkerError::CannotGrow)
         }
-        ExitReason::Removed if config.peers.is_empty() => {
-            let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
-            Err(WorkerError::Removed)
-        }
-        ExitReason::Removed => {
+        ExitReason::Removed(informant) => {
             tracing::warn!("this worker was removed in its absence, and will join again as a new one");
-            start_again(clean_up(config, Duration::MAX, move || Ok(folder.forget_identity()?))?)
+            start_again(clean_up(config, Duration::MAX, move || Ok(folder.forget_identity()?))?, informant)
         }
         ExitReason::Diverged => {
             tracing::error!(
@@ -362,7 +361,7 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder)
                 quarantine_log(&folder.layout).map_err(|source| folder.unusable(source))?;
                 Ok(folder.forget_identity()?)
             })?;
-            start_again(cleanup)
+            start_again(cleanup, None)
         }
     }
 }
@@ -415,10 +414,14 @@ fn clean_up(
 }
 
 /// Replaces this process with a new one that has the same arguments, unless it has been asked to stop.
-fn start_again(cleanup: FinishedCleanup) -> Result<(), WorkerError> {
+fn start_again(cleanup: FinishedCleanup, seed: Option<String>) -> Result<(), WorkerError> {
     if cleanup.was_signalled {
         return Ok(());
     }
     QueuedStderr.flush()?;
-    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
+    Err(Command::new(std::env::current_exe()?)
+        .args(std::env::args_os().skip(1))
+        .envs(seed.map(|address| (REJOIN_SEED_VARIABLE, address)))
+        .exec()
+        .into())
 }

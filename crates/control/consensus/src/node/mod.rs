@@ -268,13 +268,12 @@ impl RaftNode {
     }
 
     fn handle_peer_message(&mut self, from: WorkerId, reply_to: String, payload: PeerMessage) {
+        if payload == PeerMessage::Removed && !std::mem::replace(&mut self.is_removed, true) {
+            self.cx.events.push(ConsensusEvent::Removed { informant: reply_to.clone() });
+        }
         self.cx.remember_address(from, reply_to);
         self.recovery.newest_caller = self.recovery.newest_caller.max(from);
         match payload {
-            PeerMessage::Removed if !self.is_removed => {
-                self.is_removed = true;
-                self.cx.events.push(ConsensusEvent::Removed);
-            }
             PeerMessage::Removed => {}
 
             PeerMessage::Raft(message) => {

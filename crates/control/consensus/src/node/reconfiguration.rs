@@ -23,6 +23,8 @@ use crate::state::NodeIdentity;
 const MAX_APPLICANTS: usize = 2048;
 /// While there is no leader, a moved member's join request is passed on to this many others.
 const JOIN_REQUEST_FAN_OUT: usize = 8;
+/// While a member knows no leader, it asks its seeds this often whether it is still a member.
+const SEED_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The changes that the leader has been asked for, and has not proposed yet.
 #[derive(Default)]
@@ -40,6 +42,7 @@ pub(super) struct RecordUpdater {
     /// Before cluster version 11, the new record would void this worker's own claim. So the first request waits for
     /// the claim to be confirmed, but not beyond this time.
     deferred_until: Duration,
+    next_seed_query_at: Duration,
 }
 
 /// Handles a join request. `pending` is `None` unless this worker leads.
@@ -166,7 +169,7 @@ impl PendingChanges {
 impl RecordUpdater {
     pub fn new(now: Duration, has_claim: bool) -> Self {
         let deferred_until = if has_claim { now + MAX_ROUND_DURATION } else { now };
-        Self { next_request_at: now, deferred_until }
+        Self { next_request_at: now, deferred_until, next_seed_query_at: now + SEED_QUERY_INTERVAL }
     }
 
     pub fn stop_deferring(&mut self, cx: &mut RaftContext) {
@@ -191,7 +194,24 @@ impl RecordUpdater {
             .then_some(self.next_request_at.max(self.deferred_until))
     }
 
+    /// Every member that this worker knows may have been replaced in its absence, while a seed's name leads to a new one.
+    fn query_seeds(&mut self, cx: &mut RaftContext) {
+        let is_due = cx.now >= self.next_seed_query_at;
+        if is_due || cx.has_leader() {
+            self.next_seed_query_at = cx.now + SEED_QUERY_INTERVAL;
+        }
+        if is_due && !cx.has_leader() {
+            let known = BTreeSet::from_iter(cx.membership.members().map(|member| &member.address));
+            let seeds =
+                cx.config.peers.iter().filter(|&seed| !known.contains(seed) && *seed != cx.config.me.address);
+            for seed in Vec::from_iter(seeds.rev().take(JOIN_REQUEST_FAN_OUT).cloned()) {
+                send_join_request(cx, seed, None);
+            }
+        }
+    }
+
     pub fn handle_timeout(&mut self, cx: &mut RaftContext) {
+        self.query_seeds(cx);
         if self.poll_timeout(cx).is_some_and(|at| at <= cx.now) {
             self.next_request_at = cx.now + ELECTION_TIMEOUT / 2;
             // The others would redirect a leader that has moved to its old address.

@@ -3,11 +3,16 @@
 //! A stopping worker gets no new tasks or replicas. It still serves its runs, and is released when no job
 //! needs it or when its grace period ends. The leader then declares it dead at once, so nobody waits for a
 //! timeout. It stays a member and keeps its replicas. A leader that is stopping transfers leadership first.
+//!
+//! Workers that stop together may be all the holders of a file, and may never return. They then wait for repair to copy it.
+
+use std::collections::BTreeSet;
 
 use tidewater_types::WorkerId;
 
 use super::jobs::JobManager;
 use super::sessions::Sessions;
+use crate::catalog::TableFile;
 use crate::context::ControlContext;
 use crate::message::ShutdownUrgency;
 
@@ -27,9 +32,23 @@ pub(super) fn releasable(cx: &mut ControlContext, sessions: &Sessions, jobs: &Jo
         let _ = cx.consensus.transfer_leadership(cx.now, |id| sessions.is_active_voter(id));
         return Vec::new();
     }
+    let mut last_holders = BTreeSet::new();
+    if cx.consensus.membership().is_majority(|id| sessions.is_active_voter(id)) {
+        let files = cx.catalog.tables.files().filter(|(_, _, file)| is_about_to_vanish(sessions, file));
+        last_holders.extend(files.flat_map(|(_, _, file)| file.holders()));
+    }
     // If every worker is stopping, no job can finish, so there is no reason to wait.
     let may_stop = |&(worker, urgency): &(WorkerId, ShutdownUrgency)| {
-        urgency == ShutdownUrgency::Now || !has_active_voter || !jobs.depends_on(worker)
+        urgency == ShutdownUrgency::Now
+            || !has_active_voter
+            || !(jobs.depends_on(worker) || last_holders.contains(&worker))
     };
     stopping.into_iter().filter(may_stop).map(|(worker, _)| worker).collect()
+}
+
+/// Whether a file has replicas, and all of them are on workers that are stopping.
+pub(super) fn is_about_to_vanish(sessions: &Sessions, file: &TableFile) -> bool {
+    let mut holders = file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).peekable();
+    holders.peek().is_some()
+        && holders.all(|holder| sessions.get(holder).is_some_and(|it| it.is_ready() && !it.is_active()))
 }

@@ -12,6 +12,7 @@ mod chunked_proposal;
 mod confirm_save;
 mod drain;
 mod graceful_shutdown;
+mod healing;
 mod jobs;
 mod leases;
 mod placement;
@@ -34,6 +35,7 @@ use tidewater_consensus::ReadId;
 
 use tidewater_types::WorkerId;
 
+use self::healing::Healing;
 use self::jobs::JobManager;
 use self::leases::Leases;
 use self::placement::PlacementCache;
@@ -66,6 +68,7 @@ pub(crate) struct Leader {
     jobs: JobManager,
     leases: Leases,
     repair: Repair,
+    healing: Healing,
     waiting: PendingRequests,
     placement: PlacementCache,
     /// The workers' queries for the current catalog version that wait for the next ReadIndex round. All share
@@ -109,6 +112,7 @@ impl Leader {
             jobs: JobManager::default(),
             leases: Leases::new(cx),
             repair: Repair::new(),
+            healing: Healing::default(),
             waiting: PendingRequests::default(),
 
             version_queries: Vec::new(),
@@ -268,6 +272,8 @@ impl Leader {
             self.sessions.announce_elastic_workers(cx);
             self.leases.expire(cx);
             let placement = self.placement.get(cx);
+            self.healing.run_pass(cx, &self.sessions);
+            self.repair.set_given_up(&self.healing.given_up);
             self.repair.run_pass(cx, &self.sessions, placement);
             drain::finish(cx, &self.sessions, &self.jobs);
         }
@@ -379,6 +385,11 @@ impl Leader {
                 .sessions
                 .send(worker, WorkerCommand::Elastic(ElasticCommand::CrashLogged(report.incarnation))),
             WorkerEvent::Crashed(report) => self.jobs.crash_reports.add(cx, worker, report),
+            WorkerEvent::UnverifiedFor(dead) => {
+                if let Some(session) = self.sessions.get_mut(worker) {
+                    session.unverified_for = dead;
+                }
+            }
             WorkerEvent::Drained(is_drained) => self.sessions.set_drained(worker, is_drained),
             WorkerEvent::MissingReplicas(files) => {
                 self.sessions.set_missing(worker, files);

@@ -11,13 +11,14 @@
 //! way, a draining holder whose replica is one too many is taken off the list by a move to a holder that stays.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{ByteCount, FileId, WorkerId};
 
+use super::graceful_shutdown::is_about_to_vanish;
 use super::rebalance::Rebalancer;
 use super::sessions::Sessions;
 use crate::catalog::{CatalogCommand, ReplicaMove, TableFile, TableVersion};
@@ -53,6 +54,8 @@ pub(super) struct Repair {
     lost_at: BTreeMap<WorkerId, CatalogVersion>,
     /// The replicas that each worker has reported holding without being listed for them, sorted.
     unlisted: BTreeMap<WorkerId, Vec<FileId>>,
+    /// The dead members for which no file waits any longer.
+    given_up: BTreeSet<WorkerId>,
     rebalancer: Rebalancer,
 }
 
@@ -78,6 +81,7 @@ impl Repair {
             proposed: CatalogVersion(0),
             lost_at: BTreeMap::new(),
             unlisted: BTreeMap::new(),
+            given_up: BTreeSet::new(),
             rebalancer: Rebalancer::default(),
         }
     }
@@ -92,6 +96,11 @@ impl Repair {
         self.unlisted.insert(worker, files);
         self.unlisted.retain(|_, files| !files.is_empty());
         self.mark_dirty();
+    }
+
+    pub fn set_given_up(&mut self, workers: &BTreeSet<WorkerId>) {
+        self.has_changed |= self.given_up != *workers;
+        self.given_up.clone_from(workers);
     }
 
     fn unlisted_holder(&self, file: FileId) -> Option<WorkerId> {
@@ -165,7 +174,9 @@ impl Repair {
         for (at, table, file) in tables.files() {
             let health = ReplicaHealth::of(cx, sessions, placement, table, file);
             if health.intact.len() >= health.wanted {
-                if let Some(from) = health.redundant_draining_holder(cx, table, file) {
+                let is_leaving =
+                    |holder| cx.catalog.members.is_draining(holder) || self.given_up.contains(&holder);
+                if let Some(from) = health.redundant_holder(table, file, is_leaving) {
                     self.has_changed = true;
                     if moves.len() < MAX_MOVES_IN_ENTRY && !self.is_moving(cx, sessions, file, &health) {
                         let planned = CatalogVersion::default();
@@ -175,7 +186,8 @@ impl Repair {
                 continue;
             }
             self.has_changed = true;
-            let under_replicated = if health.readable < 2 { &mut urgent } else { &mut others };
+            let under_replicated =
+                if health.readable < 2 || health.intact.is_empty() { &mut urgent } else { &mut others };
             if under_replicated.len() < MAX_MOVES_IN_ENTRY
                 && self.is_due(cx, sessions, file, &health)
                 && !self.is_moving(cx, sessions, file, &health)
@@ -223,7 +235,8 @@ impl Repair {
         };
         let just_died =
             |holder| sessions.liveness.down_since(holder).is_some_and(|at| cx.uptime - at < wait(holder));
-        let may_return = file.holders().filter(|&holder| just_died(holder)).count();
+        let may_return =
+            file.holders().filter(|holder| just_died(*holder) && !self.given_up.contains(holder)).count();
         match health.readable {
             0 => self.unlisted_holder(file.id).is_some(),
             1 => true,
@@ -307,7 +320,8 @@ impl ReplicaHealth {
         let members = &cx.catalog.members;
         let readable: Vec<_> =
             file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).collect();
-        let staying = readable.iter().copied().filter(|&holder| !members.is_draining(holder));
+        let vanishes = is_about_to_vanish(sessions, file);
+        let staying = readable.iter().copied().filter(|&holder| !vanishes && !members.is_draining(holder));
         Self {
             intact: members.one_per_domain(staying).collect(),
             readable: members.one_per_domain(readable.into_iter()).count(),
@@ -315,15 +329,15 @@ impl ReplicaHealth {
         }
     }
 
-    /// Returns a draining holder, if the file is as safe without its replica. Otherwise the drain waits for a target.
-    fn redundant_draining_holder(
+    /// Returns a holder that is leaving, if the file is as safe without its replica. Otherwise it waits for a target.
+    fn redundant_holder(
         &self,
-        cx: &ControlContext,
         table: &TableVersion,
         file: &TableFile,
+        is_leaving: impl Fn(WorkerId) -> bool,
     ) -> Option<WorkerId> {
         let needed = table.wanted_replicas(self.readable).max(table.fewest_replicas());
-        file.holders().find(|&holder| cx.catalog.members.is_draining(holder) && self.intact.len() >= needed)
+        file.holders().find(|&holder| is_leaving(holder) && self.intact.len() >= needed)
     }
 
     fn choose_target(

@@ -181,7 +181,9 @@ impl RequestHandler<'_> {
             &ClientRequest::Drain(worker) | &ClientRequest::Remove(worker)
                 if cx.catalog.members.get(worker).is_none() =>
             {
-                RequestAction::IfCurrent(ClientReply::NotFound)
+                // The cluster may have removed it before the operator asked.
+                let has_left = cx.consensus.membership().has_admitted(worker);
+                RequestAction::IfCurrent(if has_left { ClientReply::Done } else { ClientReply::NotFound })
             }
             &ClientRequest::Drain(worker) => {
                 cx.catalog.members.check_enough_without(worker)?;

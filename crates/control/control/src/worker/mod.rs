@@ -292,7 +292,7 @@ impl Worker {
     pub fn tick(&mut self, cx: &mut ControlContext, elapsed: Duration) {
         if self.stop.as_ref().is_some_and(|stop| stop.is_due(cx.now)) {
             cx.act(if self.is_drained {
-                ControlAction::Removed { drained: true }
+                ControlAction::Removed { drained: true, informant: None }
             } else {
                 ControlAction::Stop
             });

@@ -42,7 +42,9 @@ pub(crate) struct ReplicaReconciler {
     fetches: FileQueue,
     /// The files that are being moved here, and whose fetch has succeeded.
     fetched: BTreeSet<FileId>,
-    /// The surplus replicas whose holders must verify theirs. This runs beside any fetch, so repair never waits for it.
+    /// The files that came here in place of a dead holder, with that holder, until the others have verified theirs.
+    replaced: BTreeMap<FileId, WorkerId>,
+    /// The files whose other holders must verify theirs. This runs beside any fetch, so repair never waits for it.
     verifications: FileQueue,
     /// The files that have been verified since the last sweep. A verification counts for only one sweep.
     verified: BTreeSet<FileId>,
@@ -85,6 +87,7 @@ struct ReplicaReport {
     missing: Vec<FileId>,
     received: BTreeSet<(FileId, CatalogVersion)>,
     unlisted: Vec<FileId>,
+    unverified_for: Vec<WorkerId>,
     is_drained: bool,
 }
 
@@ -100,7 +103,7 @@ impl ReplicaReconciler {
         self.has_changed = true;
     }
 
-    pub(super) fn replica_count(&self) -> usize {
+    pub fn replica_count(&self) -> usize {
         self.files.len()
     }
 
@@ -123,7 +126,10 @@ impl ReplicaReconciler {
     }
 
     pub fn verification_ended(&mut self, cx: &ControlContext, file: FileId, are_intact: bool) {
-        if self.verifications.ended(file, are_intact, cx.now) && are_intact {
+        if self.verifications.ended(file, are_intact, cx.now)
+            && are_intact
+            && self.replaced.remove(&file).is_none()
+        {
             self.verified.insert(file);
         }
         self.has_changed = true;
@@ -145,8 +151,8 @@ impl ReplicaReconciler {
         self.reported = ReplicaReport::default();
         // No sweep runs between sessions, so these may be old.
         self.verified.clear();
-        let missing = self.sweep(cx, down).missing;
-        self.report(ReplicaReport { missing, ..ReplicaReport::default() }, events);
+        let ReplicaReport { missing, unverified_for, .. } = self.sweep(cx, down);
+        self.report(ReplicaReport { missing, unverified_for, ..ReplicaReport::default() }, events);
     }
 
     pub(super) fn handle_current_version(&mut self, query_id: u64, version: CatalogVersion) {
@@ -193,8 +199,8 @@ impl ReplicaReconciler {
         }
         while let Some(QueuedFile { id, at, .. }) = self.verifications.pop(cx) {
             if let Some((table, file)) = cx.catalog.tables.get(at.version).zip(cx.catalog.tables.file(at))
-                && !is_listed(cx, file)
-                && has_enough_holders(cx, table, file, down)
+                && (self.replaced.contains_key(&id)
+                    || !is_listed(cx, file) && has_enough_holders(cx, table, file, down))
             {
                 let stored = StoredFile { holders: live_holders(cx, file, down).collect(), ..file.stored() };
                 self.verifications.start(id, file.size, cx.now);
@@ -230,6 +236,7 @@ impl ReplicaReconciler {
         self.verifications.begin_refill();
         let missing = self.sweep_listed(cx, down);
         let unlisted = self.sweep_surplus(cx, down);
+        let unverified_for = self.sweep_replaced(cx, down);
         self.fetches.end_refill();
         self.verifications.end_refill();
         let moves =
@@ -237,7 +244,7 @@ impl ReplicaReconciler {
         let received = moves.map(|(file, planned)| (file, planned.planned)).collect();
         let is_drained =
             cx.catalog.members.is_draining(cx.me) && self.files.is_empty() && self.fetches.is_idle();
-        ReplicaReport { missing, received, unlisted, is_drained }
+        ReplicaReport { missing, received, unlisted, unverified_for, is_drained }
     }
 
     /// Queues the listed files that need a fetch. Returns those to report as missing, sorted.
@@ -308,10 +315,32 @@ impl ReplicaReconciler {
         offered
     }
 
+    /// Queues the verification of the files that replace a dead member's. Returns those members, which must stay for now.
+    fn sweep_replaced(&mut self, cx: &ControlContext, down: &BTreeSet<WorkerId>) -> Vec<WorkerId> {
+        let source_of = |&file: &FileId| Some((file, cx.catalog.tables.move_of(file)?.from?));
+        self.replaced.extend(self.fetched.iter().filter_map(source_of));
+        let is_held = |file: &FileId| self.files.get(file).is_some_and(|it| it.state == ReplicaState::Listed);
+        // A verification that began for this purpose must not count as that of a surplus replica.
+        self.replaced.retain(|file, dead| {
+            down.contains(dead) && is_held(file) || self.verifications.is_running(*file)
+        });
+        if !self.replaced.is_empty() {
+            for (at, _, file) in cx.catalog.tables.files() {
+                if file.is_held_by(cx.me) && self.replaced.contains_key(&file.id) {
+                    self.verifications.push(QueuedFile { id: file.id, at, is_urgent: false }, cx.now);
+                }
+            }
+        }
+        Vec::from_iter(BTreeSet::from_iter(self.replaced.values().copied()))
+    }
+
     fn report(&mut self, report: ReplicaReport, events: &mut Channel<WorkerEvent>) {
         // This comes first, because the leader discards the report of a move whose file it still takes to be missing.
         if report.missing != self.reported.missing {
             events.push(WorkerEvent::MissingReplicas(report.missing.clone()));
+        }
+        if report.unverified_for != self.reported.unverified_for {
+            events.push(WorkerEvent::UnverifiedFor(report.unverified_for.clone()));
         }
         for &(file, planned) in report.received.difference(&self.reported.received) {
             events.push(WorkerEvent::Received { file, planned });

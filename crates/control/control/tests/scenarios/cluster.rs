@@ -96,6 +96,8 @@ pub struct TestCluster {
     pub longest_wait: Duration,
     /// Messages from the first machine to the second are held until this time.
     pub stalled_links: BTreeMap<(usize, usize), Duration>,
+    /// Whether a worker's seeds are all the machines, as a name in DNS would give them, and not only the founders.
+    pub has_current_seeds: bool,
     founders: usize,
     is_temporary: bool,
     /// The program of a machine whose disk names none, if it is not this one.
@@ -174,8 +176,8 @@ impl TestCluster {
         let failure_domain = self.machines[index].disk.failure_domain.clone().unwrap_or(usual_domain);
         let memory = self.machines[index].disk.memory.unwrap_or(ByteCount::mib(64));
         let me = Member { id: WorkerId(0), address, failure_domain, memory, cores: 1 };
-        let mut config =
-            ConsensusConfig::new(me, (0..self.founders).map(address_of).collect(), self.next_id());
+        let seeds = if self.has_current_seeds { self.machines.len() } else { self.founders };
+        let mut config = ConsensusConfig::new(me, (0..seeds).map(address_of).collect(), self.next_id());
         config.snapshot_threshold = ByteCount::kib(2);
         config.is_log_current = self.machines[index].disk.is_log_current;
         let Disk { log, build, source_hash, files, .. } = self.machines[index].disk.clone();
@@ -432,7 +434,9 @@ impl TestCluster {
             ControlAction::Unsupported(version) => {
                 (machine.unsupported, machine.control) = (Some(version), None)
             }
-            ControlAction::Removed { drained } => (machine.removed, machine.control) = (Some(drained), None),
+            ControlAction::Removed { drained, .. } => {
+                (machine.removed, machine.control) = (Some(drained), None)
+            }
             ControlAction::Stop | ControlAction::CannotGrow | ControlAction::JoinRefused(_) => {
                 self.crash(index)
             }

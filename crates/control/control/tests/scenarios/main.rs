@@ -4,6 +4,7 @@
 mod client;
 mod cluster;
 mod full_catalog;
+mod healing;
 mod jobs;
 mod lists;
 mod members;

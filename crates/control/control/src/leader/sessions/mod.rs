@@ -80,6 +80,8 @@ pub(super) struct Session {
     phase: SessionPhase,
     /// The latest replica check that the worker has answered, or that began before this session.
     pub last_replica_check: u64,
+    /// See [`WorkerEvent::UnverifiedFor`].
+    pub unverified_for: Vec<WorkerId>,
     pub votes: bool,
     /// Whether the worker runs another build than the leader, and so takes no part in computing its jobs.
     has_other_build: bool,
@@ -650,6 +652,7 @@ impl Sessions {
             attempts: BTreeSet::new(),
             stopping: BTreeSet::new(),
             missing: Vec::new(),
+            unverified_for: Vec::new(),
             is_drained: false,
         };
         self.sessions.insert(worker, session);
