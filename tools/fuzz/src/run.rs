@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use tidewater_record::{
     BATCH_BYTES, BATCH_ROWS, Codebook, ColumnVector, ColumnarBatch, HashPartitioner, Preset, PresetFields,
-    RecordKindId, RowBlock, RowDecoder, WordDictionary, hash_vectors,
+    RecordKindId, RowBlock, RowDecoder, hash_vectors,
 };
 use tidewater_run::{BlockReader, Buckets, ChecksumSeed, Run, RunMemory, RunWriter};
 use tidewater_types::{AttemptId, JobId, TaskError};
@@ -22,13 +22,11 @@ const SEED: u64 = 1;
 /// These kinds have presets. The blocks of the second are sorted.
 const PRESET_KINDS: [RecordKindId; 2] = [RecordKindId(2), RecordKindId(3)];
 
-/// The second vector has a dictionary.
 static CODEBOOK: LazyLock<Codebook> = LazyLock::new(|| {
-    let dictionary = |vector| WordDictionary::new(&[0, -1]).filter(|_| vector == 1);
     let preset = |kind| {
         let sample = [0, 1 << 20, 1 << 21].map(|first| preset_batch(kind, first, 100));
-        let fields = PresetFields::learn(&sample, 0..1, true, dictionary).expect("no strings");
-        (kind, Preset::new(&fields, 0..1, SEED, dictionary).expect("valid fields").into())
+        let fields = PresetFields::learn(&sample, 0..1, true).expect("no strings");
+        (kind, Preset::new(&fields, 0..1, SEED).expect("valid fields").into())
     };
     Codebook { presets: PRESET_KINDS.map(preset).into(), uses_classes: true }
 });

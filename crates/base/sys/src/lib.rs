@@ -12,6 +12,7 @@ mod disk_meter;
 mod file;
 mod free_list;
 mod hashing;
+mod lookup;
 mod mapped_pages;
 mod mapping;
 mod page_pool;
@@ -34,6 +35,7 @@ pub use free_list::{
     page_ceiling, release_retained_pages, retain_free_pages, retained_page_bytes, spawn_thread,
 };
 pub use hashing::HashingWriter;
+pub use lookup::look_up;
 pub use mapped_pages::MappedPages;
 pub use mapping::HUGE_PAGE;
 pub use page_pool::{PAGE_BYTES, Page, PagePool, PagePoolReservation};
@@ -41,5 +43,5 @@ pub use pages::{PageBuffer, Slab, prefetch, prefetch_to_l2};
 pub use private::{make_private_folder, set_private_umask};
 pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
-pub use simd::run_vectorized;
+pub use simd::{force_portable_loops, run_vectorized};
 pub use uring::{DirectRead, check_io_uring, read_batch};

@@ -3,6 +3,16 @@
 //! The binary requires only AVX2. AVX-512 adds what the row codec and the hash need most: unsigned comparisons,
 //! masks, and 64-bit multiplications and maxima. Both copies come from the same safe source code.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+static IS_PORTABLE_FORCED: AtomicBool = AtomicBool::new(false);
+
+/// Makes the whole process run the portable copies, so that one processor can test both.
+pub fn force_portable_loops(is_forced: bool) {
+    IS_PORTABLE_FORCED.store(is_forced, Relaxed);
+}
+
 /// Calls the closure with a mutable reference, using the widest SIMD instructions that the processor runs well.
 ///
 /// The reference should be to what the loop writes. Because it is a parameter, the compiler knows that it aliases
@@ -28,7 +38,7 @@ pub fn run_vectorized<O: ?Sized, T>(output: &mut O, kernel: impl FnOnce(&mut O) 
     }
 
     #[cfg(target_arch = "x86_64")]
-    if *x86::HAS_FAST_AVX512 {
+    if *x86::HAS_FAST_AVX512 && !IS_PORTABLE_FORCED.load(Relaxed) {
         // SAFETY: the processor has every feature that the function enables.
         return unsafe { x86::with_avx512(output, kernel) };
     }

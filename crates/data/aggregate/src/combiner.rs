@@ -14,7 +14,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_types::TaskError;
 
-use crate::duplicates::Duplicates;
 use crate::sum::residuals::add_predictions;
 use crate::table::{GroupTable, TableSchema};
 use crate::{BatchSink, ColumnarBatch, Grouping, RecordKindId};
@@ -121,24 +120,6 @@ impl Combiner {
         self.add_in_steps(kind, &add_predictions(&self.schemas[kind.index()], batch), emit)
     }
 
-    /// Like [`Combiner::add`], but looks up only the first record of each class of duplicates.
-    pub(crate) fn add_with_duplicates(
-        &mut self,
-        kind: RecordKindId,
-        batch: &ColumnarBatch,
-        duplicates: &Duplicates,
-        emit: BatchSink,
-    ) -> Result<(), TaskError> {
-        let classes = duplicates.firsts.len();
-        let worst_case_groups =
-            if self.table(kind.index()).growth_bytes(batch) > 0 { batch.rows } else { classes };
-        // The classes span the whole batch, so it cannot be cut into steps and may take the memory of several.
-        if worst_case_groups > 4 * self.max_step_rows(kind, batch) {
-            return self.add_in_steps(kind, batch, emit);
-        }
-        self.with_table(kind, batch, classes, emit, |table| table.add_with_duplicates(batch, duplicates))
-    }
-
     fn add_in_steps(
         &mut self,
         kind: RecordKindId,
@@ -148,11 +129,9 @@ impl Combiner {
         let usual_rows = if batch.vectors.len() > MANY_VECTORS { batch.rows } else { STEP_ROWS };
         let step_rows = self.max_step_rows(kind, batch).min(usual_rows).max(1);
         if batch.rows <= step_rows {
-            return self.with_table(kind, batch, batch.rows, emit, |table| table.add(batch));
+            return self.add_step(kind, batch, emit);
         }
-        batch
-            .chunks(step_rows)
-            .try_for_each(|step| self.with_table(kind, &step, step.rows, emit, |table| table.add(&step)))
+        batch.chunks(step_rows).try_for_each(|step| self.add_step(kind, &step, emit))
     }
 
     /// A table's groups have a word for every vector that any record has used, so they may be far wider than these
@@ -162,14 +141,12 @@ impl Combiner {
         step_bytes / self.table(kind.index()).bytes_per_record(batch)
     }
 
-    /// Calls `work` with the kind's table, after reserving space for a batch that makes up to `new_groups` groups.
-    fn with_table(
+    /// Adds records to the kind's table, after reserving space for each to be a new group.
+    fn add_step(
         &mut self,
         kind: RecordKindId,
         batch: &ColumnarBatch,
-        new_groups: usize,
         emit: BatchSink,
-        work: impl FnOnce(&mut GroupTable),
     ) -> Result<(), TaskError> {
         let at = kind.index();
         if self.kinds[at].small_rows > 0 && self.table(at).groups() >= SMALL_TABLE_GROUPS {
@@ -177,12 +154,12 @@ impl Combiner {
         }
         loop {
             let limit = self.memory.saturating_sub(self.held - self.kinds[at].bytes);
-            if self.table(at).try_reserve(batch, new_groups, limit) {
+            if self.table(at).try_reserve(batch, limit) {
                 break;
             }
             self.free_memory(kind, emit)?;
         }
-        work(self.table(at));
+        self.table(at).add(batch);
         let state = &mut self.kinds[at];
         state.taken += batch.rows;
         state.small_rows = state.small_rows.saturating_sub(batch.rows);

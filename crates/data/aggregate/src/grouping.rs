@@ -14,12 +14,13 @@ use arrow::datatypes::{DataType, Field, Int32Type};
 use tidewater_types::{ByteCount, Failure};
 
 use crate::key::{DictionaryRemap, KeyCodec, KeyDictionary};
+use crate::merge::MergeOp;
 use crate::ordinal::{self, StorageClass};
 use crate::state_layout::StateLayout;
 use crate::sum::Sum;
 use crate::sum::residuals::subtract_predictions;
 use crate::table::TableSchema;
-use crate::{AggregateExpr, BATCH_BYTES, ColumnVector, ColumnarBatch, RecordKindId, WordDictionary};
+use crate::{AggregateExpr, BATCH_BYTES, ColumnVector, ColumnarBatch, RecordKindId};
 
 /// What a record holds. `column` is an index into the query's DISTINCT columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -167,9 +168,27 @@ impl Grouping {
         }
     }
 
-    /// Returns the word dictionary of the key that starts at this vector of [`RecordKind::Rows`].
-    pub fn common(&self, vector: usize) -> Option<&WordDictionary> {
-        self.keys.get(self.key_starts.binary_search(&vector).ok()?)?.common.as_ref()
+    /// How the states of an aggregated set are merged.
+    pub(crate) fn ops(&self) -> &[MergeOp] {
+        &self.states.ops
+    }
+
+    /// How many of the states come before those of the DISTINCT columns.
+    pub(crate) fn measure_vectors(&self) -> usize {
+        self.distinct.first().map_or(self.ops().len(), |column| column.states.start)
+    }
+
+    pub(crate) fn key_vectors_of(&self, set: usize) -> usize {
+        self.schemas[set].keys
+    }
+
+    /// A set's common keys have a first vector below this, and zeros in their others.
+    pub(crate) fn small_codes(&self, set: usize) -> usize {
+        match self.sets[set][..] {
+            [] => 1,
+            [key] => self.keys[key].small_codes(),
+            _ => 0,
+        }
     }
 
     // A record of `RecordKind::Rows` is: every key, the value, what it adds to a sum, and any measures.
@@ -191,7 +210,7 @@ impl Grouping {
         self.distinct[column].states.clone()
     }
 
-    fn key_of(&self, set: usize, keys: &[ColumnVector]) -> Vec<ColumnVector> {
+    pub(crate) fn key_of(&self, set: usize, keys: &[ColumnVector]) -> Vec<ColumnVector> {
         let vectors =
             self.sets[set].iter().flat_map(|&key| &keys[self.key_starts[key]..self.key_starts[key + 1]]);
         vectors.cloned().collect()
@@ -247,11 +266,13 @@ impl Grouping {
         self.counting(column, partials, &value[self.distinct[column].codec.vectors()..])
     }
 
-    /// Converts records of [`RecordKind::Rows`] to partials, as if each were the first with its group and value.
-    pub(crate) fn partials_to_count(&self, column: usize, set: usize, rows: &ColumnarBatch) -> ColumnarBatch {
+    /// The states of records of [`RecordKind::Rows`], as if each were the first with its group and value.
+    pub(crate) fn states_to_count(&self, column: usize, rows: &ColumnarBatch) -> Vec<ColumnVector> {
         let (value, measures) = rows.vectors[self.key_vectors()..].split_at(self.distinct[column].vectors());
-        let partials = self.partials(set, self.key_of(set, &rows.vectors), measures, rows.rows);
-        self.counting(column, partials, &value[self.distinct[column].codec.vectors()..])
+        let identities = self.ops()[measures.len()..].iter().map(|op| ColumnVector::Constant(op.identity()));
+        let states =
+            ColumnarBatch { rows: rows.rows, vectors: measures.iter().cloned().chain(identities).collect() };
+        self.counting(column, states, &value[self.distinct[column].codec.vectors()..]).vectors
     }
 
     /// How many input rows some partials stand for.

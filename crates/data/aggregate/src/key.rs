@@ -7,6 +7,8 @@
 //! Strings may also have a [`Template`]. For a string that does not match it, the first vector holds the bitwise
 //! complement of the code, which is negative. A string that matches is packed into words. These are in the first
 //! vector if the template is short, and otherwise in further vectors after the literals.
+//!
+//! If the key has [`Ranks`], they are applied to its first vector last.
 
 use std::sync::{Arc, Weak};
 
@@ -14,14 +16,16 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{Field, Int32Type};
 use bytes::Bytes;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use tidewater_record::rows_where;
+use tidewater_record::all_rows_where;
 use tidewater_types::Failure;
 
+use crate::ColumnVector;
 use crate::ordinal::{self, StorageClass};
+use crate::ranks::{CommonWords, Ranks};
+use crate::string_codes::StringCodes;
 use crate::template::{self, Packed, PatternByte, Template};
-use crate::{ColumnVector, WordDictionary};
 
 const NULL: i64 = 0;
 pub const LITERAL: i64 = 1;
@@ -39,8 +43,8 @@ pub struct KeyDictionary {
     strings: Vec<Bytes>,
     /// The pattern that most of the other strings match, or nothing.
     pattern: Vec<PatternByte>,
-    /// The most frequent values of a column that is encoded as one word. An encoded row stores their ranks.
-    words: Vec<i64>,
+    /// The most frequent values of a column that is encoded as one word.
+    common: Option<CommonWords>,
 }
 
 impl KeyDictionary {
@@ -70,6 +74,9 @@ impl KeyDictionary {
             return Self::with_template(&subsample).unwrap_or_default();
         }
         let (common, coverage) = Self::from_most_frequent(count(strings()));
+        if let Some(complete) = common.with_file_dictionaries(sample) {
+            return complete;
+        }
         if coverage >= Self::MIN_COVERAGE_WITHOUT_TEMPLATE {
             return common;
         }
@@ -88,7 +95,7 @@ impl KeyDictionary {
         counts.sort_unstable_by(|a, b| b.1.cmp(&a.1).then(a.0.cmp(b.0)));
         let mut bytes = 0;
         counts.retain(|(string, _)| {
-            bytes += string.len() + 8;
+            bytes += entry_bytes(string);
             bytes <= Self::MAX_BYTES
         });
         if repeats(&counts) * 2 < rows {
@@ -96,6 +103,32 @@ impl KeyDictionary {
         }
         let strings = counts.iter().map(|(string, _)| Bytes::copy_from_slice(string)).collect();
         (Self { strings, ..Self::default() }, repeats(&counts) as f64 / rows.max(1) as f64)
+    }
+
+    /// Adds the strings of the sampled files' own dictionaries, if the whole sample has such and they all fit. Each
+    /// covers a row group, so it has strings that the sampled rows lack, above all if equal strings come in bursts.
+    fn with_file_dictionaries(&self, sample: &[ArrayRef]) -> Option<Self> {
+        let dictionaries = sample.iter().map(|array| Some(array.as_any_dictionary_opt()?.values()));
+        let mut dictionaries: Vec<_> = dictionaries.collect::<Option<_>>().filter(|_| self.entries() > 0)?;
+        dictionaries.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        let mut strings = self.strings.clone();
+        let mut known: HashSet<Bytes> = strings.iter().cloned().collect();
+        let mut bytes: usize = strings.iter().map(|string| entry_bytes(string)).sum();
+        for dictionary in dictionaries {
+            for string in ordinal::strings(dictionary).iter().flatten() {
+                if known.contains(string) {
+                    continue;
+                }
+                bytes += entry_bytes(string);
+                if bytes > Self::MAX_BYTES || string.len() > Self::MAX_ENTRY_BYTES {
+                    return None;
+                }
+                let string = Bytes::copy_from_slice(string);
+                known.insert(string.clone());
+                strings.push(string);
+            }
+        }
+        Some(Self { strings, ..Self::default() })
     }
 
     /// The pattern of these strings, with the most frequent of those that do not match it.
@@ -123,16 +156,17 @@ impl KeyDictionary {
                 words.extend_from_slice(&vectors[0].words(array.len()));
             }
         }
-        self.words = WordDictionary::learn(&words, max_words);
+        self.common = CommonWords::learn(&words, max_words);
     }
 
     pub fn has_words(&self) -> bool {
-        !self.words.is_empty()
+        self.common.is_some()
     }
 
     /// Keeps only the `max_words` most frequent words.
     pub fn limit_words(&mut self, max_words: usize) {
-        self.words.truncate(max_words);
+        self.common.take_if(|_| max_words == 0);
+        self.common.iter_mut().for_each(|common| common.words.truncate(max_words));
     }
 
     /// Estimates the bytes that the dictionary takes on a worker, with the tables that are built from it.
@@ -140,7 +174,8 @@ impl KeyDictionary {
         const ENTRY_BYTES: usize = 160;
         const WORD_BYTES: usize = 48;
         let strings: usize = self.strings.iter().map(|string| string.len() + ENTRY_BYTES).sum();
-        strings + (self.words.len() + self.pattern.len()) * WORD_BYTES
+        let words = self.common.as_ref().map_or(0, |common| common.words.len());
+        strings + (words + self.pattern.len()) * WORD_BYTES
     }
 
     /// How many more vectors its template gives a key than the usual two.
@@ -165,6 +200,11 @@ impl KeyDictionary {
     }
 }
 
+/// What a string counts against [`KeyDictionary::MAX_BYTES`].
+fn entry_bytes(string: &[u8]) -> usize {
+    string.len() + 8
+}
+
 /// Each different string, with how often it occurs.
 fn count<'a>(strings: impl Iterator<Item = &'a [u8]>) -> Vec<(&'a [u8], usize)> {
     let mut counts: HashMap<&[u8], usize> = HashMap::new();
@@ -181,10 +221,9 @@ pub struct KeyCodec {
     pub field: Field,
     class: StorageClass,
     entries: Vec<Bytes>,
-    codes: HashMap<Bytes, i64>,
+    codes: StringCodes,
     template: Option<Template>,
-    /// The word dictionary of the key's first vector.
-    pub common: Option<WordDictionary>,
+    ranks: Option<Ranks>,
 }
 
 /// Caches the codes for the entries of the last Arrow dictionary, which many consecutive batches share. The
@@ -194,16 +233,29 @@ pub struct DictionaryRemap(Option<(Weak<dyn Array>, Vec<i64>)>);
 
 impl KeyCodec {
     pub fn new(field: Field, dictionary: &KeyDictionary) -> Self {
-        let codes = dictionary.strings.iter().cloned().zip(FIRST_ENTRY..).collect();
-        let (entries, common) = (dictionary.strings.clone(), WordDictionary::new(&dictionary.words));
+        let entries = dictionary.strings.clone();
+        let codes = StringCodes::new(&entries);
+        let ranks = dictionary.common.as_ref().and_then(Ranks::new);
         let class = ordinal::class(field.data_type());
         let template = Template::new(&dictionary.pattern).filter(|_| class == StorageClass::Bytes);
-        Self { class, field, entries, codes, template, common }
+        Self { class, field, entries, codes, template, ranks }
     }
 
     /// The strings of the codes from [`FIRST_ENTRY`] on.
     pub fn entries(&self) -> &[Bytes] {
         &self.entries
+    }
+
+    /// The first vector of a common value is below this, and its other vectors are zero.
+    pub fn small_codes(&self) -> usize {
+        /// Small integers are common values of many keys, and gain too little from ranks to get any.
+        const SMALL_INTEGERS: usize = 4 << 10;
+        match (&self.ranks, self.class, &self.template) {
+            (Some(ranks), ..) => ranks.count(),
+            (None, StorageClass::Bytes, None) => FIRST_ENTRY as usize + self.entries.len(),
+            (None, StorageClass::Bytes, Some(_)) => 0,
+            (None, ..) => SMALL_INTEGERS,
+        }
     }
 
     pub fn vectors(&self) -> usize {
@@ -221,6 +273,7 @@ impl KeyCodec {
         vectors: &mut Vec<ColumnVector>,
     ) -> Result<(), Failure> {
         let nulls = ordinal::nulls(array);
+        let first = vectors.len();
         match self.class {
             StorageClass::Narrow => {
                 let words = ordinal::words(&self.field, array)?;
@@ -235,6 +288,9 @@ impl KeyCodec {
                 Some(template) => self.encode_by_template(template, array, nulls.as_ref(), vectors),
                 None => vectors.extend(self.encode_strings(array, nulls.as_ref(), remap)),
             },
+        }
+        if let Some(ranks) = &self.ranks {
+            vectors[first] = ColumnVector::Words(ranks.encode(&vectors[first].words(array.len())).into());
         }
         Ok(())
     }
@@ -251,19 +307,20 @@ impl KeyCodec {
             let (keys, values) = (array.keys().values(), ordinal::strings(array.values()));
             let dictionary = Arc::downgrade(array.values());
             if !remap.0.as_ref().is_some_and(|(seen, _)| seen.ptr_eq(&dictionary)) {
-                remap.0 = Some((dictionary, self.codes_of(&values)));
+                remap.0 = Some((dictionary, self.codes.of_all(&values)));
             }
             let (_, by_key) = remap.0.as_ref().expect("just set");
             // The key of a NULL row may be anything.
-            let codes: Vec<_> =
-                keys.iter().map(|&key| by_key.get(key as usize).copied().unwrap_or(NULL)).collect();
+            let by_key = &by_key[..];
+            let codes =
+                keys.iter().map(move |&key| by_key.get(key as usize).copied().unwrap_or(NULL)).collect();
             return with_literals(codes, nulls, |row| values.value(keys[row] as usize));
         }
         let strings = ordinal::strings(array);
-        if self.codes.is_empty() && nulls.is_none() {
+        if self.entries.is_empty() && nulls.is_none() {
             return [ColumnVector::Constant(LITERAL), ColumnVector::Bytes(strings)];
         }
-        with_literals(self.codes_of(&strings), nulls, |row| strings.value(row))
+        with_literals(self.codes.of_all(&strings), nulls, |row| strings.value(row))
     }
 
     fn encode_by_template(
@@ -288,10 +345,10 @@ impl KeyCodec {
 
         let mut first = if template.is_short() { words.remove(0) } else { Vec::new() };
         let mut literal_rows = Vec::new();
-        let missed = rows_where(&mismatches, rows, |mismatch| mismatch != 0).expect("at most every row");
+        let missed = all_rows_where(&mismatches, |mismatch| mismatch != 0);
         for row in missed.into_iter().map(|row| row as usize) {
             let is_null = nulls.is_some_and(|nulls| nulls.is_null(row));
-            let code = if is_null { NULL } else { self.code_of(string(row)) };
+            let code = if is_null { NULL } else { self.codes.of(string(row)) };
             literal_rows.extend((code == LITERAL).then_some(row));
             first.resize(rows, 0);
             first[row] = !code;
@@ -308,16 +365,9 @@ impl KeyCodec {
         vectors.extend(words.into_iter().map(|words| ColumnVector::Words(words.into())));
     }
 
-    fn code_of(&self, string: &[u8]) -> i64 {
-        self.codes.get(string).copied().unwrap_or(LITERAL)
-    }
-
-    fn codes_of(&self, strings: &BinaryArray) -> Vec<i64> {
-        (0..strings.len()).map(|row| self.code_of(strings.value(row))).collect()
-    }
-
     pub fn decode(&self, vectors: &[ColumnVector], rows: usize) -> ArrayRef {
         let (data_type, first) = (self.field.data_type(), vectors[0].words(rows));
+        let first = self.ranks.as_ref().map_or(first.clone(), |ranks| ranks.decode(&first).into());
         match self.class {
             StorageClass::Narrow => {
                 let words: Vec<_> = first.iter().map(|&word| word - i64::from(word > 0)).collect();
@@ -366,7 +416,7 @@ fn with_literals<'a>(
 ) -> [ColumnVector; 2] {
     let rows = codes.len();
     let vector = fill_nulls(codes.into(), nulls, NULL);
-    let literals = rows_where(&vector.words(rows), rows, |code| code == LITERAL).expect("at most every row");
+    let literals = all_rows_where(&vector.words(rows), |code| code == LITERAL);
     if literals.is_empty() {
         return [vector, ColumnVector::ZERO];
     }
@@ -401,7 +451,7 @@ pub fn valid_where(rows: usize, is_valid: impl Fn(usize) -> bool) -> Option<Null
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::StringArray;
+    use arrow::array::{DictionaryArray, StringArray};
     use arrow::datatypes::DataType;
 
     use super::*;
@@ -412,6 +462,17 @@ mod tests {
         let sample = StringArray::from_iter_values((0..128 << 10).map(|row| string(random(row))));
         let dictionary = KeyDictionary::learn(&Field::new("s", DataType::Utf8, true), &[Arc::new(sample)]);
         (dictionary.entries(), dictionary.has_pattern())
+    }
+
+    #[test]
+    fn strings_that_only_a_sampled_file_s_dictionary_has_get_codes_too() {
+        let entries = |strings: usize| {
+            let values = Arc::new(StringArray::from_iter_values((0..strings).map(|n| format!("depot {n}"))));
+            let sample = DictionaryArray::<Int32Type>::new((0..1000).map(|row| row / 100).collect(), values);
+            KeyDictionary::learn(&Field::new("s", DataType::Utf8, true), &[Arc::new(sample)]).entries()
+        };
+        assert_eq!(entries(2000), 2000);
+        assert_eq!(entries(20_000), 10);
     }
 
     #[test]

@@ -14,7 +14,6 @@
 
 mod combiner;
 mod distinct;
-mod duplicates;
 mod extremes;
 mod function;
 mod grouping;
@@ -22,8 +21,10 @@ mod hot_keys;
 mod key;
 mod merge;
 mod ordinal;
+mod ranks;
 mod state;
 mod state_layout;
+mod string_codes;
 mod sum;
 mod table;
 mod template;
@@ -39,7 +40,6 @@ pub use key::KeyDictionary;
 pub use state_layout::StateSize;
 pub use sum::decimal_mean;
 pub use tidewater_record::{
-    BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, WordDictionary,
-    hash_vectors, random_seed,
+    BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, RecordKindId, hash_vectors, random_seed,
 };
 pub use value_text::ValueFormatter;

@@ -46,7 +46,8 @@ fn answer(
         let (nulls, values): (Vec<_>, Vec<_>) = (0..keys.len() as u32).partition(is_null);
         if !values.is_empty() {
             let values = rows.rows(0, true).take(&values);
-            DistinctCounter::new(&grouping).count(0, &values, &mut first, &mut pass_on).unwrap();
+            let mut counter = DistinctCounter::new(&grouping, memory);
+            counter.count(0, &values, &mut pass_on).and_then(|()| counter.flush(&mut pass_on)).unwrap();
         }
         partials = partials.take(&nulls);
     }

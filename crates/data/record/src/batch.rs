@@ -4,6 +4,8 @@ use arrow::array::{Array, BinaryArray};
 use arrow::buffer::{Buffer, OffsetBuffer, ScalarBuffer};
 use tidewater_types::TaskError;
 
+use crate::rows_where;
+
 /// A batch has at most about this many rows, so that its vectors stay in the processor's cache.
 pub const BATCH_ROWS: usize = 2048;
 /// A batch also has at most about this many bytes of words, and as many of strings.
@@ -193,29 +195,6 @@ impl ColumnVector {
     }
 }
 
-/// Returns the positions of the values that match, or `None` if there are more than `max`. It is quick where there
-/// are few, because it tests a block of values at a time.
-#[inline(always)]
-pub fn rows_where<T: Copy>(values: &[T], max: usize, matches: impl Fn(T) -> bool) -> Option<Vec<u32>> {
-    const BLOCK: usize = 32;
-    let mut rows = Vec::new();
-    for (first, block) in (0..).step_by(BLOCK).zip(values.chunks(BLOCK)) {
-        let any = |block: &[T; BLOCK]| block.iter().fold(false, |any, &value| any | matches(value));
-        if block.first_chunk().is_none_or(any) {
-            let flags =
-                (0..).zip(block).fold(0, |flags, (at, &value)| flags | u32::from(matches(value)) << at);
-            if rows.len() + flags.count_ones() as usize > max {
-                return None;
-            }
-            let remaining = std::iter::successors(Some(flags), |flags| Some(flags & flags.wrapping_sub(1)));
-            rows.extend(
-                remaining.take_while(|&flags| flags != 0).map(|flags| first + flags.trailing_zeros()),
-            );
-        }
-    }
-    Some(rows)
-}
-
 impl FromIterator<i64> for ColumnVector {
     #[inline]
     fn from_iter<I: IntoIterator<Item = i64>>(words: I) -> Self {
@@ -245,14 +224,66 @@ impl ColumnarBatch {
         if rows.len() == self.rows {
             return self.clone();
         }
+        self.map_vectors(rows.len(), |vector| vector.take(rows))
+    }
+
+    /// Copies all but a few rows, which must be in ascending order. The last rows take their places, so the others are
+    /// copied in one piece.
+    pub fn without(&self, removed: &[u32]) -> Self {
+        if removed.is_empty() {
+            return self.clone();
+        }
+        let rows = self.rows - removed.len();
+        let (holes, beyond) = removed.split_at(removed.partition_point(|&row| (row as usize) < rows));
+        let mut beyond = beyond.iter().peekable();
+        let fillers = Vec::from_iter(
+            (rows as u32..self.rows as u32).filter(|row| beyond.next_if(|&next| next == row).is_none()),
+        );
+        let moves = || holes.iter().zip(&fillers).map(|(&hole, &filler)| (hole as usize, filler as usize));
+        self.map_vectors(rows, |vector| match vector {
+            ColumnVector::Constant(_) => vector.clone(),
+            ColumnVector::Words(words) => {
+                let mut kept = words[..rows].to_vec();
+                moves().for_each(|(hole, filler)| kept[hole] = words[filler]);
+                ColumnVector::Words(kept.into())
+            }
+            ColumnVector::Bytes(_) => {
+                let mut sources = Vec::from_iter(0..rows);
+                moves().for_each(|(hole, filler)| sources[hole] = filler);
+                let strings = sources.into_iter().map(|row| vector.string(row)).enumerate();
+                ColumnVector::sparse_strings(rows, strings.filter(|(_, string)| !string.is_empty()))
+            }
+        })
+    }
+
+    fn map_vectors(&self, rows: usize, map: impl Fn(&ColumnVector) -> ColumnVector) -> Self {
         let mut vectors: Vec<ColumnVector> = Vec::with_capacity(self.vectors.len());
         for (index, vector) in self.vectors.iter().enumerate() {
-            vectors.push(match self.alias_of(index) {
-                Some(alias) => vectors[alias].clone(),
-                None => vector.take(rows),
-            });
+            vectors.push(self.alias_of(index).map_or_else(|| map(vector), |alias| vectors[alias].clone()));
         }
-        Self { rows: rows.len(), vectors }
+        Self { rows, vectors }
+    }
+
+    /// Joins one or more batches of the same kind.
+    pub fn concat(batches: &[Self]) -> Self {
+        if let [only] = batches {
+            return only.clone();
+        }
+        let rows = batches.iter().map(|batch| batch.rows).sum();
+        let join = |(index, first): (usize, &ColumnVector)| {
+            let parts = || batches.iter().map(move |batch| (&batch.vectors[index], batch.rows));
+            if parts().any(|(part, _)| part.as_strings().is_some()) {
+                let strings = parts().flat_map(|(part, rows)| (0..rows).map(|row| part.string(row)));
+                return ColumnVector::sparse_strings(rows, strings.enumerate());
+            }
+            if parts().all(|(part, _)| matches!((part, first), (ColumnVector::Constant(a), ColumnVector::Constant(b)) if a == b)) {
+                return first.clone();
+            }
+            let mut words = Vec::with_capacity(rows);
+            parts().for_each(|(part, rows)| words.extend_from_slice(&part.words(rows)));
+            ColumnVector::Words(words.into())
+        };
+        Self { rows, vectors: batches[0].vectors.iter().enumerate().map(join).collect() }
     }
 
     /// Returns the first earlier vector that shares this vector's buffer.

@@ -81,7 +81,7 @@ impl RowChunk {
     fn reshape(&mut self, layout: &RowLayout, rows: usize) {
         self.row_words = layout.max_row_bytes().div_ceil(8);
         self.rows = rows;
-        self.stride = rows.next_multiple_of(COLUMN_GAP) + COLUMN_GAP;
+        self.stride = Self::capacity(layout).next_multiple_of(COLUMN_GAP) + COLUMN_GAP;
         // A variable-width field always accesses at least two words, so there are spare columns.
         self.words.resize(self.words.len().max(self.stride * (self.row_words + 2)), 0);
         self.position_bounds = (layout.classed_start(), layout.classed_start());
@@ -91,7 +91,10 @@ impl RowChunk {
     /// Resets the chunk to `rows` rows whose bits are all zero.
     pub fn clear(&mut self, layout: &RowLayout, rows: usize) {
         self.reshape(layout, rows);
-        self.words[..self.stride * self.row_words].fill(0);
+        self.words
+            .chunks_exact_mut(self.stride)
+            .take(self.row_words)
+            .for_each(|column| column[..rows].fill(0));
     }
 
     /// One word of every row.
@@ -156,34 +159,21 @@ impl RowChunk {
         (CLASS_BITS * (self.classed_fields - 1), least / 64..self.position_bounds.1.div_ceil(64))
     }
 
-    /// Packs the next variable-width field, whose numbers are `values` minus `base`. With `RANKED`, the first
-    /// classes hold `ranks`, and only the last holds numbers. Returns the bitwise OR of everything that was
-    /// stored. A row whose number is too wide is left with unspecified bits.
-    pub fn put_classed<const RANKED: bool>(
-        &mut self,
-        widths: [u8; CLASSES],
-        values: &[u64],
-        base: u64,
-        ranks: &[u64],
-    ) -> u64 {
+    /// Packs the next variable-width field, whose numbers are `values` minus `base`. Returns the bitwise OR of the
+    /// numbers. A row whose number is too wide is left with unspecified bits.
+    pub fn put_classed(&mut self, widths: [u8; CLASSES], values: &[u64], base: u64) -> u64 {
         vectorized!(self, |chunk| {
             let (class_at, span) = chunk.next_classed(widths);
             let [a, b, c, _] = widths.map(|width| mask(width.into()));
             let width_of = width_lookup(widths);
             let Self { words, stride, positions, .. } = chunk;
-            let inputs = || {
-                values.iter().zip(ranks).map(|(value, &rank)| {
-                    let number = value.wrapping_sub(base);
-                    let key = if RANKED { rank } else { number };
-                    (key, if key > c { number } else { key })
-                })
-            };
+            let inputs = || values.iter().map(|value| value.wrapping_sub(base));
             let part = |number, position: u64, start: u64| {
                 shift_left(number, position.wrapping_sub(start))
                     | shift_right(number, start.wrapping_sub(position))
             };
             for word in span.clone().skip(2) {
-                for ((out, (_, number)), position) in
+                for ((out, number), position) in
                     words[word * *stride..].iter_mut().zip(inputs()).zip(&*positions)
                 {
                     *out |= part(number, position & POSITION_MASK, 64 * word as u64);
@@ -192,11 +182,11 @@ impl RowChunk {
             let start = 64 * span.start as u64;
             let (first, second) = words[span.start * *stride..].split_at_mut(*stride);
             let mut union = 0;
-            for (((first, second), state), (key, number)) in
+            for (((first, second), state), number) in
                 first.iter_mut().zip(second).zip(positions).zip(inputs())
             {
                 let position = *state & POSITION_MASK;
-                let class = u64::from(key > a) + u64::from(key > b) + u64::from(key > c);
+                let class = u64::from(number > a) + u64::from(number > b) + u64::from(number > c);
                 *first |= shift_left(number, position.wrapping_sub(start));
                 *second |= part(number, position, start + 64);
                 *state += (class << (POSITION_BITS + class_at)) + width_of(class);
@@ -206,16 +196,8 @@ impl RowChunk {
         })
     }
 
-    /// Unpacks the next variable-width field, and appends its numbers plus `base` to `values`. With `RANKED`, a
-    /// row in one of the first classes gets zero there, and its number goes to `ranks`, where the other rows have
-    /// zero.
-    pub fn get_classed<const RANKED: bool>(
-        &mut self,
-        widths: [u8; CLASSES],
-        base: u64,
-        values: &mut Vec<u64>,
-        ranks: &mut Vec<u64>,
-    ) {
+    /// Unpacks the next variable-width field, and appends its numbers plus `base` to `values`.
+    pub fn get_classed(&mut self, widths: [u8; CLASSES], base: u64, values: &mut Vec<u64>) {
         vectorized!(self, |chunk| {
             let (class_at, span) = chunk.next_classed(widths);
             let width_of = width_lookup(widths);
@@ -224,9 +206,7 @@ impl RowChunk {
             let column = move |word: usize| &words[word * stride..][..rows];
             let filled = values.len();
             values.resize(filled + rows, 0);
-            ranks.resize(rows, 0);
-            let (values, ranks, positions) =
-                (&mut values[filled..][..rows], &mut ranks[..rows], &mut positions[..rows]);
+            let (values, positions) = (&mut values[filled..][..rows], &mut positions[..rows]);
             let part = |word, position: u64, start: u64| {
                 shift_right(word, position.wrapping_sub(start))
                     | shift_left(word, start.wrapping_sub(position))
@@ -243,11 +223,7 @@ impl RowChunk {
                 let bits = shift_right(first[row], position.wrapping_sub(start))
                     | part(second[row], position, start + 64);
                 let number = (values[row] | bits) & !shift_left(u64::MAX, width_of(class));
-                let has_rank = u64::from(RANKED && class != LAST_CLASS as u64).wrapping_neg();
-                values[row] = number.wrapping_add(base) & !has_rank;
-                if RANKED {
-                    ranks[row] = number & has_rank;
-                }
+                values[row] = number.wrapping_add(base);
                 positions[row] = position + width_of(class);
             }
         })
@@ -265,78 +241,100 @@ impl RowChunk {
         lengths.extend(positions.iter().map(|&end| (end + 7) as u32 >> 3));
     }
 
-    /// Moves up to `max_rows` rows, which have no strings, from the front of a block.
-    pub fn load(&mut self, block: &mut RowBlock, max_rows: usize) -> Result<(), CorruptBlock> {
-        let (layout, bytes) = (&**block.layout, block.rows);
-        self.reshape(layout, max_rows.min(Self::capacity(layout)).min(bytes.len()));
-        let start = layout.classed_start() + 7;
-        let end = match &layout.body.classed_bits[..] {
-            [] => {
-                let length = layout.max_row_bytes();
-                self.walk(bytes, move |_, _| length)
+    /// Moves up to `max_rows` rows, which have no strings, from the fronts of some blocks that share a layout.
+    ///
+    /// A row's start depends on the length of the row before it, which takes two dependent loads to learn. So two blocks
+    /// are walked at once, and their rows are interleaved.
+    pub fn load(&mut self, blocks: &mut [RowBlock], max_rows: usize) -> Result<(), CorruptBlock> {
+        let layout = &**blocks[0].layout;
+        let bytes = blocks.iter().map(|block| block.rows.len()).sum();
+        self.reshape(layout, max_rows.min(Self::capacity(layout)).min(bytes));
+        let mut blocks = blocks.iter_mut().map(|block| &mut block.rows).filter(|rows| !rows.is_empty());
+        let mut current = blocks.next();
+        let mut row = 0;
+        while let Some(mut ending) = current.take().filter(|_| row < self.rows) {
+            if let Some(mut other) = blocks.next() {
+                row = self.walk(layout, [&mut *ending, &mut *other], row);
+                if other.len() < ending.len() {
+                    std::mem::swap(&mut ending, &mut other);
+                }
+                current = Some(other);
+            } else {
+                row = self.walk(layout, [&mut *ending], row);
             }
-            [low] => {
-                // Each row's offset depends on the previous row's length, so the table holds bytes to keep that
-                // chain short.
-                let extra = &mut [0; 256];
-                extra.iter_mut().zip(low).for_each(|(bytes, bits)| *bytes = (bits + start as u16 % 8) / 8);
-                let extra = &*extra;
-                let whole = start / 8;
-                self.walk(bytes, move |first, _| whole + usize::from(extra[usize::from(first)]))
+            while row < self.rows && !ending.is_empty() {
+                for word in 0..self.row_words {
+                    self.words[word * self.stride + row] = word_at(ending, 8 * word);
+                }
+                *ending = ending.get(layout.row_bytes()(self.words[row])..).ok_or(TRUNCATED)?;
+                row += 1;
             }
-            [low, high, ..] => self.walk(bytes, move |first, second| {
-                (start + usize::from(low[usize::from(first)]) + usize::from(high[usize::from(second)])) / 8
-            }),
-        };
-        block.rows = bytes.get(end..).ok_or(TRUNCATED)?;
+        }
+        self.rows = row;
         Ok(())
     }
 
-    /// Loads rows until it is full or the bytes end, and returns where the last row ends.
-    #[inline(always)]
-    fn walk(&mut self, bytes: &[u8], length: impl Fn(u8, u8) -> usize + Copy) -> usize {
-        let (mut row, mut at) = match self.row_words {
-            1 => self.walk_words::<1>(bytes, length),
-            2 => self.walk_words::<2>(bytes, length),
-            3 => self.walk_words::<3>(bytes, length),
-            4 => self.walk_words::<4>(bytes, length),
-            5 => self.walk_words::<5>(bytes, length),
-            6 => self.walk_words::<6>(bytes, length),
-            _ => (0, 0),
+    /// Loads a row of each stream in turn, from `row` on, and returns the next row. It stops when the chunk is nearly
+    /// full, or when the words of a row would reach beyond its stream.
+    fn walk<const STREAMS: usize>(
+        &mut self,
+        layout: &RowLayout,
+        streams: [&mut &[u8]; STREAMS],
+        row: usize,
+    ) -> usize {
+        let walk = match self.row_words {
+            1 => Self::walk_words::<STREAMS, 1>,
+            2 => Self::walk_words::<STREAMS, 2>,
+            3 => Self::walk_words::<STREAMS, 3>,
+            4 => Self::walk_words::<STREAMS, 4>,
+            5 => Self::walk_words::<STREAMS, 5>,
+            6 => Self::walk_words::<STREAMS, 6>,
+            _ => return row,
         };
-        while row < self.rows && at < bytes.len() {
-            for word in 0..self.row_words {
-                self.words[word * self.stride + row] = word_at(bytes, at + 8 * word);
-            }
-            at += length(self.words[row] as u8, (self.words[row] >> 8) as u8);
-            row += 1;
-        }
-        self.rows = row;
-        at
+        walk(self, layout, streams, row)
     }
 
-    /// Stops at the first row whose words would reach beyond the bytes. Returns that row, and its start.
     #[inline(never)]
-    fn walk_words<const WORDS: usize>(
+    #[expect(unsafe_code)]
+    fn walk_words<const STREAMS: usize, const WORDS: usize>(
         &mut self,
-        bytes: &[u8],
-        length: impl Fn(u8, u8) -> usize,
-    ) -> (usize, usize) {
-        let rows = self.rows;
-        let mut columns = self.words.chunks_exact_mut(self.stride);
-        let mut columns: [_; WORDS] = std::array::from_fn(|_| &mut columns.next().expect("shaped")[..rows]);
-        let Some(last) = bytes.len().checked_sub(8 * WORDS) else { return (0, 0) };
-        let mut at = 0;
-        for row in 0..rows {
-            if at > last {
-                return (row, at);
+        layout: &RowLayout,
+        streams: [&mut &[u8]; STREAMS],
+        mut row: usize,
+    ) -> usize {
+        /// Rows of so few words have this stride, which leaves the loop enough registers.
+        const STRIDE: usize = MAX_ROWS + COLUMN_GAP;
+        assert_eq!(self.stride, STRIDE);
+        assert!(layout.max_row_bytes() <= 8 * WORDS);
+        let columns: &mut [[u64; STRIDE]; WORDS] =
+            self.words.as_chunks_mut().0.first_chunk_mut().expect("shaped");
+        let row_bytes = layout.row_bytes();
+        let mut rests: [&[u8]; STREAMS] = std::array::from_fn(|stream| *streams[stream]);
+        loop {
+            let turns = rests
+                .iter()
+                .map(|rest| rest.len() / (8 * WORDS))
+                .fold((self.rows - row) / STREAMS, usize::min);
+            if turns == 0 {
+                break;
             }
-            prefetch(bytes, at + READ_AHEAD_BYTES);
-            let words = bytes[at..][..8 * WORDS].as_chunks().0;
-            at += length(words[0][0], words[0][1]);
-            columns.iter_mut().zip(words).for_each(|(column, word)| column[row] = u64::from_le_bytes(*word));
+            let mut starts = rests.map(<[u8]>::as_ptr);
+            for _ in 0..turns {
+                for (start, rest) in starts.iter_mut().zip(rests) {
+                    // SAFETY: no row is longer than these words, and the stream has that many bytes for each turn.
+                    let words = unsafe { start.cast::<[[u8; 8]; WORDS]>().read() }.map(u64::from_le_bytes);
+                    prefetch(rest, start.addr() - rest.as_ptr().addr() + READ_AHEAD_BYTES);
+                    *start = start.wrapping_add(row_bytes(words[0]));
+                    columns.iter_mut().zip(words).for_each(|(column, word)| column[row % MAX_ROWS] = word);
+                    row += 1;
+                }
+            }
+            for (rest, start) in rests.iter_mut().zip(starts) {
+                *rest = &rest[start.addr() - rest.as_ptr().addr()..];
+            }
         }
-        (rows, at)
+        streams.into_iter().zip(rests).for_each(|(stream, rest)| *stream = rest);
+        row
     }
 
     /// Like [`RowChunk::load`] for rows with strings, but also stops once the strings reach `max_string_bytes`.

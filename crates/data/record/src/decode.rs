@@ -1,5 +1,7 @@
 //! Decodes rows into column vectors, and collects the rows of many blocks into one batch.
 
+use std::rc::Rc;
+
 use tidewater_types::TaskError;
 
 use crate::chunk::RowChunk;
@@ -9,6 +11,8 @@ use crate::{
     copy_string,
 };
 
+/// Each chunk looks at all the blocks that it may be loaded from, so they are limited.
+const MAX_ALIKE_BLOCKS: usize = 16;
 const MIXED_VECTOR: CorruptBlock = CorruptBlock("a vector holds both words and strings");
 
 /// Collects decoded rows of one kind, up to a limit. A vector that is a constant or an alias in every block stays
@@ -77,20 +81,41 @@ impl RowDecoder {
 
     /// Moves rows from the front of `block`, until it is empty or the batch is full.
     pub fn gather(&mut self, block: &mut RowBlock) -> Result<(), CorruptBlock> {
-        let layout = &**block.layout;
+        self.gather_alike(std::slice::from_mut(block))
+    }
+
+    /// Moves rows from some blocks, in no particular order. Returns false if the batch is full before they are all empty.
+    pub fn gather_all(&mut self, blocks: &mut [RowBlock]) -> Result<bool, CorruptBlock> {
+        let are_alike = |a: &RowBlock, b: &RowBlock| {
+            Rc::ptr_eq(a.layout, b.layout) && a.bucket == b.bucket && !a.layout.has_strings()
+        };
+        for alike in blocks.chunk_by_mut(are_alike).flat_map(|alike| alike.chunks_mut(MAX_ALIKE_BLOCKS)) {
+            self.gather_alike(alike)?;
+        }
+        Ok(blocks.iter().all(RowBlock::is_empty))
+    }
+
+    /// The blocks share their layout and their bucket. If they have strings, there is only one.
+    fn gather_alike(&mut self, blocks: &mut [RowBlock]) -> Result<(), CorruptBlock> {
+        let layout = &**blocks[0].layout;
         let full = (self.max_bytes / (8 * layout.body.used_vectors.max(1))).clamp(1, self.max_rows);
         let mut is_first = true;
-        while !block.is_empty() && self.rows < full && self.string_bytes < self.max_bytes {
+        while !blocks.iter().all(RowBlock::is_empty) && self.rows < full && self.string_bytes < self.max_bytes
+        {
             if std::mem::take(&mut is_first) {
                 self.set_layout(layout)?;
             }
-            let whole = *block;
+            let whole = blocks[0];
             if layout.has_strings() {
                 let room = self.max_bytes - self.string_bytes;
-                self.string_bytes +=
-                    self.chunk.load_with_strings(block, full - self.rows, room, &mut self.string_starts)?;
+                self.string_bytes += self.chunk.load_with_strings(
+                    &mut blocks[0],
+                    full - self.rows,
+                    room,
+                    &mut self.string_starts,
+                )?;
             } else {
-                self.chunk.load(block, full - self.rows)?;
+                self.chunk.load(blocks, full - self.rows)?;
             }
             self.append_chunk(&whole, full)?;
             self.rows += self.chunk.rows;
@@ -162,7 +187,6 @@ impl RowDecoder {
     ) -> Result<(), CorruptBlock> {
         let Self { chunk, numbers, .. } = self;
         let layout = &**block.layout;
-        let preset = || layout.preset.as_ref().expect("a layout with such a field has a preset");
         let (field, at) = layout.body.fields[vector];
         let at = layout.body_start + at;
         match field {
@@ -184,15 +208,8 @@ impl RowDecoder {
                 frame.scale(&mut words[self.rows..]);
             }
             FieldEncoding::VariableWidth(frame, [a, b, c]) => {
-                chunk.get_classed::<false>([a, b, c, frame.width], frame.early_base(), words, numbers);
+                chunk.get_classed([a, b, c, frame.width], frame.early_base(), words);
                 frame.scale(&mut words[self.rows..]);
-            }
-            FieldEncoding::Dictionary(frame, [a, b, c]) => {
-                // A row without a rank also gets the word of rank zero added, so that word is subtracted first.
-                let dictionary = preset().dictionary(vector);
-                let base = (frame.base as u64).wrapping_sub(dictionary.most_frequent());
-                chunk.get_classed::<true>([a, b, c, frame.width], base, words, numbers);
-                dictionary.add_words(numbers, &mut words[self.rows..]);
             }
             FieldEncoding::Hashed(frame) => append_hashed(chunk, block, at, frame, words, numbers),
             FieldEncoding::Length(_) => unreachable!("a vector holds words or strings, never both"),

@@ -108,7 +108,6 @@ struct Scratch {
     chunk: RowChunk,
     lengths: Vec<u32>,
     numbers: Vec<u64>,
-    ranks: Vec<u64>,
     repeated: [Vec<u64>; 2],
     /// The vectors of the batch that must be stored or checked. A sum of doubles has many that need neither.
     active_vectors: Vec<usize>,
@@ -460,8 +459,7 @@ impl Scratch {
         rows: &Range<usize>,
         hashes: &[u64],
     ) -> bool {
-        let Self { chunk, numbers, ranks, repeated: [own, other], is_exception, .. } = self;
-        let preset = || layout.preset.as_ref().expect("a layout with such a field has a preset");
+        let Self { chunk, numbers, repeated: [own, other], is_exception, .. } = self;
         let (field, at) = layout.body.fields[vector];
         let at = layout.body_start + at;
         let own = words(&batch.vectors[vector], rows, own);
@@ -502,22 +500,13 @@ impl Scratch {
             }
             FieldEncoding::VariableWidth(frame, [a, b, c]) => {
                 let (values, base) = frame.numbers(own, numbers);
-                let union = chunk.put_classed::<false>([a, b, c, frame.width], values, base, values);
+                let union = chunk.put_classed([a, b, c, frame.width], values, base);
                 mark_wider(
                     union,
                     frame.width,
                     values.iter().map(|value| value.wrapping_sub(base)),
                     is_exception,
                 )
-            }
-            FieldEncoding::Dictionary(frame, [a, b, c]) => {
-                let base = frame.base as u64;
-                preset().dictionary(vector).find_ranks(own, ranks);
-                let union = chunk.put_classed::<true>([a, b, c, frame.width], own, base, ranks);
-                let unranked = |(word, &rank): (&u64, &u64)| {
-                    if rank > mask(c.into()) { word.wrapping_sub(base) } else { 0 }
-                };
-                mark_wider(union, frame.width, own.iter().zip(&*ranks).map(unranked), is_exception)
             }
             FieldEncoding::Length(_) => unreachable!("a vector holds words or strings, never both"),
         }

@@ -136,8 +136,6 @@ pub enum FieldEncoding {
     /// The length of a string, in this many bits.
     Length(u8),
     // Only a preset uses the encodings below.
-    /// The word's rank in the preset's dictionary, or else its number in the last class.
-    Dictionary(FrameOfReference, ClassWidths),
     /// A number that drifts through its frame, as a timestamp does. The given number of low bits are in the body,
     /// and the high bits are stored relative to the start of a [`Window`].
     Windowed(FrameOfReference, u8),
@@ -151,9 +149,7 @@ impl FieldEncoding {
 
     pub fn class_widths(self) -> Option<[u8; CLASSES]> {
         match self {
-            Self::VariableWidth(frame, [a, b, c]) | Self::Dictionary(frame, [a, b, c]) => {
-                Some([a, b, c, frame.width])
-            }
+            Self::VariableWidth(frame, [a, b, c]) => Some([a, b, c, frame.width]),
             _ => None,
         }
     }
@@ -170,7 +166,7 @@ impl FieldEncoding {
     }
 
     fn needs_preset(self) -> bool {
-        matches!(self, Self::Dictionary(..) | Self::Windowed(..) | Self::Hashed(_))
+        matches!(self, Self::Windowed(..) | Self::Hashed(_))
     }
 }
 
@@ -202,8 +198,7 @@ impl BodyLayout {
             }
             FieldEncoding::Fixed(frame) => frame.is_valid(),
             FieldEncoding::Windowed(frame, low_bits) => frame.is_valid() && low_bits < frame.width,
-            FieldEncoding::Dictionary(frame, _) if frame.step != 1 => false,
-            FieldEncoding::VariableWidth(frame, widths) | FieldEncoding::Dictionary(frame, widths) => {
+            FieldEncoding::VariableWidth(frame, widths) => {
                 frame.is_valid() && widths.is_sorted() && widths[2] <= frame.width
             }
             FieldEncoding::Length(width) => (1..=MAX_LENGTH_BITS).contains(&width),
@@ -401,6 +396,17 @@ impl RowLayout {
     pub(crate) fn min_row_bytes(&self) -> usize {
         let classed: usize = self.body.classed_bits.iter().map(|bits| usize::from(bits[0])).sum();
         (self.classed_start() + classed).div_ceil(8).max(1)
+    }
+
+    /// Gives the size of a row, without strings, from its first word.
+    #[inline(always)]
+    pub(crate) fn row_bytes(&self) -> impl Fn(u64) -> usize {
+        let [low, high] = self.body.class_tables();
+        let start = self.classed_start().max(1) + 7;
+        move |head| {
+            (start + usize::from(low[head as usize & 0xff]) + usize::from(high[head as usize >> 8 & 0xff]))
+                / 8
+        }
     }
 
     /// The size of the longest row, without strings.

@@ -17,15 +17,11 @@ use crate::layout::{
     BodyLayout, CLASS_BITS, FieldEncoding, FrameOfReference, HASH_HALF_BITS, MAX_CLASSED_FIELDS, MAX_WINDOWS,
     WINDOW_SLACK_BITS, mask, width_of,
 };
-use crate::{
-    ColumnVector, ColumnarBatch, Permutation, RecordKindId, WordDictionary, hash_vectors, rows_where,
-};
+use crate::{ColumnVector, ColumnarBatch, Permutation, RecordKindId, hash_vectors, rows_where};
 
 const MAX_SAMPLE_ROWS: usize = 8 << 10;
 /// The cost of an exception in bytes and time, expressed in bits.
 const EXCEPTION_BITS: usize = 600;
-/// Dictionary ranks must save this many bits a row to be worth their time.
-const MIN_RANKS_SAVING_BITS: usize = 3;
 /// Frames are tried that leave out these fractions of the sample.
 const TRIM_DIVISORS: [usize; 4] = [usize::MAX, 1024, 256, 64];
 /// There is no preset if over this fraction of the sample has strings.
@@ -50,19 +46,11 @@ pub struct Preset {
     pub(crate) seed: u64,
     /// The routing vector whose field holds the hash, with its frame.
     hashed: (usize, FrameOfReference),
-    /// The dictionary of each vector.
-    dictionaries: Vec<Option<WordDictionary>>,
 }
 
 impl Preset {
-    /// Validates the fields, which come from a client. `dictionary` returns the word dictionary of a vector.
-    pub fn new(
-        PresetFields(fields): &PresetFields,
-        routing: Range<usize>,
-        seed: u64,
-        dictionary: impl Fn(usize) -> Option<WordDictionary>,
-    ) -> Option<Self> {
-        let dictionaries: Vec<_> = (0..fields.len()).map(dictionary).collect();
+    /// Validates the fields, which come from a client.
+    pub fn new(PresetFields(fields): &PresetFields, routing: Range<usize>, seed: u64) -> Option<Self> {
         let hashed =
             fields.get(routing.clone())?.iter().zip(routing.clone()).find_map(|(field, vector)| {
                 if let FieldEncoding::Hashed(frame) = *field { Some((vector, frame)) } else { None }
@@ -71,18 +59,13 @@ impl Preset {
             FieldEncoding::Hashed(_) => vector == hashed.0,
             FieldEncoding::Constant(_) | FieldEncoding::Fixed(_) => true,
             FieldEncoding::Length(_) => false,
-            FieldEncoding::Dictionary(_, [.., width])
-                if dictionaries[vector].as_ref().is_none_or(|it| it.rank_bits() < *width) =>
-            {
-                false
-            }
             _ => !routing.contains(&vector),
         };
         let body = BodyLayout::new(fields).filter(|_| fields.iter().enumerate().all(is_valid))?;
         let window_bits: usize = body.windowed().map(|(_, width)| usize::from(width)).sum();
         let has_room =
             body.windowed().count() <= MAX_WINDOWS && body.class_bits + window_bits <= MAX_SHARED_HEAD_BITS;
-        has_room.then(|| Self { body: body.into(), routing, seed, hashed, dictionaries })
+        has_room.then(|| Self { body: body.into(), routing, seed, hashed })
     }
 
     /// Replaces `hashes` with those that route the kind's records, whether or not they fit the preset. Each depends
@@ -122,10 +105,6 @@ impl Preset {
     pub(crate) fn sum_other_terms(&self, routing: &[ColumnVector], rows: usize, sums: &mut Vec<u64>) {
         sum_other_terms(routing, self.hashed.0 - self.routing.start, rows, self.seed, sums);
     }
-
-    pub(crate) fn dictionary(&self, vector: usize) -> &WordDictionary {
-        self.dictionaries[vector].as_ref().expect("a ranked field has a dictionary")
-    }
 }
 
 /// What the writers and the readers of an exchange's runs know from the plan.
@@ -152,12 +131,7 @@ struct Candidate {
 impl PresetFields {
     /// Each batch of the sample must hold consecutive input rows. Returns `None` if too many rows have strings, or if
     /// the routing vectors are constant.
-    pub fn learn(
-        sample: &[ColumnarBatch],
-        routing: Range<usize>,
-        uses_classes: bool,
-        dictionary: impl Fn(usize) -> Option<WordDictionary>,
-    ) -> Option<Self> {
+    pub fn learn(sample: &[ColumnarBatch], routing: Range<usize>, uses_classes: bool) -> Option<Self> {
         let rows: usize = sample.iter().map(|batch| batch.rows).sum();
         let every = rows.div_ceil(MAX_SAMPLE_ROWS).max(1);
         // A fixed stride would see only some of the values of a vector that repeats with a short period.
@@ -185,7 +159,7 @@ impl PresetFields {
             let words: Vec<_> = picked().map(|(batch, row)| batch.vectors[vector].word(row)).collect();
             let classed = fields.iter().filter(|field| field.class_widths().is_some()).count();
             let uses_classes = uses_classes && classed < MAX_CLASSED_FIELDS && !routing.contains(&vector);
-            let mut best = best_frame(&words, uses_classes, dictionary(vector).as_ref());
+            let mut best = best_frame(&words, uses_classes);
             let has_window =
                 fields.iter().filter(is_windowed).count() < MAX_WINDOWS && !routing.contains(&vector);
             let windowed = has_window.then(|| windowed(sample, vector, &words)).flatten();
@@ -249,13 +223,8 @@ fn ranges(words: &[i64]) -> Vec<(fit::ValueRange, usize)> {
 }
 
 /// The cheapest field that is a constant, or has one frame for all writers.
-fn best_frame(words: &[i64], uses_classes: bool, dictionary: Option<&WordDictionary>) -> Candidate {
+fn best_frame(words: &[i64], uses_classes: bool) -> Candidate {
     let rows = words.len();
-    let mut ranks = Vec::new();
-    if let Some(dictionary) = dictionary {
-        dictionary.find_ranks(&Vec::from_iter(words.iter().map(|&word| word as u64)), &mut ranks);
-        ranks.retain(|&rank| width_of(rank) <= dictionary.rank_bits());
-    }
     let mut candidates = Vec::new();
     for (range, left_out) in ranges(words) {
         let Some(frame) = range.frame(0, true) else {
@@ -282,12 +251,6 @@ fn best_frame(words: &[i64], uses_classes: bool, dictionary: Option<&WordDiction
                 let bits = bits + exceptions + rows * MIN_CLASSES_SAVING_BITS;
                 candidates.push(Candidate { field: FieldEncoding::VariableWidth(frame, widths), bits });
             }
-            let (widths, bits) = choose_classes(ranks.iter().copied(), rows, frame.width);
-            let bits = bits + exceptions + rows * MIN_RANKS_SAVING_BITS;
-            candidates.extend(
-                (frame.step == 1 && !ranks.is_empty())
-                    .then_some(Candidate { field: FieldEncoding::Dictionary(frame, widths), bits }),
-            );
         }
     }
     candidates.into_iter().min_by_key(|candidate| candidate.bits).expect("at least one range")

@@ -6,14 +6,14 @@ use std::rc::Rc;
 use proptest::prelude::*;
 use tidewater_record::{
     BATCH_BYTES, BlockSorter, BucketBuffer, Buckets, Codebook, ColumnVector, ColumnarBatch, HashPartitioner,
-    Preset, PresetFields, RecordKindId, RowBlock, RowDecoder, RowLayout, WordDictionary, hash_vectors,
+    Preset, PresetFields, RecordKindId, RowBlock, RowDecoder, RowLayout, hash_vectors,
 };
 use tidewater_types::TaskError;
 
 const KIND: RecordKindId = RecordKindId(1);
 const SEED: u64 = 7;
-/// The dictionary of the third vector. The first two route a record.
-const COMMON: [i64; 5] = [0, -1, i64::MIN, i64::MAX, 0x1234_5678_9abc];
+/// The ranks of a skewed key's common words.
+const COMMON: [i64; 5] = [0, 1, 2, 3, 4];
 
 /// A bucket, the words, and the last vector's string.
 type Record = (u32, Vec<i64>, Vec<u8>);
@@ -21,10 +21,10 @@ type Record = (u32, Vec<i64>, Vec<u8>);
 /// A block as it would be sent: its bucket, and its serialized layout followed by its rows.
 type Sent = (u32, Vec<u8>);
 
+/// The first two vectors route a record.
 fn codebook(sample: &[ColumnarBatch], uses_classes: bool) -> Codebook {
-    let dictionary = |vector| WordDictionary::new(&COMMON).filter(|_| vector == 2);
-    let fields = PresetFields::learn(sample, 0..2, uses_classes, dictionary);
-    let presets = fields.iter().filter_map(|fields| Preset::new(fields, 0..2, SEED, dictionary));
+    let fields = PresetFields::learn(sample, 0..2, uses_classes);
+    let presets = fields.iter().filter_map(|fields| Preset::new(fields, 0..2, SEED));
     Codebook { presets: presets.map(|preset| (KIND, preset.into())).collect(), uses_classes }
 }
 
@@ -286,6 +286,31 @@ fn a_preset_drops_the_bits_of_the_bucket_wherever_the_id_is_and_however_many_wor
         let (merged, decoded_bytes) = merge(&mapped, &codebook, 512, 4 << 20);
         check(&merged, &codebook, 512, 2048, &batches);
         assert_eq!(decoded_bytes, 0);
+    }
+}
+
+#[test]
+fn the_blocks_of_a_bucket_can_be_gathered_together() {
+    let batches = scans(&SCANS.map(|it| Distribution { outlier_period: 500, ..it }), 0..5, 300);
+    let codebook = codebook(&batches[..1], true);
+    let mut partitioner = HashPartitioner::new(Buckets::all(16), 1 << 20, codebook.clone());
+    for batch in &batches {
+        partitioner.push(KIND, batch, &hashes(batch, &codebook), &mut |_| panic!("there is room")).unwrap();
+    }
+    let sorted = |batches: &[ColumnarBatch]| {
+        let mut all = Vec::from_iter(batches.iter().flat_map(|batch| records(batch, std::iter::repeat(0))));
+        all.sort();
+        all
+    };
+    for max_rows in [1, 2, 255, 257, 20_000] {
+        let mut blocks = Vec::from_iter((0..16).flat_map(|bucket| partitioner.buffer.blocks(bucket)));
+        let mut decoder = RowDecoder::new(max_rows, BATCH_BYTES);
+        let mut found = Vec::new();
+        while !decoder.gather_all(&mut blocks).unwrap() {
+            found.extend(decoder.take());
+        }
+        found.extend(decoder.take());
+        assert!(found.iter().all(|batch| batch.rows <= max_rows) && sorted(&found) == sorted(&batches));
     }
 }
 

@@ -1,11 +1,11 @@
 //! Feeds rows into an aggregation: evaluates their keys and arguments, encodes them, and routes the records.
 
 use arrow::array::RecordBatch;
-use arrow::buffer::BooleanBuffer;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_expr::{EvaluatedRows, RowEvaluator};
 use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{AggregationPlan, DistinctRoute};
+use tidewater_record::all_rows_where;
 use tidewater_types::TaskError;
 
 use crate::context::{AggregationContext, AggregationTask};
@@ -20,6 +20,9 @@ pub struct Mapper<'a> {
     /// The rows to evaluate at a time. A query with many keys and aggregates gets fewer, because each adds column
     /// vectors.
     step_rows: usize,
+    /// One for each DISTINCT column, and the memory that they all take.
+    aside: Vec<RowsSetAside>,
+    aside_bytes: usize,
     output: ShuffleWriter<'a>,
     rows: u64,
 }
@@ -43,6 +46,8 @@ impl<'a> Mapper<'a> {
             hot: physical.routes.iter().map(hot).collect(),
             step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
             output: ShuffleWriter::new(attempt, 0, 0, None, budget)?,
+            aside: vec![RowsSetAside::default(); physical.routes.len()],
+            aside_bytes: 0,
             rows: 0,
         };
         if attempt.task_number() == 0 {
@@ -78,7 +83,8 @@ impl<'a> Mapper<'a> {
     }
 
     /// Ends the run. Returns the rows that were sent towards groups, once for each grouping set.
-    pub fn finish(self) -> Result<u64, TaskError> {
+    pub fn finish(mut self) -> Result<u64, TaskError> {
+        self.route_rows_set_aside()?;
         self.output.finish()?;
         Ok(self.rows * self.attempt.aggregation.grouping.sets() as u64)
     }
@@ -105,55 +111,84 @@ impl<'a> Mapper<'a> {
         }
         for (column, route) in physical.routes.iter().enumerate() {
             let rows = encoded.rows(column, physical.measure_carrier == Some(column));
-            let [by_value, by_pair, null] = self.classify(column, route, encoded, rows);
-            self.output.add(RecordKind::Rows { column }, &by_value)?;
-            for rows in [&by_pair, &null].into_iter().filter(|rows| rows.rows > 0) {
-                self.output.add_measures(column, rows)?;
+            let [by_pair, null] = self.classify(column, route, encoded, &rows);
+            if by_pair.len() + null.len() < rows.rows {
+                let mut others = [&by_pair[..], &null[..]].concat();
+                others.sort();
+                self.output.add(RecordKind::Rows { column }, &rows.without(&others))?;
             }
-            for set in grouping.aggregated_sets().filter(|_| by_pair.rows > 0) {
-                self.output
-                    .add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
+            let aside = &mut self.aside[column];
+            for (batches, chosen) in [(&mut aside.by_pair, by_pair), (&mut aside.null, null)] {
+                if !chosen.is_empty() {
+                    let batch = rows.take(&chosen);
+                    self.aside_bytes += batch.rows * batch.group_bytes() + size_of_val(&batch.vectors[..]);
+                    batches.push(batch);
+                }
+            }
+            if self.aside_bytes >= BATCH_BYTES || matches!(route, DistinctRoute::ByPair) {
+                self.route_rows_set_aside()?;
             }
         }
         Ok(())
     }
 
-    /// Classifies rows into those that are routed by value, those that are sent as pairs, and those whose value is
-    /// NULL. The class depends only on the value and the plan, so no value is ever sent both ways.
+    fn route_rows_set_aside(&mut self) -> Result<(), TaskError> {
+        let grouping = &self.attempt.aggregation.grouping;
+        let concat =
+            |batches: Vec<ColumnarBatch>| (!batches.is_empty()).then(|| ColumnarBatch::concat(&batches));
+        self.aside_bytes = 0;
+        for (column, aside) in self.aside.iter_mut().enumerate() {
+            let RowsSetAside { by_pair, null } = std::mem::take(aside);
+            if let Some(rows) = concat(null) {
+                self.output.add_measures(column, &rows)?;
+            }
+            if let Some(rows) = concat(by_pair) {
+                self.output.add_measures(column, &rows)?;
+                for set in grouping.aggregated_sets() {
+                    self.output
+                        .add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &rows))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the rows that are sent as pairs, and those whose value is NULL. The others are routed by value. The class
+    /// depends only on the value and the plan, so no value is ever sent both ways.
     fn classify(
         &self,
         column: usize,
         route: &DistinctRoute,
         encoded: &EncodedInput,
-        rows: ColumnarBatch,
-    ) -> [ColumnarBatch; 3] {
+        rows: &ColumnarBatch,
+    ) -> [Vec<u32>; 2] {
         let AggregationContext { physical, grouping, .. } = self.attempt.aggregation;
-        let is_pair = match (route, &self.hot[column]) {
-            (DistinctRoute::ByPair, _) => BooleanBuffer::new_set(rows.rows),
-            (_, None) => BooleanBuffer::new_unset(rows.rows),
+        let mut by_pair = match (route, &self.hot[column]) {
+            (DistinctRoute::ByPair, _) => (0..rows.rows as u32).collect(),
+            (_, None) => Vec::new(),
             (_, Some(hot)) => {
-                let values = grouping.routing_vectors(grouping.id(RecordKind::Rows { column }), &rows);
+                let values = grouping.routing_vectors(grouping.id(RecordKind::Rows { column }), rows);
                 let mut hashes = Vec::new();
                 hash_vectors(values, rows.rows, physical.sample_seed(), &mut hashes);
-                BooleanBuffer::collect_bool(rows.rows, |row| hot.contains(hashes[row]))
+                all_rows_where(&hashes, |hash| hot.contains(hash))
             }
         };
-        let take = |is_chosen: &BooleanBuffer| match is_chosen.count_set_bits() {
-            0 => ColumnarBatch { rows: 0, vectors: Vec::new() },
-            count if count == rows.rows => rows.clone(),
-            count => {
-                let mut chosen = Vec::with_capacity(count);
-                chosen.extend(is_chosen.set_indices_u32());
-                rows.take(&chosen)
-            }
-        };
-        match encoded.nulls(column).map(|nulls| nulls.inner()) {
-            None => [take(&!&is_pair), take(&is_pair), ColumnarBatch { rows: 0, vectors: Vec::new() }],
-            Some(is_valid) => {
-                [take(&(is_valid & &!&is_pair)), take(&(is_valid & &is_pair)), take(&!is_valid)]
-            }
-        }
+        let Some(nulls) = encoded.nulls(column) else { return [by_pair, Vec::new()] };
+        let is_valid = Vec::from_iter(by_pair.iter().map(|&row| nulls.is_valid(row as usize)));
+        by_pair = all_rows_where(&is_valid, |is_valid| is_valid)
+            .into_iter()
+            .map(|at| by_pair[at as usize])
+            .collect();
+        [by_pair, (!nulls.inner()).set_indices_u32().collect()]
     }
+}
+
+/// The rows of one DISTINCT column that are not routed by value. There may be only a few in each batch, so they are
+/// collected until they are worth a visit to every table of the combiner.
+#[derive(Clone, Default)]
+struct RowsSetAside {
+    by_pair: Vec<ColumnarBatch>,
+    null: Vec<ColumnarBatch>,
 }
 
 /// A blocked Bloom filter of the hot values' fingerprints. Unlike a hash set, it is tested without a branch. About

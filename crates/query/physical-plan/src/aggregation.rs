@@ -111,6 +111,7 @@ impl AggregationPlan {
 
     /// The part of a hash that identifies a hot value. A value that collides with a hot one is merely sent as
     /// pairs.
+    #[inline]
     pub fn fingerprint(hash: u64) -> u64 {
         hash >> 16 << 16
     }
@@ -177,8 +178,7 @@ impl AggregationPlan {
     /// Returns `None` if the fields are invalid, as those of a forged plan may be.
     pub fn preset(&self, grouping: &Grouping, column: usize, fields: &PresetFields) -> Option<Preset> {
         let kind = grouping.id(RecordKind::Rows { column });
-        let common = |vector| grouping.common(vector).cloned();
-        Preset::new(fields, grouping.value_range(column), self.seed(0, 0, kind), common)
+        Preset::new(fields, grouping.value_range(column), self.seed(0, 0, kind))
     }
 
     pub fn codebook(&self, grouping: &Grouping) -> Codebook {

@@ -36,8 +36,7 @@ impl RowEncoding {
             valid.map_or_else(|| rows.clone(), |valid| rows.take(&valid))
         };
         let batches: Vec<_> = sample.iter().map(without_nulls).collect();
-        let common = |vector| grouping.common(vector).cloned();
-        let preset = PresetFields::learn(&batches, grouping.value_range(column), physical.compresses, common);
+        let preset = PresetFields::learn(&batches, grouping.value_range(column), physical.compresses);
         let presets = preset.iter().filter_map(|fields| physical.preset(grouping, column, fields));
         let codebook =
             Codebook { presets: presets.map(|it| (kind, it.into())).collect(), uses_classes: false };

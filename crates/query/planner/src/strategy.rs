@@ -190,6 +190,10 @@ impl Strategy {
                 first.extend(partials.iter().cloned());
             }
         }
+        if !physical.routes_by_value() {
+            // Only rows gain enough from ranks.
+            physical.key_dictionaries.iter_mut().for_each(|dictionary| dictionary.limit_words(0));
+        }
         let sent = if first.is_empty() { &partials } else { &first };
         let combinable: Vec<_> = sent.iter().filter(|part| part.key_stats.is_some()).cloned().collect();
         let uncombined: f64 = combinable.iter().map(|part| part.records * part.record_bytes).sum();

@@ -13,11 +13,9 @@ mod probe;
 mod update;
 
 use std::sync::Arc;
-use tidewater_sys::vectorized;
 
 use tidewater_sys::PageBuffer;
 
-use crate::duplicates::Duplicates;
 use crate::merge::MergeOp;
 use crate::{BATCH_BYTES, BATCH_ROWS, ColumnVector, ColumnarBatch, random_seed};
 use heap::StringHeap;
@@ -144,37 +142,15 @@ impl GroupTable {
         self.update(&groups, states);
     }
 
-    /// Like [`GroupTable::add`], but looks up only the first record of each class, since all of them have the same key.
-    pub fn add_with_duplicates(&mut self, batch: &ColumnarBatch, duplicates: &Duplicates) {
-        let Duplicates { first_of, firsts } = duplicates;
-        let (keys, states) = batch.vectors.split_at(self.schema.keys);
-        let keys: Vec<_> = keys.iter().map(|vector| vector.take(firsts)).collect();
-        let mut groups_of_firsts = vec![0; batch.rows.next_power_of_two()];
-        for (&first, group) in firsts.iter().zip(self.find(&keys, firsts.len())) {
-            groups_of_firsts[first as usize] = group;
-        }
-        let mut groups = vec![0; batch.rows];
-        let first_of = &first_of[..];
-        let groups_of_firsts = &groups_of_firsts[..];
-        vectorized!(&mut groups[..], |groups| {
-            // Masking the index removes the bounds check, which would keep the loop scalar.
-            let mask = groups_of_firsts.len().checked_sub(1).expect("a power of two");
-            for (group, &first) in groups.iter_mut().zip(first_of) {
-                *group = groups_of_firsts[usize::from(first) & mask];
-            }
-        });
-        self.update(&groups, states);
-    }
-
-    /// Grows the table to hold a batch that makes up to `new_groups` groups. Returns false if that would take more
+    /// Grows the table to hold a new group for each record of a batch. Returns false if that would take more
     /// than `limit` bytes. An empty table ignores the limit, because flushing it would not help.
-    pub fn try_reserve(&mut self, batch: &ColumnarBatch, new_groups: usize, limit: usize) -> bool {
+    pub fn try_reserve(&mut self, batch: &ColumnarBatch, limit: usize) -> bool {
         // Merging grows the heap as it needs to, so a table may pass its limit by one step.
         if self.groups > 0 && self.bytes() > limit.min(MAX_BYTES) && self.growth_bytes(batch) > 0 {
             return false;
         }
         let mut new_vectors: Vec<_> = self.layout.missing(&batch.vectors).collect();
-        let groups = self.groups + new_groups;
+        let groups = self.groups + batch.rows;
         let heap = self.heap.used() + batch.string_bytes();
         if new_vectors.is_empty() && groups <= self.capacity && heap <= self.heap.capacity() {
             return true;
@@ -188,7 +164,7 @@ impl GroupTable {
             self.rows = PageBuffer::empty();
             self.index = PageBuffer::empty();
             self.capacity = 0;
-            return self.try_reserve(batch, new_groups, limit);
+            return self.try_reserve(batch, limit);
         }
         // A very small increase is not worth rebuilding the index.
         let is_full = groups > self.capacity && spare < self.capacity * group_bytes / 16;

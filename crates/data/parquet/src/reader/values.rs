@@ -11,6 +11,7 @@ use parquet::basic::Type;
 use tidewater_fileio::{
     ByteStream, Result, ScanError, ScanMemory, SpillableReservation, corrupt, unexpected_eof,
 };
+use tidewater_sys::look_up;
 
 use super::convert::{
     big_endian, decimal_from_bytes, each, int96_timestamps, narrow_signed, narrow_unsigned, try_each,
@@ -230,7 +231,7 @@ impl<T: ArrowNativeType> FixedWidthDecoder<T> {
                 self.indices.resize(count, 0);
                 indices.read(page, &mut self.indices)?;
                 check_indices(&self.indices, values.len())?;
-                Ok(self.indices.iter().map(|&index| values[index as usize]).collect())
+                Ok(look_up(values, &self.indices, |index| index as usize, |_, value| value))
             }
             (ValueEncoding::DictionaryIndices(indices), Dictionary::Spilled(dictionary)) => {
                 // These may be for far more than a batch, so they are not kept.

@@ -12,6 +12,7 @@ use std::ops::Range;
 use tidewater_aggregate::{
     BATCH_BYTES, BATCH_ROWS, ColumnarBatch, DistinctCounter, Grouping, RecordKind, RecordKindId,
 };
+use tidewater_memory::OperatorBudgets;
 use tidewater_record::{BucketBuffer, RowDecoder};
 use tidewater_run::{Buckets, Run, RunBuilder};
 use tidewater_types::{Failure, TaskError};
@@ -38,13 +39,16 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let spans = reduce.spans(budget.max_span());
     let mut reader = reduce.read(&spans)?;
     let mut rows = PartitionWriter::temporary(attempt, exchange, 0, Buckets::all(1), budget.rows);
+    let counter_bytes =
+        if budget.rows > 0 { DistinctCounter::MAX_MEMORY.min(budget.combiner / 3) } else { 0 };
+    let output_budget = OperatorBudgets { combiner: budget.combiner - counter_bytes, ..budget };
     let mut reducer = DistinctReducer {
         reduce,
         grouping,
-        values: DistinctCounter::new(grouping),
+        values: DistinctCounter::new(grouping, counter_bytes),
         pairs: ExternalHashAggregate::new(reduce),
         decoder: RowDecoder::new(MAX_PARTITION_ROWS, MAX_PARTITION_BYTES),
-        output: ShuffleWriter::new(attempt, exchange + 1, 0, None, budget)?,
+        output: ShuffleWriter::new(attempt, exchange + 1, 0, None, output_budget)?,
     };
     for span in &spans {
         let presorted = presorted_partitions(span, reduce);
@@ -58,6 +62,7 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
         reducer.count_pairs()?;
     }
     drop(rows);
+    reducer.values.flush(&mut |id, partials| reducer.output.add(grouping.kind(id), &partials))?;
     reducer.output.finish()
 }
 
@@ -141,18 +146,13 @@ impl DistinctReducer<'_> {
             self.reduce.attempt.report_progress();
             let mut blocks: Vec<_> = joined.flat_map(|partition| buffer.blocks(partition)).collect();
             blocks.sort_by_key(|block| block.kind.0);
-            let mut blocks = blocks.into_iter().peekable();
-            while let Some(id) = blocks.peek().map(|block| block.kind) {
+            for blocks in blocks.chunk_by_mut(|a, b| a.kind == b.kind) {
                 let mut is_whole = true;
-                while let Some(mut block) = blocks.next_if(|block| block.kind == id) {
-                    self.decoder.gather(&mut block)?;
-                    while !block.is_empty() {
-                        is_whole = false;
-                        self.count_gathered(id, false)?;
-                        self.decoder.gather(&mut block)?;
-                    }
+                while !self.decoder.gather_all(blocks)? {
+                    is_whole = false;
+                    self.count_gathered(blocks[0].kind, false)?;
                 }
-                self.count_gathered(id, is_whole)?;
+                self.count_gathered(blocks[0].kind, is_whole)?;
             }
         }
         Ok(())
@@ -163,8 +163,9 @@ impl DistinctReducer<'_> {
         if !is_whole {
             return self.make_pairs(id, &rows);
         }
-        let (column, ShuffleWriter { combiner, partition_writer }) = (self.column_of(id), &mut self.output);
-        self.values.count(column, &rows, combiner, &mut |id, partials| partition_writer.push(id, &partials))
+        let column = self.column_of(id);
+        self.values
+            .count(column, &rows, &mut |id, partials| self.output.add(self.grouping.kind(id), &partials))
     }
 
     /// Reads the partitions back from the disk and counts them, as many at a time as fit the buffer.

@@ -1,0 +1,197 @@
+//! Replaces the most frequent words of a key by their frequency ranks, for the whole job.
+//!
+//! A rank takes few bits in an encoded row, and is its group's position in an array. The map looks each word up once,
+//! and only a finished group's key is converted back.
+//!
+//! The conversion is a permutation of all words, so no flag has to tell ranks from other words. It first subtracts a
+//! base, so that the other words follow the ranks. Then each common word takes the place of its rank, and an uncommon
+//! word that was in such a place takes one that a common word has left.
+
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
+use tidewater_record::{ValueRange, width_of};
+use tidewater_sys::{look_up, vectorized};
+
+/// Ranks must save this many bits a row to be worth sending and looking up.
+const MIN_SAVING_BITS: i64 = 5;
+const MIN_SLOTS_PER_WORD: usize = 3;
+/// Up to this fraction of a sample's different words, at each end, may be outliers that do not move the base.
+const OUTLIERS_DIVISOR: usize = 256;
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// What the plan holds of a key's ranks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommonWords {
+    /// The most frequent first.
+    pub words: Vec<i64>,
+    /// Hardly any word is below this.
+    base: i64,
+}
+
+impl CommonWords {
+    /// Returns `None` if ranks would save too little.
+    pub fn learn(sample: &[i64], max_words: usize) -> Option<Self> {
+        let mut counts: HashMap<i64, i64> = HashMap::new();
+        sample.iter().for_each(|&word| *counts.entry(word).or_default() += 1);
+        let range = ValueRange::of(&inliers(counts.keys().copied().collect())?);
+        let plain_bits = i64::from(range.frame(0, true)?.width) * sample.len() as i64;
+        let frame = ValueRange { step: 1, ..range }.frame(0, true)?;
+
+        let mut counts = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count > 1));
+        counts.sort_unstable_by_key(|&(word, count)| (std::cmp::Reverse(count), word));
+        counts.truncate(max_words);
+        // One occurrence of each word is discounted, because the word was chosen for being in the sample.
+        let saving = |(rank, (_, count)): (u64, &(i64, i64))| {
+            (count - 1) * i64::from(frame.width.saturating_sub(width_of(rank)))
+        };
+        let bits = (i64::from(frame.width) + MIN_SAVING_BITS) * sample.len() as i64
+            - (0..).zip(&counts).map(saving).sum::<i64>();
+        let words = counts.into_iter().map(|(word, _)| word).collect();
+        (bits <= plain_bits).then_some(Self { words, base: frame.base })
+    }
+}
+
+/// Leaves out the few words that are far from all the others.
+fn inliers(mut words: Vec<i64>) -> Option<Vec<i64>> {
+    let last = words.len().checked_sub(1)?;
+    let low = *words.select_nth_unstable(last / OUTLIERS_DIVISOR).1;
+    let high = *words.select_nth_unstable(last - last / OUTLIERS_DIVISOR).1;
+    let reach = high.abs_diff(low);
+    words.retain(|word| {
+        (low.saturating_sub_unsigned(reach)..=high.saturating_add_unsigned(reach)).contains(word)
+    });
+    Some(words)
+}
+
+/// The permutation. An *offset* is a word minus the base, and a *code* is what the word is converted to.
+#[derive(Debug)]
+pub struct Ranks {
+    base: i64,
+    /// The offset of each rank.
+    offsets: Vec<i64>,
+    /// The only rank that an offset with each hash may have. The table is direct-mapped, so that a lookup has no
+    /// branch. If two words share a slot, the rarer one gets no rank.
+    slots: Vec<u16>,
+    /// The code of each uncommon word whose offset is a rank, by that offset.
+    displaced: Vec<i64>,
+    /// The inverse of `displaced`: the offset of the uncommon word that took each rank's old place.
+    successors: Vec<u16>,
+}
+
+impl Ranks {
+    /// Returns `None` unless there is a valid number of words. They need not differ.
+    pub fn new(CommonWords { words, base }: &CommonWords) -> Option<Self> {
+        u16::try_from(words.len()).ok().filter(|&count| count > 0)?;
+        let mut slots = vec![None; (MIN_SLOTS_PER_WORD * words.len()).next_power_of_two()];
+        let mut offsets = Vec::with_capacity(words.len());
+        for offset in words.iter().map(|word| word.wrapping_sub(*base)) {
+            let slot = slot_of(offset, slots.len());
+            if slots[slot].is_none() {
+                slots[slot] = Some(offsets.len() as u16);
+                offsets.push(offset);
+            }
+        }
+        let count = offsets.len();
+        let slots = slots.iter().map(|slot| slot.unwrap_or(0)).collect();
+        let mut ranks =
+            Self { base: *base, offsets, slots, displaced: vec![0; count], successors: vec![0; count] };
+        let homeless = Vec::from_iter((0..count).filter(|&offset| ranks.find(offset as i64).is_none()));
+        let vacated = ranks.offsets.iter().enumerate().filter(|(_, offset)| **offset as usize >= count);
+        for (offset, (rank, &place)) in homeless.into_iter().zip(vacated) {
+            ranks.displaced[offset] = place;
+            ranks.successors[rank] = offset as u16;
+        }
+        Some(ranks)
+    }
+
+    pub fn count(&self) -> usize {
+        self.offsets.len()
+    }
+
+    fn find(&self, offset: i64) -> Option<usize> {
+        Some(self.slots[slot_of(offset, self.slots.len())].into())
+            .filter(|&rank| self.offsets[rank] == offset)
+    }
+
+    pub fn encode(&self, words: &[i64]) -> Vec<i64> {
+        let (base, offsets, slots) = (self.base, &self.offsets[..], &self.slots[..]);
+        // The second lookup depends on the first. In loops of their own, many cache misses of each overlap.
+        let ranks =
+            look_up(slots, words, move |word| slot_of(word.wrapping_sub(base), slots.len()), |_, rank| rank);
+        let mut codes = look_up(offsets, &ranks, usize::from, |_, offset| offset);
+        let ranks = &ranks[..];
+        let least_uncommon = vectorized!(&mut codes[..], |codes| {
+            let mut least_uncommon = u64::MAX;
+            for ((code, word), &rank) in codes.iter_mut().zip(words).zip(ranks) {
+                let offset = word.wrapping_sub(base);
+                let is_common = -i64::from(*code == offset);
+                *code = i64::from(rank) & is_common | offset & !is_common;
+                least_uncommon = least_uncommon.min((offset | is_common) as u64);
+            }
+            least_uncommon
+        });
+        if least_uncommon < offsets.len() as u64 {
+            for (code, word) in codes.iter_mut().zip(words) {
+                let offset = word.wrapping_sub(base);
+                let is_taken = offsets[(offset as usize).min(offsets.len() - 1)] != offset;
+                if (*code == offset) & ((offset as usize) < offsets.len()) & is_taken {
+                    *code = self.displaced[offset as usize];
+                }
+            }
+        }
+        codes
+    }
+
+    pub fn decode(&self, codes: &[i64]) -> Vec<i64> {
+        let offset = |code: i64| match self.offsets.get(code as usize) {
+            Some(&offset) => offset,
+            None => self.find(code).map_or(code, |rank| self.successors[rank].into()),
+        };
+        codes.iter().map(|&code| offset(code).wrapping_add(self.base)).collect()
+    }
+}
+
+/// `slots` is a power of two.
+#[inline(always)]
+fn slot_of(offset: i64, slots: usize) -> usize {
+    ((offset as u64).wrapping_mul(MULTIPLIER) >> (u64::BITS - slots.trailing_zeros())) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_word_comes_back_whatever_the_common_words_are(
+            common in prop::collection::vec(prop_oneof![-20..200i64, any::<i64>()], 1..100),
+            base in prop_oneof![-30..30i64, any::<i64>()],
+            others: Vec<i64>,
+        ) {
+            let words = Vec::from_iter(common.iter().copied().chain(-50..250).chain(others));
+            let ranks = Ranks::new(&CommonWords { words: common, base }).unwrap();
+            let codes = ranks.encode(&words);
+            prop_assert_eq!(codes[0], 0);
+            prop_assert_eq!(&ranks.decode(&codes), &words);
+            prop_assert_eq!(Vec::from_iter(words.iter().map(|&word| ranks.encode(&[word])[0])), codes);
+        }
+    }
+
+    #[test]
+    fn only_a_skewed_key_with_wide_words_gets_ranks() {
+        let learn = |word: fn(i64) -> i64| CommonWords::learn(&Vec::from_iter((0..10_000).map(word)), 100);
+        assert!(learn(|row| row % 50).is_none());
+        assert!(learn(|row| row % 50 * 3_600_000).is_none());
+        assert!(learn(|row| row * row).is_none());
+        assert!(learn(|_| 7).is_none());
+        assert!(CommonWords::learn(&[], 100).is_none());
+
+        let word =
+            |row| if row == 0 { i64::MIN } else { (1 << 50) + if row % 2 == 0 { 77 } else { row * row } };
+        let ranks = Ranks::new(&learn(word).unwrap()).unwrap();
+        assert_eq!(ranks.encode(&[word(2)]), [0]);
+        assert!((0..1 << 27).contains(&ranks.encode(&[word(9999)])[0]), "an outlier has moved the base");
+    }
+}

@@ -1,0 +1,214 @@
+//! Compares the distinct counter with a naive reference, on random queries and rows, with each instruction set.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field};
+use proptest::prelude::*;
+use tidewater_aggregate::{
+    AggregateExpr, AggregateFunctionRef, ColumnarBatch, Combiner, DistinctCounter, Grouping, InputEncoder,
+    KeyDictionary, RecordKind,
+};
+
+const KEYS: usize = 3;
+/// The first two arguments have no NULLs, so that they can be DISTINCT columns here.
+const ARGUMENTS: usize = 4;
+const FUNCTIONS: [&str; 4] = ["count", "sum", "min", "max"];
+
+/// The key of a group with its set, and its aggregates, all as text.
+type Answer = BTreeMap<(usize, Vec<Option<String>>), Vec<Option<String>>>;
+
+/// How a column's numbers are drawn.
+#[derive(Clone, Debug)]
+struct Column {
+    data_type: DataType,
+    seed: u64,
+    /// Of up to 2 to the power of this many values, the first are the commonest.
+    bits: u32,
+    multiplier: i64,
+    null_period: u64,
+    outlier_period: u64,
+}
+
+impl Column {
+    fn number(&self, row: usize) -> Option<i64> {
+        let random = |stream| xxhash_rust::xxh3::xxh3_64_with_seed(&row.to_le_bytes(), self.seed ^ stream);
+        let number = match random(0).is_multiple_of(self.outlier_period) {
+            true => random(1) as i64,
+            false => ((random(1) % (1 << (random(2) % u64::from(self.bits + 1)))) as i64)
+                .wrapping_mul(self.multiplier),
+        };
+        let number = if self.data_type == DataType::Int32 { (number as i32).into() } else { number };
+        (!random(3).is_multiple_of(self.null_period)).then_some(number)
+    }
+
+    fn array(&self, rows: &[usize]) -> ArrayRef {
+        cast(&Int64Array::from_iter(rows.iter().map(|&row| self.number(row))), &self.data_type).unwrap()
+    }
+
+    fn with_dictionary(&self, sample: &[usize], max_words: usize) -> (Field, KeyDictionary) {
+        let field = Field::new("x", self.data_type.clone(), true);
+        let mut dictionary = KeyDictionary::learn(&field, &[self.array(sample)]);
+        dictionary.learn_words(&field, &[self.array(sample)], max_words);
+        (field, dictionary)
+    }
+}
+
+fn column() -> impl Strategy<Value = Column> {
+    let types = prop::sample::select(vec![DataType::Int32, DataType::Int64, DataType::Int64, DataType::Utf8]);
+    let multipliers = prop_oneof![Just(1), Just(-1), 0..1i64 << 32, any::<i64>()];
+    let period = || prop::sample::select(vec![u64::MAX, u64::MAX, 1000, 50, 3]);
+    (types, any::<u64>(), 0..14u32, multipliers, period(), period()).prop_map(
+        |(data_type, seed, bits, multiplier, null_period, outlier_period)| Column {
+            data_type,
+            seed,
+            bits,
+            multiplier,
+            null_period,
+            outlier_period,
+        },
+    )
+}
+
+#[derive(Debug)]
+struct Query {
+    keys: Vec<Column>,
+    arguments: Vec<Column>,
+    sets: Vec<Vec<usize>>,
+    /// Each function, with its argument and whether it has DISTINCT.
+    aggregates: Vec<(&'static str, usize, bool)>,
+    rows: usize,
+}
+
+fn query() -> impl Strategy<Value = Query> {
+    use prop::collection::vec;
+    let set =
+        prop_oneof![3 => vec(0..KEYS, 1), 1 => prop::sample::subsequence(Vec::from_iter(0..KEYS), 0..=KEYS)];
+    let aggregate = (prop::sample::select(&FUNCTIONS[..]), 0..ARGUMENTS, any::<bool>());
+    (vec(column(), KEYS), vec(column(), ARGUMENTS), vec(set, 1..7), vec(aggregate, 0..12), 1..3000usize)
+        .prop_map(|(keys, mut arguments, sets, mut aggregates, rows)| {
+            arguments[..2].iter_mut().for_each(|column| column.null_period = u64::MAX);
+            aggregates
+                .retain(|&(function, at, _)| function != "sum" || arguments[at].data_type != DataType::Utf8);
+            for (function, at, distinct) in &mut aggregates {
+                *distinct &= *at < 2 && FUNCTIONS[..2].contains(function);
+            }
+            aggregates.push(("count", 0, true));
+            Query { keys, arguments, sets, aggregates, rows }
+        })
+}
+
+impl Query {
+    fn reference(&self) -> Answer {
+        let mut groups = BTreeMap::<_, Vec<usize>>::new();
+        for (set, keys) in self.sets.iter().enumerate() {
+            for row in 0..self.rows {
+                let key = keys.iter().map(|&key| Some(self.keys[key].number(row)?.to_string())).collect();
+                groups.entry((set, key)).or_default().push(row);
+            }
+        }
+        let aggregate = |rows: &[usize], &(function, at, distinct): &(&str, usize, bool)| {
+            let column = &self.arguments[at];
+            let mut numbers = Vec::from_iter(rows.iter().filter_map(|&row| column.number(row)));
+            if distinct {
+                numbers = Vec::from_iter(BTreeSet::from_iter(numbers));
+            }
+            numbers.sort_by_cached_key(|&number| {
+                ((column.data_type == DataType::Utf8).then(|| number.to_string()), number)
+            });
+            match function {
+                "count" => Some(numbers.len().to_string()),
+                "sum" => numbers
+                    .iter()
+                    .map(|&number| i128::from(number))
+                    .reduce(|a, b| a + b)
+                    .map(|sum| sum.to_string()),
+                "min" => numbers.first().map(i64::to_string),
+                _ => numbers.last().map(i64::to_string),
+            }
+        };
+        groups
+            .into_iter()
+            .map(|(key, rows)| (key, self.aggregates.iter().map(|it| aggregate(&rows, it)).collect()))
+            .collect()
+    }
+
+    fn grouping(&self, sampled: usize, max_words: usize) -> Grouping {
+        let sample = Vec::from_iter(0..sampled);
+        let aggregates = self.aggregates.iter().map(|&(function, at, distinct)| AggregateExpr {
+            function: AggregateFunctionRef::named(function).unwrap(),
+            arguments: vec![at],
+            distinct,
+            name: function.into(),
+        });
+        Grouping::new(
+            self.keys.iter().map(|column| column.with_dictionary(&sample, max_words)),
+            &self.sets,
+            self.sets.len(),
+            self.arguments.iter().map(|column| column.with_dictionary(&sample, 0)),
+            &Vec::from_iter(aggregates),
+        )
+    }
+
+    fn count(&self, grouping: &Grouping, memory: usize, partitions: i64) -> Answer {
+        let mut counter = DistinctCounter::new(grouping, memory);
+        let mut totals = Combiner::new(grouping, 1 << 30, 0.0);
+        let mut add =
+            |kind, batch: ColumnarBatch| totals.add(kind, &batch, &mut |_, _| panic!("there is room"));
+        for column in 0..grouping.distinct_columns() {
+            let values = &self.arguments[grouping.distinct_argument(column)];
+            let partition_of = |row: usize| values.number(row).unwrap() % partitions;
+            let mut rows = Vec::from_iter(0..self.rows);
+            rows.sort_by_cached_key(|&row| partition_of(row));
+            for rows in rows.chunk_by(|&a, &b| partition_of(a) == partition_of(b)) {
+                let [keys, arguments] = [&self.keys, &self.arguments]
+                    .map(|it| Vec::from_iter(it.iter().map(|column| column.array(rows))));
+                let encoded =
+                    InputEncoder::new(grouping, usize::MAX).encode(rows.len(), &keys, &arguments).unwrap();
+                // Setting some rows aside, as a map task does, must change nothing.
+                let all = encoded.rows(column, column == 0);
+                let aside =
+                    Vec::from_iter((0..all.rows as u32).filter(|&at| rows[at as usize] % 7 == 0 || at == 0));
+                let joined = ColumnarBatch::concat(&[all.without(&aside), all.take(&aside)]);
+                counter.count(column, &joined, &mut add).unwrap();
+            }
+        }
+        counter.flush(&mut add).unwrap();
+
+        let mut answer = Answer::new();
+        let mut keep = |kind, groups: ColumnarBatch| {
+            let RecordKind::Partials { set } = grouping.kind(kind) else { panic!("not partials") };
+            let columns: [_; 2] = grouping.finish(set, &groups).unwrap().into();
+            let columns = columns
+                .map(|arrays| Vec::from_iter(arrays.iter().map(|it| cast(it, &DataType::Utf8).unwrap())));
+            for row in 0..groups.rows {
+                let cell = |array: &ArrayRef| {
+                    array.is_valid(row).then(|| array.as_string::<i32>().value(row).into())
+                };
+                let [key, aggregates] = columns.each_ref().map(|arrays| arrays.iter().map(cell).collect());
+                assert!(answer.insert((set, key), aggregates).is_none(), "a key has two encodings");
+            }
+            Ok(())
+        };
+        totals.flush(&mut keep).unwrap();
+        answer
+    }
+}
+
+proptest! {
+    #[test]
+    fn the_counter_agrees_with_a_naive_reference(
+        query in query(),
+        (sampled, max_words) in (0..1000usize, 0..300usize),
+        memory in prop_oneof![0..20_000usize, 0..4usize << 20],
+        partitions in 1..20i64,
+    ) {
+        let expected = query.reference();
+        let grouping = query.grouping(sampled, max_words);
+        for is_portable in [false, true] {
+            tidewater_sys::force_portable_loops(is_portable);
+            prop_assert!(query.count(&grouping, memory, partitions) == expected, "portable: {is_portable}");
+        }
+    }
+}
