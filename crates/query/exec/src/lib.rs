@@ -107,7 +107,12 @@ fn dispatch(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
         ExchangeContent::Aggregation { aggregation, step } => {
             Some((attempt.for_aggregation(aggregation), step))
         }
-        ExchangeContent::Rows(_) => None,
+        ExchangeContent::Rows(ref rows) => match task.fragment {
+            Some(Fragment::Repartition(partitioning)) => {
+                return rows::split::repartition(attempt, rows, partitioning);
+            }
+            _ => None,
+        },
     };
     let hashed = hashed.filter(|(it, step)| it.aggregation.physical.exchanges[*step].kind.is_splittable());
     match (hashed, level, &task.fragment) {

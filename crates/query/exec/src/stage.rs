@@ -6,7 +6,7 @@ use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{
     Branch, ExchangeContent, ExchangeKind, RowExchange, SinkKind, Source, SourceKind, stage_budget,
 };
-use tidewater_types::{Split, StageSink, StageSource, TaskError, TaskStats};
+use tidewater_types::{Fragment, Split, StageSink, StageSource, TaskError, TaskStats};
 
 use crate::context::{AggregationTask, JobContext, TaskContext};
 use crate::files::FileWriter;
@@ -114,9 +114,12 @@ fn find_input<'a>(attempt: &'a TaskContext, position: usize) -> Result<(&'a Bran
         }
         Source::Materialized(_) => Input::Materialized,
         &Source::Exchange(exchange) => match &physical.exchanges[exchange] {
-            ExchangeContent::Rows(rows) => {
-                Input::Rows(rows, attempt.input_stats(&attempt.job.exchanges[exchange])?)
-            }
+            ExchangeContent::Rows(rows) => match attempt.task.fragment {
+                Some(Fragment::Reduce(partitioning, _)) => {
+                    Input::Rows(rows, rows::split::input_stats(attempt, partitioning)?)
+                }
+                _ => Input::Rows(rows, attempt.input_stats(&attempt.job.exchanges[exchange])?),
+            },
             &ExchangeContent::Aggregation { aggregation, step } => {
                 let sizes = attempt.input_stats(&attempt.job.exchanges[exchange])?;
                 Input::Aggregation(attempt.for_aggregation(aggregation), step, sizes)

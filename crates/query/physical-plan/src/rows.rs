@@ -6,8 +6,8 @@
 //! A row's partition depends only on the row and the plan. A reader can therefore mix the buckets of two attempts.
 
 use serde::{Deserialize, Serialize};
-use tidewater_expr::ColumnDef;
-use tidewater_expr::relation::SortColumn;
+use tidewater_expr::relation::{SortColumn, WindowSpec};
+use tidewater_expr::{ColumnDef, Literal};
 use tidewater_types::{ByteCount, Exchange, Failure, ensure_valid};
 
 use crate::check::check_buckets;
@@ -22,6 +22,29 @@ pub struct RowExchange {
     /// This many of the first operators of the stage that reads it are finished after each partition.
     pub partitioned_operators: usize,
     pub seed: u64,
+    pub segments: Option<Segments>,
+}
+
+/// The hot partitions of the window that reads an exchange. Each is cut into segments of its order, which have a bucket each.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Segments {
+    pub window: WindowSpec,
+    pub partitions: Vec<HotPartition>,
+    /// Each range has this many buckets for segments, after those of its partitions.
+    pub per_range: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotPartition {
+    pub key: Vec<Literal>,
+    /// The start of each segment but the first.
+    pub bounds: Vec<Vec<u8>>,
+}
+
+impl Segments {
+    pub fn count(&self) -> usize {
+        self.partitions.iter().map(|partition| partition.bounds.len() + 1).sum()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,7 +63,24 @@ pub enum Routing {
 
 impl RowExchange {
     pub fn buckets_per_range(&self) -> u32 {
-        self.partitions_per_range.saturating_mul(self.sides.len() as u32)
+        self.partitions_per_range
+            .saturating_mul(self.sides.len() as u32)
+            .saturating_add(self.segments_per_range())
+    }
+
+    pub fn segments_per_range(&self) -> u32 {
+        self.segments.as_ref().map_or(0, |segments| segments.per_range)
+    }
+
+    /// The segments are dealt to the ranges in turn.
+    pub fn bucket_of_segment(&self, segment: u32, ranges: u32) -> u32 {
+        segment % ranges * self.buckets_per_range() + self.partitions_per_range + segment / ranges
+    }
+
+    /// Whether another hash of its keys could divide a range.
+    pub fn is_splittable(&self) -> bool {
+        self.segments.is_none()
+            && self.sides.iter().all(|side| matches!(&side.routing, Routing::Hash(keys) if !keys.is_empty()))
     }
 
     /// The columns that reach the pipeline of the stage that reads it.
@@ -57,7 +97,17 @@ impl RowExchange {
             (join, sides) => join.is_none() && sides.len() == 1,
         };
         ensure_valid(has_sides, "the sides of an exchange do not fit its join")?;
-        ensure_valid(!shape.is_splittable, "a task that reads plain rows cannot be split")?;
+        ensure_valid(
+            !shape.is_splittable || self.is_splittable(),
+            "only a task that reads hashed rows can be split",
+        )?;
+        let fits = |segments: &Segments| {
+            let Segments { window, partitions, per_range } = segments;
+            matches!(&self.sides[..], [ExchangeSide { columns, routing: Routing::Hash(keys) }] if window.fits(columns) && *keys == window.partition)
+                && partitions.iter().all(|partition| partition.key.len() == window.partition.len())
+                && segments.count() as u64 <= u64::from(*per_range) * u64::from(shape.ranges)
+        };
+        ensure_valid(self.segments.iter().all(fits), "the segments of a window do not fit its exchange")?;
         check_buckets(shape, self.buckets_per_range(), task_memory)?;
         let partitions = (shape.ranges * self.partitions_per_range) as usize;
         let is_routed = |ExchangeSide { columns, routing }: &ExchangeSide| match routing {

@@ -166,6 +166,16 @@ impl JoinPlan {
         self.spec.kind == JoinType::Inner || !self.builds_left && self.spec.kind != JoinType::Full
     }
 
+    /// Whether the probe rows of one key may go to several tasks. A scalar subquery's rows must be counted in one.
+    pub fn may_spread_probe_rows(&self) -> bool {
+        !(self.builds_left && self.spec.kind == JoinType::Single)
+    }
+
+    /// Whether a probe row can add to the output, and does not merely mark build rows.
+    pub fn emits_for_probe_rows(&self) -> bool {
+        !self.builds_left || self.spec.kind.has_right_columns()
+    }
+
     pub(crate) fn check(&self) -> Result<(), Failure> {
         let width = self.spec.output_columns(&self.left, &self.right).len();
         let fits = self.spec.fits(&self.left, &self.right) && self.outputs.iter().all(|&at| at < width);

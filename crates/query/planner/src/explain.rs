@@ -195,7 +195,17 @@ impl PlanDescription<'_> {
         };
         let role = rows.join.as_ref().map_or("", |_| [", as its build side", ", as its probe side"][side]);
         let count = format_count(self.job.draft.exchanges[exchange].sides[side].records);
-        format!("About {count} rows go to stage {}{how}{role}.", self.plan.exchanges[exchange].name)
+        let segments = rows.segments.iter().zip(&self.job.draft.exchanges[exchange].hot_partitions).map(
+            |(segments, hot)| {
+                format!(
+                    " Hot partitions have {:.0}% of them, and are cut into {} segments.",
+                    hot.share() * 100.0,
+                    segments.count()
+                )
+            },
+        );
+        let segments = String::from_iter(segments);
+        format!("About {count} rows go to stage {}{how}{role}.{segments}", self.plan.exchanges[exchange].name)
     }
 
     /// What the tasks that feed an aggregation do with its rows.

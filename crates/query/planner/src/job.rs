@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, HashMap};
 use tidewater_datasource::{FileOpener, build_input};
 use tidewater_memory::TaskBudget;
 use tidewater_physical_plan::{
-    AggregationPlan, Branch, ExchangeContent, ExchangeKind, PhysicalPlan, Routing, SinkKind, Source,
-    SourceKind, stage_budget,
+    AggregationPlan, Branch, ExchangeContent, ExchangeKind, Operator, PhysicalPlan, Routing, SinkKind,
+    Source, SourceKind, stage_budget,
 };
 use tidewater_types::{
     ByteCount, Exchange, Failure, InputSplits, JobInput, StagePlan, StageSink, StageSource,
@@ -250,9 +250,8 @@ impl StagedJob {
         let mut exchanges = Vec::new();
         for (position, (planned, draft)) in shape.exchanges.iter().zip(&self.draft.exchanges).enumerate() {
             let mut exchange = planned.exchange.clone();
-            // The first rows of a task are not those of its fragments together.
-            let branches = &self.physical.stages[self.reducer(position)].branches;
-            exchange.is_splittable &= branches.iter().all(|branch| branch.blocking_operators() == 0);
+            let may_split = self.may_split_reducer(position);
+            exchange.is_splittable &= may_split;
             let number = match &mut self.physical.exchanges[position] {
                 ExchangeContent::Aggregation { aggregation, .. } => *aggregation + 1,
                 ExchangeContent::Rows(rows) => {
@@ -261,6 +260,8 @@ impl StagedJob {
                     if let Routing::Order { bounds, .. } = &mut rows.sides[0].routing {
                         *bounds = draft.sort_keys.range_bounds(exchange.ranges * rows.partitions_per_range);
                     }
+                    draft.hot_partitions.iter().for_each(|hot| hot.cut(rows, exchange.ranges));
+                    exchange.is_splittable = may_split && rows.is_splittable();
                     *names.entry(draft.name).and_modify(|count| *count += 1).or_insert(1)
                 }
             };
@@ -268,6 +269,19 @@ impl StagedJob {
             exchanges.push(exchange);
         }
         exchanges
+    }
+
+    /// The fragments of a task must together write what it would. That fails for its first rows, and for its carries.
+    fn may_split_reducer(&self, exchange: usize) -> bool {
+        let stage = self.reducer(exchange);
+        let partitioned = match &self.physical.exchanges[exchange] {
+            ExchangeContent::Rows(rows) => rows.partitioned_operators,
+            ExchangeContent::Aggregation { .. } => 0,
+        };
+        let mut others =
+            self.physical.stages[stage].branches.iter().flat_map(|branch| &branch.operators[partitioned..]);
+        !others.any(|operator| matches!(operator, Operator::Window(_) | Operator::Sort(_)))
+            && !matches!(self.stages[stage].sink, StageSink::Exchange(next) if self.draft.exchanges[next].hot_partitions.is_some())
     }
 
     /// The size of the files that a stage writes.

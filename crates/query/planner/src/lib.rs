@@ -12,6 +12,7 @@ mod cost;
 mod cut;
 mod explain;
 mod groups;
+mod hot_partitions;
 mod input_sample;
 mod job;
 mod overrides;

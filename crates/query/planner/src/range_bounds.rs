@@ -43,6 +43,10 @@ impl SortKeys {
         sample.for_each_piece(columns, &Vec::from_iter(0..columns.len()), usize::MAX, |rows| {
             all.extend((0..rows.count).map(|row| order.bound_at(&rows, row)));
         });
+        Self::of_bounds(all)
+    }
+
+    pub fn of_bounds(mut all: Vec<Vec<u8>>) -> Self {
         all.iter_mut().for_each(|key| key.truncate(MAX_BOUND_BYTES));
         all.sort_unstable();
         Self(all)

@@ -91,6 +91,15 @@ impl<'a> Pipeline<'a> {
         push_through(&mut self.steps, batch, sink)
     }
 
+    /// The first operator, which must be a window. Until it is flushed, it computes one segment of a hot partition.
+    pub fn segment(&mut self) -> Result<&mut Window<'a>, Failure> {
+        let Some(Step { columns, workspace, state: State::Window(spec, window) }) = self.steps.first_mut()
+        else {
+            return Err(Failure::invalid("only a window can read segments"));
+        };
+        started(window, || Window::for_segment(spec, columns, workspace))
+    }
+
     /// Makes this many of the first operators emit the rows that they hold.
     pub fn flush(&mut self, operators: usize, sink: &mut Sink) -> Result<(), TaskError> {
         (0..operators.min(self.steps.len())).try_for_each(|position| {

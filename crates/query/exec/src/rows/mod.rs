@@ -8,6 +8,8 @@
 
 mod codec;
 mod reduce;
+mod segments;
+pub mod split;
 mod writer;
 
 use tidewater_types::{TaskError, TaskStats};
@@ -29,7 +31,7 @@ pub fn merge(
     let spans = [exchange.buckets(level, ranges).span];
     let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;
     let mut output = BucketWriter::new(attempt, exchange, level + 1, ranges, budget.buffer)?;
-    reader.read_span(&spans[0], &mut |_, records| output.push(&records))?;
+    reader.read_span(&spans[0], &mut |kind, records| output.push_kind(kind, &records))?;
     output.finish()?;
     Ok(TaskStats::default())
 }

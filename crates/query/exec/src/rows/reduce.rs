@@ -2,12 +2,16 @@
 
 use std::ops::Range;
 
+use arrow::datatypes::SchemaRef;
 use tidewater_batch::{Rows, Sink, Workspace};
 use tidewater_expr::schema_of;
+use tidewater_join::Part;
 use tidewater_physical_plan::RowExchange;
-use tidewater_types::{RowTally, TaskError};
+use tidewater_types::{Fragment, RowTally, TaskError};
+use tidewater_window::Carry;
 
 use super::codec;
+use super::segments::carry_of;
 use crate::context::TaskContext;
 use crate::pipeline::{Pipeline, compile_join};
 use crate::reader::ShuffleReader;
@@ -17,6 +21,10 @@ use crate::services::InputStats;
 const MAX_SPAN_BYTES: usize = 4 << 20;
 const SPANS_IN_MEMORY: usize = 6;
 
+/// The sides of an exchange. One without a join has only the first.
+pub const BUILD: usize = 0;
+pub const PROBE: usize = 1;
+
 pub struct Reducer<'a> {
     pub attempt: &'a TaskContext<'a>,
     pub exchange: &'a RowExchange,
@@ -25,29 +33,78 @@ pub struct Reducer<'a> {
     pub workspace: Workspace<'a>,
 }
 
-struct RowReader<'a> {
-    exchange: &'a RowExchange,
+/// The spans of buckets that are finished together.
+pub(super) struct Work {
+    pub part: Part,
+    pub build: Vec<Range<u32>>,
+    pub probe: Vec<Range<u32>>,
+}
+
+pub(super) struct RowReader<'a> {
     reader: ShuffleReader<'a>,
-    received: RowTally,
+    /// The schema of each side, and no rows in its layout.
+    sides: Vec<(SchemaRef, Rows)>,
+    carry_layouts: Vec<Rows>,
+    pub received: RowTally,
 }
 
 impl Reducer<'_> {
     /// Returns what it has read.
     pub fn run(&self, pipeline: &mut Pipeline, sink: &mut Sink) -> Result<RowTally, TaskError> {
+        if let Some(Fragment::Reduce(partitioning, own)) = &self.attempt.task.fragment {
+            return self.run_fragment(*partitioning, own, pipeline, sink);
+        }
+        let buckets = self.sizes.buckets.clone();
+        let alone = |bucket: u32| bucket..bucket + 1;
+        let work = |build, probe: Option<_>| Work {
+            part: Part::Whole,
+            build: vec![build],
+            probe: Vec::from_iter(probe),
+        };
+        let all: Vec<_> = match self.exchange.join {
+            Some(_) => {
+                buckets.step_by(2).map(|bucket| work(alone(bucket), Some(alone(bucket + 1)))).collect()
+            }
+            None => {
+                let partitions = self.coalesce(buckets.start..self.segments().start);
+                partitions
+                    .into_iter()
+                    .chain(self.segments().map(alone))
+                    .map(|span| work(span, None))
+                    .collect()
+            }
+        };
+        self.run_all(&all, pipeline, sink)
+    }
+
+    pub(super) fn run_all(
+        &self,
+        all: &[Work],
+        pipeline: &mut Pipeline,
+        sink: &mut Sink,
+    ) -> Result<RowTally, TaskError> {
         let Self { attempt, exchange, .. } = *self;
-        let (context, spans) = (attempt.input_exchange(), self.spans());
-        let reader = ShuffleReader::new(attempt, context, context.reduce_level(), &spans, self.fetch_memory)?;
-        let mut input = RowReader { exchange, reader, received: RowTally::default() };
+        let spans = Vec::from_iter(all.iter().flat_map(|work| work.build.iter().chain(&work.probe)).cloned());
+        let mut input = RowReader::new(attempt, exchange, &spans, self.fetch_memory)?;
         let join = exchange.join.as_ref().map(compile_join).transpose()?;
-        for sides in spans.chunks(exchange.sides.len()) {
-            let output = &mut |batch: &_| pipeline.push(batch, sink);
-            match &join {
-                None => input.read(&sides[0], 0, output)?,
+        for Work { part, build, probe } in all {
+            match join.as_ref().map(|join| join.part(*part)) {
+                None => {
+                    if self.segments().contains(&build[0].start) {
+                        pipeline.segment()?;
+                    }
+                    let schema = input.sides[BUILD].0.clone();
+                    input.read_rows(&build[0], BUILD, &mut |carry, rows| match carry {
+                        Some(carry) => pipeline.segment()?.push_carry(carry, rows),
+                        None => pipeline.push(&rows.into_batch(&schema), sink),
+                    })?;
+                }
                 Some(join) => {
+                    let output = &mut |batch: &_| pipeline.push(batch, sink);
                     let mut builder = join.builder(&self.workspace);
-                    input.read(&sides[0], 0, &mut |batch| builder.push(batch))?;
+                    input.read(build, BUILD, &mut |batch| builder.push(batch))?;
                     let mut prober = join.prober(builder.finish()?, &self.workspace)?;
-                    input.read(&sides[1], 1, &mut |batch| prober.push(batch, output))?;
+                    input.read(probe, PROBE, &mut |batch| prober.push(batch, output))?;
                     prober.finish(output)?;
                 }
             }
@@ -56,24 +113,62 @@ impl Reducer<'_> {
         Ok(input.received)
     }
 
-    fn spans(&self) -> Vec<Range<u32>> {
-        let InputStats { buckets, packed_sizes, .. } = &self.sizes;
-        if self.exchange.sides.len() > 1 {
-            return buckets.clone().map(|bucket| bucket..bucket + 1).collect();
-        }
+    /// The buckets that each hold a segment of a window's hot partition.
+    fn segments(&self) -> Range<u32> {
+        self.sizes.buckets.end - self.exchange.segments_per_range()..self.sizes.buckets.end
+    }
+
+    pub(super) fn coalesce(&self, buckets: Range<u32>) -> Vec<Range<u32>> {
         let bytes = (self.workspace.memory() / SPANS_IN_MEMORY).min(MAX_SPAN_BYTES);
-        tidewater_run::coalesce_buckets(buckets.start, packed_sizes, bytes as u64)
+        let sizes =
+            &self.sizes.packed_sizes[(buckets.start - self.sizes.buckets.start) as usize..][..buckets.len()];
+        tidewater_run::coalesce_buckets(buckets.start, sizes, bytes as u64)
     }
 }
 
-impl RowReader<'_> {
-    fn read(&mut self, span: &Range<u32>, side: usize, sink: &mut Sink) -> Result<(), TaskError> {
-        let schema = schema_of(&self.exchange.sides[side].columns);
-        let layout = Rows::empty(&schema)?;
+impl<'a> RowReader<'a> {
+    pub fn new(
+        attempt: &'a TaskContext<'a>,
+        exchange: &RowExchange,
+        spans: &[Range<u32>],
+        memory: usize,
+    ) -> Result<Self, TaskError> {
+        let context = attempt.input_exchange();
+        let schemas = exchange.sides.iter().map(|side| schema_of(&side.columns));
+        let sides = schemas
+            .map(|schema| Rows::empty(&schema).map(|layout| (schema, layout)))
+            .collect::<Result<Vec<_>, _>>()?;
+        let carries = exchange
+            .segments
+            .iter()
+            .flat_map(|it| Carry::ALL.map(|carry| carry.schema(&it.window, &sides[BUILD].0)));
+        Ok(Self {
+            reader: ShuffleReader::new(attempt, context, context.reduce_level(), spans, memory)?,
+            carry_layouts: carries.map(|schema| Rows::empty(&schema)).collect::<Result<_, _>>()?,
+            sides,
+            received: RowTally::default(),
+        })
+    }
+
+    fn read(&mut self, spans: &[Range<u32>], side: usize, sink: &mut Sink) -> Result<(), TaskError> {
+        let schema = self.sides[side].0.clone();
+        spans
+            .iter()
+            .try_for_each(|span| self.read_rows(span, side, &mut |_, rows| sink(&rows.into_batch(&schema))))
+    }
+
+    pub fn read_rows(
+        &mut self,
+        span: &Range<u32>,
+        side: usize,
+        visit: &mut dyn FnMut(Option<Carry>, Rows) -> Result<(), TaskError>,
+    ) -> Result<(), TaskError> {
         let mut hashes = Vec::new();
-        self.reader.read_span(span, &mut |_, records| {
+        self.reader.read_span(span, &mut |kind, records| {
             self.received += codec::tally(&records, &mut hashes);
-            sink(&codec::decode(&records, &layout).into_batch(&schema))
+            let carry = carry_of(kind);
+            let layout = carry.map_or(&self.sides[side].1, |carry| &self.carry_layouts[carry as usize]);
+            visit(carry, codec::decode(&records, layout))
         })
     }
 }

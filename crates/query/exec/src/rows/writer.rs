@@ -1,18 +1,26 @@
 //! Routes plain rows to their buckets, and writes them to a run.
 
 use arrow::array::RecordBatch;
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::SchemaRef;
 use tidewater_batch::{Rows, SizeLimit, hash_rows};
+use tidewater_expr::relation::JoinType;
 use tidewater_expr::schema_of;
-use tidewater_physical_plan::{Routing, RowExchange};
+use tidewater_physical_plan::{JoinPlan, Routing, RowExchange};
 use tidewater_record::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, HashPartitioner, RecordKindId};
 use tidewater_run::{Buckets, RunWriter};
 use tidewater_sort::{RangeBounds, RowOrder};
 use tidewater_types::{ByteCount, Failure, HashRanges, RowTally, TaskError};
 
 use super::codec;
+use super::reduce::BUILD;
+use super::segments::SegmentRouter;
 use crate::context::{OutputSink, TaskContext};
 use crate::exchange::ExchangeContext;
+
+const PLAIN_ROWS: RecordKindId = RecordKindId(0);
+/// A window's carries may take this share of a writer's memory.
+const CARRIES_SHARE: usize = 6;
 
 /// Writes records whose first column vector is their bucket at the exchange's last level.
 pub struct BucketWriter<'a> {
@@ -43,12 +51,31 @@ impl<'a> BucketWriter<'a> {
         })
     }
 
+    /// A writer for a run that has this many buckets of its own.
+    pub fn with_buckets(attempt: &'a TaskContext, count: u32, memory: usize) -> Result<Self, TaskError> {
+        Ok(Self {
+            attempt,
+            partitioner: HashPartitioner::new(
+                Buckets::all(count),
+                memory,
+                attempt.input_exchange().output_codebook(0),
+            ),
+            writer: attempt.start_output_run(Buckets::all(count))?,
+            bucket_width: u64::MAX / u64::from(count),
+            hashes: Vec::new(),
+        })
+    }
+
     pub fn push(&mut self, records: &ColumnarBatch) -> Result<(), TaskError> {
+        self.push_kind(PLAIN_ROWS, records)
+    }
+
+    pub fn push_kind(&mut self, kind: RecordKindId, records: &ColumnarBatch) -> Result<(), TaskError> {
         self.attempt.report_progress();
         let middle = |&bucket: &i64| bucket as u64 * self.bucket_width + self.bucket_width / 2;
         self.hashes.clear();
         self.hashes.extend(records.vectors[0].words(records.rows).iter().map(middle));
-        self.writer.add(&mut self.partitioner, RecordKindId(0), records, &self.hashes)
+        self.writer.add(&mut self.partitioner, kind, records, &self.hashes)
     }
 
     pub fn finish(mut self) -> Result<(), TaskError> {
@@ -64,6 +91,8 @@ pub struct RowWriter<'a> {
     side: usize,
     schema: SchemaRef,
     router: Router<'a>,
+    null_keys: NullKeys,
+    segments: Option<SegmentRouter<'a>>,
     partitions: Buckets,
     output: BucketWriter<'a>,
     sent: RowTally,
@@ -72,6 +101,42 @@ pub struct RowWriter<'a> {
 enum Router<'a> {
     Hash(&'a [usize]),
     Order(RangeBounds),
+}
+
+/// A row with a NULL in one of these columns has no match, so it can go to any partition, or is not needed at all.
+#[derive(Default)]
+struct NullKeys {
+    columns: Vec<usize>,
+    are_kept: bool,
+}
+
+impl NullKeys {
+    fn of(join: &JoinPlan, side: usize) -> Self {
+        let is_left = join.builds_left == (side == BUILD);
+        let keys = join.spec.keys.iter().skip((join.spec.kind == JoinType::NullAwareMark).into());
+        Self {
+            columns: keys
+                .filter(|key| !key.null_equals_null)
+                .map(|key| if is_left { key.left } else { key.right })
+                .collect(),
+            are_kept: match join.spec.kind {
+                JoinType::Full => true,
+                JoinType::Inner | JoinType::Semi => false,
+                _ => is_left,
+            },
+        }
+    }
+
+    fn among(&self, rows: &Rows) -> Option<NullBuffer> {
+        self.columns
+            .iter()
+            .fold(None, |all, &at| NullBuffer::union(all.as_ref(), rows.columns[at].nulls.as_ref()))
+    }
+}
+
+/// One of `count` partitions for each row, which depends only on the row and on the `salt`.
+pub(super) fn scattered(rows: &Rows, salt: u32, count: u32) -> Vec<u32> {
+    hash_rows(rows, salt.into()).into_iter().map(|hash| Buckets::all(count).bucket_of(hash)).collect()
 }
 
 impl<'a> RowWriter<'a> {
@@ -89,13 +154,19 @@ impl<'a> RowWriter<'a> {
                 Router::Order(RangeBounds::new(RowOrder::new(&schema, order), bounds))
             }
         };
+        let carry_memory = if exchange.segments.is_some() { memory / CARRIES_SHARE } else { 0 };
+        let segments = exchange.segments.as_ref().map(|segments| {
+            SegmentRouter::new(exchange, segments, context.shape.ranges, &attempt.workspace(carry_memory))
+        });
         Ok(Self {
+            null_keys: exchange.join.as_ref().map(|join| NullKeys::of(join, side)).unwrap_or_default(),
+            segments: segments.transpose()?,
             exchange,
             side,
             schema,
             router,
             partitions: Buckets::all(context.shape.ranges * exchange.partitions_per_range),
-            output: BucketWriter::new(attempt, context, 0, None, memory)?,
+            output: BucketWriter::new(attempt, context, 0, None, memory - carry_memory)?,
             sent: RowTally::default(),
         })
     }
@@ -104,27 +175,53 @@ impl<'a> RowWriter<'a> {
         // Even the narrowest value becomes a word.
         let rows = (BATCH_BYTES / size_of::<u64>() / batch.num_columns().max(1)).clamp(1, BATCH_ROWS);
         let limit = SizeLimit { rows, bytes: 2 * BATCH_BYTES };
-        Rows::for_each_piece(batch, &self.schema.clone(), limit, |rows| {
-            let partitions = match &self.router {
-                _ if self.partitions.of == 1 => vec![0; rows.count],
-                Router::Hash(keys) => {
-                    let hashes = hash_rows(&rows.project(keys), self.exchange.seed);
-                    hashes.iter().map(|&hash| self.partitions.bucket_of(hash)).collect()
-                }
-                Router::Order(bounds) => bounds.ranges(&rows),
-            };
-            self.send(&rows, &partitions)
+        Rows::for_each_piece(batch, &self.schema.clone(), limit, |mut rows| {
+            let mut nulls = self.null_keys.among(&rows);
+            if let Some(nulls) = nulls.take_if(|_| !self.null_keys.are_kept) {
+                rows = rows.take(&Vec::from_iter(nulls.inner().set_indices_u32()));
+            }
+            let mut partitions = self.route(&rows)?;
+            if let Some(nulls) = nulls {
+                let unmatched = Vec::from_iter((!nulls.inner()).set_indices_u32());
+                let targets =
+                    scattered(&rows.take(&unmatched), self.output.attempt.task_number(), self.partitions.of);
+                unmatched
+                    .into_iter()
+                    .zip(targets)
+                    .for_each(|(row, target)| partitions[row as usize] = target);
+            }
+            self.send(PLAIN_ROWS, &rows, &partitions)
         })
     }
 
-    /// Sends each row to its one of `partitions`.
-    fn send(&mut self, rows: &Rows, partitions: &[u32]) -> Result<(), TaskError> {
+    fn route(&mut self, rows: &Rows) -> Result<Vec<u32>, TaskError> {
+        let keys = match &self.router {
+            _ if self.partitions.of == 1 && self.segments.is_none() => return Ok(vec![0; rows.count]),
+            Router::Order(bounds) => return Ok(bounds.ranges(rows)),
+            Router::Hash(keys) => rows.project(keys),
+        };
+        let hashes = hash_rows(&keys, self.exchange.seed);
+        let mut partitions = Vec::from_iter(hashes.iter().map(|&hash| self.partitions.bucket_of(hash)));
+        if let Some(segments) = &mut self.segments {
+            let ranges = Buckets::all(self.partitions.of / self.exchange.partitions_per_range);
+            let skipped = self.exchange.segments_per_range();
+            partitions
+                .iter_mut()
+                .zip(&hashes)
+                .for_each(|(partition, &hash)| *partition += ranges.bucket_of(hash) * skipped);
+            segments.route(rows, &keys, &hashes, &mut partitions)?;
+        }
+        Ok(partitions)
+    }
+
+    /// Sends each row to its one of `partitions`. With one side, those are the buckets.
+    fn send(&mut self, kind: RecordKindId, rows: &Rows, partitions: &[u32]) -> Result<(), TaskError> {
         let (sides, side) = (self.exchange.sides.len() as i64, self.side as i64);
         let records =
             codec::encode(partitions.iter().map(|&it| i64::from(it) * sides + side).collect(), rows);
         self.check_size(&records)?;
         self.sent += codec::tally(&records, &mut self.output.hashes);
-        self.output.push(&records)
+        self.output.push_kind(kind, &records)
     }
 
     fn check_size(&self, records: &ColumnarBatch) -> Result<(), Failure> {
@@ -140,7 +237,10 @@ impl<'a> RowWriter<'a> {
         )))
     }
 
-    pub fn finish(self) -> Result<RowTally, TaskError> {
+    pub fn finish(mut self) -> Result<RowTally, TaskError> {
+        if let Some(segments) = self.segments.take() {
+            segments.finish(|kind, rows, buckets| self.send(kind, rows, buckets))?;
+        }
         self.output.finish().map(|()| self.sent)
     }
 }

@@ -125,10 +125,10 @@ impl<'a> AttemptSession<'a> {
     }
 
     fn start_fetch(&mut self, spans: Vec<Range<u32>>, memory: usize) -> Result<(), TaskError> {
-        require(!self.task.sources.is_empty() && self.fetcher.is_none())?;
+        require(!self.task.sources.is_empty() && self.fetcher.take().is_none_or(|last| last.is_finished()))?;
         require((1..=self.layout.transfers.len()).contains(&memory))?;
         let start = self.layout.transfers.start;
-        // SAFETY: an attempt has one fetcher, and the last attempt's has been dropped. The executor reads only
+        // SAFETY: every earlier fetcher of this or another attempt has been dropped. The executor reads only
         // the buffer of the latest delivery, which the fetcher leaves alone until the next.
         let buffers = unsafe { self.shared.slice(start..start + memory) };
         let shuffle = &self.worker.shuffle;

@@ -73,6 +73,7 @@ impl Cutter<'_> {
                 sides: Vec::new(),
                 max_partitions: u32::MAX,
                 sort_keys: SortKeys::default(),
+                hot_partitions: None,
             });
         }
         Source::Exchange(self.job.exchanges.len() - 1)

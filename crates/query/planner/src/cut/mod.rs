@@ -27,6 +27,7 @@ use tidewater_types::{ByteCount, Failure, StageSink};
 use self::flow::{Distribution, Flow};
 use crate::PlanRequest;
 use crate::cost::ClusterModel;
+use crate::hot_partitions::HotPartitions;
 use crate::input_sample::{InputEstimate, RowSample, max_row_bytes};
 use crate::range_bounds::SortKeys;
 use crate::resources::Resources;
@@ -89,6 +90,7 @@ pub struct DraftExchange {
     pub sides: Vec<RecordFlow>,
     pub max_partitions: u32,
     pub sort_keys: SortKeys,
+    pub hot_partitions: Option<HotPartitions>,
 }
 
 pub struct BroadcastSize {
@@ -325,18 +327,26 @@ impl Cutter<'_> {
             sizes.push(self.shuffled_size(flow));
         }
         let seed = tidewater_aggregate::random_seed();
-        let exchange = RowExchange { sides, join, partitions_per_range: 1, partitioned_operators: 0, seed };
+        let exchange = RowExchange {
+            sides,
+            join,
+            partitions_per_range: 1,
+            partitioned_operators: 0,
+            seed,
+            segments: None,
+        };
         self.job.exchanges.push(DraftExchange {
             name,
             content: ExchangeContent::Rows(exchange.into()),
             sides: sizes,
             max_partitions: if has_key { u32::MAX } else { 1 },
             sort_keys: SortKeys::default(),
+            hot_partitions: None,
         });
         Source::Exchange(position)
     }
 
-    /// The leader cannot split a task that reads plain rows. So an estimate that may be far too low is raised, to
+    /// Splitting a task doubles its work. So an estimate that may be far too low is raised, to
     /// a size that gives every slot a task.
     fn shuffled_size(&self, flow: &Flow) -> RecordFlow {
         const PACKING_RATIO: f64 = 0.7;

@@ -8,6 +8,7 @@ use tidewater_window::Window;
 
 use super::flow::{Distribution, Flow};
 use super::{Cutter, MAX_BLOCKING_OPERATORS};
+use crate::hot_partitions::{HotPartitions, hot_hashes};
 use crate::input_sample::{RowSample, workspace};
 use crate::range_bounds::SortKeys;
 
@@ -35,13 +36,20 @@ impl Cutter<'_> {
         if !(is_together && has_room(&flow)) {
             let task_rows = flow.rows().clamp(1.0, TASK_ROWS);
             let kept_share = kept_of(task_rows) / task_rows;
-            if kept_share <= 1.0 - MIN_DROPPED_SHARE {
+            let hot = hot_hashes(&flow.sample, &flow.columns, &spec.partition, self.cluster.slots);
+            if kept_share <= 1.0 - MIN_DROPPED_SHARE || spec.top.is_some() && !hot.is_empty() {
                 flow.push(&Operator::Window(WindowSpec { calls: Vec::new(), ..spec.clone() }));
                 flow.sample.total_rows *= kept_share;
             }
             let source =
                 self.exchange("window", vec![(&mut flow, Routing::Hash(spec.partition.clone()))], None);
             flow = flow.read_from(source, Distribution::Partitioned(spec.partition.clone()));
+            if let Some(hot) = HotPartitions::new(spec, &flow.sample, &flow.columns, &hot) {
+                let exchange = self.job.exchanges.last_mut().expect("it has just been added");
+                exchange.hot_partitions = Some(hot);
+                exchange.max_partitions = u32::MAX;
+                flow.distribution = Distribution::Any;
+            }
         }
         flow.push(&Operator::Window(spec.clone()));
         if flow.distribution != Distribution::OneTask {
