@@ -4,10 +4,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use tidewater_batch::{Rows, Workspace};
+use tidewater_batch::{Rows, Workspace, hash_rows};
 use tidewater_types::TaskError;
 
-use crate::index::{KeyIndex, KeyRange};
+use crate::bloom::BloomFilter;
+use crate::index::{KeyIndex, KeyRange, TABLE_SEED};
 use crate::output::RightSummary;
 use crate::partitions::{Partitioner, Partitions, Scheme};
 use crate::plan::{Plan, Side};
@@ -20,12 +21,15 @@ pub struct Builder<'a> {
     table: TableBuilder,
     /// Once this exists, it gets all rows.
     partitioner: Option<Partitioner>,
+    /// So does this.
+    filter: Option<BloomFilter>,
     right: RightSummary,
 }
 
 pub struct BuildSide {
     pub(crate) table: Arc<JoinTable>,
     pub(crate) spilled: Option<Arc<SpilledBuild>>,
+    pub(crate) filter: Option<BloomFilter>,
     pub(crate) right: RightSummary,
 }
 
@@ -37,7 +41,7 @@ pub(crate) struct SpilledBuild {
 
 impl BuildSide {
     pub fn memory_bytes(&self) -> usize {
-        self.table.memory_bytes()
+        self.table.memory_bytes() + self.filter.as_ref().map_or(0, BloomFilter::bytes)
     }
 
     pub fn is_spilled(&self) -> bool {
@@ -60,8 +64,15 @@ impl<'a> Builder<'a> {
             workspace: workspace.clone(),
             level,
             partitioner: None,
+            filter: None,
             right: RightSummary::default(),
         }
+    }
+
+    /// Makes a semi join keep only a Bloom filter of its right side. Some left rows without a match then pass too, and with
+    /// the same size they are always the same ones.
+    pub fn approximate(self, filter_bytes: usize) -> Self {
+        Self { filter: Some(BloomFilter::new(filter_bytes)), ..self }
     }
 
     /// A batch without rows may lack columns too.
@@ -85,6 +96,10 @@ impl<'a> Builder<'a> {
     }
 
     pub(crate) fn push_rows(&mut self, rows: &Rows) -> Result<(), TaskError> {
+        if let Some(filter) = &mut self.filter {
+            filter.insert(&hash_rows(&rows.project(&self.plan.build.keys), TABLE_SEED));
+            return Ok(());
+        }
         if self.partitioner.is_none() && self.table.try_append(&self.plan, rows) {
             return Ok(());
         }
@@ -115,7 +130,12 @@ impl<'a> Builder<'a> {
 
     pub fn finish(mut self) -> Result<Arc<BuildSide>, TaskError> {
         let spilled = self.partitioner.take().map(|partitioner| self.load_some(partitioner)).transpose()?;
-        Ok(Arc::new(BuildSide { table: Arc::new(self.table.finish(&self.plan)), spilled, right: self.right }))
+        Ok(Arc::new(BuildSide {
+            table: Arc::new(self.table.finish(&self.plan)),
+            spilled,
+            filter: self.filter,
+            right: self.right,
+        }))
     }
 
     /// Fills half of the memory with whole partitions. If the table is shared, the others must be joined beside it.

@@ -12,6 +12,7 @@
 //! A [`BuildSide`] never changes, so the tasks of a broadcast join can share one. Either input can be the build side.
 //! The output is the same multiset of rows for any order of the input and any budget, but its order is not.
 
+mod bloom;
 mod build;
 mod index;
 mod matcher;

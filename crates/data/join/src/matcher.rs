@@ -176,14 +176,24 @@ fn look_up(
     keys: &[usize],
     out: &Emitter,
 ) -> Result<Vec<u32>, TaskError> {
+    map_keys(batch, keys, out, |keys| index.first_rows(keys))
+}
+
+/// One result for each row of a probe batch, from some of its columns.
+pub fn map_keys<T>(
+    batch: &RecordBatch,
+    keys: &[usize],
+    out: &Emitter,
+    results_of: impl Fn(&Rows) -> Vec<T>,
+) -> Result<Vec<T>, TaskError> {
     let schema = out.plan.probe.schema.project(keys).expect("the keys have been checked");
     let keys = batch.project(keys).expect("the keys have been checked");
-    let mut first_rows = Vec::with_capacity(batch.num_rows());
+    let mut results = Vec::with_capacity(batch.num_rows());
     Rows::for_each_piece(&keys, &schema, out.workspace.batch_limit(), |keys| {
-        first_rows.extend(index.first_rows(&keys));
+        results.extend(results_of(&keys));
         Ok(())
     })?;
-    Ok(first_rows)
+    Ok(results)
 }
 
 impl Emitter<'_, '_> {

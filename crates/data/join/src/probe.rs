@@ -4,11 +4,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use tidewater_batch::{MAX_BATCH_ROWS, Rows, Sink, Workspace};
+use tidewater_batch::{MAX_BATCH_ROWS, Rows, Sink, Workspace, hash_rows};
 use tidewater_types::TaskError;
 
 use crate::build::{BuildSide, Builder};
-use crate::matcher::{Emitter, Matcher};
+use crate::index::TABLE_SEED;
+use crate::matcher::{Emitter, Matcher, map_keys};
 use crate::nested_loop;
 use crate::output::RightSummary;
 use crate::partitions::{Partitioner, Partitions};
@@ -48,10 +49,18 @@ impl<'a> Prober<'a> {
         let Self { plan, workspace, built, matcher, partitioner, right } = self;
         let count = batch.num_rows();
         workspace.report_progress();
-        if count > 0 && plan.probe.side == Side::Right {
+        if count == 0 {
+            return Ok(());
+        }
+        if plan.probe.side == Side::Right {
             right.add(plan, batch, &plan.probe.keys);
         }
         let out = &mut Emitter { plan, workspace, right: *right, sink };
+        if let Some(filter) = &built.filter {
+            let states =
+                map_keys(batch, &plan.probe.keys, out, |keys| filter.test(&hash_rows(keys, TABLE_SEED)))?;
+            return matcher.emit_probe_rows(batch, &states, out);
+        }
         match partitioner {
             Some(partitioner) => {
                 Rows::for_each_piece(batch, &plan.probe.schema, workspace.batch_limit(), |rows| {
@@ -60,7 +69,7 @@ impl<'a> Prober<'a> {
                     })
                 })
             }
-            None if (1..=MAX_BATCH_ROWS).contains(&count) => matcher.join(batch, out),
+            None if count <= MAX_BATCH_ROWS => matcher.join(batch, out),
             None => (0..count).step_by(MAX_BATCH_ROWS).try_for_each(|start| {
                 matcher.join(&batch.slice(start, MAX_BATCH_ROWS.min(count - start)), out)
             }),

@@ -4,6 +4,7 @@
 //! still give its own job a useless answer, but it cannot harm the worker.
 
 use tidewater_expr::ColumnDef;
+use tidewater_expr::relation::JoinType;
 use tidewater_memory::TaskBudget;
 use tidewater_types::{ByteCount, Exchange, Failure, JobPlan, StageSink, StageSource, ensure_valid};
 
@@ -45,6 +46,11 @@ impl PhysicalPlan {
         let broadcast = &self.broadcasts[position];
         broadcast.join.check()?;
         ensure_valid(broadcast.join.may_copy_build_rows(), "it broadcasts the outer side of a join")?;
+        let is_filter = |bytes| {
+            broadcast.join.spec.kind == JoinType::Semi
+                && bytes <= self.budget.available + self.broadcast_bytes
+        };
+        ensure_valid(broadcast.filter_bytes.is_none_or(is_filter), "a Bloom filter does not fit its join")?;
         for branch in &broadcast.branches {
             let has_input = match branch.source {
                 Source::Table(input) => input < plan.side_inputs.len(),

@@ -67,6 +67,8 @@ pub struct Broadcast {
     /// They may probe only earlier broadcasts.
     pub branches: Vec<Branch>,
     pub join: JoinPlan,
+    /// A semi join that only spares a later join some rows needs no more than a Bloom filter of this size.
+    pub filter_bytes: Option<ByteCount>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -162,7 +162,10 @@ impl PlanDescription<'_> {
                     let BroadcastSize { name, rows, bytes } = &self.job.draft.broadcast_sizes[*at];
                     let (kind, keys) = (join_kind(&broadcasts[*at].join), join_keys(&broadcasts[*at].join));
                     let (rows, bytes) = (format_count(*rows), size(*bytes));
-                    Some(format!("Broadcast {kind} join to {name} {keys}: each executor holds its {rows} rows in {bytes}."))
+                    Some(match broadcasts[*at].filter_bytes {
+                        Some(_) => format!("Drop the rows that cannot join {name} {keys}, by a Bloom filter of {bytes}."),
+                        None => format!("Broadcast {kind} join to {name} {keys}: each executor holds its {rows} rows in {bytes}."),
+                    })
                 }
                 Operator::Window(spec) => {
                     let top = spec.top.map_or(String::new(), |top| format!(", keeping the top {} of each", top.limit));

@@ -100,6 +100,9 @@ impl Loader<'_> {
         broadcast.branches.iter().try_for_each(|branch| self.load_all(branch, &mut inner, room / 2))?;
         let workspace = self.attempt.workspace(room.saturating_sub(memory_of(&inner)));
         let mut builder = compile_join(&broadcast.join)?.builder(&workspace);
+        if let Some(bytes) = broadcast.filter_bytes {
+            builder = builder.approximate(bytes.as_usize());
+        }
         for branch in &broadcast.branches {
             let mut pipeline = Pipeline::new(self.attempt, branch, &inner, &workspace.with_memory(room / 8))?;
             self.read(branch, &mut pipeline, &mut |batch| builder.push(batch))?;

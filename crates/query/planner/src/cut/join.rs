@@ -15,9 +15,9 @@ const DIMENSION_SAMPLE_ROWS: usize = 128 << 10;
 /// What a hash table takes for each row, beside the row itself.
 const INDEX_BYTES_PER_ROW: f64 = 12.0;
 /// Shuffling a row takes about as long as adding this many rows to a hash table.
-const SHUFFLE_COST_ROWS: f64 = 3.0;
+pub(super) const SHUFFLE_COST_ROWS: f64 = 3.0;
 /// Building a table of this many rows takes less time than one more stage.
-const STAGE_COST_ROWS: f64 = 1e6;
+pub(super) const STAGE_COST_ROWS: f64 = 1e6;
 /// Each executor scans a build side itself, unless that reads this many times more rows than it keeps.
 const MAX_SCANNED_PER_KEPT_ROW: f64 = 3.0;
 
@@ -58,7 +58,11 @@ impl Cutter<'_> {
             kind if kind != JoinType::Full && fits(&right, &left, right_bytes) => {
                 self.broadcast(JoinPlan { builds_left: false, ..plan }, right, left, right_bytes)
             }
-            _ => self.shuffle(plan, left, right),
+            _ => {
+                let [left, right] =
+                    self.filter_larger_side(&plan.spec, [left, right], estimate.possible_keys);
+                self.shuffle(plan, left, right)
+            }
         };
         let JoinEstimate { sample, is_exact, unfiltered_rows, pairs, .. } = estimate;
         self.job.processed_rows += pairs;
@@ -73,11 +77,11 @@ impl Cutter<'_> {
             && build.rows() <= STAGE_COST_ROWS + shuffle_cost
     }
 
-    fn max_broadcast_bytes(&self) -> f64 {
+    pub(super) fn max_broadcast_bytes(&self) -> f64 {
         self.resources.max_broadcast_bytes(self.request.overrides).0 as f64
     }
 
-    fn broadcast(&mut self, join: JoinPlan, mut build: Flow, mut probe: Flow, bytes: f64) -> Flow {
+    pub(super) fn broadcast(&mut self, join: JoinPlan, mut build: Flow, mut probe: Flow, bytes: f64) -> Flow {
         let is_cheap = build.source_rows <= STAGE_COST_ROWS + MAX_SCANNED_PER_KEPT_ROW * build.rows();
         let has_room = build.broadcast_bytes == 0.0
             || probe.broadcast_bytes + 2.0 * build.broadcast_bytes + bytes <= self.max_broadcast_bytes();
@@ -90,7 +94,7 @@ impl Cutter<'_> {
             probe.distribution = Distribution::Any;
         }
         self.job.broadcast_sizes.push(BroadcastSize { rows: build.rows(), name: build.name, bytes });
-        self.job.broadcasts.push(Broadcast { branches: build.branches, join });
+        self.job.broadcasts.push(Broadcast { branches: build.branches, join, filter_bytes: None });
         probe
     }
 

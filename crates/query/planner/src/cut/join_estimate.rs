@@ -33,6 +33,8 @@ pub struct JoinEstimate {
     pub unfiltered_rows: f64,
     /// The number of pairs with equal keys.
     pub pairs: f64,
+    /// The number of keys from which both sides' are assumed to be drawn.
+    pub possible_keys: f64,
     /// The rows that a hash table of the right side holds.
     pub right_table_rows: f64,
 }
@@ -97,6 +99,7 @@ impl JoinEstimate {
             unfiltered_rows: (left.unfiltered_rows * unfiltered_per_row).max(sample.total_rows),
             sample,
             pairs: left.rows() * right_table_rows / possible_keys,
+            possible_keys,
             right_table_rows,
         })
     }

@@ -8,6 +8,7 @@ mod aggregate;
 mod flow;
 mod join;
 mod join_estimate;
+mod key_filter;
 mod sort;
 
 use std::collections::HashMap;
