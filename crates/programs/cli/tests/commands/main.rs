@@ -7,6 +7,7 @@ mod client_memory;
 mod cluster;
 mod crashes;
 mod founding;
+mod healing;
 mod identity;
 mod jobs;
 mod late_requests;
