@@ -20,6 +20,9 @@ use crate::context::TaskContext;
 use crate::exchange::ExchangeContext;
 use crate::reader::ShuffleReader;
 
+/// All records of one kind have the same vectors, so the rows of each side have the kind with that side's number.
+const FIRST_OTHER_KIND: usize = 2;
+
 /// The merge task of any exchange that a [`BucketWriter`] writes.
 pub fn merge(
     attempt: &TaskContext,

@@ -10,6 +10,8 @@ use tidewater_sort::RangeBounds;
 use tidewater_types::{Failure, TaskError};
 use tidewater_window::{Carry, CarryWriter, Segmentation};
 
+use super::FIRST_OTHER_KIND;
+
 pub struct SegmentRouter<'a> {
     /// The key of each hot partition.
     keys: Rows,
@@ -22,9 +24,8 @@ pub struct SegmentRouter<'a> {
     carries: CarryWriter<'a>,
 }
 
-/// Plain rows are of kind 0.
 pub fn carry_of(kind: RecordKindId) -> Option<Carry> {
-    Carry::ALL.get(kind.index().checked_sub(1)?).copied()
+    Carry::ALL.get(kind.index().checked_sub(FIRST_OTHER_KIND)?).copied()
 }
 
 impl<'a> SegmentRouter<'a> {
@@ -94,7 +95,7 @@ impl<'a> SegmentRouter<'a> {
     ) -> Result<(), TaskError> {
         self.carries.finish(&mut |carry, rows, segments| {
             let buckets = Vec::from_iter(segments.iter().map(|&segment| self.buckets[segment as usize]));
-            send(RecordKindId::at(carry as usize + 1), rows, &buckets)
+            send(RecordKindId::at(FIRST_OTHER_KIND + carry as usize), rows, &buckets)
         })
     }
 }

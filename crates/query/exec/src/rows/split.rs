@@ -17,13 +17,13 @@ use tidewater_batch::{Rows, Sink, hash_rows};
 
 use tidewater_join::Part;
 use tidewater_physical_plan::{JoinPlan, Routing, RowExchange};
-use tidewater_record::{ColumnVector, ColumnarBatch};
+use tidewater_record::{ColumnVector, ColumnarBatch, RecordKindId};
 use tidewater_run::Buckets;
 use tidewater_types::{Partitioning, RowTally, TaskError, TaskStats};
 
 use super::reduce::{BUILD, PROBE, Reducer, RowReader, Work};
 use super::writer::scattered;
-use super::{BucketWriter, codec};
+use super::{BucketWriter, FIRST_OTHER_KIND, codec};
 use crate::context::TaskContext;
 use crate::pipeline::{Pipeline, compile_join};
 use crate::reader::ShuffleReader;
@@ -149,7 +149,7 @@ impl Repartitioner<'_> {
 
     fn send(&mut self, section: usize, rows: &Rows, partitions: &[u32]) -> Result<(), TaskError> {
         let buckets = partitions.iter().map(|&partition| i64::from(self.layout.bucket(section, partition)));
-        self.output.push(&codec::encode(buckets.collect(), rows))
+        self.output.push_kind(RecordKindId::at(section.min(PROBE)), &codec::encode(buckets.collect(), rows))
     }
 
     fn finish(mut self, received: RowTally) -> Result<TaskStats, TaskError> {
@@ -159,7 +159,8 @@ impl Repartitioner<'_> {
         let mut vectors = vec![ColumnVector::Constant(self.layout.directory().start.into())];
         vectors
             .extend((0..3).map(|field| entries.iter().map(|entry| entry[field]).collect::<ColumnVector>()));
-        self.output.push(&ColumnarBatch { rows: entries.len(), vectors })?;
+        self.output
+            .push_kind(RecordKindId::at(FIRST_OTHER_KIND), &ColumnarBatch { rows: entries.len(), vectors })?;
         self.output.finish().map(|()| TaskStats::default())
     }
 }

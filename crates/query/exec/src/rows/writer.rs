@@ -18,7 +18,6 @@ use super::segments::SegmentRouter;
 use crate::context::{OutputSink, TaskContext};
 use crate::exchange::ExchangeContext;
 
-const PLAIN_ROWS: RecordKindId = RecordKindId(0);
 /// A window's carries may take this share of a writer's memory.
 const CARRIES_SHARE: usize = 6;
 
@@ -67,7 +66,7 @@ impl<'a> BucketWriter<'a> {
     }
 
     pub fn push(&mut self, records: &ColumnarBatch) -> Result<(), TaskError> {
-        self.push_kind(PLAIN_ROWS, records)
+        self.push_kind(RecordKindId(0), records)
     }
 
     pub fn push_kind(&mut self, kind: RecordKindId, records: &ColumnarBatch) -> Result<(), TaskError> {
@@ -190,7 +189,7 @@ impl<'a> RowWriter<'a> {
                     .zip(targets)
                     .for_each(|(row, target)| partitions[row as usize] = target);
             }
-            self.send(PLAIN_ROWS, &rows, &partitions)
+            self.send(RecordKindId::at(self.side), &rows, &partitions)
         })
     }
 
