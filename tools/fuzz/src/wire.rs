@@ -48,7 +48,12 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     runs.insert(
         JOB,
         ATTEMPT,
-        StoredRun { run, tag: RunTag::InputOf(StageId(1)), coverage: Coverage::one(0) },
+        StoredRun {
+            output: Box::default(),
+            run,
+            tag: RunTag::InputOf(StageId(1)),
+            coverage: Coverage::one(0),
+        },
     );
     let store = ReplicaStore::new(ReplicaStoreConfig {
         folder: folder.path().join("files"),

@@ -41,6 +41,7 @@ pub enum Operation {
     },
     Fetch(StoredFile),
     CheckRuns(JobId, Vec<AttemptId>),
+    CopyRun(JobId, AttemptId, WorkerId),
     VerifyHolders(StoredFile),
     Rebuild(StoredFile),
     Delete(Vec<FileId>),

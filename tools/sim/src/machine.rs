@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewater_consensus::{Consensus, LogWrite, Membership, PersistentState, WriteId};
 use tidewater_control::{CallId, ControlPlane, CrashCause};
 use tidewater_types::{
-    AttemptId, Coverage, FileId, HashRanges, JobId, Member, Resource, RunRedirect, RunTag, WorkerId,
+    AttemptId, Coverage, FileId, HashRanges, JobId, Member, Redirect, Resource, RunTag, TaskOutput, WorkerId,
 };
 
 use crate::elastic::ElasticPeers;
@@ -182,7 +182,7 @@ pub struct Process {
     pub elastic_peers: ElasticPeers,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
     /// The moves that each attempt has been told of and has not yet applied.
-    pub redirects: BTreeMap<(JobId, AttemptId), Vec<Arc<[RunRedirect]>>>,
+    pub redirects: BTreeMap<(JobId, AttemptId), Vec<Redirect>>,
 }
 
 /// What a running attempt uses, apart from its own machine.
@@ -191,7 +191,9 @@ pub struct Activity {
     pub peers: Vec<usize>,
 }
 
+#[derive(Clone)]
 pub struct Run {
+    pub output: TaskOutput,
     pub tag: RunTag,
     pub ranges: HashRanges,
     pub coverage: Coverage,

@@ -462,8 +462,11 @@ impl World {
             ControlAction::CancelAttempt { job, attempt } => {
                 _ = process.attempts.get(&(job, attempt)).map(|it| it.set(true))
             }
-            ControlAction::Redirect { job, attempt, moves } => {
-                process.redirects.entry((job, attempt)).or_default().push(moves)
+            ControlAction::Redirect { job, attempt, redirect } => {
+                process.redirects.entry((job, attempt)).or_default().push(redirect)
+            }
+            ControlAction::CopyRun { job, run, holder } => {
+                self.operations.push((pid, Operation::CopyRun(job, run, holder)))
             }
             ControlAction::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),
             ControlAction::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),

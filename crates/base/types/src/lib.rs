@@ -62,7 +62,7 @@ pub use stages::{StageKind, StageNode, StagePlan, StageSink, StageSource};
 pub use statement::{Alert, Destination, Statement, StatementReport, StatementState, abbreviated};
 pub use table::{StoredFile, TableManifest};
 pub use task::{
-    MaterializedInput, RowTally, RunConsumer, RunRedirect, RunSource, RunTag, SourceList, TaskDescription,
-    TaskKey, TaskOutput, TaskStats,
+    MaterializedInput, Redirect, RowTally, RunConsumer, RunRedirect, RunSource, RunTag, SourceList,
+    TaskDescription, TaskKey, TaskOutput, TaskStats,
 };
 pub use units::{ByteCount, HashRanges};

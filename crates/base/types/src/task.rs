@@ -141,20 +141,20 @@ impl SourceList {
         (0..self.len()).map(|position| self.get(position))
     }
 
-    /// Returns the same list with each recomputed run replaced by its new runs.
+    /// Returns the same list with each run that has moved replaced by its new runs.
     pub fn redirected(&self, redirects: &[RunRedirect]) -> Self {
         let mut by_old_run = BTreeMap::<AttemptId, Vec<&RunRedirect>>::new();
-        redirects
-            .iter()
-            .filter(|redirect| redirect.old != redirect.new)
-            .for_each(|redirect| by_old_run.entry(redirect.old).or_default().push(redirect));
+        redirects.iter().for_each(|redirect| by_old_run.entry(redirect.old).or_default().push(redirect));
         let mut new_runs = BTreeMap::<WorkerId, Vec<AttemptId>>::new();
         let mut list = Vec::new();
         for source in self.iter() {
-            for redirect in source.runs.iter().filter_map(|run| by_old_run.get(&run)).flatten() {
+            let moves_of = |run: AttemptId| {
+                by_old_run.get(&run).filter(|moves| (moves[0].new, moves[0].holder) != (run, source.holder))
+            };
+            for redirect in source.runs.iter().filter_map(moves_of).flatten() {
                 new_runs.entry(redirect.holder).or_default().push(redirect.new);
             }
-            let runs: RunSet = source.runs.iter().filter(|run| !by_old_run.contains_key(run)).collect();
+            let runs: RunSet = source.runs.iter().filter(|&run| moves_of(run).is_none()).collect();
             list.extend((!runs.is_empty()).then_some(RunSource { holder: source.holder, runs }));
         }
         list.extend(
@@ -164,9 +164,22 @@ impl SourceList {
     }
 }
 
-/// States that the lost run `old` has been recomputed as the run `new` on `holder`. If its task was split
-/// meanwhile, one list contains a redirect for each fragment. If `new` equals `old`, the run has become available
-/// again.
+/// The leader's notice to a running attempt that a worker which it reads from or writes to has been lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Redirect {
+    /// Some of its input is being recomputed, so a source that fails is no reason to end. [`Self::Moved`] follows.
+    Wait,
+    /// A merge must leave out what it has not read from these holders, unless [`Self::Moved`] comes before it ends. Its
+    /// coverage then says what is left for another task. One that cannot do so ends as cancelled.
+    Skip(Arc<[WorkerId]>),
+    /// These runs replace others. This ends a wait.
+    Moved(Arc<[RunRedirect]>),
+    /// Its files need no replica on this target. It has another.
+    DropTarget(WorkerId),
+}
+
+/// States that the run `new` on `holder` has the rows of the run `old`. If its task was split meanwhile, one list
+/// contains a redirect for each fragment. A copy of a run has the same id as the run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunRedirect {
     pub old: AttemptId,
@@ -222,6 +235,8 @@ pub struct TaskStats {
     /// The plain rows that the task wrote to an exchange, and those that it read from one. A merge counts neither.
     pub sent: RowTally,
     pub received: RowTally,
+    /// How long the attempt had its slot. A new leader learns from this what the job's tasks cost.
+    pub milliseconds: u32,
     /// The size of the run that the task wrote.
     pub run_bytes: ByteCount,
     /// The bytes that the task wrote to disk, except for the result. It includes what the worker has evicted of the

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidewater_consensus::{LogWrite, Membership};
 use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    AttemptId, ByteCount, ClusterId, FileId, JobId, JobPlan, ResourceProbe, RunRedirect, StoredFile,
+    AttemptId, ByteCount, ClusterId, FileId, JobId, JobPlan, Redirect, ResourceProbe, StoredFile,
     TaskDescription, TaskError, TaskOutput, WorkerId, WorkerLoad,
 };
 
@@ -53,6 +53,12 @@ pub enum ControlEvent {
     RunsChecked {
         job: JobId,
         lost: Vec<AttemptId>,
+    },
+    /// The driver must send this once for each [`ControlAction::CopyRun`]. On success it has the output of the run's attempt.
+    CopyEnded {
+        job: JobId,
+        run: AttemptId,
+        output: Option<TaskOutput>,
     },
     /// A file is fsynced on this disk. It was found at startup, written, received or fetched. `owner` is the
     /// job or upload that created it.
@@ -146,11 +152,17 @@ pub enum ControlAction {
         job: JobId,
         attempt: AttemptId,
     },
-    /// Some runs that a running attempt reads were lost, and have been recomputed.
+    /// Pass the leader's notice of a loss to a running attempt.
     Redirect {
         job: JobId,
         attempt: AttemptId,
-        moves: Arc<[RunRedirect]>,
+        redirect: Redirect,
+    },
+    /// Copy a run from its holder, serve it from then on, and deliver [`ControlEvent::CopyEnded`].
+    CopyRun {
+        job: JobId,
+        run: AttemptId,
+        holder: WorkerId,
     },
     DropRun {
         job: JobId,

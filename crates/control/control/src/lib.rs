@@ -160,6 +160,7 @@ impl ControlPlane {
             ControlEvent::CrashNoteFound { note, cause, in_data_thread } => {
                 self.worker.recover_crash_note(&note, cause, in_data_thread)
             }
+            ControlEvent::CopyEnded { job, run, output } => self.worker.copy_ended(cx, job, run, output),
             ControlEvent::Resources(resources) => self.worker.resources = resources,
             ControlEvent::Load(load) => self.worker.record_load(load),
             ControlEvent::ProbeEnded { rate } => self.worker.record_probe(rate),

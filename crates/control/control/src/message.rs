@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Membership;
 use tidewater_types::format::{self, Build, FormatError, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
-    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, ResourceProbe, RunRedirect, Slowdown,
+    AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, Redirect, ResourceProbe, Slowdown,
     TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId, WorkerLoad,
 };
 
@@ -213,7 +213,7 @@ pub(crate) enum WorkerCommand {
         counts: AttemptCounts,
     },
     Cancel(JobId, AttemptId),
-    Redirect(JobId, AttemptId, Arc<[RunRedirect]>),
+    Redirect(JobId, AttemptId, Redirect),
     Drop(JobId, AttemptId),
     ReplicaCheck(u64),
     /// Answers [`WorkerEvent::VersionQuery`]. Nothing later than `version` was committed when the query was
@@ -233,6 +233,13 @@ pub(crate) enum WorkerCommand {
     CheckLinks(Vec<WorkerId>),
     /// Read all the job's runs, and report those that are corrupt or gone.
     CheckRuns(JobId),
+    /// Copy a run from its holder. The worker then reports it to later leaders as it does its own.
+    CopyRun {
+        job: JobId,
+        accepted: CatalogVersion,
+        run: AttemptId,
+        holder: WorkerId,
+    },
     /// Answers [`WorkerEvent::LookUpPeers`]. A peer that has no address is dead.
     PeersFound(Arc<[(WorkerId, Option<String>)]>),
     Elastic(ElasticCommand),
@@ -327,6 +334,12 @@ pub(crate) enum WorkerEvent {
     },
     /// See [`crate::ControlEvent::LookUpPeers`].
     LookUpPeers(Vec<WorkerId>),
+    /// Answers [`WorkerCommand::CopyRun`].
+    CopyEnded {
+        job: JobId,
+        run: AttemptId,
+        has_succeeded: bool,
+    },
 }
 
 /// A worker's disk and memory, as last measured.

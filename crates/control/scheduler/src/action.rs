@@ -1,8 +1,6 @@
 //! What the scheduler asks its caller to do.
 
-use std::sync::Arc;
-
-use tidewater_types::{AttemptId, RunRedirect, WorkerId};
+use tidewater_types::{AttemptId, Redirect, WorkerId};
 
 /// An action that the caller must carry out for the scheduler.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,9 +9,10 @@ pub enum SchedulerAction {
     Wake(WorkerId),
     /// Cancel this attempt. The scheduler has already forgotten it, so its end need not be reported.
     Cancel(WorkerId, AttemptId),
-    /// Tell this attempt which recomputed runs replace its lost input. An empty list is sent first, at the
-    /// time of the loss, and tells the attempt to wait for the replacements.
-    Redirect(WorkerId, AttemptId, Arc<[RunRedirect]>),
+    /// Pass this notice of a loss to an attempt.
+    Redirect(WorkerId, AttemptId, Redirect),
+    /// Have `target` copy a run from `holder`, and then call [`crate::JobScheduler::copy_ended`].
+    CopyRun { run: AttemptId, holder: WorkerId, target: WorkerId },
     /// Delete this attempt's run and the record of it. This action never names a file of the result.
     DropRun(WorkerId, AttemptId),
     /// Have the worker read all its runs of the job, and then call [`crate::JobScheduler::runs_checked`].

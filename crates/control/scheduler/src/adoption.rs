@@ -1,4 +1,4 @@
-//! Adopting the runs that workers finished under earlier leaders.
+//! Adopting the runs that workers finished or copied under earlier leaders, or before they were declared dead.
 //!
 //! Task state is not in the replicated log, so a new leader learns it from the workers. Map and reduce tasks
 //! are fixed by the plan, so any attempt at one will do. Batches were the old leader's choice, and two old
@@ -8,13 +8,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidewater_types::{AttemptId, Coverage, HashRanges, TaskOutput};
 
-use crate::batching;
 use crate::execution::Execution;
 use crate::graph::{TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
+use crate::{batching, holders};
 
 #[derive(Debug, Default)]
 pub struct Adoption {
@@ -37,28 +38,45 @@ pub enum AdoptionDecision {
     /// The output is a merged run, and is kept as a candidate until the scheduler starts.
     Candidate,
     Accept(TaskId),
+    /// The output is a run of a task that this leader has accepted before.
+    AddHolder(TaskId),
     Drop,
 }
 
 impl Adoption {
+    /// `is_held` says that the worker has just listed the output as one that it holds.
     pub fn consider(
         &mut self,
         execution: &Execution,
         holder: WorkerIdx,
         output: &TaskOutput,
+        is_held: bool,
     ) -> AdoptionDecision {
         let graph = &execution.graph;
-        if output.fragment.is_some() {
-            return consider_fragment(graph, holder, output);
-        }
-        let task = identify(graph, output);
+        let stage = usize::from(output.stage.0);
+        let whole = output.fragment.is_none().then(|| identify(graph, output)).flatten();
+        let task = whole.or_else(|| identify_fragment(graph, output.attempt));
         if task.is_some_and(|task| graph.accepted(task) == Some((holder, output.attempt))) {
             return AdoptionDecision::Ignore;
         }
-        let stage = usize::from(output.stage.0);
-        // This leader's own attempts count only while they run, since a cancelled one may have been deleted.
+        // A late report of one of this leader's own attempts does not count, since a cancelled one may have been deleted.
         let is_from_earlier_term = graph.age_of(output.attempt).is_some_and(|age| age > 0);
-        let is_usable = is_from_earlier_term && execution.workers[holder].state().serves_runs();
+        let is_run = task.is_some_and(|task| !graph.writes_files(task));
+        let is_usable =
+            (is_from_earlier_term || (is_held && is_run)) && execution.workers[holder].state().serves_runs();
+        let is_known = |&task: &TaskId| {
+            task.is_fragment() || !graph.awaits_output(task) || graph[stage].reader_of(task.index).is_some()
+        };
+        let has_been_counted =
+            |&task: &TaskId| task.is_fragment() || graph[stage].metrics.was_accepted(task.index);
+        if let Some(task) =
+            task.filter(|task| is_usable && is_run && is_known(task) && has_been_counted(task))
+        {
+            return AdoptionDecision::AddHolder(task);
+        }
+        if output.fragment.is_some() || task.is_some_and(TaskId::is_fragment) {
+            return if output.files.is_empty() { AdoptionDecision::Drop } else { AdoptionDecision::Ignore };
+        }
         let merge =
             graph.stages().get(stage).filter(|it| is_usable && it.is_merge() && !execution.has_started);
         let ranges = output.ranges;
@@ -96,22 +114,21 @@ impl Adoption {
 
     /// Keeps a disjoint set of the candidates' batches, greedily, starting with those that have the most
     /// finished work.
-    pub fn keep_disjoint_batches(&mut self, execution: &mut Execution) {
+    pub fn keep_disjoint_batches(&mut self, execution: &mut Execution, now: Duration) {
         let mut candidates: Vec<_> = std::mem::take(&mut self.candidates).into_iter().collect();
         candidates.sort_by_key(|((stage, _, coverage), runs)| {
             (*stage, Reverse(runs.len() * coverage.count() as usize))
         });
         for ((stage, part, coverage), runs) in candidates {
-            keep_batch(execution, stage, part, &coverage, runs);
+            keep_batch(execution, stage, part, &coverage, runs, now);
         }
     }
 }
 
-/// Fragments are never adopted, so such a report either repeats a known one or comes too late.
-fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, output: &TaskOutput) -> AdoptionDecision {
+/// Returns the fragment at which this attempt was the last to be accepted.
+fn identify_fragment(graph: &TaskGraph, attempt: AttemptId) -> Option<TaskId> {
     let mut fragments = graph.fragments().split_tasks().flat_map(|task| graph.fragments().of(task));
-    let is_known = fragments.any(|fragment| graph.accepted(fragment) == Some((holder, output.attempt)));
-    if is_known || !output.files.is_empty() { AdoptionDecision::Ignore } else { AdoptionDecision::Drop }
+    fragments.find(|&fragment| graph.last_accepted(fragment) == attempt)
 }
 
 /// Rebuilds a batch and accepts its runs, or drops them if it overlaps one that has been kept.
@@ -121,6 +138,7 @@ fn keep_batch(
     part: u32,
     coverage: &Coverage,
     runs: Vec<ReportedRun>,
+    now: Duration,
 ) {
     let inputs = unbatched_inputs(&execution.graph, stage, part, coverage).filter(|_| !runs.is_empty());
     let batch = inputs.map(|inputs| {
@@ -142,7 +160,10 @@ fn keep_batch(
         let task = batch
             .zip(graph[stage].shape().part_with_ranges(run.ranges))
             .map(|(batch, part)| TaskId::whole(stage, batch * width + part % width));
-        match task.filter(|&task| graph.state(task) != TaskState::Done).zip(graph.age_of(run.attempt)) {
+        match task.zip(graph.age_of(run.attempt)) {
+            Some((task, _)) if graph.state(task) == TaskState::Done => {
+                holders::add(execution, task, run.holder, run.attempt, now)
+            }
             Some((task, age)) => {
                 execution.mark_done(task, run.holder, run.attempt.serial, age);
                 execution.graph[stage].count_acceptance(task.index, run.run_bytes);
@@ -192,7 +213,7 @@ fn unbatched_inputs(
 ) -> Option<BTreeSet<TaskId>> {
     let inputs: BTreeSet<_> =
         coverage.iter().map(|piece| input_with_piece(graph, stage, part, piece)).collect::<Option<_>>()?;
-    let pieces: u32 = inputs.iter().map(|input| graph[input.stage].pieces_of(input.index)).sum();
     let are_unbatched = inputs.iter().all(|input| graph[input.stage].reader_of(input.index).is_none());
-    (are_unbatched && pieces > 0 && pieces == coverage.count()).then_some(inputs)
+    let is_exact = || graph.coverage_of_inputs(&Vec::from_iter(inputs.iter().copied())) == *coverage;
+    (are_unbatched && !inputs.is_empty() && is_exact()).then_some(inputs)
 }

@@ -30,6 +30,8 @@ const MIN_BYTES_TO_BALANCE: ByteCount = ByteCount::mib(8);
 pub struct LoadBalancer {
     /// The bytes that the median worker has received for each slot, as of the last tick.
     median_received: u64,
+    /// The stage and the group of each part that has ready tasks and has lost its owner, as of the last tick.
+    orphaned: Vec<(usize, usize)>,
 }
 
 /// A group that could use remote workers.
@@ -52,6 +54,10 @@ impl LoadBalancer {
                 }
             }
         }
+        let is_orphaned = |it: &&OverloadedGroup| {
+            execution.workers.has_lost_any() && reduce_side::is_orphaned(&execution.graph, it.stage, it.group)
+        };
+        self.orphaned = overloaded.iter().filter(is_orphaned).map(|it| (it.stage, it.group)).collect();
         let workers = &execution.workers;
         // Every owner of a reduce-side merge waits for the last map task, so that comes before its own merges.
         let graph = &execution.graph;
@@ -75,6 +81,14 @@ impl LoadBalancer {
         }
         wake_workers_with_tasks(execution, now);
         self.median_received = median_received(&execution.workers);
+    }
+
+    /// Returns the stage and the group of a part that has lost its owner, and has a ready task. Any worker may take it.
+    pub fn orphaned_part(&self, graph: &TaskGraph, open_stages: usize) -> Option<(usize, usize)> {
+        self.orphaned
+            .iter()
+            .copied()
+            .find(|&(stage, group)| stage < open_stages && graph[stage].groups[group].ready() > 0)
     }
 
     /// Assigns one of the free workers to a group, and returns whether any was eligible.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::execution::Execution;
 use crate::graph::{TaskRecord, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{materialized, reduce_side};
+use crate::{materialized, redirects, reduce_side};
 
 /// Lets later stages read the output of a task that has just been accepted.
 pub fn publish_run(execution: &mut Execution, task: TaskId, run_bytes: u64, now: Duration) {
@@ -26,7 +26,7 @@ pub fn publish_run(execution: &mut Execution, task: TaskId, run_bytes: u64, now:
     };
     execution.graph[consumer].mark_input_restored(batch);
     if execution.graph[consumer].batch(batch).missing == 0 {
-        execution.resume_batch(consumer, batch, now);
+        redirects::update_batch(execution, consumer, batch, now);
     }
     release_batch(execution, consumer, batch, now);
 }

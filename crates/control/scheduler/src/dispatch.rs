@@ -4,12 +4,13 @@
 //!
 //! 1. a task that is pinned to it;
 //! 2. a lost run to recompute, earliest stage first, since other tasks wait for it;
-//! 3. a fragment of a split task, which any worker may run;
+//! 3. a fragment of a split task, or a reduce task of a lost owner, which any worker may run;
 //! 4. a map task of an overloaded worker, if it has been assigned to help and has none of its own;
 //! 5. its own merges, so that merging keeps up with the map;
 //! 6. its own map and reduce tasks;
 //! 7. a merge stolen from a member of its row that has fallen behind;
-//! 8. any other task of the group that it has been assigned to help.
+//! 8. any other task of the group that it has been assigned to help;
+//! 9. a task that may start although an input is missing.
 
 use std::time::Duration;
 
@@ -19,11 +20,13 @@ use crate::execution::Execution;
 use crate::graph::{MemberQueue, QueueKind, TaskState};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::retry::RetryTracker;
-use crate::{balance, reduce_side};
+use crate::{balance, redirects, reduce_side};
 
 /// A task is queued behind a running one only while each slot has this many more tasks to run. Even a worker
 /// of half the usual speed then finishes both before the other workers run out of tasks.
 const MIN_BACKLOG_TO_QUEUE: f64 = 4.0;
+/// A blocked task has no backoff, and must not use up its retries before the leader has noticed what makes it fail.
+const MAX_FAILURES_WITHOUT_BACKOFF: usize = 3;
 
 /// One worker's request for a task. A task that it returns has left its queue, and the caller must start
 /// it or hold it.
@@ -48,7 +51,10 @@ impl Dispatcher<'_> {
         let takes_only_retries = crashes.awaits_retry(self.execution, id);
         loop {
             let task = match (takes_only_retries, is_queued) {
-                (false, false) => self.take_for_free_slot()?,
+                (false, false) => match self.take_for_free_slot() {
+                    Some(task) => task,
+                    None => return self.take_blocked(crashes, retries),
+                },
                 (false, true) => self.take_for_queue()?,
                 (true, false) => self.take_pinned()?,
                 (true, true) => return None,
@@ -72,10 +78,38 @@ impl Dispatcher<'_> {
         self.take_pinned()
             .or_else(|| (0..self.open_stages).find_map(|stage| self.take_recovery(stage)))
             .or_else(|| self.take_fragment())
+            .or_else(|| self.take_orphan())
             .or_else(|| self.helps_map().then(|| self.take_remote())?)
             .or_else(|| self.take_local(false))
             .or_else(|| (0..self.open_stages).find_map(|stage| self.steal_merge(stage)))
             .or_else(|| self.take_remote())
+    }
+
+    /// Takes a task that lacks an input. One that has failed on this worker is left for a retry, which chooses its worker.
+    fn take_blocked(&self, crashes: &CrashTracker, retries: &RetryTracker) -> Option<TaskId> {
+        let Execution { graph, workers, .. } = &*self.execution;
+        let is_suitable = |&task: &TaskId| {
+            let group = graph.group_of(task);
+            let is_local = match self.execution.owner_of(task) {
+                _ if task.is_fragment() => true,
+                Some((_, owner)) => owner == self.worker,
+                None if workers[self.worker].is_in(task.stage, group) => true,
+                None => graph[task.stage].groups[group].slots() == 0,
+            };
+            is_local
+                && retries.failed_turns(task, self.worker) == 0
+                && retries.failures(task).len() <= MAX_FAILURES_WITHOUT_BACKOFF
+                && retries.failures(task).iter().all(|failure| failure.worker != self.worker)
+                && !crashes.has_crashed(graph.key_of(task), workers[self.worker].id)
+        };
+        redirects::startable_tasks(self.execution, self.open_stages).find_map(|mut batch| {
+            batch.find(is_suitable).filter(|&task| self.execution.runs_to_read(task).is_some())
+        })
+    }
+
+    fn take_orphan(&mut self) -> Option<TaskId> {
+        let (stage, group) = self.balancer.orphaned_part(&self.execution.graph, self.open_stages)?;
+        Some(TaskId::whole(stage, self.execution.graph[stage].pop_any(group)?))
     }
 
     fn take_remote(&mut self) -> Option<TaskId> {
@@ -124,7 +158,8 @@ impl Dispatcher<'_> {
         let ready = self.execution.graph.fragments().ready();
         let fragment = *ready.first().filter(|fragment| fragment.stage < self.open_stages)?;
         let worker = &self.execution.workers[self.worker];
-        let is_working = |task: TaskId| task.is_fragment() && self.execution.graph.has_inputs(task);
+        let is_working =
+            |task: TaskId| task.is_fragment() && !self.execution.attempts.get(task, self.worker).is_waiting();
         let running = self.execution.attempts.tasks_on(self.worker).filter(|&task| is_working(task)).count();
         let share = (ready.len() + running) * worker.slots() as usize;
         (running < share.div_ceil(self.execution.usable_slots() as usize)).then_some(fragment)
@@ -142,6 +177,7 @@ impl Dispatcher<'_> {
         let worker = &self.execution.workers[self.worker];
         !worker.pinned.is_empty()
             || self.helps_map()
+            || self.balancer.orphaned_part(graph, self.open_stages).is_some()
             || !graph.fragments().ready().is_empty()
             || worker.memberships().iter().any(has_one)
     }

@@ -430,8 +430,7 @@ impl FaultTracker {
         let &TaskError::RunLost { holder, run, .. } = error else { return Ok(None) };
         let Some((input, holder)) = find_input(execution, task, holder, run) else { return Ok(None) };
         let error = error.to_string();
-        execution.drop_run(holder, run);
-        lineage::invalidate(execution, input, now);
+        lineage::delete(execution, vec![input], now);
         let lost_runs = self.exclusions.lost_runs();
         if lost_runs.holders().next().is_some() {
             lost_runs.holders().chain([holder]).for_each(|it| self.run_checks.request(execution, it, now));

@@ -8,7 +8,7 @@
 //!
 //! - One attempt at each task is accepted, and only if it covers exactly what was asked for.
 //! - An accepted run joins one *run batch* of its consumer and never leaves it, so no row is counted twice.
-//! - A lost run is recomputed only while something needs it, from the same inputs, and before other tasks.
+//! - A lost run is recomputed only if it has no copy and something needs it, from the same inputs, and before other tasks.
 //! - Retries have a limit, every attempt has a timeout, and the job has a [`JobScheduler::time_bound`].
 //! - A job succeeds only when each range covers all its input once, the rows add up, and the result has its
 //!   replicas.
@@ -26,6 +26,8 @@
 //! | Data flow | `batching` | Which batch an accepted run joins, and when its readers can start |
 //! | | `materialized` | When the readers of a stage's files can start |
 //! | | `preemption` | Which attempt gives up its slot |
+//! | | `holders` | Which other workers hold a run |
+//! | | `redirects` | What running attempts are told of lost inputs |
 //! | | `lineage` | What is recomputed after a loss |
 //! | | `adoption` | Which runs from earlier leaders are kept |
 //! | | `layout` | Which workers are in which locality group |
@@ -36,6 +38,7 @@
 //! | | `faults` | What each error is evidence of |
 //! | | `slow` | Excluding slow workers, and whether to fetch or recompute their runs |
 //! | | `balance`, `dispatch` | Which workers help other groups, and which task a worker gets next |
+//! | | `copies` | Which runs are copied to a second worker |
 //! | | `remapping` | When splits are mapped again, to spread their runs over more workers |
 //! | | `splitting` | When a task is split into fragments |
 //! | | `placement`, `result` | The files that stages write, and their replicas |
@@ -50,12 +53,14 @@ mod batching;
 mod broken_links;
 mod connections;
 mod containers;
+mod copies;
 mod crashes;
 mod dispatch;
 mod exclusion;
 mod execution;
 mod faults;
 mod graph;
+mod holders;
 mod ids;
 mod job;
 mod layout;
@@ -65,6 +70,7 @@ mod materialized;
 mod metrics;
 mod placement;
 mod preemption;
+mod redirects;
 mod reduce_side;
 mod remapping;
 mod result;

@@ -2,61 +2,87 @@
 //!
 //! A task is needed while the batch that reads its run has a task that is needed and not done. A lost run
 //! is therefore recomputed only if something still has to read it, or at the moment when a later loss makes
-//! that so. Accepted runs are kept until the job ends, because nothing that was computed from them is
-//! replicated before the result is.
+//! that so. A run that has another [holder](crate::holders) is not lost. Accepted runs are kept until the job ends,
+//! because what was computed from them may be lost together with its copy.
 
 use std::time::Duration;
 
 use tidewater_types::AttemptId;
 
-use crate::execution::Execution;
+use crate::execution::{Execution, Staleness};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
-use crate::{materialized, preemption};
+use crate::{materialized, preemption, redirects};
 
-/// Cancels a worker's attempts and those that write replicas to it, recomputes the runs that it held, and
-/// returns those runs.
+/// Cancels a worker's attempts, replaces the runs that it held, and returns those runs.
 pub fn invalidate_worker(
     execution: &mut Execution,
     worker: WorkerIdx,
     now: Duration,
 ) -> Vec<(TaskId, AttemptId)> {
     let cancelled = execution.cancel_attempts_involving(worker, now);
+    execution.stale_runs.values_mut().for_each(|stale| stale.holder_lost(worker, now));
     let runs = execution.graph.runs_held_by(worker);
-    runs.iter().for_each(|&(task, _)| invalidate(execution, task, now));
+    invalidate(execution, runs.iter().map(|&(task, _)| task), now);
     cancelled.into_iter().for_each(|task| execution.requeue_if_stopped(task, now));
     preemption::preempt_waiting_readers(execution, now);
     runs
 }
 
-/// Deletes and recomputes every run that a task reads.
+/// Deletes and replaces every run that a task reads.
 pub fn invalidate_inputs(execution: &mut Execution, reader: TaskId, now: Duration) {
-    for input in execution.graph.input_runs(reader).collect::<Vec<_>>() {
-        if let Some((holder, run)) = execution.graph.accepted(input) {
+    delete(execution, execution.graph.input_runs(reader).collect(), now);
+}
+
+/// Deletes the accepted runs of these tasks from their holders, and replaces them.
+pub fn delete(execution: &mut Execution, tasks: Vec<TaskId>, now: Duration) {
+    for &task in &tasks {
+        if let Some((holder, run)) = execution.graph.accepted(task) {
             execution.drop_run(holder, run);
-            invalidate(execution, input, now);
         }
+    }
+    invalidate(execution, tasks, now);
+}
+
+/// Records that the accepted output of these tasks cannot be read where it is, and tells its readers.
+pub fn invalidate(execution: &mut Execution, tasks: impl IntoIterator<Item = TaskId>, now: Duration) {
+    let mut tasks = tasks.into_iter().peekable();
+    if tasks.peek().is_some() {
+        tasks.for_each(|task| replace(execution, task, Staleness::Lost { at: now }, now));
+        redirects::update_all(execution, now);
     }
 }
 
-/// Forgets a task's accepted output, suspends its readers, and recomputes it if it is needed.
-pub fn invalidate(execution: &mut Execution, task: TaskId, now: Duration) {
+/// Replaces the run of a worker that is leaving. Tasks go on reading it until then, and those that have begun finish with it.
+pub fn retire(execution: &mut Execution, task: TaskId, now: Duration) {
+    replace(execution, task, Staleness::Readable { last_reader: None }, now);
+}
+
+/// Forgets a task's accepted output. Another holder takes over, or else the task is recomputed if it is needed.
+fn replace(execution: &mut Execution, task: TaskId, staleness: Staleness, now: Duration) {
+    if execution.graph.accepted(task).is_none() {
+        return;
+    }
     let whole = task.parent();
     let was_done = execution.graph.state(whole) == TaskState::Done;
     let was_readable = execution.graph.writes_files(task) && execution.graph[task.stage].is_complete();
-    let Some(run) = execution.mark_lost(task) else { return };
+    execution.mark_stale(task, staleness);
+    if let Some((holder, run)) = execution.spare_holders.take_readable(task, &execution.workers) {
+        let age = execution.graph.age_of(run).expect("it has been accepted before");
+        return execution.mark_done(task, holder, run.serial, age);
+    }
     if was_readable {
         materialized::block_readers(execution, task.stage, now);
     }
     if execution.graph.fragments().is_repartition(task) {
         return execution.update_fragments(whole, now);
     }
-    if let Some(number) = execution.graph[task.stage].reader_of(task.index) {
+    if let Some(number) = execution.graph[task.stage].reader_of(task.index).filter(|_| was_done) {
         let stage = execution.graph.consumer(task.stage);
-        if was_done {
-            execution.graph[stage].mark_input_missing(number);
+        execution.graph[stage].mark_input_missing(number);
+        if execution.graph[stage].batch(number).missing == 1 {
+            execution.block_batch(stage, number);
         }
-        execution.suspend_batch(stage, number, task, run, now);
     }
     if was_done {
         execution.graph.set_state(whole, TaskState::Unneeded);

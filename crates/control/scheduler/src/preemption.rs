@@ -1,11 +1,12 @@
 //! Preemption. A ready task that finds no free slot takes the slot of the youngest attempt with a lower
 //! priority.
 //!
-//! An attempt that is only waiting for lost input has a lower priority than any ready task. An attempt that
+//! An attempt that is only waiting for lost input has a lower priority than any ready task. It holds its slot's memory,
+//! so it cannot lend the slot and keep its progress. The readers that have done least give theirs up, for as long as that
+//! saves the others more waiting than it throws away. An attempt that
 //! is working yields only to another job, and only while its own job has more than its share of the slots. The oldest
 //! attempts, which make up that share, yield at most once for each task. So every job has attempts that finish.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -20,13 +21,52 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
     if waiting.is_empty() {
         return;
     }
-    waiting.sort_by_key(|&(task, worker)| Reverse(execution.attempts.get(task, worker).sequence));
-    for (workers, ready_tasks) in demand(execution, now) {
-        let free_slots: usize = workers.iter().map(|&worker| free_slots(execution, worker, now)).sum();
-        let candidates = waiting.extract_if(.., |(_, worker)| workers.binary_search(worker).is_ok());
-        for (task, worker) in candidates.take(ready_tasks.saturating_sub(free_slots)) {
+    let worked =
+        |execution: &Execution, (task, worker)| execution.attempts.get(task, worker).time_worked(now);
+    waiting.sort_by_key(|&attempt| worked(execution, attempt));
+    for demand in demand(execution, now) {
+        let free_slots: usize = demand.workers.iter().map(|&worker| free_slots(execution, worker, now)).sum();
+        let is_candidate = |&(_, worker): &(TaskId, WorkerIdx)| demand.workers.binary_search(&worker).is_ok();
+        let candidates =
+            waiting.iter().copied().filter(is_candidate).map(|attempt| worked(execution, attempt));
+        let count = demand.worth_preempting(free_slots, waiting.len(), candidates);
+        for (task, worker) in waiting.extract_if(.., |attempt| is_candidate(attempt)).take(count) {
             preempt(execution, task, worker, now);
         }
+    }
+}
+
+/// Some ready tasks that the same workers could run.
+#[derive(Default)]
+struct Demand {
+    /// These are sorted.
+    workers: Vec<WorkerIdx>,
+    ready: usize,
+    /// How many tasks like them are running, and about how long each takes, if that is known.
+    running: usize,
+    task_time: Option<Duration>,
+}
+
+impl Demand {
+    /// Returns how many of the `candidates` to preempt, given how long each has worked, in ascending order. It minimizes
+    /// the sum of the work that is thrown away and of the time for which the other `waiting` attempts stand still.
+    fn worth_preempting(
+        &self,
+        free_slots: usize,
+        waiting: usize,
+        candidates: impl Iterator<Item = Duration>,
+    ) -> usize {
+        let candidates = candidates.take(self.ready.saturating_sub(free_slots));
+        let Some(task_time) = self.task_time.filter(|time| !time.is_zero()) else {
+            return candidates.count();
+        };
+        let mut thrown_away_s = 0.0;
+        let costs = [Duration::ZERO].into_iter().chain(candidates).enumerate().map(|(count, worked)| {
+            thrown_away_s += worked.as_secs_f64();
+            let waves = (self.ready + self.running) as f64 / (free_slots + self.running + count) as f64;
+            (count, thrown_away_s + (waiting - count) as f64 * waves * task_time.as_secs_f64())
+        });
+        costs.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(count, _)| count)
     }
 }
 
@@ -39,44 +79,66 @@ pub fn yield_slot(
     share: usize,
     now: Duration,
 ) -> bool {
-    let Execution { graph, attempts, .. } = &*execution;
-    let working = attempts.iter().filter(|&(task, _, attempt)| !attempt.is_queued && graph.has_inputs(task));
+    let attempts = &execution.attempts;
+    let working = attempts.iter().filter(|(.., attempt)| !attempt.is_queued && !attempt.is_waiting());
     let mut sequences = Vec::from_iter(working.map(|(.., attempt)| attempt.sequence));
     sequences.sort_unstable();
     let may_yield = |&(task, worker): &(TaskId, WorkerIdx)| {
         let attempt = attempts.get(task, worker);
         let is_spare = |&first_spare: &u64| attempt.sequence >= first_spare || !yielded.contains(&task);
-        !attempt.is_queued && (!graph.has_inputs(task) || sequences.get(share).is_some_and(is_spare))
+        !attempt.is_queued && (attempt.is_waiting() || sequences.get(share).is_some_and(is_spare))
     };
     let workers = workers.iter().filter_map(|&worker| execution.workers.find(worker));
     let victim = workers
         .flat_map(|worker| attempts.tasks_on(worker).map(move |task| (task, worker)))
         .filter(may_yield)
-        .max_by_key(|&(task, worker)| (!graph.has_inputs(task), attempts.get(task, worker).started));
+        .max_by_key(|&(task, worker)| {
+            (attempts.get(task, worker).is_waiting(), attempts.get(task, worker).started)
+        });
     let Some((task, worker)) = victim else { return false };
     yielded.insert(task);
     preempt(execution, task, worker, now);
     true
 }
 
-/// Returns sorted lists of workers, each with the number of ready tasks that those workers could run.
-fn demand(execution: &Execution, now: Duration) -> Vec<(Vec<WorkerIdx>, usize)> {
+fn demand(execution: &Execution, now: Duration) -> Vec<Demand> {
+    let Execution { graph, workers, attempts, .. } = execution;
     let timeout = execution.absence_timeout();
-    let groups =
-        execution.graph.stages().iter().flat_map(|stage| &stage.groups).filter(|group| group.ready() > 0);
-    let queued = groups.map(|group| {
-        let needs_help = group.workers().all(|worker| execution.workers[worker].is_absent(now, timeout));
-        let mut workers: Vec<_> =
-            if needs_help { execution.workers.all().collect() } else { group.workers().collect() };
-        workers.sort_unstable();
-        (workers, group.ready() as usize)
-    });
-    let pinned = execution.workers.all().map(|worker| (worker, execution.workers[worker].pinned.len()));
-    let fragments = Some(execution.graph.fragments().ready().len()).filter(|&count| count > 0);
-    queued
-        .chain(fragments.map(|count| (execution.workers.all().collect(), count)))
-        .chain(pinned.filter(|&(_, tasks)| tasks > 0).map(|(worker, tasks)| (vec![worker], tasks)))
-        .collect()
+    let mut demand = Vec::new();
+    for (stage, tasks) in graph.stages().iter().enumerate() {
+        for (number, group) in tasks.groups.iter().enumerate().filter(|(_, group)| group.ready() > 0) {
+            let needs_help = group.workers().all(|worker| workers[worker].is_absent(now, timeout));
+            let mut members: Vec<_> =
+                if needs_help { workers.all().collect() } else { group.workers().collect() };
+            members.sort_unstable();
+            let running = members.iter().flat_map(|&worker| {
+                let own = attempts
+                    .tasks_on(worker)
+                    .filter(|&task| task.stage == stage && graph.group_of(task) == number);
+                own.map(move |task| attempts.get(task, worker)).filter(|it| !it.is_queued && !it.is_waiting())
+            });
+            let worked = Vec::from_iter(running.map(|attempt| attempt.time_worked(now)));
+            // If all of those are slow or hung, the ready tasks must not wait for their slots.
+            let shortest = worked.iter().copied().min().unwrap_or_default();
+            let task_time = tasks.metrics.mean_task_time().map(|mean| mean.max(shortest));
+            demand.push(Demand {
+                workers: members,
+                ready: group.ready() as usize,
+                running: worked.len(),
+                task_time,
+            });
+        }
+    }
+    let fragments = graph.fragments().ready().len();
+    demand.push(Demand { workers: workers.all().collect(), ready: fragments, ..Demand::default() });
+    for worker in workers.all().filter(|&worker| !workers[worker].pinned.is_empty()) {
+        demand.push(Demand {
+            workers: vec![worker],
+            ready: workers[worker].pinned.len(),
+            ..Demand::default()
+        });
+    }
+    demand
 }
 
 fn free_slots(execution: &Execution, worker: WorkerIdx, now: Duration) -> usize {

@@ -50,6 +50,7 @@ impl Remapper {
         let favoured = maps.into_iter().find_map(|stage| worthwhile_move(execution, stage, never_away, now));
         match favoured {
             Some(targets) if self.was_favoured => {
+                lineage::delete(execution, targets.iter().map(|&(task, _)| task).collect(), now);
                 targets.into_iter().for_each(|(task, target)| recompute_on(execution, task, target, now));
                 self.was_favoured = false;
                 self.moves_made += 1;
@@ -139,9 +140,10 @@ fn is_available(execution: &Execution, worker: WorkerIdx) -> bool {
 }
 
 fn recompute_on(execution: &mut Execution, task: TaskId, target: WorkerIdx, now: Duration) {
-    let (holder, run) = execution.graph.accepted(task).expect("the stage is done");
-    lineage::invalidate(execution, task, now);
-    execution.drop_run(holder, run);
+    // A copy has taken its place.
+    if execution.graph.state(task) == TaskState::Done {
+        return;
+    }
     execution.graph.set_state(task, TaskState::Held);
     execution.workers[target].pinned.push_back(PinnedTask { task, is_speculative: false });
     execution.wake(target, now);

@@ -42,12 +42,12 @@ impl RunChecks {
             latest.next_allowed = now + now.saturating_sub(latest.started) * PAUSE_FACTOR;
         }
         let lost = BTreeSet::from_iter(lost);
-        for (task, run) in execution.graph.runs_held_by(holder) {
-            if lost.contains(&run) {
-                execution.drop_run(holder, run);
-                lineage::invalidate(execution, task, now);
-            }
-        }
+        let held = execution.graph.runs_held_by(holder).into_iter();
+        lineage::delete(
+            execution,
+            held.filter(|(_, run)| lost.contains(run)).map(|(task, _)| task).collect(),
+            now,
+        );
     }
 
     pub fn worker_lost(&mut self, worker: WorkerIdx) {

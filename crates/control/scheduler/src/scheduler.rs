@@ -13,6 +13,7 @@ use tidewater_types::{
 use crate::action::SchedulerAction;
 use crate::adoption::{Adoption, AdoptionDecision};
 use crate::balance::LoadBalancer;
+use crate::copies::Copier;
 use crate::crashes::CrashRecord;
 use crate::dispatch::Dispatcher;
 use crate::execution::Execution;
@@ -25,7 +26,7 @@ use crate::metrics::JobMetrics;
 use crate::remapping::Remapper;
 use crate::result::ResultTracker;
 use crate::slow::SlowExclusions;
-use crate::{batching, layout, lineage, preemption, speculation, splitting, transitions};
+use crate::{batching, holders, layout, lineage, preemption, redirects, speculation, splitting, transitions};
 
 /// The result of a job that has passed every check and is ready to commit.
 #[derive(Clone, Debug, PartialEq)]
@@ -46,6 +47,7 @@ pub struct JobScheduler {
     adoption: Adoption,
     balancer: LoadBalancer,
     remapper: Remapper,
+    copier: Copier,
     faults: FaultTracker,
     slow: SlowExclusions,
     result: ResultTracker,
@@ -81,6 +83,7 @@ impl JobScheduler {
             adoption: Adoption::default(),
             balancer: LoadBalancer::default(),
             remapper: Remapper::default(),
+            copier: Copier::default(),
             faults: FaultTracker::new(job.clone()),
             slow: SlowExclusions::default(),
             result: ResultTracker::new(&job.plan.destination, last_stage),
@@ -131,19 +134,18 @@ impl JobScheduler {
         self.extension = total;
     }
 
-    /// Adopts output that a worker finished under an earlier leader, if it matches a task. A merged run that
-    /// is reported after the scheduler has started seldom matches, because its inputs are in new batches by
-    /// then.
+    /// Adopts output that a worker holds from before its present session, if it matches a task. A merged run of an
+    /// earlier leader that is reported after the scheduler has started seldom matches, because its inputs are in new
+    /// batches by then.
     pub fn adopt(&mut self, worker: WorkerId, output: TaskOutput, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
-        match self.adoption.consider(&self.execution, worker, &output) {
-            AdoptionDecision::Ignore => {}
-            AdoptionDecision::Candidate => {
-                self.metrics.count_traffic(&mut self.execution, output.stage.0.into(), worker, &output.stats)
-            }
-            AdoptionDecision::Accept(task) => self.accept(task, worker, output, now),
-            AdoptionDecision::Drop => self.execution.drop_run(worker, output.attempt),
-        }
+        self.consider_output(worker, output, true, now);
+    }
+
+    /// Records the end of a [`SchedulerAction::CopyRun`].
+    pub fn copy_ended(&mut self, target: WorkerId, run: AttemptId, has_succeeded: bool, now: Duration) {
+        let Some(target) = self.find_if_running(target) else { return };
+        self.copier.copy_ended(&mut self.execution, target, run, has_succeeded, now);
     }
 
     /// Returns the next task for a worker. `is_queued` says that all of the worker's slots are busy, so the
@@ -164,7 +166,9 @@ impl JobScheduler {
             task = self.choose_task(index, is_queued, now);
         }
         self.execution.workers[index].record_request(is_queued, task.is_some(), now);
-        Some(self.start_attempt(task?, index, is_queued, now))
+        let description = self.start_attempt(task?, index, is_queued, now);
+        redirects::attempt_started(&mut self.execution, task?, index, now);
+        Some(description)
     }
 
     /// Records a successful attempt. It is safe to repeat a report, and to report an attempt that was
@@ -173,7 +177,7 @@ impl JobScheduler {
         let Some(index) = self.find_if_running(worker) else { return };
         match self.execution.attempts.task_of(index, output.attempt) {
             Some(task) => self.complete_attempt(task, index, output, now),
-            None => self.adopt(worker, output, now),
+            None => self.consider_output(index, output, false, now),
         }
     }
 
@@ -192,7 +196,7 @@ impl JobScheduler {
             && let Some(writer) = self.result.remove(file)
         {
             self.faults.input_replaced(task);
-            lineage::invalidate(&mut self.execution, writer, now);
+            lineage::invalidate(&mut self.execution, [writer], now);
             return self.execution.requeue_if_stopped(task, now);
         }
         let failed = FailedAttempt { task, worker, started };
@@ -266,6 +270,13 @@ impl JobScheduler {
         transitions::drain(&mut self.execution, worker, now);
     }
 
+    /// Records that a worker is about to stop or to leave the cluster. It drains, and its runs are moved or recomputed. It
+    /// is safe to repeat the call.
+    pub fn worker_leaving(&mut self, worker: WorkerId, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        transitions::leave(&mut self.execution, worker, now);
+    }
+
     /// Records that a worker may be dead. Follow this with [`JobScheduler::worker_lost`] or
     /// [`JobScheduler::worker_cleared`]. It is safe to repeat the call.
     pub fn worker_suspected(&mut self, worker: WorkerId, now: Duration) {
@@ -284,12 +295,13 @@ impl JobScheduler {
         }
     }
 
-    /// Records that a worker is dead or has restarted. Its attempts, its runs and its replicas of the result are
-    /// gone.
+    /// Records that a worker is dead or has restarted. Its attempts and its replicas of the result are gone, and so
+    /// are its runs unless it returns and has them adopted.
     pub fn worker_lost(&mut self, worker: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         if transitions::mark_dead(&mut self.execution, worker, now) {
             self.adoption.forget_holder(worker);
+            self.copier.worker_lost(&self.execution, worker, now);
             self.faults.worker_lost(worker);
             if !self.execution.workers[worker].id.is_elastic() {
                 self.recompute_unreplicated_results(now);
@@ -335,9 +347,7 @@ impl JobScheduler {
         let Some(worker) = self.find_if_running(id) else {
             return matches!(self.outcome, Some(Ok(_))) && holds_result();
         };
-        self.execution.holds_runs(worker)
-            || self.execution.attempts.count_on(worker) > 0
-            || self.execution.workers.is_suspected(worker)
+        self.execution.depends_on(worker)
             || self.execution.attempts.iter().any(|(.., attempt)| attempt.replicas.contains(&id))
             || holds_result()
     }
@@ -362,10 +372,15 @@ impl JobScheduler {
         self.assign_retries(now);
         batching::close_idle_batches(&mut self.execution, now);
         self.remapper.tick(&mut self.execution, now);
+        self.copier.tick(&mut self.execution, now);
+        redirects::update_all(&mut self.execution, now);
         preemption::preempt_waiting_readers(&mut self.execution, now);
         let open_stages = self.open_stages();
         self.balancer.rebalance(&mut self.execution, open_stages, now);
         self.execution.wake_for_fragments(now);
+        if redirects::startable_tasks(&self.execution, open_stages).flatten().next().is_some() {
+            self.execution.wake_all(now);
+        }
         self.metrics.update_progress(&self.job, &self.execution.graph);
         if let Err(failure) = self.result.check_stall(&self.execution.workers, now) {
             self.fail(failure);
@@ -485,12 +500,39 @@ impl JobScheduler {
             return;
         }
         let execution = &mut self.execution;
+        if execution.graph.stages().iter().any(|stage| stage.metrics.accepted() > 0) {
+            execution.workers.record_disruption();
+        }
         self.layout.form_groups(&self.job, execution, &self.adoption, now);
-        self.adoption.keep_disjoint_batches(execution);
+        self.adoption.keep_disjoint_batches(execution, now);
         batching::start(execution, now);
         layout::distribute_splits(&self.job, execution);
         self.assign_retries(now);
         self.finish_if_complete();
+    }
+
+    /// Handles output that belongs to no running attempt.
+    fn consider_output(&mut self, worker: WorkerIdx, output: TaskOutput, is_held: bool, now: Duration) {
+        let stage = usize::from(output.stage.0);
+        let decision = self.adoption.consider(&self.execution, worker, &output, is_held);
+        if matches!(decision, AdoptionDecision::Candidate | AdoptionDecision::Accept(_))
+            && output.stats.milliseconds > 0
+        {
+            self.execution.graph[stage]
+                .metrics
+                .add_to_mean(Duration::from_millis(output.stats.milliseconds.into()));
+        }
+        match decision {
+            AdoptionDecision::Ignore => {}
+            AdoptionDecision::Candidate => {
+                self.metrics.count_traffic(&mut self.execution, stage, worker, &output.stats)
+            }
+            AdoptionDecision::Accept(task) => self.accept(task, worker, output, now),
+            AdoptionDecision::AddHolder(task) => {
+                holders::add(&mut self.execution, task, worker, output.attempt, now)
+            }
+            AdoptionDecision::Drop => self.execution.drop_run(worker, output.attempt),
+        }
     }
 
     fn choose_task(&mut self, worker: WorkerIdx, is_queued: bool, now: Duration) -> Option<TaskId> {
@@ -512,9 +554,8 @@ impl JobScheduler {
     }
 
     fn recompute_unreplicated_results(&mut self, now: Duration) {
-        for task in self.result.workers_changed(&self.execution.workers) {
-            lineage::invalidate(&mut self.execution, task, now);
-        }
+        let tasks = self.result.workers_changed(&self.execution.workers);
+        lineage::invalidate(&mut self.execution, tasks, now);
     }
 
     fn start_attempt(
@@ -546,20 +587,22 @@ impl JobScheduler {
             coverage: inputs.coverage.clone(),
             sources: inputs.sources_for(worker),
             input_bytes: ByteCount(execution.graph.input_bytes(task)),
-            max_input_bytes: splitting::max_input_bytes(execution, task),
+            max_input_bytes: splitting::max_input_bytes(execution, task)
+                .filter(|_| execution.graph.has_inputs(task)),
             replica_targets: replicas,
         }
     }
 
     /// Handles the output of a running attempt. Output that is not exactly what was asked for fails the job.
-    fn complete_attempt(&mut self, task: TaskId, worker: WorkerIdx, output: TaskOutput, now: Duration) {
+    fn complete_attempt(&mut self, mut task: TaskId, worker: WorkerIdx, output: TaskOutput, now: Duration) {
         let execution = &mut self.execution;
         let attempt = execution.end_attempt(task, worker, now);
         let ranges = execution.graph[task.stage].ranges_of(task.index);
         let coverage = execution.coverage(task);
         let is_same_task = usize::from(output.stage.0) == task.stage
             && output.fragment == execution.graph.fragments().describe(task);
-        if !is_same_task || output.ranges != ranges || output.coverage != coverage {
+        let is_partial = output.coverage != coverage;
+        if !is_same_task || output.ranges != ranges || (is_partial && !attempt.may_skip) {
             let message = format!(
                 "{} on {} was to cover {coverage} in {ranges}, but covers {} in {}",
                 self.job.describe(&execution.graph, task),
@@ -578,6 +621,13 @@ impl JobScheduler {
         execution.part_sizer.record_speed(&execution.graph, task, worker, output.stats.run_bytes.0, elapsed);
         let stalled = speculation::stalled_attempts(execution, task, elapsed, now);
         self.faults.attempt_succeeded(execution, task, worker, &attempt);
+        if is_partial {
+            let Some(fragment) = splitting::split_off_unread(execution, task, &output.coverage, now) else {
+                execution.drop_run(worker, output.attempt);
+                return execution.requeue_if_stopped(task, now);
+            };
+            task = fragment;
+        }
         self.accept(task, worker, output, now);
         if self.execution.graph.state(task) == TaskState::Running {
             let failed = FailedAttempt { task, worker, started: attempt.started };
@@ -638,6 +688,7 @@ impl JobScheduler {
                 preemption::preempt_waiting_readers(execution, now);
             }
         }
+        self.copier.task_accepted(&self.job, execution, task, &output.stats, now);
         self.faults.task_accepted(execution, task, worker, is_recomputation, now);
         if self.execution.has_started {
             self.finish_if_complete();

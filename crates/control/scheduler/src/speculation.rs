@@ -44,7 +44,7 @@ pub fn find_slow_attempts(
     let mut slow = SlowAttempts::default();
     for (task, worker, attempt) in execution.attempts.iter() {
         let elapsed = now.saturating_sub(attempt.started);
-        if elapsed < STRAGGLER_MARGIN || !graph.has_inputs(task) {
+        if elapsed < STRAGGLER_MARGIN || attempt.is_waiting() {
             continue;
         }
         // A queued attempt must also wait for the one before it.
@@ -52,7 +52,7 @@ pub fn find_slow_attempts(
         let threshold = expected_time(job, graph, task) * STRAGGLER_FACTOR * tasks + STRAGGLER_MARGIN;
         if elapsed > MIN_ATTEMPT_TIMEOUT && elapsed > timeout(job, graph, retries, task) * tasks {
             slow.timed_out.push((task, worker, elapsed));
-        } else if elapsed > threshold * (1 << attempt.speculations.min(16)) {
+        } else if elapsed > threshold * (1 << attempt.speculations.min(16)) && graph.has_inputs(task) {
             slow.stragglers.push((task, worker));
         }
     }

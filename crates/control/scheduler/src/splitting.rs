@@ -1,9 +1,11 @@
 //! Deciding when to split a task, and into how many fragments. Spark's adaptive execution splits skewed
-//! partitions for the same reasons. A task is split in two cases:
+//! partitions for the same reasons. A task is split in three cases:
 //!
 //! - **It is oversize.** Each task is given a limit on its input. It learns its exact size from its sources, and
 //!   reports `InputTooLarge` if that is over the limit. So a job with no skew sends the leader no sizes at all.
-//! - **Most slots would be idle beside it,** as when a few ranges are recomputed after a late loss.
+//! - **It would end long after the rest of its stage,** as when a few ranges are recomputed after a late loss, or when it
+//!   belongs to the part of a lost owner.
+//! - **It is a merge that has ended without its lost inputs.** What it has read is one fragment, and the rest another.
 //!
 //! A split needs no entry in the replicated log, because nothing outside the task depends on it: the next stage
 //! reads all of a task's fragments or none. A new leader drops the fragments that it finds, and decides again.
@@ -13,12 +15,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, Partitioning, WorkerId};
+use tidewater_types::{ByteCount, Coverage, Partitioning, WorkerId};
 
 use crate::containers::splitmix64;
 use crate::execution::Execution;
 use crate::graph::{InputRun, SecondStep, SplitPlan, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
+use crate::reduce_side;
 
 /// A reduce task may exceed the usual size by this much of a slot's *share*: the bytes that each slot
 /// receives in the job's largest exchange.
@@ -46,6 +49,10 @@ const MAX_BUCKETS_IN_EXCHANGE: u32 = 1 << 24;
 /// Two steps double a task's work, so fewer fragments than this would save little time.
 const MIN_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 4;
 const MAX_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 16;
+/// A merge has no second step, in which each fragment would read from all the others.
+const MAX_MERGE_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 48;
+/// After a loss, a task is split if each slot has less than this much of a task left to do in the stage.
+const MAX_WORK_LEFT_PER_SLOT: f64 = 0.5;
 const MIN_FRAGMENT_TIME: Duration = Duration::from_millis(100);
 
 /// Returns the input size above which an attempt must report `InputTooLarge`, or `None` if the task cannot be
@@ -99,45 +106,137 @@ pub fn split_oversize(
     execution.split(task, SplitPlan { inputs, first_step, second_step }, now);
 }
 
-/// Splits a reduce task that is about to start, if enough slots would otherwise be idle. Returns whether it did.
+/// Splits a merge into a fragment that covers `read` and one for the rest, and returns the first. There is none unless
+/// `read` is exactly the coverage of some of its inputs.
+pub fn split_off_unread(
+    execution: &mut Execution,
+    task: TaskId,
+    read: &Coverage,
+    now: Duration,
+) -> Option<TaskId> {
+    let graph = &execution.graph;
+    let is_read = |&input: &TaskId| {
+        graph.coverage_of_inputs(&[input]).iter().next().is_some_and(|it| read.contains(it))
+    };
+    let mut inputs = Vec::from_iter(graph.inputs(task));
+    inputs.sort_by_key(|&input| graph.record(input).holder);
+    let (first, second): (Vec<_>, Vec<_>) = inputs.into_iter().partition(is_read);
+    if first.is_empty() || second.is_empty() || graph.coverage_of_inputs(&first) != *read {
+        return None;
+    }
+    let inputs = Arc::from_iter(first.iter().chain(&second).map(|&input| InputRun::of(input)));
+    let inputs = graph.shared_inputs(task).filter(|shared| *shared == inputs).unwrap_or(inputs);
+    let bytes_each = graph.input_bytes(task) / inputs.len() as u64;
+    let spans = [0..first.len() as u32, first.len() as u32..inputs.len() as u32];
+    let first_step = spans.map(|span| (span.clone(), span.len() as u64 * bytes_each)).into();
+    execution.split(task, SplitPlan { inputs, first_step, second_step: None }, now);
+    execution.graph.fragments().of(task).next()
+}
+
+/// Splits a task that is about to start, if enough slots would otherwise be idle. Returns whether it did.
 pub fn split_for_idle_slots(execution: &mut Execution, task: TaskId, now: Duration) -> bool {
-    let Some(count) = fragments_for_idle_slots(execution, task) else { return false };
+    let Some(count) = fragments_for_idle_slots(execution, task, now) else { return false };
     let graph = &execution.graph;
     let inputs = ordered_inputs(graph, task);
     let bytes = graph.input_bytes(task);
     let first_step = divide(&vec![bytes as f64 / inputs.len() as f64; inputs.len()], count);
     let partitioning = partitioning(graph, task, count, false);
-    let second_step = Some(SecondStep { partitioning, fragment_bytes: 1, max_fragments: count });
+    let second_step = SecondStep { partitioning, fragment_bytes: 1, max_fragments: count };
+    let second_step = (!graph[task.stage].is_merge()).then_some(second_step);
     execution.split(task, SplitPlan { inputs, first_step, second_step }, now);
     true
 }
 
-fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId) -> Option<u32> {
+fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId, now: Duration) -> Option<u32> {
     let graph = &execution.graph;
     let stage = &graph[task.stage];
-    if task.is_fragment()
-        || !stage.shape().is_splittable
-        || stage.is_merge()
-        || graph.state(task) != TaskState::Ready
-    {
+    if task.is_fragment() || !stage.shape().is_splittable || graph.state(task) != TaskState::Ready {
         return None;
     }
     let worthwhile = |count: u32| Some(count).filter(|&count| count >= MIN_FRAGMENTS_FOR_IDLE_SLOTS);
-    let by_time = worthwhile(stage.metrics.mean_task_time()?.div_duration_f64(MIN_FRAGMENT_TIME) as u32)?;
+    let by_size = worthwhile(match stage.metrics.mean_task_time() {
+        Some(time) => time.div_duration_f64(MIN_FRAGMENT_TIME) as u32,
+        None => (graph.input_bytes(task) / MIN_FRAGMENT_BYTES.0) as u32,
+    })?;
+    let by_slots = (slots_for_orphan(execution, task).and_then(worthwhile))
+        .or_else(|| slots_about_to_be_idle(execution, task, now))
+        .or_else(|| idle_slots(execution, task).and_then(worthwhile))?;
+    // Sending a row can cost as much as reducing it, so a few holders would be as slow as the whole task.
+    let by_holders = worthwhile(execution.inputs_of(task).source_count() as u32)?;
+    let is_merge = execution.graph[task.stage].is_merge();
+    let limit = if is_merge { MAX_MERGE_FRAGMENTS_FOR_IDLE_SLOTS } else { MAX_FRAGMENTS_FOR_IDLE_SLOTS };
+    Some(by_size.min(by_slots).min(by_holders).min(limit))
+}
+
+/// If a task's part has lost its owner, returns the slots that there are for each such task of the stage. Every other
+/// worker has a part of its own, so one that took a whole task would end that much later than the rest.
+fn slots_for_orphan(execution: &Execution, task: TaskId) -> Option<u32> {
+    let stage = &execution.graph[task.stage];
+    if !execution.workers.has_lost_any() || !reduce_side::stays_with_owners(&execution.graph, task.stage) {
+        return None;
+    }
+    let orphans = if stage.is_merge() {
+        let is_orphan = |index: u32| {
+            stage.metrics.was_accepted(index)
+                || execution.owner_of(TaskId::whole(task.stage, index)).is_none()
+        };
+        let batch =
+            is_orphan(task.index).then(|| stage.shape().tasks_of(stage.shape().batch_number(task.index)))?;
+        let in_batch =
+            batch.filter(|&index| stage.state(index).is_wanted() && is_orphan(index)).count() as u32;
+        in_batch * (stage.expected_tasks() / stage.shape().width)
+    } else {
+        let is_orphan = |part: usize| reduce_side::is_orphaned(&execution.graph, task.stage, part);
+        let parts = is_orphan(stage.group_of(task.index)).then_some(0..stage.batches().len())?;
+        parts
+            .filter(|&part| is_orphan(part))
+            .map(|part| stage.shape().tasks_of(part as u32).len() as u32)
+            .sum()
+    };
+    execution.usable_slots().checked_div(orphans)
+}
+
+/// If a loss has left a task to start when the rest of its stage is nearly done, returns the slots that there will be for it.
+fn slots_about_to_be_idle(execution: &Execution, task: TaskId, now: Duration) -> Option<u32> {
+    let graph = &execution.graph;
+    let stage = &graph[task.stage];
+    let mean = stage.metrics.mean_task_time().filter(|_| execution.workers.has_lost_any())?;
+    let running = execution.attempts.iter().filter(|(other, _, attempt)| {
+        other.stage == task.stage && !other.is_fragment() && !attempt.is_queued
+    });
+    let running = running.map(|(.., it)| 1.0 - it.time_worked(now).div_duration_f64(mean).min(1.0));
+    let split = graph
+        .fragments()
+        .split_tasks()
+        .filter(|&it| it.stage == task.stage && graph.state(it) == TaskState::Split);
+    let started = Vec::from_iter(running.chain(split.map(|other| graph.fragments().share_left(other))));
+    let wanted = stage.batches().iter().map(|batch| batch.wanted).sum::<u32>() + stage.expected_tasks()
+        - stage.tasks().end;
+    let unstarted = wanted.saturating_sub(started.len() as u32).max(1);
+    let slots = execution.usable_slots();
+    let work_left = f64::from(unstarted) + started.iter().sum::<f64>();
+    (work_left < MAX_WORK_LEFT_PER_SLOT * f64::from(slots))
+        .then(|| (slots / unstarted).max(MIN_FRAGMENTS_FOR_IDLE_SLOTS))
+}
+
+/// Returns the slots that are idle now, for each reduce task that could use them.
+fn idle_slots(execution: &Execution, task: TaskId) -> Option<u32> {
+    let graph = &execution.graph;
+    let stage = &graph[task.stage];
+    stage.metrics.mean_task_time().filter(|_| !stage.is_merge())?;
     // An attempt that waits for a lost input gives up its slot when that is needed.
-    let busy = execution.working_attempts().count();
-    let idle =
-        worthwhile(execution.usable_slots().saturating_sub((busy + graph.fragments().ready().len()) as u32))?;
+    let busy = execution.working_attempts().count() + graph.fragments().ready().len();
+    let idle = execution.usable_slots().saturating_sub(busy as u32);
+    if idle < MIN_FRAGMENTS_FOR_IDLE_SLOTS {
+        return None;
+    }
     let ready: u32 = graph.stages().iter().flat_map(|stage| &stage.groups).map(|group| group.ready()).sum();
     // The stage's other tasks will want slots too, even if they cannot start yet.
     let is_whole_task_of_stage = |&other: &TaskId| other.stage == task.stage && !other.is_fragment();
     let split = graph.fragments().split_tasks().filter(|&other| graph.state(other) == TaskState::Split);
     let started = execution.working_attempts().chain(split).filter(is_whole_task_of_stage).count() as u32;
     let unstarted = stage.batches().iter().map(|batch| batch.wanted).sum::<u32>().saturating_sub(started);
-    let by_slots = worthwhile(idle / ready.max(unstarted))?;
-    // Sending a row can cost as much as reducing it, so a few holders would be as slow as the whole task.
-    let by_holders = worthwhile(execution.inputs_of(task).source_count() as u32)?;
-    Some(by_time.min(by_slots).min(by_holders).min(MAX_FRAGMENTS_FOR_IDLE_SLOTS))
+    Some(idle / ready.max(unstarted))
 }
 
 fn bytes_per_slot(execution: &Execution) -> f64 {

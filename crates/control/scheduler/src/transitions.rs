@@ -11,7 +11,7 @@ use tidewater_types::Member;
 use crate::execution::Execution;
 use crate::ids::WorkerIdx;
 use crate::workers::WorkerState;
-use crate::{batching, layout, lineage};
+use crate::{holders, layout, lineage};
 
 /// Records that a worker has joined, has returned after being lost, or has stopped draining. Returns whether its
 /// failure domain has changed.
@@ -33,6 +33,13 @@ pub fn drain(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
     restrict(execution, worker, WorkerState::Draining, now);
 }
 
+/// Drains a worker that is about to stop, and has its runs moved.
+pub fn leave(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
+    execution.worker_changes += u64::from(!execution.workers[worker].is_leaving());
+    execution.workers[worker].mark_leaving();
+    drain(execution, worker, now);
+}
+
 /// Makes a silent worker unreachable, unless it has been suspected before or no other worker is usable.
 pub fn suspect(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
     let workers = &mut execution.workers;
@@ -44,12 +51,15 @@ pub fn suspect(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
 
 /// Marks a worker as dead, and returns whether it was not dead already.
 pub fn mark_dead(execution: &mut Execution, worker: WorkerIdx, now: Duration) -> bool {
+    let has_left_cleanly = execution.workers[worker].is_leaving() && !execution.depends_on(worker);
     if !restrict(execution, worker, WorkerState::Dead, now) {
         return false;
     }
-    execution.workers.take_unreachable_runs(worker);
+    execution.spare_holders.take_held_by(worker);
     execution.workers.clear_suspicion(worker);
-    if execution.has_started {
+    if has_left_cleanly {
+        execution.workers.record_disruption();
+    } else if execution.has_started {
         execution.workers.record_loss(worker);
     }
     true
@@ -62,8 +72,9 @@ pub fn restrict(execution: &mut Execution, worker: WorkerIdx, state: WorkerState
     }
     set_state(execution, worker, state, execution.workers[worker].slots(), now);
     if !state.serves_runs() {
-        let runs = lineage::invalidate_worker(execution, worker, now);
-        execution.workers.add_unreachable_runs(worker, runs);
+        for (task, run) in lineage::invalidate_worker(execution, worker, now) {
+            execution.spare_holders.insert(task, worker, run);
+        }
     } else if !state.keeps_attempts() {
         let cancelled = execution.cancel_attempts_involving(worker, now);
         cancelled.into_iter().for_each(|task| execution.requeue_if_stopped(task, now));
@@ -76,16 +87,8 @@ pub fn restrict(execution: &mut Execution, worker: WorkerIdx, state: WorkerState
 pub fn reinstate(execution: &mut Execution, worker: WorkerIdx, is_excluded: bool, now: Duration) {
     let state = if is_excluded { WorkerState::Excluded } else { execution.workers[worker].normal_state() };
     set_state(execution, worker, state, execution.workers[worker].slots(), now);
-    for (task, run) in execution.workers.take_unreachable_runs(worker) {
-        match execution.graph.age_of(run).filter(|_| execution.graph.awaits_output(task)) {
-            Some(age) => {
-                execution.cancel_all(task, now);
-                execution.mark_done(task, worker, run.serial, age);
-                // The run is in a batch already, so its size is not needed.
-                batching::publish_run(execution, task, 0, now);
-            }
-            None => execution.drop_run(worker, run),
-        }
+    for (task, run) in execution.spare_holders.take_held_by(worker) {
+        holders::add(execution, task, worker, run, now);
     }
 }
 
@@ -93,6 +96,7 @@ pub fn reinstate(execution: &mut Execution, worker: WorkerIdx, is_excluded: bool
 /// for it go to the other members.
 fn set_state(execution: &mut Execution, index: WorkerIdx, state: WorkerState, slots: u32, now: Duration) {
     execution.clear_remote_group(index);
+    execution.worker_changes += 1;
     let worker = &mut execution.workers[index];
     let before = worker.usable_slots();
     worker.set_state(state, slots);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, ByteCount, Member, TaskStats, WorkerId};
+use tidewater_types::{ByteCount, Member, TaskStats, WorkerId};
 
 use crate::backoff::backoff;
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
@@ -68,6 +68,7 @@ pub struct WorkerInfo {
     state: WorkerState,
     /// The state that it returns to when it is no longer excluded or unreachable.
     normal_state: WorkerState,
+    is_leaving: bool,
     availability: Availability,
     /// The locality groups that it belongs to, sorted by stage.
     memberships: Vec<GroupMembership>,
@@ -98,6 +99,7 @@ impl WorkerInfo {
             slots: 1,
             state: WorkerState::Dead,
             normal_state: WorkerState::Up,
+            is_leaving: false,
             availability: Availability { seen_at: now, ..Availability::default() },
             memberships: Vec::new(),
             remote_group: None,
@@ -111,6 +113,7 @@ impl WorkerInfo {
     pub fn update_member(&mut self, member: &Member) -> bool {
         self.memory = tidewater_memory::memory_rank(member);
         self.normal_state = WorkerState::Up;
+        self.is_leaving = false;
         self.failure_domain.replace(member.failure_domain.clone()).as_ref() != Some(&member.failure_domain)
     }
 
@@ -138,6 +141,14 @@ impl WorkerInfo {
 
     pub fn mark_draining(&mut self) {
         self.normal_state = WorkerState::Draining;
+    }
+
+    pub fn mark_leaving(&mut self) {
+        self.is_leaving = true;
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving
     }
 
     /// Returns its slots, or zero if it gets no tasks.
@@ -252,11 +263,10 @@ pub struct Workers {
     indexes: BTreeMap<WorkerId, WorkerIdx>,
     /// The workers that have died since the job started.
     lost: Vec<WorkerId>,
-    /// The workers that are unreachable because they are silent, and all that have ever been so.
+    /// The workers that are unreachable because they are silent, and all that have been so since they last died.
     suspects: Vec<WorkerId>,
     suspected_before: BTreeSet<WorkerIdx>,
-    /// The runs that each unreachable worker held, which are accepted again if it returns.
-    unreachable_runs: BTreeMap<WorkerIdx, Vec<(TaskId, AttemptId)>>,
+    is_disrupted: bool,
 }
 
 impl Workers {
@@ -308,7 +318,7 @@ impl Workers {
         2 * with_more_for_a_task.max(with_larger_cap) >= self.members().count()
     }
 
-    /// Makes a worker a suspect, and returns whether it did. A job suspects each worker at most once.
+    /// Makes a worker a suspect, and returns whether it did. A job suspects a worker wrongly at most once.
     pub fn suspect(&mut self, worker: WorkerIdx) -> bool {
         let is_first = self.suspected_before.insert(worker);
         if is_first {
@@ -328,6 +338,7 @@ impl Workers {
     }
 
     pub fn record_loss(&mut self, worker: WorkerIdx) {
+        self.suspected_before.remove(&worker);
         if !self.lost.contains(&self[worker].id) {
             self.lost.push(self[worker].id);
         }
@@ -338,12 +349,14 @@ impl Workers {
         self.lost.iter().chain(self.suspects.iter().filter(move |it| has_ended && !self.lost.contains(it)))
     }
 
-    pub fn add_unreachable_runs(&mut self, worker: WorkerIdx, runs: Vec<(TaskId, AttemptId)>) {
-        self.unreachable_runs.entry(worker).or_default().extend(runs);
+    /// Whether a worker has died or left since the job started, or may have.
+    pub fn has_lost_any(&self) -> bool {
+        self.is_disrupted || !self.lost.is_empty() || !self.suspects.is_empty()
     }
 
-    pub fn take_unreachable_runs(&mut self, worker: WorkerIdx) -> Vec<(TaskId, AttemptId)> {
-        self.unreachable_runs.remove(&worker).unwrap_or_default()
+    /// Records a change of leader or a worker's departure. Like a loss, either leaves the waves of tasks uneven.
+    pub fn record_disruption(&mut self) {
+        self.is_disrupted = true;
     }
 
     /// Returns whether the workers that satisfy `counts` are in more than one failure domain.

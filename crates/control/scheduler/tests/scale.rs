@@ -87,8 +87,12 @@ fn check_peak(name: &str, first_exchange: Exchange, limit: ByteCount) {
         }
         now += Duration::from_millis(100);
         scheduler.tick(now);
-        while let Some(SchedulerAction::Wake(worker)) = scheduler.poll_action() {
-            turns.push_back(worker);
+        while let Some(action) = scheduler.poll_action() {
+            match action {
+                SchedulerAction::Wake(worker) => turns.push_back(worker),
+                SchedulerAction::CopyRun { run, target, .. } => scheduler.copy_ended(target, run, true, now),
+                _ => {}
+            }
         }
     }
 

@@ -17,6 +17,7 @@
 
 mod block;
 mod builder;
+mod copy;
 mod file;
 mod memory;
 mod run;
@@ -25,6 +26,7 @@ mod writer;
 
 pub use block::{BlockChecker, BlockReader, ChecksumSeed};
 pub use builder::{RunBuilder, SpillSink, SpillSummary};
+pub use copy::{RunCopier, RunOutline};
 pub use memory::RunMemory;
 pub use run::{Run, RunSizes, coalesce_buckets};
 pub use slice::RunSlice;

@@ -111,7 +111,7 @@ impl Run {
     }
 
     /// Visits each segment of the runs in the logs of `buckets`.
-    fn visit_logs(
+    pub(crate) fn visit_logs(
         runs: &[&Self],
         buckets: &Range<u32>,
         mut visit: impl FnMut(usize, &Arc<RunGroup>, u32, Range<u64>),
@@ -132,7 +132,7 @@ impl Run {
         }
     }
 
-    fn index<'a>(&self, spill: &'a FileSpill) -> io::Result<Cow<'a, [u32]>> {
+    pub(crate) fn index<'a>(&self, spill: &'a FileSpill) -> io::Result<Cow<'a, [u32]>> {
         if let Some((ends, _)) = &spill.index {
             return Ok(Cow::Borrowed(ends));
         }

@@ -16,9 +16,11 @@
 //! | `target`, `stats` | What a task must read, and what its sources report |
 //! | `client`, `protocol` | One request to one source |
 //! | `store`, `serve` | Holding runs, and answering requests for them |
+//! | `copy` | Copying a whole run from another worker |
 //! | `link_meter`, `probe` | The measurements for detecting a slow link |
 
 mod client;
+mod copy;
 mod fetch;
 mod link_meter;
 mod probe;

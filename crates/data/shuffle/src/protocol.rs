@@ -20,6 +20,8 @@ pub enum ShuffleRequest {
     Transfer(RunSelection, TransferExtent),
     /// Measures the link. Frames of zeros follow the request, and the response is more frames of zeros.
     Probe { upload_bytes: u32, download_bytes: u32 },
+    /// Requests a whole run. See [`crate::copy`].
+    Copy(JobId, AttemptId),
 }
 
 /// Which of a selection's bytes a transfer is for.

@@ -1,9 +1,7 @@
 //! Redirects: the leader's notices that some of an attempt's input is being recomputed, and where the new
 //! runs are.
 
-use std::sync::Arc;
-
-use tidewater_types::{RunRedirect, SourceList};
+use tidewater_types::{Redirect, SourceList, TaskError, WorkerId};
 use tokio::sync::watch;
 
 /// All the redirects that one attempt has been sent, in order. Clones share them.
@@ -12,22 +10,31 @@ pub struct RedirectLog(watch::Sender<Redirects>);
 
 #[derive(Debug, Default)]
 struct Redirects {
-    moves: Vec<Arc<[RunRedirect]>>,
+    /// Those that change its sources.
+    moves: Vec<Redirect>,
     is_suspended: bool,
+    dropped_targets: Vec<WorkerId>,
 }
 
 impl RedirectLog {
-    /// Appends a redirect. An empty list suspends the attempt: some of its input is lost, and another
-    /// redirect will follow.
-    pub fn add(&self, moves: Arc<[RunRedirect]>) {
-        self.0.send_modify(|state| {
-            state.is_suspended = moves.is_empty();
-            state.moves.extend((!moves.is_empty()).then_some(moves));
+    pub fn add(&self, redirect: Redirect) {
+        self.0.send_modify(|state| match redirect {
+            Redirect::Wait => state.is_suspended = true,
+            Redirect::DropTarget(target) => state.dropped_targets.push(target),
+            Redirect::Skip(_) | Redirect::Moved(_) => {
+                state.is_suspended = false;
+                state.moves.push(redirect);
+            }
         });
     }
 
-    /// Returns the redirects after the first `seen`.
-    pub(crate) fn since(&self, seen: usize) -> Vec<Arc<[RunRedirect]>> {
+    /// Returns whether the attempt's files need no replica on this worker after all.
+    pub fn has_dropped_target(&self, target: WorkerId) -> bool {
+        self.0.borrow().dropped_targets.contains(&target)
+    }
+
+    /// Returns the changes to the sources after the first `seen`.
+    pub(crate) fn since(&self, seen: usize) -> Vec<Redirect> {
         self.0.borrow().moves[seen..].to_vec()
     }
 
@@ -55,7 +62,10 @@ impl RedirectLog {
     }
 }
 
-/// Applies redirects to a list of sources, in order.
-pub(crate) fn apply_redirects(sources: &SourceList, moves: &[Arc<[RunRedirect]>]) -> SourceList {
-    moves.iter().fold(sources.clone(), |sources, moves| sources.redirected(moves))
+/// Applies redirects, in order, to the sources of a task that must read all of them.
+pub(crate) fn apply_redirects(sources: &SourceList, redirects: &[Redirect]) -> Result<SourceList, TaskError> {
+    redirects.iter().try_fold(sources.clone(), |sources, redirect| match redirect {
+        Redirect::Moved(moves) => Ok(sources.redirected(moves)),
+        _ => Err(TaskError::Cancelled),
+    })
 }

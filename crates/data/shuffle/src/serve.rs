@@ -26,6 +26,7 @@ impl RunStore {
                 ShuffleRequest::Describe(selection) | ShuffleRequest::Transfer(selection, _) => {
                     Some(selection.job)
                 }
+                ShuffleRequest::Copy(job, _) => Some(*job),
                 ShuffleRequest::Probe { .. } => None,
             };
             // Boxed, so that an idle connection does not carry the state of a transfer.
@@ -52,6 +53,7 @@ impl RunStore {
                 connection.set_cork(false);
                 sent
             }
+            ShuffleRequest::Copy(job, run) => self.send_copy(connection, job, run).await,
             ShuffleRequest::Probe { upload_bytes, download_bytes } => {
                 receive_zeros(connection, upload_bytes).await?;
                 send_zeros(connection, download_bytes).await
@@ -74,7 +76,7 @@ impl RunStore {
     }
 
     /// Sends a transfer's bytes. It stops early only if a run cannot be read.
-    async fn send_bytes(
+    pub(crate) async fn send_bytes(
         self: &Arc<Self>,
         connection: &mut Connection,
         pending: &mut PendingSlices,

@@ -1,20 +1,22 @@
 //! The shuffle as the rest of the worker sees it.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_rpc::Dialer;
+use tidewater_run::RunMemory;
 use tidewater_sys::{CancellationToken, SharedSlice};
-use tidewater_types::{ByteCount, JobId, ResourceProbe, TaskDescription, TaskError};
+use tidewater_types::{AttemptId, ByteCount, JobId, ResourceProbe, TaskDescription, TaskError, WorkerId};
 use tokio::runtime::Handle;
 
 use crate::client::ShuffleClient;
 use crate::fetch::ShuffleFetcher;
 use crate::link_meter::LinkMeter;
 use crate::probe;
-use crate::reader::{AttemptHandle, AttemptReader};
+use crate::reader::{AttemptHandle, AttemptReader, SizeAnswers};
 use crate::redirect::apply_redirects;
 use crate::stats::{MapOutputStats, SourceSizes};
 use crate::store::RunStore;
@@ -65,14 +67,15 @@ impl ShuffleService {
     ) -> Result<MapOutputStats, TaskError> {
         let max_ahead = (MAX_SIZES_AHEAD / task.sources.len().max(1)) as u32;
         let end = ahead.min(buckets.end.saturating_add(max_ahead)).max(buckets.end);
+        let answers = SizeAnswers::default();
         loop {
             let moves = attempt.redirects.since(0);
             let reader = self.reader(task, attempt, moves.len());
-            let sources = apply_redirects(&task.sources, &moves);
+            let sources = apply_redirects(&task.sources, &moves)?;
             let cached = self.cached_sizes.lock().clone();
             let mut sizes = cached.filter(|sizes| sizes.include(reader.target, &sources, &buckets));
             if sizes.is_none() {
-                sizes = reader.request_sizes(sources, buckets.start..end)?.map(Arc::new);
+                sizes = reader.request_sizes(sources, buckets.start..end, &answers)?.map(Arc::new);
                 if end > buckets.end {
                     self.cached_sizes.lock().clone_from(&sizes);
                 }
@@ -107,6 +110,22 @@ impl ShuffleService {
         attempt: &AttemptHandle,
     ) -> ShuffleFetcher {
         ShuffleFetcher::with_estimated_sizes(self.reader(task, attempt, 0), task, buckets, memory)
+    }
+
+    /// Copies another worker's run to a file at `path`, and serves it from then on. Returns its
+    /// [`StoredRun::output`](crate::StoredRun::output).
+    pub async fn copy_run(
+        &self,
+        job: JobId,
+        run: AttemptId,
+        holder: WorkerId,
+        path: PathBuf,
+        memory: RunMemory,
+    ) -> Result<Box<[u8]>, TaskError> {
+        let copy = self.client.copy(job, run, holder, path, memory).await?;
+        let output = copy.output.clone();
+        self.runs().insert(job, run, copy);
+        Ok(output)
     }
 
     /// Loads this worker's link for a probe, and blocks for at most `duration`.

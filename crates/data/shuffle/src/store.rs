@@ -28,6 +28,8 @@ pub struct StoredRun {
     pub run: Run,
     pub tag: RunTag,
     pub coverage: Coverage,
+    /// The encoded output of the run's attempt. A worker that copies the run reports this to a new leader.
+    pub output: Box<[u8]>,
 }
 
 pub struct RunStore {
@@ -39,12 +41,18 @@ pub struct RunStore {
     slab: Slab,
     /// Limits the bytes of requests that are still arriving.
     pub(crate) request_byte_permits: Semaphore,
+    /// Incoming copies borrow at most half of the buffers, or two workers could wait for each other to serve.
+    pub(crate) copy_permits: Semaphore,
 }
 
 /// The slices of a transfer that have not been read yet.
 pub(crate) struct PendingSlices(VecDeque<(AttemptId, RunSlice)>);
 
 impl PendingSlices {
+    pub fn of_run(run: AttemptId, slices: impl IntoIterator<Item = RunSlice>) -> Self {
+        Self(slices.into_iter().filter(|slice| slice.bytes() > 0).map(|slice| (run, slice)).collect())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -103,6 +111,10 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
+    pub fn buffer(&mut self) -> &mut [u8] {
+        self.buffer.as_mut().expect("held until dropped")
+    }
+
     pub fn parts(&self) -> Vec<&[u8]> {
         let buffer = self.buffer.as_ref().expect("held until dropped");
         self.filled.iter().map(|part| &buffer[part.clone()]).collect()
@@ -130,6 +142,7 @@ impl RunStore {
         let buffer_permits = Arc::new(Semaphore::new((memory / chunk_bytes).max(2)));
         Arc::new(Self {
             runs: Mutex::default(),
+            copy_permits: Semaphore::new(buffer_permits.available_permits() / 2),
             buffer_permits,
             chunk_bytes,
             free_buffers: Mutex::default(),
@@ -140,6 +153,10 @@ impl RunStore {
 
     pub fn insert(&self, job: JobId, attempt: AttemptId, run: StoredRun) {
         self.runs.lock().insert((job, attempt), Arc::new(run));
+    }
+
+    pub(crate) fn get(&self, job: JobId, run: AttemptId) -> Result<Arc<StoredRun>, ServeError> {
+        self.runs.lock().get(&(job, run)).cloned().ok_or_else(|| ServeError::new(run, "it is not held here"))
     }
 
     /// Removes those of a job's runs that `is_dropped` selects, and deletes their files. This may block on
@@ -165,13 +182,12 @@ impl RunStore {
     }
 
     async fn check(self: &Arc<Self>, job: JobId, run: AttemptId) -> Result<(), ServeError> {
-        let stored = self.runs.lock().get(&(job, run)).cloned();
-        let stored = stored.ok_or_else(|| ServeError::new(run, "it is not held here"))?;
+        let stored = self.get(job, run)?;
         let mut checker = BlockChecker::new(stored.run.checksum_seed);
         let buckets = stored.run.buckets.span.clone();
         let slices =
             on_disk_thread(move || look_up(&[(run, stored)], |runs| Run::slices(runs, &buckets))).await?;
-        let mut pending = PendingSlices(slices.into_iter().map(|(_, slice)| (run, slice)).collect());
+        let mut pending = PendingSlices::of_run(run, slices.into_iter().map(|(_, slice)| slice));
         while !pending.is_empty() {
             for part in self.read_front(&pending).await?.parts() {
                 checker.feed(part).map_err(|corrupt| ServeError::new(run, corrupt.0))?;
@@ -278,6 +294,13 @@ impl RunStore {
 
     /// Reads the next bytes of a transfer, once a buffer is free.
     pub(crate) async fn read_front(self: &Arc<Self>, pending: &PendingSlices) -> Result<Chunk, ServeError> {
+        let mut chunk = self.empty_chunk().await?;
+        let front = pending.front(self.chunk_bytes);
+        on_disk_thread(move || chunk.fill(&front).map(|()| chunk)).await
+    }
+
+    /// Waits until a buffer is free.
+    pub(crate) async fn empty_chunk(self: &Arc<Self>) -> Result<Chunk, ServeError> {
         let permit =
             unless_disk_hangs(self.buffer_permits.clone().acquire_owned()).await?.expect("never closed");
         let buffer = self
@@ -286,10 +309,7 @@ impl RunStore {
             .pop()
             .or_else(|| self.slab.allocate(self.chunk_bytes))
             .unwrap_or_else(|| PageBuffer::new(self.chunk_bytes));
-        let mut chunk =
-            Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _permit: permit };
-        let front = pending.front(self.chunk_bytes);
-        on_disk_thread(move || chunk.fill(&front).map(|()| chunk)).await
+        Ok(Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _permit: permit })
     }
 }
 
@@ -302,7 +322,7 @@ fn look_up<T>(
         .map_err(|(at, error)| ServeError::new(runs[at].0, error))
 }
 
-async fn on_disk_thread<T: Send + 'static>(
+pub(crate) async fn on_disk_thread<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, ServeError> + Send + 'static,
 ) -> Result<T, ServeError> {
     match unless_disk_hangs(tokio::task::spawn_blocking(work)).await? {

@@ -25,9 +25,11 @@ impl FetchTarget {
 
     /// Joins what some runs say that they cover. No piece may be in two of them.
     pub fn join<'a>(self, runs: impl IntoIterator<Item = &'a Coverage>) -> Result<Coverage, TaskError> {
-        Coverage::disjoint_union(runs).map_err(|overlap| {
-            Failure::internal(format!("the runs for {} overlap: {overlap}", self.ranges)).into()
-        })
+        Coverage::disjoint_union(runs).map_err(|overlap| self.overlap(overlap))
+    }
+
+    pub fn overlap(self, detail: impl std::fmt::Display) -> TaskError {
+        Failure::internal(format!("the runs for {} overlap: {detail}", self.ranges)).into()
     }
 
     pub fn check(self, found: &Coverage, wanted: &Coverage) -> Result<(), TaskError> {

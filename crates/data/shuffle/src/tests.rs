@@ -9,8 +9,8 @@ use tidewater_rpc::{Dialer, PeerIdentity, RpcListener, Service};
 use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, SpillSink, SpillSummary};
 use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::{
-    AttemptId, ByteCount, ClusterId, Coverage, FailureKind, HashRanges, JobId, Partitioning, RunRedirect,
-    RunSource, RunTag, SourceList, StageId, TaskDescription, TaskError, TaskStats, WorkerId,
+    AttemptId, ByteCount, ClusterId, Coverage, FailureKind, HashRanges, JobId, Partitioning, Redirect,
+    RunRedirect, RunSource, RunTag, SourceList, StageId, TaskDescription, TaskError, TaskStats, WorkerId,
 };
 use tokio::runtime::Runtime;
 
@@ -83,7 +83,8 @@ impl Cluster {
         }
         let bucket_ends = (1..=BUCKETS).map(|count| count * bucket_bytes as u32).collect();
         run.finish_spill(SpillSummary { file_offset: None, bucket_ends, rows: 1, packed_bytes: 1 }).unwrap();
-        let stored = StoredRun { run: run.finish(), tag: RunTag::InputOf(StageId(1)), coverage };
+        let stored =
+            StoredRun { run: run.finish(), tag: RunTag::InputOf(StageId(1)), coverage, output: [7].into() };
         self.workers[holder as usize - 1].runs().insert(JOB, attempt, stored);
         match self.sources.iter_mut().find(|source| source.holder == WorkerId(holder)) {
             Some(source) => source.runs = source.runs.iter().chain([attempt]).collect(),
@@ -240,7 +241,7 @@ fn a_redirected_reader_keeps_what_it_has_read_and_gets_the_rest_from_the_new_run
 
     cluster.dialers[0].set_dead(WorkerId(2), true);
     let moves = (0..2).map(|at| RunRedirect { old: old[at], new: new[at], holder: WorkerId(3 + at as u64) });
-    attempt.redirects.add(moves.collect());
+    attempt.redirects.add(Redirect::Moved(moves.collect()));
     (1..BUCKETS).for_each(|bucket| read_span(&mut fetcher, bucket, &mut fetched).unwrap());
 
     assert_eq!(fetcher.coverage(), Ok(&Coverage::all(3)));
@@ -264,7 +265,7 @@ fn a_reader_waits_for_a_dead_source_to_be_replaced_and_checks_the_replacement() 
         let mut fetched = Contents::new();
         let outcome = std::thread::scope(|scope| {
             let reading = scope.spawn(|| read_span(&mut fetcher, 0, &mut fetched));
-            attempt.redirects.add([RunRedirect { old, new, holder: WorkerId(3) }].into());
+            attempt.redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
             reading.join().unwrap()
         });
         assert_eq!(outcome.is_ok(), is_right, "{outcome:?}");
@@ -288,7 +289,7 @@ fn a_reader_is_redirected_from_one_run_to_the_fragments_that_replace_it() {
     for moves in [&new[..], &new[..1]] {
         let attempt = AttemptHandle::default();
         let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(6000), &attempt);
-        attempt.redirects.add(moves.into());
+        attempt.redirects.add(Redirect::Moved(moves.into()));
         let mut fetched = Contents::new();
         match read_span(&mut fetcher, 0, &mut fetched) {
             Ok(()) => assert!(fetched.keys().map(|&(run, _)| run).eq([kept, new[0].new, new[1].new])),

@@ -159,10 +159,13 @@ impl ReplicaStore {
     }
 
     /// Creates a file of a job's result, on this worker and on each of `targets`. It blocks.
+    ///
+    /// The writer goes on without a target for which `is_dropped` becomes true, as long as it has another.
     pub fn create(
         &self,
         job: JobId,
         targets: &[WorkerId],
+        is_dropped: impl Fn(WorkerId) -> bool + Send + Sync + 'static,
         memory: usize,
         cancel: &CancellationToken,
     ) -> Result<ReplicatedWriter, TaskError> {
@@ -171,6 +174,7 @@ impl ReplicaStore {
             self.replica_client.clone(),
             job,
             targets,
+            Arc::new(is_dropped),
             memory,
             cancel,
         )

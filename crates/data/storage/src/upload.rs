@@ -35,6 +35,10 @@ impl Upload {
         asking.await.map_err(|error| failure(peer, meta.id, error))
     }
 
+    pub fn peer(&self) -> WorkerId {
+        self.connection.peer()
+    }
+
     /// Sends the next section from the caller's memory. Every section except the last must consist of whole pages.
     pub async fn send(&mut self, bytes: &[u8], is_last: bool) -> Result<(), TaskError> {
         let connection = &mut self.connection;

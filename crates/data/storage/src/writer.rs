@@ -4,7 +4,8 @@
 //! the other holders concurrently, and returns it to the task. The file is therefore never read back for
 //! replication, and when it ends, only the fsyncs remain to wait for.
 //!
-//! The buffers belong to the task, so a holder that stalls delays no other transfer.
+//! The buffers belong to the task, so a holder that stalls delays no other transfer. When the leader finds a holder
+//! lost, the writer goes on with the others, and repair adds the missing replica after the commit.
 //!
 //! An elastic worker stores no files, so it only sends.
 
@@ -31,6 +32,11 @@ const KEEP_ALIVE: Duration = Duration::from_secs(2);
 const BUFFERS: usize = 4;
 /// Past this, larger writes are no faster.
 const MAX_BUFFER_BYTES: usize = 4 << 20;
+/// A broken connection fails the file only after this long, which gives the leader time to suspect a worker that has died.
+const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Says whether the leader has dropped a target.
+type IsDropped = Arc<dyn Fn(WorkerId) -> bool + Send + Sync>;
 
 /// A file that is invisible until it is saved, and is removed if it is dropped before that.
 ///
@@ -40,7 +46,7 @@ pub struct ReplicatedWriter {
     replicas: Arc<ReplicaFolder>,
     replica_client: ReplicaClient,
     meta: ReplicaMeta,
-    holders: Vec<WorkerId>,
+    is_dropped: IsDropped,
     cancel: CancellationToken,
     temp: Option<TempReplica>,
     /// This is `None` once replication has failed.
@@ -67,6 +73,7 @@ impl ReplicatedWriter {
         replica_client: ReplicaClient,
         owner: JobId,
         targets: &[WorkerId],
+        is_dropped: IsDropped,
         memory: usize,
         cancel: &CancellationToken,
     ) -> Result<Self, TaskError> {
@@ -85,12 +92,13 @@ impl ReplicatedWriter {
             let replica_client = replica_client.clone();
             let targets = targets.to_vec();
             let cancel = cancel.clone();
+            let is_dropped = is_dropped.clone();
             async move {
                 let replication = async {
-                    let uploads = try_join_all(
-                        targets.iter().map(|&peer| Upload::open(&replica_client.dialer, peer, meta)),
-                    );
-                    replicate(replica, uploads.await?, pieces, emptied).await
+                    let open = |&peer: &WorkerId| (peer, Upload::open(&replica_client.dialer, peer, meta));
+                    let opened = on_each_target(targets.iter().map(open).collect(), &is_dropped).await?;
+                    let uploads = opened.into_iter().map(|(_, upload)| upload).collect();
+                    replicate(replica, uploads, &is_dropped, pieces, emptied).await
                 };
                 unless_cancelled(&cancel, replication).await
             }
@@ -98,7 +106,7 @@ impl ReplicatedWriter {
         Ok(Self {
             replicas,
             meta,
-            holders: local_holder.into_iter().chain(targets.iter().copied()).collect(),
+            is_dropped,
             cancel: cancel.clone(),
             temp,
             buffer: empty.try_recv().ok(),
@@ -123,10 +131,11 @@ impl ReplicatedWriter {
     /// A failure may leave replicas behind. They carry the job's id, so they are deleted when the job ends.
     pub fn save(mut self, rows: u64) -> Result<StoredFile, TaskError> {
         self.submit_buffer(true);
-        let Self { replicas, replica_client, meta, holders, cancel, temp, replication, .. } = self;
+        let Self { replicas, replica_client, meta, is_dropped, cancel, temp, replication, .. } = self;
         let uploads = replica_client.runtime.block_on(replication).unwrap_or(Err(TaskError::Cancelled))?;
-        let confirming =
-            try_join_all(uploads.into_iter().map(|upload| upload.confirm(&replica_client.dialer)));
+        let local_holder = temp.is_some().then(|| replica_client.dialer.worker_id());
+        let confirm = |upload: Upload| (upload.peer(), upload.confirm(&replica_client.dialer));
+        let confirming = on_each_target(uploads.into_iter().map(confirm).collect(), &is_dropped);
         let (committed, confirmed) = replica_client.runtime.block_on(async {
             tokio::join!(
                 run_blocking(move || temp.map_or(Ok(()), |temp| temp.commit(meta))),
@@ -134,7 +143,9 @@ impl ReplicatedWriter {
             )
         });
         committed.map_err(local)?;
-        confirmed.inspect_err(|_| drop(replicas.delete(meta.id)))?;
+        let confirmed = confirmed.inspect_err(|_| drop(replicas.delete(meta.id)))?;
+        let others = confirmed.into_iter().map(|(peer, ())| peer);
+        let holders = local_holder.into_iter().chain(others).collect();
         Ok(StoredFile { id: meta.id, size: meta.size, rows, holders })
     }
 }
@@ -143,12 +154,13 @@ impl ReplicatedWriter {
 async fn replicate(
     mut replica: Option<ChecksumWriter>,
     mut uploads: Vec<Upload>,
+    is_dropped: &IsDropped,
     mut pieces: mpsc::Receiver<FilledBuffer>,
     emptied: mpsc::Sender<PageBuffer>,
 ) -> Result<Vec<Upload>, TaskError> {
     loop {
         let Ok(piece) = timeout(KEEP_ALIVE, pieces.recv()).await else {
-            try_join_all(uploads.iter_mut().map(|upload| upload.send(&[], false))).await?;
+            send_to_all(&mut uploads, is_dropped, &[], false).await?;
             continue;
         };
         let FilledBuffer { mut buffer, filled, is_last } = piece.ok_or(TaskError::Cancelled)?;
@@ -164,7 +176,7 @@ async fn replicate(
             }
             Ok(replica)
         });
-        let sending = try_join_all(uploads.iter_mut().map(|upload| upload.send(&buffer[..filled], is_last)));
+        let sending = send_to_all(&mut uploads, is_dropped, &buffer[..filled], is_last);
         (replica, _) = tokio::try_join!(async { writing.await.map_err(local) }, sending)?;
         if is_last {
             return Ok(uploads);
@@ -173,17 +185,53 @@ async fn replicate(
     }
 }
 
+async fn send_to_all(
+    uploads: &mut Vec<Upload>,
+    is_dropped: &IsDropped,
+    bytes: &[u8],
+    is_last: bool,
+) -> Result<(), TaskError> {
+    let steps = uploads.iter_mut().map(|upload| (upload.peer(), upload.send(bytes, is_last))).collect();
+    let sent = on_each_target(steps, is_dropped).await?;
+    uploads.retain(|upload| sent.contains(&(upload.peer(), ())));
+    Ok(())
+}
+
+/// Takes one step with every target at once, and returns the outcomes of those that have not been dropped meanwhile.
+async fn on_each_target<T>(
+    steps: Vec<(WorkerId, impl Future<Output = Result<T, TaskError>>)>,
+    is_dropped: &IsDropped,
+) -> Result<Vec<(WorkerId, T)>, TaskError> {
+    let targets = steps.len();
+    let steps = steps.into_iter().map(|(peer, step)| async move {
+        let patient_step = async {
+            let outcome = step.await;
+            if targets > 1 && matches!(outcome, Err(TaskError::Peer { .. })) {
+                tokio::time::sleep(LOSS_NOTICE_TIMEOUT).await;
+            }
+            outcome.map(|outcome| (peer, outcome))
+        };
+        unless(|| is_dropped(peer), patient_step).await.transpose()
+    });
+    let outcomes = Vec::from_iter(try_join_all(steps).await?.into_iter().flatten());
+    if outcomes.is_empty() && targets > 0 { Err(TaskError::Cancelled) } else { Ok(outcomes) }
+}
+
 async fn unless_cancelled<T>(
     cancel: &CancellationToken,
     work: impl Future<Output = Result<T, TaskError>>,
 ) -> Result<T, TaskError> {
+    unless(|| cancel.is_cancelled(), work).await.unwrap_or(Err(TaskError::Cancelled))
+}
+
+async fn unless<T>(is_unwanted: impl Fn() -> bool, work: impl Future<Output = T>) -> Option<T> {
     let mut work = std::pin::pin!(work);
-    while !cancel.is_cancelled() {
+    while !is_unwanted() {
         if let Ok(outcome) = timeout(CANCEL_POLL_INTERVAL, &mut work).await {
-            return outcome;
+            return Some(outcome);
         }
     }
-    Err(TaskError::Cancelled)
+    None
 }
 
 impl Write for ReplicatedWriter {

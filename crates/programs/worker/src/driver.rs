@@ -13,7 +13,7 @@ use tidewater_rpc::{Dialer, PeerIdentity};
 use tidewater_storage::ReplicaStore;
 use tidewater_types::QuorumRisk;
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{ResourceProbe, WorkerId};
+use tidewater_types::{Redirect, ResourceProbe, WorkerId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -175,10 +175,13 @@ impl Driver {
                 self.blocking.run(plan, plans, tables, task)
             }
             ControlAction::CancelAttempt { job, attempt } => self.blocking.cancel(job, attempt),
-            ControlAction::Redirect { job, attempt, moves } => {
-                self.dialer.prefetch_addresses(moves.iter().map(|redirect| redirect.holder));
-                self.blocking.redirect(job, attempt, moves)
+            ControlAction::Redirect { job, attempt, redirect } => {
+                if let Redirect::Moved(moves) = &redirect {
+                    self.dialer.prefetch_addresses(moves.iter().map(|it| it.holder));
+                }
+                self.blocking.redirect(job, attempt, redirect)
             }
+            ControlAction::CopyRun { job, run, holder } => self.blocking.copy_run(job, run, holder),
             ControlAction::PeersFound(peers) => {
                 peers.iter().for_each(|(peer, address)| self.dialer.record_lookup(*peer, address.as_deref()))
             }

@@ -19,8 +19,8 @@ use tidewater_executor::{AttemptHandle, ExecutorPool, TaskSlot};
 use tidewater_storage::ReplicaStore;
 use tidewater_sys::process;
 use tidewater_types::{
-    AttemptId, ByteCount, FileId, IoLimits, JobId, JobPlan, RunRedirect, StoredFile, TaskDescription,
-    TaskError,
+    AttemptId, ByteCount, FileId, IoLimits, JobId, JobPlan, Redirect, StoredFile, TaskDescription, TaskError,
+    WorkerId,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedSender;
@@ -138,9 +138,9 @@ impl WorkerThreads {
         }
     }
 
-    pub fn redirect(&self, job: JobId, attempt: AttemptId, moves: Arc<[RunRedirect]>) {
+    pub fn redirect(&self, job: JobId, attempt: AttemptId, redirect: Redirect) {
         if let Some(handle) = self.shared.running.lock().get(&(job, attempt)) {
-            handle.redirects.add(moves);
+            handle.redirects.add(redirect);
         }
     }
 
@@ -159,6 +159,16 @@ impl WorkerThreads {
             let lost = shared.executors.find_lost_runs(job, runs).await;
             tracing::info!(%job, checked, lost = lost.len(), "checked the job's runs, because some were lost");
             send_event(&shared.events, ControlEvent::RunsChecked { job, lost });
+        });
+    }
+
+    pub fn copy_run(&self, job: JobId, run: AttemptId, holder: WorkerId) {
+        let shared = self.shared.clone();
+        self.data_runtime.spawn(async move {
+            let outcome = shared.executors.copy_run(job, run, holder).await;
+            let output =
+                outcome.inspect_err(|error| tracing::debug!(%job, %run, %error, "could not copy a run")).ok();
+            send_event(&shared.events, ControlEvent::CopyEnded { job, run, output });
         });
     }
 

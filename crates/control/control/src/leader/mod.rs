@@ -140,7 +140,7 @@ impl Leader {
             }
         }
         if is_stopping {
-            self.jobs.worker_draining(cx, worker);
+            self.jobs.worker_leaving(cx, worker);
         }
     }
 
@@ -194,7 +194,7 @@ impl Leader {
             }
             CatalogChange::Draining(worker) => {
                 self.placement.invalidate();
-                self.jobs.worker_draining(cx, *worker);
+                self.jobs.worker_leaving(cx, *worker);
                 self.jobs.membership_changed(cx);
             }
             CatalogChange::CrashLogged(id) => self.jobs.crash_logged(cx, *id),
@@ -368,6 +368,9 @@ impl Leader {
             }
             WorkerEvent::InputLost { job, attempt, error } => {
                 self.jobs.input_lost(cx, worker, job, attempt, &error)
+            }
+            WorkerEvent::CopyEnded { job, run, has_succeeded } => {
+                self.jobs.copy_ended(cx, worker, job, run, has_succeeded)
             }
             WorkerEvent::RunsChecked { job, lost } => self.jobs.runs_checked(cx, worker, job, &lost),
             WorkerEvent::ReplicaCheckAck(number) => self

@@ -1,12 +1,13 @@
-//! The attempts in this worker's slots, and the output of those that have succeeded.
+//! The attempts in this worker's slots, and the output that it holds: its own, and its copies of other workers' runs.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_types::{
-    AttemptId, JobId, JobPlan, RunRedirect, TaskDescription, TaskError, TaskKey, TaskOutput,
+    AttemptId, JobId, JobPlan, Redirect, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId,
 };
 
 use crate::channel::Channel;
@@ -25,6 +26,8 @@ pub(super) struct LocalAttempts {
     /// Each of these occupies a slot until the driver reports its end, even if it was cancelled.
     running: BTreeMap<(JobId, AttemptId), LocalAttempt>,
     jobs: BTreeMap<JobId, LocalJob>,
+    /// The runs that are being copied to this worker, each with the version at which its job was accepted.
+    copying: BTreeMap<(JobId, AttemptId), CatalogVersion>,
     relocations_are_stale: bool,
     has_relocations: bool,
 }
@@ -34,6 +37,7 @@ struct WaitingAttempt {
     accepted: CatalogVersion,
     /// The attempt of the same job that may read ahead for this one, and whose slot this one should get.
     predecessor: Option<AttemptId>,
+    redirects: Vec<Redirect>,
 }
 
 struct LocalAttempt {
@@ -48,7 +52,7 @@ enum AttemptStatus {
     Cancelled,
 }
 
-/// An open job that this worker has had a task of.
+/// An open job that this worker has had a task or a copy of.
 struct LocalJob {
     accepted: CatalogVersion,
     plan: Arc<JobPlan>,
@@ -66,6 +70,7 @@ impl LocalAttempts {
             waiting: VecDeque::new(),
             running: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            copying: BTreeMap::new(),
             relocations_are_stale: false,
             has_relocations: false,
         }
@@ -92,7 +97,7 @@ impl LocalAttempts {
 
     pub fn enqueue(&mut self, task: Arc<TaskDescription>, accepted: CatalogVersion, counts: AttemptCounts) {
         self.jobs.entry(task.job).and_modify(|job| job.counts = counts);
-        self.waiting.push_back(WaitingAttempt { task, accepted, predecessor: None });
+        self.waiting.push_back(WaitingAttempt { task, accepted, predecessor: None, redirects: Vec::new() });
     }
 
     /// The tasks that would be suspected if this process crashed now.
@@ -121,7 +126,7 @@ impl LocalAttempts {
         let mut starting = Vec::new();
         while self.running.len() < self.slots
             && !self.is_isolating(cx)
-            && let Some(WaitingAttempt { task, accepted, .. }) = self
+            && let Some(WaitingAttempt { task, accepted, redirects, .. }) = self
                 .waiting
                 .pop_front_if(|next| cx.known_jobs().has_caught_up_with(next.task.job, next.accepted))
         {
@@ -136,12 +141,18 @@ impl LocalAttempts {
                     let plans = cx.known_jobs().plan_bytes()
                         + WorkerBudget::replicas_as_plans(replicas)
                         + WorkerBudget::finished_tasks_as_plans(finished);
+                    let TaskDescription { job, attempt, .. } = *task;
                     starting.push(ControlAction::StartAttempt {
                         plan,
                         plans,
                         tables: cx.catalog.tables.footprint(0),
                         task: Arc::unwrap_or_clone(task),
                     });
+                    starting.extend(redirects.into_iter().map(|redirect| ControlAction::Redirect {
+                        job,
+                        attempt,
+                        redirect,
+                    }));
                 }
                 Err(error) => events.push(WorkerEvent::Ended {
                     job: task.job,
@@ -217,19 +228,48 @@ impl LocalAttempts {
         self.cancel_running(cx, |key| key == (job, attempt));
     }
 
-    pub fn redirect(
+    pub fn redirect(&mut self, cx: &mut ControlContext, job: JobId, attempt: AttemptId, redirect: Redirect) {
+        match self.waiting.iter_mut().find(|it| (it.task.job, it.task.attempt) == (job, attempt)) {
+            Some(waiting) => waiting.redirects.push(redirect),
+            None => cx.act(ControlAction::Redirect { job, attempt, redirect }),
+        }
+    }
+
+    pub fn copy_run(
         &mut self,
         cx: &mut ControlContext,
-        job: JobId,
-        attempt: AttemptId,
-        moves: Arc<[RunRedirect]>,
+        events: &mut Channel<WorkerEvent>,
+        (job, accepted): (JobId, CatalogVersion),
+        run: AttemptId,
+        holder: WorkerId,
     ) {
-        match self.waiting.iter_mut().find(|it| (it.task.job, it.task.attempt) == (job, attempt)) {
-            Some(waiting) => {
-                Arc::make_mut(&mut waiting.task).sources = waiting.task.sources.redirected(&moves)
-            }
-            None => cx.act(ControlAction::Redirect { job, attempt, moves }),
+        let is_open = self.plan(cx, job, accepted).is_ok();
+        if !is_open || self.jobs[&job].outputs.contains_key(&run) {
+            events.push(WorkerEvent::CopyEnded { job, run, has_succeeded: is_open });
+        } else if let Entry::Vacant(entry) = self.copying.entry((job, run)) {
+            entry.insert(accepted);
+            cx.act(ControlAction::CopyRun { job, run, holder });
         }
+    }
+
+    pub fn copy_ended(
+        &mut self,
+        cx: &mut ControlContext,
+        events: &mut Channel<WorkerEvent>,
+        job: JobId,
+        run: AttemptId,
+        output: Option<TaskOutput>,
+    ) {
+        let Some(accepted) = self.copying.remove(&(job, run)) else { return };
+        let mut has_succeeded = false;
+        match self.jobs.get_mut(&job) {
+            Some(open) if open.accepted == accepted => {
+                has_succeeded = output.is_some();
+                open.outputs.extend(output.map(|output| (run, Arc::new(output))));
+            }
+            _ => cx.act(ControlAction::DropRun { job, attempt: run }),
+        }
+        events.push(WorkerEvent::CopyEnded { job, run, has_succeeded });
     }
 
     /// Returns the job's successful attempts that wrote no file. The leader ignores any that have no run either.

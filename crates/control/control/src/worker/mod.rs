@@ -120,8 +120,11 @@ impl Worker {
                 WorkerCommand::Cancel(job, attempt) => {
                     self.attempts.cancel(cx, &mut self.channel, job, attempt)
                 }
-                WorkerCommand::Redirect(job, attempt, moves) => {
-                    self.attempts.redirect(cx, job, attempt, moves)
+                WorkerCommand::Redirect(job, attempt, redirect) => {
+                    self.attempts.redirect(cx, job, attempt, redirect)
+                }
+                WorkerCommand::CopyRun { job, accepted, run, holder } => {
+                    self.attempts.copy_run(cx, &mut self.channel, (job, accepted), run, holder)
                 }
                 WorkerCommand::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
                 WorkerCommand::CheckRuns(job) => {
@@ -206,6 +209,16 @@ impl Worker {
         result: Result<TaskOutput, TaskError>,
     ) {
         self.attempts.ended(cx, &mut self.channel, job, attempt, result);
+    }
+
+    pub fn copy_ended(
+        &mut self,
+        cx: &mut ControlContext,
+        job: JobId,
+        run: AttemptId,
+        output: Option<TaskOutput>,
+    ) {
+        self.attempts.copy_ended(cx, &mut self.channel, job, run, output);
     }
 
     pub fn report_lost_input(&mut self, job: JobId, attempt: AttemptId, error: TaskError) {

@@ -40,6 +40,8 @@ pub struct Machine {
     pub id: Option<WorkerId>,
     pub disk: Disk,
     pub runs: BTreeSet<(JobId, AttemptId)>,
+    /// The output of every run that it has had.
+    outputs: BTreeMap<(JobId, AttemptId), TaskOutput>,
     pub known_dead: BTreeSet<WorkerId>,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
     pub queries: BTreeSet<JobId>,
@@ -307,9 +309,21 @@ impl TestCluster {
             }
             Pending::Attempt(task, stage, is_last) => {
                 let result = self.attempt(index, &task, stage, is_last);
+                self.machines[index].outputs.extend(result.clone().map(|it| ((task.job, task.attempt), it)));
                 ControlEvent::AttemptEnded { job: task.job, attempt: task.attempt, result }
             }
         }
+    }
+
+    fn copy_run(&mut self, index: usize, job: JobId, run: AttemptId, holder: WorkerId) {
+        let serves = |it: &&Machine| it.id == Some(holder) && it.control.is_some() && !it.is_paused;
+        let source = self.machines.iter().find(serves).filter(|it| it.runs.contains(&(job, run)));
+        let output = source.map(|it| it.outputs[&(job, run)].clone());
+        if let Some(output) = output.clone() {
+            self.machines[index].runs.insert((job, run));
+            self.machines[index].outputs.insert((job, run), output);
+        }
+        self.schedule(index, MS, Pending::ControlEvent(ControlEvent::CopyEnded { job, run, output }.into()));
     }
 
     /// Each split has one row, and they all fall in range 0.
@@ -391,7 +405,7 @@ impl TestCluster {
                 let is_last = task.consumer.is_none();
                 self.schedule(index, task_time(&plan), Pending::Attempt(task, stage, is_last));
             }
-            ControlAction::Redirect { job, attempt, moves } => {
+            ControlAction::Redirect { job, attempt, redirect: tidewater_types::Redirect::Moved(moves) } => {
                 for due in machine.due.values_mut() {
                     if let Pending::Attempt(task, ..) = due
                         && (task.job, task.attempt) == (job, attempt)
@@ -408,6 +422,8 @@ impl TestCluster {
                     self.schedule(index, MS, Pending::ControlEvent(ended.into()));
                 }
             }
+            ControlAction::Redirect { .. } => {}
+            ControlAction::CopyRun { job, run, holder } => self.copy_run(index, job, run, holder),
             ControlAction::DropRun { job, attempt } => _ = machine.runs.remove(&(job, attempt)),
             ControlAction::CheckRuns { job, runs: mut lost } => {
                 lost.retain(|&run| !machine.runs.contains(&(job, run)));

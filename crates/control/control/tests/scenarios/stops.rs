@@ -31,7 +31,7 @@ fn an_idle_worker_stops_at_once_and_keeps_its_replicas() {
 }
 
 #[test]
-fn a_worker_that_a_short_job_needs_stays_until_its_end() {
+fn a_worker_that_stops_during_a_short_job_costs_it_nothing() {
     let mut cluster = TestCluster::new(5);
     let job = cluster.submit(plan(100, 100, Some("totals")));
     cluster.run_for(SECOND);
@@ -42,15 +42,25 @@ fn a_worker_that_a_short_job_needs_stays_until_its_end() {
 }
 
 #[test]
-fn a_worker_that_a_long_job_needs_goes_when_its_grace_is_over() {
+fn a_worker_that_a_long_job_needs_goes_once_its_runs_have_moved() {
     let mut cluster = TestCluster::new(5);
     let job = cluster.submit(plan(1000, 100, None));
     cluster.run_for(SECOND);
     let index = cluster.follower();
+    assert!(stop(&mut cluster, &[index]) < GRACE / 2);
+    assert_eq!(cluster.state_of(cluster.id(index)), Some(WorkerLiveness::Down));
+    assert_eq!(cluster.finish(job).redone.tasks, 0);
+}
+
+#[test]
+fn a_worker_with_a_long_task_goes_when_its_grace_is_over() {
+    let mut cluster = TestCluster::new(5);
+    let job = cluster.submit(plan(5, 15_000, None));
+    cluster.run_for(SECOND);
+    let index = cluster.follower();
     assert!(stop(&mut cluster, &[index]) >= GRACE);
     assert_eq!(cluster.state_of(cluster.id(index)), Some(WorkerLiveness::Down));
-    let redone = cluster.finish(job).redone;
-    assert!((1..15).contains(&redone.tasks), "it took no tasks meanwhile: {redone:?}");
+    assert_eq!(cluster.finish(job).redone.lost_workers.len(), 1);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, WorkerId};
+use tidewater_types::{AttemptId, Redirect, WorkerId};
 
 use super::attempt_ids::AttemptIds;
 use crate::ids::{TaskId, WorkerIdx};
@@ -24,6 +24,21 @@ pub struct RunningAttempt {
     pub started: Duration,
     /// How many speculative attempts it has caused. Each doubles the wait for the next.
     pub speculations: u32,
+    /// Whether it has been told to end without some of its input.
+    pub may_skip: bool,
+    waiting_since: Option<Duration>,
+}
+
+impl RunningAttempt {
+    /// How long it has run, apart from its waits for lost input.
+    pub fn time_worked(&self, now: Duration) -> Duration {
+        self.waiting_since.unwrap_or(now).saturating_sub(self.started)
+    }
+
+    /// Whether it has been told to wait for lost input.
+    pub fn is_waiting(&self) -> bool {
+        self.waiting_since.is_some()
+    }
 }
 
 #[derive(Debug)]
@@ -93,11 +108,24 @@ impl Attempts {
         self.by_task.entry((task, worker)).and_modify(|attempt| attempt.speculations += 1);
     }
 
-    /// Leaves the time that an attempt has waited for lost input out of its duration.
-    pub(super) fn discount_wait(&mut self, task: TaskId, worker: WorkerIdx, wait: Duration, now: Duration) {
-        self.by_task
-            .entry((task, worker))
-            .and_modify(|attempt| attempt.started = now.min(attempt.started + wait));
+    pub(super) fn record_redirect(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        redirect: &Redirect,
+        now: Duration,
+    ) {
+        let attempt = self.by_task.get_mut(&(task, worker)).expect("only a running attempt is redirected");
+        match redirect {
+            Redirect::Wait => _ = attempt.waiting_since.get_or_insert(now),
+            Redirect::DropTarget(target) => attempt.replicas.retain(|other| other != target),
+            Redirect::Skip(_) | Redirect::Moved(_) => {
+                attempt.may_skip |= matches!(redirect, Redirect::Skip(_));
+                // The wait must not make it look like a straggler, or count in the stage's mean time.
+                let wait = now.saturating_sub(attempt.waiting_since.take().unwrap_or(now));
+                attempt.started = now.min(attempt.started + wait);
+            }
+        }
     }
 
     pub(super) fn start(
@@ -119,6 +147,8 @@ impl Attempts {
             is_queued,
             started: now,
             speculations: 0,
+            may_skip: false,
+            waiting_since: None,
         };
         let earlier = self.by_task.insert((task, worker), attempt);
         assert!(earlier.is_none(), "a worker has at most one attempt at a task");

@@ -9,19 +9,21 @@
 mod attempt_ids;
 mod attempts;
 mod batch_inputs;
-mod waiting;
+mod stale_runs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, Coverage, JobPlan, RunRedirect, WorkerId};
+use tidewater_types::{AttemptId, Coverage, JobPlan, Redirect, WorkerId};
 
 pub use self::attempts::{Attempts, RunningAttempt};
 use self::batch_inputs::{BatchInputs, BatchInputsCache};
-use self::waiting::WaitingReaders;
+pub use self::stale_runs::Staleness;
+use self::stale_runs::{StaleRun, StaleRuns};
 use crate::action::SchedulerAction;
 use crate::graph::{QueueKind, SplitPlan, TaskGraph, TaskState};
+use crate::holders::SpareHolders;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::reduce_side::PartSizer;
 use crate::workers::{WorkerInfo, Workers};
@@ -37,13 +39,16 @@ pub struct Execution {
     pub workers: Workers,
     pub attempts: Attempts,
     pub part_sizer: PartSizer,
+    pub spare_holders: SpareHolders,
+    pub stale_runs: StaleRuns,
+    /// How often a worker has changed its state.
+    pub worker_changes: u64,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
     pub has_started: bool,
     /// How many accepted runs each worker holds.
     run_counts: BTreeMap<WorkerIdx, u32>,
     /// Held tasks, by the time at which their backoff ends. Every held task is here or pinned to a worker.
     held: BTreeSet<(Duration, TaskId)>,
-    waiting: WaitingReaders,
     batch_inputs: BatchInputsCache,
     actions: VecDeque<SchedulerAction>,
 }
@@ -58,7 +63,9 @@ impl Execution {
             has_started: false,
             run_counts: BTreeMap::new(),
             held: BTreeSet::new(),
-            waiting: WaitingReaders::default(),
+            spare_holders: SpareHolders::default(),
+            stale_runs: StaleRuns::new(),
+            worker_changes: 0,
             batch_inputs: BatchInputsCache::default(),
             actions: VecDeque::new(),
         }
@@ -68,17 +75,16 @@ impl Execution {
         self.actions.pop_front()
     }
 
-    /// Returns the sources and the coverage that a task reads. All of its inputs must be done.
+    /// Returns the sources and the coverage that a task reads. [`Self::runs_to_read`] must have a list for it.
     pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
         let width = self.graph[task.stage].shape().width;
         if let Some(cached) = self.cached_inputs(task) {
             return cached.clone();
         }
-        let accepted = |input| self.graph.accepted(input).expect("a task that can run has its inputs");
-        let runs = self.graph.input_runs(task).map(accepted).collect();
+        let runs = self.runs_to_read(task).expect("a task that can run has a run for each input");
         let inputs =
             Arc::new(BatchInputs::new(runs, self.graph.coverage(task), |worker| self.workers[worker].id));
-        if width > 1 && !task.is_fragment() {
+        if width > 1 && !task.is_fragment() && self.graph.has_inputs(task) {
             self.batch_inputs.insert(
                 task.stage,
                 self.graph[task.stage].shape().batch_number(task.index),
@@ -86,6 +92,27 @@ impl Execution {
             );
         }
         inputs
+    }
+
+    /// Returns the runs that a task reads, with their holders. A stale run stands for an input that is being recomputed.
+    /// There is no list if an input has never had a run under this leader.
+    pub fn runs_to_read(&self, task: TaskId) -> Option<Vec<(WorkerIdx, AttemptId)>> {
+        let stale =
+            self.stale_runs.get(&(task.stage, self.graph[task.stage].shape().batch_number(task.index)));
+        let stale_run = |input| stale.filter(|_| self.graph.state(input) != TaskState::Done)?.run_of(input);
+        let mut runs = Vec::new();
+        for input in self.graph.direct_inputs(task) {
+            if let Some(run) = stale_run(input) {
+                runs.push(run);
+                continue;
+            }
+            // A split reduce task has no outputs until its first step is done.
+            self.graph.fragments().outputs(input).next()?;
+            for output in self.graph.fragments().outputs(input) {
+                runs.push(self.graph.accepted(output).or_else(|| stale_run(output))?);
+            }
+        }
+        Some(runs)
     }
 
     pub fn coverage(&self, task: TaskId) -> Coverage {
@@ -140,14 +167,26 @@ impl Execution {
         running.into_iter().for_each(|worker| self.cancel(task, worker, now));
     }
 
-    /// Cancels the attempts that run on a worker or send it a replica. The caller must requeue their tasks.
+    /// Cancels the attempts that run on a worker. One that sends it a replica goes on without it if that leaves two
+    /// replicas, and is cancelled otherwise. The caller must requeue the tasks that are returned.
     pub fn cancel_attempts_involving(&mut self, worker: WorkerIdx, now: Duration) -> Vec<TaskId> {
         let id = self.workers[worker].id;
         let involved =
             self.attempts.iter().filter(|(_, owner, it)| *owner == worker || it.replicas.contains(&id));
-        let involved: Vec<_> = involved.map(|(task, owner, _)| (task, owner)).collect();
-        involved.iter().for_each(|&(task, owner)| self.cancel(task, owner, now));
-        involved.into_iter().map(|(task, _)| task).collect()
+        let mut cancelled = Vec::new();
+        for (task, owner) in Vec::from_iter(involved.map(|(task, owner, _)| (task, owner))) {
+            let targets =
+                self.attempts.get(task, owner).replicas.iter().filter_map(|&it| self.workers.find(it));
+            let others =
+                targets.filter(|&target| target != worker && self.workers[target].is_usable()).count();
+            if owner != worker && others + usize::from(!self.workers[owner].id.is_elastic()) >= 2 {
+                self.redirect(task, owner, Redirect::DropTarget(id), now);
+            } else {
+                self.cancel(task, owner, now);
+                cancelled.push(task);
+            }
+        }
+        cancelled
     }
 
     /// Queues a task again if its last attempt has ended through no fault of its own.
@@ -184,20 +223,22 @@ impl Execution {
         if task.is_fragment() {
             return;
         }
-        let stage = &mut self.graph[task.stage];
-        let is_recomputation = stage.metrics.was_accepted(task.index);
-        let slice = task.index % stage.shape().width;
-        let group = stage.group_of(task.index);
-        let group = &mut stage.groups[group];
-        let is_usable = |&member: &u32| {
-            group.members().get(member as usize).is_some_and(|member| self.workers[member.worker].is_usable())
-        };
-        let kind = match group.owners().get(slice as usize).copied().filter(is_usable) {
-            _ if is_recomputation => QueueKind::Recovery,
-            Some(member) => QueueKind::Member(member),
+        let kind = match self.owner_of(task) {
+            _ if self.graph[task.stage].metrics.was_accepted(task.index) => QueueKind::Recovery,
+            Some((member, _)) => QueueKind::Member(member),
             None => QueueKind::Shared,
         };
-        group.queue(kind).push(task.index);
+        let group = self.graph.group_of(task);
+        self.graph[task.stage].groups[group].queue(kind).push(task.index);
+    }
+
+    /// Returns the owner of a merge's slice, with its position in the group, if it is usable.
+    pub fn owner_of(&self, task: TaskId) -> Option<(u32, WorkerIdx)> {
+        let stage = &self.graph[task.stage];
+        let group = &stage.groups[stage.group_of(task.index)];
+        let member = *group.owners().get((task.index % stage.shape().width) as usize)?;
+        let worker = group.members().get(member as usize)?.worker;
+        self.workers[worker].is_usable().then_some((member, worker))
     }
 
     pub fn requeue(&mut self, task: TaskId, now: Duration) {
@@ -208,16 +249,41 @@ impl Execution {
         }
     }
 
-    /// Forgets the accepted attempt at a task, and returns its id. The caller decides whether to recompute it.
-    pub fn mark_lost(&mut self, task: TaskId) -> Option<AttemptId> {
-        let (holder, run) = self.graph.accepted(task)?;
+    /// Forgets the accepted attempt at a task. The caller must give the task another holder, or decide whether to recompute
+    /// it, and must then redirect the readers.
+    pub fn mark_stale(&mut self, task: TaskId, staleness: Staleness) {
+        let (holder, run) = self.graph.accepted(task).expect("only an accepted run becomes stale");
         *self.run_counts.entry(holder).or_default() -= u32::from(!self.graph.writes_files(task));
         self.graph.set_state(task, TaskState::Unneeded);
-        Some(run)
+        let reader = self.graph[task.stage].reader_of(task.index);
+        if let Some(batch) = reader.filter(|_| !self.graph.fragments().is_repartition(task)) {
+            let stage = self.graph.consumer(task.stage);
+            self.batch_inputs.remove(stage, batch);
+            self.stale_runs
+                .entry((stage, batch))
+                .or_default()
+                .insert(StaleRun { task, run, holder }, staleness);
+        }
     }
 
     pub fn holds_runs(&self, worker: WorkerIdx) -> bool {
         self.run_counts.get(&worker).is_some_and(|&count| count > 0)
+    }
+
+    /// Whether the job would lose an attempt or a run with this worker.
+    pub fn depends_on(&self, worker: WorkerIdx) -> bool {
+        self.holds_runs(worker)
+            || self.serves_stale_runs(worker)
+            || self.attempts.count_on(worker) > 0
+            || self.workers.is_suspected(worker)
+    }
+
+    /// Whether attempts may still read a run of this worker that has been moved, or is being recomputed.
+    fn serves_stale_runs(&self, worker: WorkerIdx) -> bool {
+        let is_wanted = |stage: usize, batch| self.graph[stage].batch(batch).wanted > 0;
+        self.stale_runs
+            .iter()
+            .any(|(&(stage, batch), stale)| is_wanted(stage, batch) && stale.is_read_from(worker))
     }
 
     /// Takes a task out of its queue, to be pinned to a worker at the given time.
@@ -277,60 +343,46 @@ impl Execution {
         self.wake_for_fragments(now);
     }
 
-    /// Wakes the idle workers, any of which may run a fragment. Those that have received the fewest bytes go
-    /// first.
+    /// Wakes the idle workers, any of which may run a fragment.
     pub fn wake_for_fragments(&mut self, now: Duration) {
         if !self.graph.fragments().ready().is_empty() {
-            let mut idle: Vec<WorkerIdx> =
-                self.workers.usable().filter(|&it| self.workers[it].is_idle()).collect();
-            idle.sort_by_key(|&worker| self.workers[worker].received());
-            idle.into_iter().for_each(|worker| self.wake(worker, now));
+            self.wake_all(now);
         }
     }
 
-    /// Tells the attempts of a batch to wait, because it has lost `run`, which is the output of `input`.
-    pub fn suspend_batch(&mut self, stage: usize, batch: u32, input: TaskId, run: AttemptId, now: Duration) {
-        self.batch_inputs.remove(stage, batch);
-        if self.graph[stage].batch(batch).missing == 1 {
-            let tasks = self.graph[stage].shape().tasks_of(batch).map(|index| TaskId::whole(stage, index));
-            for task in tasks.flat_map(|task| self.graph.fragments().first_step(task)).collect::<Vec<_>>() {
-                if self.suspend_attempts(task, now) {
-                    self.waiting.suspend(stage, batch, now);
-                } else if self.graph.state(task).is_runnable() {
+    /// Wakes the idle workers. Those that have received the fewest bytes go first.
+    pub fn wake_all(&mut self, now: Duration) {
+        let mut idle: Vec<WorkerIdx> =
+            self.workers.usable().filter(|&it| self.workers[it].is_idle()).collect();
+        idle.sort_by_key(|&worker| self.workers[worker].received());
+        idle.into_iter().for_each(|worker| self.wake(worker, now));
+    }
+
+    /// Takes the tasks of a batch that lacks an input out of their queues.
+    pub fn block_batch(&mut self, stage: usize, batch: u32) {
+        for index in self.graph[stage].shape().tasks_of(batch) {
+            for task in self.graph.fragments().first_step(TaskId::whole(stage, index)) {
+                if self.graph.state(task).is_runnable()
+                    && self.attempts.workers_running(task).next().is_none()
+                {
                     self.graph.set_state(task, TaskState::Blocked);
                 }
             }
         }
-        self.waiting.record_lost_input(stage, batch, input, run);
     }
 
-    /// Cancels the queued attempts at a task, and suspends the others. Returns whether there were any others.
-    fn suspend_attempts(&mut self, task: TaskId, now: Duration) -> bool {
-        let is_queued = |&worker: &WorkerIdx| self.attempts.get(task, worker).is_queued;
-        let (queued, running): (Vec<_>, Vec<_>) = self.attempts.workers_running(task).partition(is_queued);
-        queued.into_iter().for_each(|worker| self.cancel(task, worker, now));
-        running.iter().for_each(|&worker| self.redirect(task, worker, Arc::default()));
-        !running.is_empty()
-    }
-
-    /// Redirects the waiting attempts of a batch that has all its inputs again.
-    pub fn resume_batch(&mut self, stage: usize, batch: u32, now: Duration) {
-        let Some(waiting) = self.waiting.resume(stage, batch) else { return };
-        let moves = waiting.redirects(&self.graph, &self.workers);
-        for (task, worker) in self.attempts_of_batch(stage, batch).collect::<Vec<_>>() {
-            // The wait must not make it look like a straggler, or count in the stage's mean time.
-            self.attempts.discount_wait(task, worker, now.saturating_sub(waiting.since), now);
-            self.redirect(task, worker, moves.clone());
-        }
-    }
-
-    fn redirect(&mut self, task: TaskId, worker: WorkerIdx, moves: Arc<[RunRedirect]>) {
+    pub fn redirect(&mut self, task: TaskId, worker: WorkerIdx, redirect: Redirect, now: Duration) {
+        self.attempts.record_redirect(task, worker, &redirect, now);
         let attempt = self.attempts.get(task, worker).id;
-        self.actions.push_back(SchedulerAction::Redirect(self.workers[worker].id, attempt, moves));
+        self.actions.push_back(SchedulerAction::Redirect(self.workers[worker].id, attempt, redirect));
     }
 
     /// Returns the attempts that read a batch's inputs, which those of a second step do not.
-    fn attempts_of_batch(&self, stage: usize, batch: u32) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
+    pub fn attempts_of_batch(
+        &self,
+        stage: usize,
+        batch: u32,
+    ) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
         let tasks = self.graph[stage].shape().tasks_of(batch);
         let attempts =
             self.attempts.at_tasks(TaskId::whole(stage, tasks.start)..TaskId::whole(stage, tasks.end));
@@ -339,21 +391,34 @@ impl Execution {
 
     /// Returns the attempts that are waiting for lost input.
     pub fn waiting_attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
-        self.waiting.batches().flat_map(|(stage, batch)| self.attempts_of_batch(stage, batch))
+        self.attempts
+            .iter()
+            .filter(|(.., attempt)| attempt.is_waiting())
+            .map(|(task, worker, _)| (task, worker))
     }
 
     pub fn has_waiting_attempt(&self, worker: WorkerIdx) -> bool {
-        self.attempts.tasks_on(worker).any(|task| !self.graph.has_inputs(task))
+        self.attempts.tasks_on(worker).any(|task| self.attempts.get(task, worker).is_waiting())
     }
 
-    /// The tasks of the attempts that have a slot and all their input.
+    /// The tasks of the attempts that have a slot, and do not wait for lost input.
     pub fn working_attempts(&self) -> impl Iterator<Item = TaskId> + '_ {
-        let running = self.attempts.iter().filter(|(.., attempt)| !attempt.is_queued);
-        running.map(|(task, ..)| task).filter(|&task| self.graph.has_inputs(task))
+        let running =
+            self.attempts.iter().filter(|(.., attempt)| !attempt.is_queued && !attempt.is_waiting());
+        running.map(|(task, ..)| task)
     }
 
     pub fn drop_run(&mut self, holder: WorkerIdx, run: AttemptId) {
         self.actions.push_back(SchedulerAction::DropRun(self.workers[holder].id, run));
+    }
+
+    pub fn copy_run(&mut self, run: AttemptId, holder: WorkerIdx, target: WorkerIdx) {
+        let action = SchedulerAction::CopyRun {
+            run,
+            holder: self.workers[holder].id,
+            target: self.workers[target].id,
+        };
+        self.actions.push_back(action);
     }
 
     pub fn check_runs(&mut self, holder: WorkerIdx) {

@@ -27,11 +27,11 @@ pub struct FragmentTable {
 }
 
 /// A [`TaskId`] in half the space, for the long lists of runs that split tasks read.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct InputRun {
+    stage: u8,
     index: u32,
     fragment: u16,
-    stage: u8,
 }
 
 impl InputRun {
@@ -180,6 +180,15 @@ impl FragmentTable {
 
     pub fn is_first_step_done(&self, task: TaskId) -> bool {
         self.split_of(task).missing[0] == 0
+    }
+
+    /// Returns about what share of a split task's input has yet to be read by its first step.
+    pub fn share_left(&self, task: TaskId) -> f64 {
+        let split = self.split_of(task);
+        let first_step = split.fragments[..split.first_step_len].iter();
+        let bytes = |fragment: &FragmentRecord| fragment.input_bytes.max(1) as f64;
+        let left = first_step.clone().filter(|fragment| fragment.record.state != TaskState::Done);
+        left.map(bytes).sum::<f64>() / first_step.map(bytes).sum::<f64>()
     }
 
     /// The size of a split task's output, if all its output fragments are done.

@@ -85,6 +85,8 @@ impl LocalityGroup {
 
     /// Returns the new member's position.
     pub fn add_member(&mut self, worker: WorkerIdx, usable_slots: u32) -> u32 {
+        // Most groups have one member or three, and a list would begin with room for four.
+        self.members.reserve_exact(usize::from(self.members.len() < 3));
         self.members.push(MemberQueue { worker, queue: TaskQueue::default() });
         self.slots += usable_slots;
         self.members.len() as u32 - 1

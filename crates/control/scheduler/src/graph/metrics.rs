@@ -21,7 +21,7 @@ pub struct StageMetrics {
     redone: u32,
     spilled: ByteCount,
     received: ByteCount,
-    /// The attempts that this leader saw from start to end, and how long they took together.
+    /// The attempts that have been timed, and how long they took together.
     timed: u32,
     total_time: Duration,
     /// The longest of those attempts, longest first, with their tasks and workers.
@@ -66,6 +66,11 @@ impl StageMetrics {
         self.slowest.insert(rank, (elapsed, task, worker));
         self.slowest.truncate(MAX_SLOWEST_TASKS);
         self.ended = now;
+        self.add_to_mean(elapsed);
+    }
+
+    /// Counts an attempt's duration in the mean, and nowhere else. It may have run under an earlier leader.
+    pub fn add_to_mean(&mut self, elapsed: Duration) {
         self.timed += 1;
         self.total_time += elapsed;
     }

@@ -185,28 +185,46 @@ impl TaskGraph {
     /// The accepted attempt at a task and the worker that holds its run, unless that has been lost. A split
     /// task has none of its own.
     pub fn accepted(&self, task: TaskId) -> Option<(WorkerIdx, AttemptId)> {
-        let record = self.record(task);
-        let attempt = AttemptId { term: self.term - u32::from(record.age), serial: record.serial };
-        (record.state == TaskState::Done && !self.fragments.is_split(task))
-            .then_some((record.holder, attempt))
+        (self.state(task) == TaskState::Done && !self.fragments.is_split(task))
+            .then(|| (self.record(task).holder, self.last_accepted(task)))
     }
 
-    /// The tasks and fragments whose accepted runs a worker holds, stage by stage. It reads every task's
-    /// record, which is cheaper than keeping an index.
+    /// The latest attempt that has been accepted at a task, even if its run is lost.
+    pub fn last_accepted(&self, task: TaskId) -> AttemptId {
+        let record = self.record(task);
+        AttemptId { term: self.term - u32::from(record.age), serial: record.serial }
+    }
+
+    /// Every accepted run, with its task or fragment and its holder. This reads every task's record, which is cheaper than
+    /// keeping an index.
+    pub fn accepted_runs(&self) -> impl Iterator<Item = (TaskId, WorkerIdx, AttemptId)> {
+        self.runs_of_holders(|_| true)
+    }
+
+    /// The tasks and fragments whose accepted runs a worker holds, stage by stage.
     pub fn runs_held_by(&self, worker: WorkerIdx) -> Vec<(TaskId, AttemptId)> {
-        let whole = self.stages_with_runs().flat_map(|stage| {
+        let held = self.runs_of_holders(move |holder| holder == worker).map(|(task, _, run)| (task, run));
+        let mut held = Vec::from_iter(held);
+        held.sort_unstable();
+        held
+    }
+
+    fn runs_of_holders(
+        &self,
+        is_chosen: impl Fn(WorkerIdx) -> bool + Copy,
+    ) -> impl Iterator<Item = (TaskId, WorkerIdx, AttemptId)> {
+        let whole = self.stages_with_runs().flat_map(move |stage| {
             let records = (0..).zip(self[stage].records());
             records
-                .filter(move |(_, it)| it.holder == worker)
+                .filter(move |(_, it)| is_chosen(it.holder))
                 .map(move |(index, _)| TaskId::whole(stage, index))
         });
         let fragments = self.fragments.split_tasks().flat_map(|task| self.fragments.of(task));
-        let held = whole.chain(fragments.filter(|&task| !self.writes_files(task))).filter_map(|task| {
-            self.accepted(task).filter(|&(holder, _)| holder == worker).map(|(_, run)| (task, run))
-        });
-        let mut held: Vec<_> = held.collect();
-        held.sort_unstable();
-        held
+        whole.chain(fragments.filter(|&task| !self.writes_files(task))).filter_map(move |task| {
+            self.accepted(task)
+                .filter(|&(holder, _)| is_chosen(holder))
+                .map(|(holder, run)| (task, holder, run))
+        })
     }
 
     /// The whole tasks in the batch that a task reads.
@@ -217,9 +235,17 @@ impl TaskGraph {
 
     /// The tasks and fragments whose runs a task reads.
     pub fn input_runs(&self, task: TaskId) -> impl Iterator<Item = TaskId> + '_ {
-        let inputs =
-            if task.is_fragment() { self.fragments.inputs_of(task) } else { self.inputs(task).collect() };
-        inputs.into_iter().flat_map(|input| self.fragments.outputs(input))
+        self.direct_inputs(task).into_iter().flat_map(|input| self.fragments.outputs(input))
+    }
+
+    /// Like [`Self::input_runs`], but an input that has been split since it became one is not replaced by its fragments.
+    pub fn direct_inputs(&self, task: TaskId) -> Vec<TaskId> {
+        if task.is_fragment() { self.fragments.inputs_of(task) } else { self.inputs(task).collect() }
+    }
+
+    /// Returns whether all the materialized files that a stage reads exist.
+    pub fn has_files(&self, stage: usize) -> bool {
+        self[stage].node().materialized_inputs().all(|input| self[input].is_complete())
     }
 
     /// Estimates how many bytes a task will read from its input runs.
@@ -233,9 +259,8 @@ impl TaskGraph {
 
     /// Returns whether all the runs and files that a task reads exist. A running task may be waiting for a lost run.
     pub fn has_inputs(&self, task: TaskId) -> bool {
-        let has_files = self[task.stage].node().materialized_inputs().all(|stage| self[stage].is_complete());
         match self.fragments.is_second_step(task) {
-            _ if !has_files => false,
+            _ if !self.has_files(task.stage) => false,
             true => self.fragments.is_first_step_done(task),
             false => self[task.stage].batch_of(task.index).is_none_or(|batch| batch.missing == 0),
         }
@@ -250,7 +275,9 @@ impl TaskGraph {
     pub fn coverage(&self, task: TaskId) -> Coverage {
         let stage = &self[task.stage];
         match stage.node().kind {
-            _ if task.is_fragment() && !self.fragments.is_second_step(task) => self.first_step_coverage(task),
+            _ if task.is_fragment() && !self.fragments.is_second_step(task) => {
+                self.coverage_of_inputs(&self.fragments.inputs_of(task))
+            }
             StageKind::Map => Coverage::one(task.index),
             StageKind::Reduce { .. } => Coverage::all(stage.node().pieces),
             StageKind::Merge { .. } => {
@@ -261,16 +288,16 @@ impl TaskGraph {
         }
     }
 
-    /// Returns the coverage that a fragment of the first step reads.
-    fn first_step_coverage(&self, task: TaskId) -> Coverage {
-        let output_coverage = |input: TaskId| match self.fragments.describe(input) {
+    /// Returns what the runs of some inputs of one batch cover together.
+    pub fn coverage_of_inputs(&self, inputs: &[TaskId]) -> Coverage {
+        let output_coverage = |&input: &TaskId| match self.fragments.describe(input) {
             Some(Fragment::Reduce(partitioning, buckets)) => {
                 Coverage::partial(self.input_number(input), partitioning, buckets)
             }
             _ if self[input.stage].is_merge() => self.coverage(input),
             _ => Coverage::one(self.input_number(input)),
         };
-        let inputs: Vec<Coverage> = self.fragments.inputs_of(task).into_iter().map(output_coverage).collect();
+        let inputs: Vec<Coverage> = inputs.iter().map(output_coverage).collect();
         Coverage::disjoint_union(&inputs).expect("a batch's inputs are disjoint")
     }
 

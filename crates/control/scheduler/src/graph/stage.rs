@@ -98,6 +98,12 @@ impl StageState {
 
     fn add_tasks(&mut self, count: u32) {
         let total = self.records.len() + count as usize;
+        if total > self.records.capacity() {
+            // Doubling would waste up to half of the largest lists that the leader has.
+            let additional = count as usize + self.records.len() / 64;
+            self.records.reserve_exact(additional);
+            self.readers.reserve_exact(additional);
+        }
         self.records.resize(total, TaskRecord::BLOCKED);
         self.readers.resize(total, NO_BATCH);
     }

@@ -83,9 +83,24 @@ pub fn has_moved_from_owner(graph: &TaskGraph, stage: usize, part: usize) -> boo
     let Some((merges, batch)) = follows_owners(graph, stage).zip(graph[stage].batches().get(part)) else {
         return false;
     };
-    let split =
-        batch.inputs.iter().filter(|&&merge| graph.fragments().is_split(TaskId::whole(merges, merge)));
+    // A merge that has ended without its lost inputs has two fragments, and the large one is with the owner.
+    let is_spread = |&&merge: &&u32| {
+        let mut fragments = graph.fragments().of(TaskId::whole(merges, merge));
+        let is_with_owner = |first| {
+            graph[stage].groups[part]
+                .workers()
+                .any(|it| graph.accepted(first).is_some_and(|(holder, _)| holder == it))
+        };
+        fragments.next().is_some_and(|first| !is_with_owner(first) || fragments.count() > 1)
+    };
+    let split = batch.inputs.iter().filter(is_spread);
     2 * split.count() > batch.inputs.len()
+}
+
+/// Whether a part that this stage reduces has no owner that holds its runs.
+pub fn is_orphaned(graph: &TaskGraph, stage: usize, part: usize) -> bool {
+    follows_owners(graph, stage).is_some()
+        && (graph[stage].groups[part].slots() == 0 || has_moved_from_owner(graph, stage, part))
 }
 
 /// Each batch is a task for every worker, so none is closed early while a producer has tasks to start.

@@ -16,8 +16,8 @@ use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{CompletedJob, JobScheduler, ReplicaPlacement, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, JobId, JobPlan, JobSplits,
-    Member, Partitioning, StageKind, StageNode, StageSink, StageSource, StoredFile, TaskDescription,
-    TaskError, TaskOutput, TaskStats, WorkerId,
+    Member, Partitioning, Redirect, SourceList, StageKind, StageNode, StageSink, StageSource, StoredFile,
+    TaskDescription, TaskError, TaskOutput, TaskStats, WorkerId,
 };
 
 const TICK_MS: u64 = 100;
@@ -34,6 +34,12 @@ pub enum Fault {
     Restart(usize),
     Join(Member),
     Drain(usize),
+    /// The worker gives notice. It stops when the job no longer needs it, or after this many milliseconds.
+    Notice(usize, u64),
+    /// The worker is declared dead, and returns with its runs after this many milliseconds.
+    FalseDeath(usize, u64),
+    /// Both holders of the run that was copied last restart.
+    LossOfRunAndCopy,
     Degrade(usize, Health),
     /// The first worker cannot reach the second. Both still reach the leader.
     CutLink(usize, usize),
@@ -61,6 +67,9 @@ enum Event {
     Declare(usize),
     Clear(usize),
     Return(usize),
+    Copied { run: AttemptId, holder: usize, target: usize },
+    Leave { worker: usize, deadline_ms: u64 },
+    Resume(usize, BTreeMap<AttemptId, (TaskOutput, u64)>),
 }
 
 struct Machine {
@@ -90,6 +99,15 @@ pub struct SimCluster {
     pub merged_ranges: BTreeSet<(u32, u32)>,
     /// Whether a few materialized files have no intact replica.
     pub corrupts_files: bool,
+    pub has_oversize_tasks: bool,
+    /// The size of the runs of maps and merges. Those of reduce tasks are always 1 MiB.
+    pub map_run_bytes: ByteCount,
+    /// The holder and the target of each copy that has been made.
+    pub copies: Vec<[usize; 2]>,
+    /// How often a merge was told to end without some sources.
+    pub skips: u32,
+    /// How often an attempt that had a slot on a live worker was cancelled.
+    pub cancellations: u32,
     plan: Arc<JobPlan>,
     splits: JobSplits,
     stages: Vec<StageNode>,
@@ -139,6 +157,11 @@ impl SimCluster {
             redirects_to_fragments: 0,
             merged_ranges: BTreeSet::new(),
             corrupts_files: false,
+            has_oversize_tasks: true,
+            map_run_bytes: ByteCount::mib(1),
+            copies: Vec::new(),
+            skips: 0,
+            cancellations: 0,
             stages: StageNode::all(&plan, &JobSplits::new(&plan.inputs)).unwrap_or_default(),
             splits: JobSplits::new(&plan.inputs),
             holders: stored.collect(),
@@ -160,16 +183,25 @@ impl SimCluster {
 
     /// Runs the job to its end. One that succeeds is checked to be exact and saved.
     pub fn run(&mut self) -> Result<CompletedJob, Failure> {
+        self.run_until(u64::MAX);
+        self.scheduler.outcome().expect("it has ended").clone().inspect(|finished| self.check(finished))
+    }
+
+    pub fn run_until(&mut self, end_ms: u64) {
         (0..self.machines.len()).for_each(|worker| self.request_tasks(worker));
         loop {
             self.apply_actions();
-            if let Some(outcome) = self.scheduler.outcome() {
-                return outcome.clone().inspect(|finished| self.check(finished));
+            if self.scheduler.outcome().is_some() || self.now_ms >= end_ms {
+                return;
             }
             let ((at, _), event) = self.events.pop_first().expect("there is always a tick");
             self.now_ms = at;
             self.handle(event);
         }
+    }
+
+    pub fn is_alive(&self, worker: usize) -> bool {
+        self.machines[worker].is_alive
     }
 
     pub fn has_lost_input(&self) -> bool {
@@ -211,7 +243,23 @@ impl SimCluster {
             Event::Clear(worker) if self.machines[worker].is_alive => {
                 self.scheduler.worker_cleared(WorkerId(worker as u64), now)
             }
-            Event::Declare(_) | Event::Clear(_) => {}
+            Event::Copied { run, holder, target } => self.copy(run, holder, target),
+            Event::Leave { worker, deadline_ms } if self.machines[worker].is_draining => {
+                self.scheduler.worker_leaving(WorkerId(worker as u64), now);
+                if self.now_ms < deadline_ms && self.scheduler.needs_worker(WorkerId(worker as u64)) {
+                    return self.after(TICK_MS, Event::Leave { worker, deadline_ms });
+                }
+                self.inject(Fault::Death { worker, silent: false });
+                self.handle(Event::Declare(worker));
+            }
+            Event::Resume(worker, runs) => {
+                self.handle(Event::Return(worker));
+                runs.values().for_each(|(output, _)| {
+                    self.scheduler.adopt(WorkerId(worker as u64), output.clone(), now)
+                });
+                self.machines[worker].runs = runs;
+            }
+            Event::Declare(_) | Event::Clear(_) | Event::Leave { .. } => {}
             Event::Return(worker) => {
                 self.machines[worker] = Machine::new(self.machines[worker].member.clone());
                 self.scheduler.worker_lost(WorkerId(worker as u64), now);
@@ -243,6 +291,23 @@ impl SimCluster {
                 self.machines[worker].is_draining = true;
                 self.scheduler.worker_draining(WorkerId(worker as u64), self.now());
             }
+            Fault::Notice(worker, notice_ms) => {
+                self.machines[worker].is_draining = true;
+                self.handle(Event::Leave { worker, deadline_ms: self.now_ms + notice_ms });
+            }
+            Fault::FalseDeath(worker, away_ms) => {
+                let runs = std::mem::take(&mut self.machines[worker].runs);
+                self.inject(Fault::Death { worker, silent: true });
+                self.handle(Event::Declare(worker));
+                self.after(away_ms, Event::Resume(worker, runs));
+            }
+            Fault::LossOfRunAndCopy => self
+                .copies
+                .last()
+                .copied()
+                .into_iter()
+                .flatten()
+                .for_each(|it| self.inject(Fault::Restart(it))),
             Fault::Degrade(worker, health) => self.machines[worker].health = health,
             Fault::CutLink(from, to) => _ = self.cuts.insert((from, to)),
             Fault::Heal => self.cuts.clear(),
@@ -255,6 +320,40 @@ impl SimCluster {
                 self.after(lasts_ms, Event::Clear(worker));
             }
         }
+    }
+
+    fn copy(&mut self, run: AttemptId, holder: usize, target: usize) {
+        if !self.machines[target].is_alive || self.machines[target].health == Health::HungDisk {
+            return;
+        }
+        let can_copy = self.machines[holder].health != Health::HungDisk
+            && self.machines[target].health != Health::FullDisk
+            && !self.cuts.contains(&(target, holder));
+        let copy = self.machines[holder].runs.get(&run).filter(|_| can_copy).cloned();
+        self.scheduler.copy_ended(WorkerId(target as u64), run, copy.is_some(), self.now());
+        self.copies.extend(copy.is_some().then_some([holder, target]));
+        self.machines[target].runs.extend(copy.map(|copy| (run, copy)));
+    }
+
+    fn redirect(&mut self, worker: usize, attempt: AttemptId, redirect: Redirect) {
+        let tasks = &mut self.machines[worker].tasks;
+        let Some(position) = tasks.iter().position(|task| task.attempt == attempt) else { return };
+        let task = &mut tasks[position];
+        match redirect {
+            Redirect::Wait => return,
+            Redirect::DropTarget(target) => task.replica_targets.retain(|&other| other != target),
+            Redirect::Skip(holders) => {
+                self.skips += 1;
+                let kept = task.sources.iter().filter(|source| !holders.contains(&source.holder));
+                task.sources = SourceList::new(kept.cloned().collect(), 0);
+            }
+            Redirect::Moved(moves) => {
+                self.redirects_to_fragments +=
+                    u32::from(moves.windows(2).any(|pair| pair[0].old == pair[1].old));
+                task.sources = task.sources.redirected(&moves);
+            }
+        }
+        self.start(worker, position);
     }
 
     fn repair(&mut self) {
@@ -303,22 +402,22 @@ impl SimCluster {
                 SchedulerAction::Wake(worker) => self.request_tasks(worker.0 as usize),
                 SchedulerAction::Cancel(worker, attempt) => {
                     let worker = worker.0 as usize;
+                    let Machine { tasks, member, is_alive, .. } = &self.machines[worker];
+                    self.cancellations += u32::from(
+                        *is_alive && tasks.iter().take(member.cores as usize).any(|it| it.attempt == attempt),
+                    );
                     if self.machines[worker].health != Health::HungDisk
                         && self.remove(worker, attempt).is_some()
                     {
                         self.after(1, Event::Report(worker, attempt, Err(TaskError::Cancelled)));
                     }
                 }
-                SchedulerAction::Redirect(.., moves) if moves.is_empty() => {}
-                SchedulerAction::Redirect(worker, attempt, moves) => {
-                    let worker = worker.0 as usize;
-                    let tasks = &mut self.machines[worker].tasks;
-                    if let Some(position) = tasks.iter().position(|task| task.attempt == attempt) {
-                        self.redirects_to_fragments +=
-                            u32::from(moves.windows(2).any(|pair| pair[0].old == pair[1].old));
-                        tasks[position].sources = tasks[position].sources.redirected(&moves);
-                        self.start(worker, position);
-                    }
+                SchedulerAction::Redirect(worker, attempt, redirect) => {
+                    self.redirect(worker.0 as usize, attempt, redirect)
+                }
+                SchedulerAction::CopyRun { run, holder, target } => {
+                    let copied = Event::Copied { run, holder: holder.0 as usize, target: target.0 as usize };
+                    self.after(10 + hash(run) % 50, copied);
                 }
                 // No job may depend on the answer.
                 SchedulerAction::CheckRuns(_) => {}
@@ -421,7 +520,9 @@ impl SimCluster {
         let node = &self.stages[usize::from(task.stage.0)];
         let position = task.key().position;
         self.check_size(task)?;
-        let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
+        let is_reduce = matches!(node.kind, StageKind::Reduce { .. });
+        let run_bytes = if is_reduce { ByteCount::mib(1) } else { self.map_run_bytes };
+        let mut stats = TaskStats { run_bytes, ..TaskStats::default() };
         let (coverage, mut value) =
             if node.kind == StageKind::Map { self.map(node, task, &mut stats)? } else { self.read(task)? };
         let is_last = usize::from(task.stage.0) + 1 == self.stages.len();
@@ -464,7 +565,10 @@ impl SimCluster {
     /// A few slices of each stage are oversize, and which they are changes with the leader.
     fn check_size(&self, task: &TaskDescription) -> Result<(), TaskError> {
         let draw = hash((task.stage, task.ranges.start, task.attempt.term / 2));
-        if task.max_input_bytes.is_none() || !draw.is_multiple_of(2 + self.machines.len() as u64 / 4) {
+        if task.max_input_bytes.is_none()
+            || !self.has_oversize_tasks
+            || !draw.is_multiple_of(2 + self.machines.len() as u64 / 4)
+        {
             return Ok(());
         }
         let bytes = ByteCount(ByteCount::mib(1 + hash(draw) % 8).0 / task.sources.len().max(1) as u64);

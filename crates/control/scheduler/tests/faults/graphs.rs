@@ -60,6 +60,23 @@ fn faults_never_change_the_answer_of_a_graph() {
 }
 
 #[test]
+fn copies_never_change_the_answer_of_a_graph() {
+    for seed in seeds(if cfg!(feature = "slow-tests") { 600 } else { 100 }) {
+        println!("seed {seed}");
+        let mut cluster = simulation(seed, true);
+        let mut random = StdRng::seed_from_u64(seed);
+        let workers = random_cluster(&mut random).len().min(40);
+        crate::copies::plan_faults_of_copies(&mut random, workers, &mut cluster);
+        if let Err(failure) = cluster.run() {
+            assert!(
+                cluster.has_lost_input() && failure.message.contains("table file"),
+                "seed {seed}: {failure}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_clean_graph_does_nothing_twice() {
     for seed in seeds(200) {
         let mut cluster = simulation(seed, false);

@@ -5,6 +5,7 @@
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
+mod copies;
 mod exclusions;
 mod graphs;
 mod losses;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
-use tidewater_types::{ByteCount, JobId, TaskDescription, TaskStats, WorkerId};
+use tidewater_types::{ByteCount, JobId, Redirect, TaskDescription, TaskStats, WorkerId};
 
 use crate::common::{exchange, member, plan, succeed, table};
 use crate::external_table;
@@ -39,7 +39,7 @@ fn run(free: u64, is_stored: bool, time_to_read: fn(u32) -> Duration) -> (Durati
             match action {
                 SchedulerAction::Cancel(worker, _) => _ = running.remove(&worker),
                 // This is the worst case, in which every redirected reader starts again.
-                SchedulerAction::Redirect(worker, _, moves) if !moves.is_empty() => {
+                SchedulerAction::Redirect(worker, _, Redirect::Moved(moves)) => {
                     let (end, task) = running.get_mut(&worker).unwrap();
                     task.sources = task.sources.redirected(&moves);
                     *end =

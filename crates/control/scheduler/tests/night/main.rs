@@ -7,7 +7,7 @@
 mod common;
 mod model;
 
-use model::{NightModel, NightResult};
+use model::{Loss, NightModel, NightResult};
 use tidewater_types::ByteCount;
 
 /// Runs a clean night, and then three nights on which 1% of the workers are lost.
@@ -91,7 +91,7 @@ fn the_last_wave_does_not_wait_for_one_workers_merges() {
 
 #[test]
 fn ranges_that_are_lost_late_are_redone_by_many_workers() {
-    let night = NightModel::as_planned(188, 0);
+    let night = NightModel { can_copy: false, ..NightModel::as_planned(188, 0) };
     let whole = NightModel { is_splittable: false, ..night }.run(Some((4, 32.0)));
     let split = night.run(Some((4, 32.0)));
     assert!(split.seconds < whole.seconds - 2.0, "{} s against {}", split.seconds, whole.seconds);
@@ -106,6 +106,48 @@ fn equal_machines_receive_evenly_beside_a_hot_value_and_split_nothing_without_on
             let receive_skew = NightModel { hot_share, ..night }.run(None).receive_skew();
             assert!(receive_skew < 1.3, "{workers} workers, a share of {hot_share}: {receive_skew}");
         }
+    }
+}
+
+/// Returns the time of a night in which `share` of the workers restart in each clean night's time, over that of the clean one.
+fn slowdown_by_steady_losses(night: NightModel, share: f64) -> f64 {
+    let clean_s = night.run(None).seconds;
+    let gap_s = clean_s / (share * f64::from(night.workers));
+    let loss = |at_s: f64| Loss { at_s, notice_s: None, replaced_s: Some(at_s + 2.0) };
+    let losses =
+        Vec::from_iter((1..(4.0 * clean_s / gap_s) as u32).map(|number| loss(f64::from(number) * gap_s)));
+    night.run_with(&losses).seconds / clean_s
+}
+
+#[test]
+#[ignore = "prints a table, and checks nothing"]
+fn table_of_recoveries() {
+    println!(
+        "plan | clean | added by 1% lost at 30, 50, 60, 70, 80, 90, 95% | 30, 60% steadily | 30% with, without notice"
+    );
+    let merge = |night| NightModel { source_sets: 1, ranges: [4.0, 1.0], batches: [1, 1], ..night };
+    let [small, medium, large, largest] =
+        [20, 48, 188, 400].map(|workers| NightModel::as_planned(workers, 0));
+    for night in [small, medium, merge(medium), large, largest] {
+        let clean_s = night.run(None).seconds;
+        print!("{:4} workers, {} source sets | {clean_s:5.1} |", night.workers, night.source_sets);
+        for at in [0.3, 0.5, 0.6, 0.7, 0.8, 0.9, 0.95] {
+            print!(
+                " {:4.1}",
+                night.run(Some((night.workers.div_ceil(100) as usize, at * clean_s))).seconds - clean_s
+            );
+        }
+        for share in [0.3, 0.6].into_iter().filter(|_| night.workers < 100) {
+            print!(" | {:4.2}", slowdown_by_steady_losses(night, share));
+        }
+        for notice_s in [Some(0.4 * clean_s), None] {
+            let loss = Loss { at_s: 0.5 * clean_s, notice_s, replaced_s: Some(0.7 * clean_s) };
+            print!(
+                " | {:4.2}",
+                night.run_with(&vec![loss; night.workers as usize * 3 / 10]).seconds / clean_s
+            );
+        }
+        println!();
     }
 }
 

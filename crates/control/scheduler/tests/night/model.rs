@@ -13,8 +13,8 @@ use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Exchange, Fragment, JobId, JobPlan, JobReport, StageKind, TaskDescription,
-    TaskError, TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, Exchange, Fragment, JobId, JobPlan, JobReport, Redirect, SourceList,
+    StageKind, TaskDescription, TaskError, TaskStats, WorkerId,
 };
 
 use crate::common::{exchange, member, plan, succeed, table};
@@ -35,6 +35,8 @@ const RUN_READ_S: f64 = 40e-6;
 const TASK_S: f64 = 3e-3;
 /// Task threads run at a lower priority, which leaves serving this much of a busy core.
 const SERVING_SHARE: f64 = 0.9;
+/// A copy takes this much of a core at each end, while the backlogs there allow.
+const COPYING_SHARE: f64 = 0.3;
 /// A reader proceeds while its source's backlog is below this, which models the socket buffers.
 const MAX_BACKLOG_S: f64 = 0.05;
 
@@ -62,6 +64,8 @@ pub struct NightModel {
     /// If above 0, the first exchange is a reduce-side merge with this many source sets.
     pub source_sets: u32,
     pub is_splittable: bool,
+    /// If not, every copy of a run fails.
+    pub can_copy: bool,
     /// The share of the rows that have one DISTINCT value, which the planner has missed.
     pub hot_share: f64,
     pub costs: Costs,
@@ -69,6 +73,15 @@ pub struct NightModel {
     pub suspected_s: f64,
     pub noticed_s: f64,
     pub seed: u64,
+}
+
+/// One worker's loss, in seconds from the start.
+#[derive(Clone, Copy)]
+pub struct Loss {
+    pub at_s: f64,
+    /// When it gives notice, and when an empty worker takes its place.
+    pub notice_s: Option<f64>,
+    pub replaced_s: Option<f64>,
 }
 
 pub struct NightResult {
@@ -98,6 +111,14 @@ struct SimAttempt {
     left: f64,
 }
 
+struct SimCopy {
+    run: AttemptId,
+    holder: usize,
+    target: usize,
+    /// What it will still cost at each end.
+    left_s: f64,
+}
+
 #[derive(Default)]
 struct Machine {
     speed: f64,
@@ -113,6 +134,8 @@ struct Cluster {
     serving_backlog_s: Vec<f64>,
     night: NightModel,
     runs: BTreeMap<AttemptId, Run>,
+    coverage: BTreeMap<AttemptId, Coverage>,
+    copies: Vec<SimCopy>,
     busy_s: f64,
     splits_per_file: u32,
     now: Duration,
@@ -130,6 +153,7 @@ impl NightModel {
             spread: 2.0,
             source_sets: 0,
             is_splittable: false,
+            can_copy: true,
             hot_share: 0.0,
             costs: Costs { map_row_s: 70e-9, merge_row_s: 25e-9, reduce_row_s: 100e-9, request_s: 200e-6 },
             suspected_s: f64::INFINITY,
@@ -152,22 +176,23 @@ impl NightModel {
 
     /// `loss` is how many workers go silent, and when.
     pub fn run(&self, loss: Option<(usize, f64)>) -> NightResult {
+        let (count, at_s) = loss.unwrap_or_default();
+        self.run_with(&vec![Loss { at_s, notice_s: None, replaced_s: None }; count])
+    }
+
+    /// Each loss strikes another worker, until all have had their turn.
+    pub fn run_with(&self, losses: &[Loss]) -> NightResult {
         let mut cluster = self.cluster();
-        let (count, lost_s) = loss.unwrap_or_default();
+        let count = losses.len().min(self.workers as usize);
         let victims = sample(&mut StdRng::seed_from_u64(self.seed), self.workers as usize, count).into_vec();
         let (mut progress, mut reports) = (Vec::new(), Vec::new());
         (0..cluster.machines.len()).for_each(|worker| cluster.request_tasks(worker));
         for step in 1.. {
             cluster.now = Duration::from_secs_f64(f64::from(step) * STEP_S);
-            for &victim in &victims {
-                cluster.machines[victim].is_dead |= cluster.now.as_secs_f64() >= lost_s;
-                if cluster.now.as_secs_f64() >= lost_s + self.suspected_s {
-                    cluster.scheduler.worker_suspected(WorkerId(victim as u64), cluster.now);
-                }
-                if cluster.now.as_secs_f64() >= lost_s + self.noticed_s {
-                    cluster.scheduler.worker_lost(WorkerId(victim as u64), cluster.now);
-                }
+            for (&victim, &loss) in victims.iter().cycle().zip(losses) {
+                cluster.advance_loss(victim, loss, step);
             }
+            cluster.end_copies();
             // Reports arrive a step late, so a worker with nothing queued idles for a round trip.
             for (worker, SimAttempt { task, oversize, stats, .. }) in
                 std::mem::replace(&mut reports, cluster.work())
@@ -227,6 +252,8 @@ impl NightModel {
             serving_backlog_s: vec![0.0; members.len()],
             night: *self,
             runs: BTreeMap::new(),
+            coverage: BTreeMap::new(),
+            copies: Vec::new(),
             busy_s: 0.0,
             now: Duration::ZERO,
             splits_per_file,
@@ -249,21 +276,88 @@ impl Cluster {
                     self.machines[worker.0 as usize].attempts.retain(|attempt| attempt.task.attempt != id);
                     self.request_tasks(worker.0 as usize);
                 }
-                SchedulerAction::Redirect(worker, id, moves) => {
-                    let worker = worker.0 as usize;
-                    let mut attempts = std::mem::take(&mut self.machines[worker].attempts);
-                    for attempt in attempts.iter_mut().filter(|attempt| attempt.task.attempt == id) {
-                        let task = TaskDescription {
-                            sources: attempt.task.sources.redirected(&moves),
-                            ..attempt.task.clone()
-                        };
-                        *attempt = SimAttempt { left: attempt.left, ..self.estimate_cost(worker, task) };
-                    }
-                    self.machines[worker].attempts = attempts;
+                SchedulerAction::Redirect(worker, id, redirect) => {
+                    self.redirect(worker.0 as usize, id, &redirect)
+                }
+                SchedulerAction::CopyRun { run, target, .. } if !self.night.can_copy => {
+                    self.scheduler.copy_ended(target, run, false, self.now)
+                }
+                SchedulerAction::CopyRun { run, holder, target } => {
+                    let Run { rows, hot_rows, .. } = self.runs[&run];
+                    let cost_s =
+                        self.night.costs.request_s + wire_bytes(rows + hot_rows).0 as f64 * WIRE_BYTE_S;
+                    let [holder, target] = [holder, target].map(|worker| worker.0 as usize);
+                    self.copies.push(SimCopy { run, holder, target, left_s: cost_s });
                 }
                 SchedulerAction::DropRun(..) | SchedulerAction::CheckRuns(_) => {}
             }
         }
+    }
+
+    fn advance_loss(&mut self, victim: usize, loss: Loss, step: u32) {
+        let id = WorkerId(victim as u64);
+        let has_come = |at_s: f64, step: u32| step > 0 && f64::from(step) * STEP_S >= at_s;
+        let is_now = |at_s: f64| has_come(at_s, step) && !has_come(at_s, step - 1);
+        let is_away = loss.replaced_s.is_none_or(|at_s| !has_come(at_s, step));
+        if loss.notice_s.is_some_and(is_now) {
+            self.scheduler.worker_leaving(id, self.now);
+        }
+        self.machines[victim].is_dead |= is_now(loss.at_s);
+        if is_away && is_now(loss.at_s + self.night.suspected_s) {
+            self.scheduler.worker_suspected(id, self.now);
+        }
+        if is_away && is_now(loss.at_s + self.night.noticed_s) {
+            self.scheduler.worker_lost(id, self.now);
+        }
+        if loss.replaced_s.is_some_and(is_now) {
+            self.machines[victim] = Machine { speed: self.machines[victim].speed, ..Machine::default() };
+            self.scheduler.worker_lost(id, self.now);
+            self.scheduler.worker_up(&member(id.0, id.0, 1), self.now);
+        }
+    }
+
+    fn end_copies(&mut self) {
+        for mut copy in std::mem::take(&mut self.copies) {
+            let ends = [copy.holder, copy.target];
+            let has_failed = ends.iter().any(|&end| self.machines[end].is_dead);
+            if ends.iter().all(|&end| self.serving_backlog_s[end] <= MAX_BACKLOG_S / 2.0) {
+                ends.iter()
+                    .for_each(|&end| self.serving_backlog_s[end] += copy.left_s.min(COPYING_SHARE * STEP_S));
+                copy.left_s -= COPYING_SHARE * STEP_S;
+            }
+            match has_failed || copy.left_s <= 0.0 {
+                true => {
+                    self.scheduler.copy_ended(WorkerId(copy.target as u64), copy.run, !has_failed, self.now)
+                }
+                false => self.copies.push(copy),
+            }
+        }
+    }
+
+    fn redirect(&mut self, worker: usize, id: AttemptId, redirect: &Redirect) {
+        let Some(position) = self.machines[worker].attempts.iter().position(|it| it.task.attempt == id)
+        else {
+            return;
+        };
+        let SimAttempt { mut task, left, .. } =
+            self.machines[worker].attempts.remove(position).expect("just found");
+        match redirect {
+            Redirect::Moved(moves) => task.sources = task.sources.redirected(moves),
+            Redirect::Skip(holders) => {
+                let (lost, kept): (Vec<_>, _) =
+                    task.sources.iter().cloned().partition(|it| holders.contains(&it.holder));
+                let lost =
+                    Vec::from_iter(lost.iter().flat_map(|it| it.runs.iter()).map(|run| &self.coverage[&run]));
+                let lost = Coverage::disjoint_union(lost).expect("sources do not overlap");
+                let read = task.coverage.iter().filter(|&piece| !lost.contains(piece)).collect();
+                task.coverage = Coverage::from_pieces(read).expect("each piece is there once");
+                task.sources = SourceList::new(kept.into(), 0);
+            }
+            Redirect::DropTarget(target) => task.replica_targets.retain(|other| other != target),
+            Redirect::Wait => {}
+        }
+        let attempt = SimAttempt { left, ..self.estimate_cost(worker, task) };
+        self.machines[worker].attempts.insert(position, attempt);
     }
 
     fn request_tasks(&mut self, worker: usize) {
@@ -308,6 +402,8 @@ impl Cluster {
             }
         };
         self.runs.insert(attempt.task.attempt, made);
+        self.coverage
+            .insert(attempt.task.attempt, attempt.task.output_coverage(stage, &attempt.task.coverage));
         attempt.stats.run_bytes = wire_bytes(made.rows + made.hot_rows);
         attempt.own_s = (attempt.own_s + rows * row_s) * self.random.random_range(0.9..1.1);
         attempt

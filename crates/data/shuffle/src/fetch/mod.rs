@@ -6,9 +6,10 @@
 //! they are delivered as they arrive (`window`), so one slow source does not hold up the others. The exception is
 //! a source's later transfers. A cut may fall inside a block, so they directly follow its first.
 //!
-//! When a source is lost, the task keeps what it has read. The leader has the source's runs recomputed, and
-//! *redirects* the attempt to them (`sources`). A run has the same rows for a span in every attempt, so the fetcher
-//! can change runs between spans, and within a span unless only part of that source has been delivered.
+//! When a source is lost, the task keeps what it has read. The leader *redirects* the attempt to copies of the source's
+//! runs, or to their recomputations (`sources`). A run has the same rows for a span in every attempt, so the fetcher
+//! can change runs between spans, and within a span unless only part of that source has been delivered. A merge has
+//! only one span, so it can also end without a source.
 
 mod buffers;
 mod projection;
@@ -19,7 +20,7 @@ mod window;
 use std::ops::Range;
 
 use tidewater_sys::SharedSlice;
-use tidewater_types::{ByteCount, Coverage, Failure, TaskDescription, TaskError, TaskStats};
+use tidewater_types::{ByteCount, Coverage, Failure, Redirect, TaskDescription, TaskError, TaskStats};
 
 use self::projection::SizeProjection;
 use self::queue::{RequestQueue, TransferId};
@@ -27,7 +28,7 @@ use self::sources::SourceSet;
 pub use self::window::ShuffleTransfer;
 use self::window::{Response, TransferWindow};
 use crate::protocol::TransferExtent;
-use crate::reader::AttemptReader;
+use crate::reader::{AttemptReader, SizeAnswers};
 use crate::stats::SourceSizes;
 
 /// How a fetcher learns how many bytes each source holds.
@@ -110,7 +111,7 @@ impl ShuffleFetcher {
     pub fn next(&mut self, stats: &mut TaskStats) -> Result<Option<&ShuffleTransfer>, TaskError> {
         self.delivered = None;
         loop {
-            let redirects = self.follow_redirects()?;
+            self.follow_redirects()?;
             while let Some(response) = self.window.try_next_response()? {
                 self.record(response, stats)?;
             }
@@ -126,7 +127,8 @@ impl ShuffleFetcher {
                 self.current_span += 1;
                 return Ok(None);
             }
-            if let Some(response) = self.reader.unless_redirected(self.window.next_response(), redirects)? {
+            let seen = self.reader.redirects_seen;
+            if let Some(response) = self.reader.unless_redirected(self.window.next_response(), seen)? {
                 self.record(response?, stats)?;
             }
         }
@@ -158,12 +160,14 @@ impl ShuffleFetcher {
     fn record(&mut self, response: Response, stats: &mut TaskStats) -> Result<(), TaskError> {
         let Response { id, extent, header, mut data } = response;
         let holder = self.sources[id.source].source.holder;
-        let is_superseded = self.reader.attempt.redirects.count() > self.reader.redirects_seen
-            && self.continuation.is_none_or(|it| (it.span, it.source) != (id.span, id.source));
         let header = match header {
-            // The transfer is requested again when the redirect is followed.
-            Err(_) if is_superseded => return Ok(()),
-            header => header?,
+            Ok(header) => header,
+            Err(error) => {
+                // A redirect may have replaced the source since the task last looked.
+                self.window.discard(id);
+                self.follow_redirects()?;
+                return if self.sources[id.source].is_in_use() { Err(error) } else { Ok(()) };
+            }
         };
         let body_bytes = header.body_bytes();
         if holder != self.reader.client.dialer.worker_id() {
@@ -205,42 +209,51 @@ impl ShuffleFetcher {
         let SizeMode::Estimated(projection) = &mut self.mode else { return Ok(()) };
         let Some(projection) = projection.take_if(|it| it.is_over_limit()) else { return Ok(()) };
         let buckets = &self.spans[0];
-        let sizes = self.reader.request_sizes(self.sources.without_sizes(), buckets.clone())?;
+        let sizes = self.reader.request_sizes(
+            self.sources.without_sizes(),
+            buckets.clone(),
+            &SizeAnswers::default(),
+        )?;
         sizes.map_or(Ok(()), |sizes| sizes.check_limit(buckets, Some(projection.limit), stats.received_bytes))
     }
 
-    /// Replaces the sources that have moved, and requests again everything that has not been delivered. Returns
-    /// how many redirects it has looked at, which includes any that must wait for the end of a source.
-    fn follow_redirects(&mut self) -> Result<usize, TaskError> {
+    /// Gives up the sources that have moved or are skipped, and queues their replacements. The other sources' transfers of
+    /// the current span are kept. Those of later spans are requested again, because they may hold all the buffers.
+    fn follow_redirects(&mut self) -> Result<(), TaskError> {
+        if self.is_finished() || self.reader.attempt.redirects.count() == self.reader.redirects_seen {
+            return Ok(());
+        }
+        let span = self.current_span;
+        let answers = SizeAnswers::default();
         loop {
-            let moves = self.reader.attempt.redirects.since(self.reader.redirects_seen);
-            let seen = self.reader.redirects_seen + moves.len();
-            if moves.is_empty() {
-                return Ok(seen);
+            for redirect in self.reader.attempt.redirects.since(self.reader.redirects_seen) {
+                self.reader.redirects_seen += 1;
+                let given_up = self.sources.redirect(&redirect, span + 1 >= self.spans.len());
+                if given_up.is_empty() {
+                    continue;
+                }
+                // Another source has the same rows in different bytes, so it cannot continue this one.
+                let is_partly_read = self.continuation.is_some_and(|next| given_up.contains(&next.source));
+                if is_partly_read || (matches!(redirect, Redirect::Skip(_)) && self.spans.len() > 1) {
+                    return Err(TaskError::Cancelled);
+                }
+                tracing::debug!(span, "a task goes on with other runs");
+                self.window.give_up(|id| id.span > span || given_up.contains(&id.source));
+                self.queue.give_up(&given_up, span);
             }
-            if let Some(unfinished) = self.continuation {
-                // Another attempt's run has the same rows in different bytes, so it cannot continue this one.
-                let is_lost = self.sources[unfinished.source].replacements(&moves).is_some();
-                return if is_lost { Err(TaskError::Cancelled) } else { Ok(seen) };
-            }
-            tracing::debug!(span = self.current_span, "a task goes on with recomputed runs");
-            self.reader.redirects_seen = seen;
-            self.window.clear();
-            self.queue.restart_at(self.current_span);
-            self.sources.redirect(&moves, self.current_span + 1 >= self.spans.len());
-            if matches!(self.mode, SizeMode::Known) {
-                self.request_missing_sizes()?;
+            if !matches!(self.mode, SizeMode::Known) || self.request_missing_sizes(&answers)? {
+                let added = self.sources.take_new();
+                self.queue.add_sources(&self.sources, added, span);
+                return Ok(());
             }
         }
     }
 
-    /// Asks the new sources for their sizes. They stay unknown if another redirect arrives meanwhile.
-    fn request_missing_sizes(&mut self) -> Result<(), TaskError> {
+    /// Asks the new sources for their sizes. Returns false if another redirect arrives meanwhile.
+    fn request_missing_sizes(&mut self, answers: &SizeAnswers) -> Result<bool, TaskError> {
         let start = self.spans.iter().map(|span| span.start).min().unwrap_or(0);
         let end = self.spans.iter().map(|span| span.end).max().unwrap_or(0);
-        if let Some(sizes) = self.reader.request_sizes(self.sources.without_sizes(), start..end)? {
-            self.sources.set_sizes(&sizes, &self.spans);
-        }
-        Ok(())
+        let sizes = self.reader.request_sizes(self.sources.without_sizes(), start..end, answers)?;
+        Ok(sizes.map(|sizes| self.sources.set_sizes(&sizes, &self.spans)).is_some())
     }
 }

@@ -1,6 +1,6 @@
 //! The transfers that a task has yet to request, in order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use super::sources::SourceSet;
@@ -95,18 +95,30 @@ impl RequestQueue {
         self.pending.is_empty() || self.queued_spans > span + 1
     }
 
-    /// Discards what is queued, and starts again with `span`.
-    pub fn restart_at(&mut self, span: usize) {
-        self.pending.clear();
-        self.queued_spans = span;
+    /// Discards what is queued of these sources, and of every span after `span`.
+    pub fn give_up(&mut self, sources: &BTreeSet<usize>, span: usize) {
+        let is_ahead = self.queued_spans > span + 1;
+        self.pending.retain(|pending| !is_ahead && !sources.contains(&pending.source));
+        self.queued_spans = self.queued_spans.min(span + 1);
+    }
+
+    /// Queues the current span of the sources that replace those which have been given up.
+    pub fn add_sources(&mut self, sources: &SourceSet, positions: Range<usize>, current_span: usize) {
+        if self.queued_spans > current_span {
+            self.queue_span(sources, positions, current_span, current_span);
+        }
     }
 
     fn queue_next_span(&mut self, sources: &SourceSet, current_span: usize) {
-        let span = self.queued_spans;
         self.queued_spans += 1;
-        for (source, state) in sources.iter().enumerate() {
+        self.queue_span(sources, 0..sources.iter().count(), self.queued_spans - 1, current_span);
+    }
+
+    fn queue_span(&mut self, sources: &SourceSet, positions: Range<usize>, span: usize, current_span: usize) {
+        for source in positions {
+            let state = &sources[source];
             match &state.span_bytes {
-                _ if state.is_read && span == current_span => {}
+                _ if !state.is_in_use() || (state.is_read && span == current_span) => {}
                 Some(sizes) => self.push_source(source, sizes[span]),
                 None => {
                     let buffer_bytes = self.offer_bytes(state.source.runs.len());

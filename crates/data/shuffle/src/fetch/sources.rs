@@ -1,11 +1,11 @@
 //! The sources that one task reads, as they stand after the redirects that it has followed.
 
+use std::collections::BTreeSet;
 use std::ops::{Index, Range};
 use std::sync::Arc;
 
-use tidewater_types::{Coverage, RunRedirect, RunSource, SourceList, TaskDescription, TaskError};
+use tidewater_types::{Coverage, Redirect, RunRedirect, RunSource, SourceList, TaskDescription, TaskError};
 
-use crate::redirect::apply_redirects;
 use crate::stats::SourceSizes;
 use crate::target::FetchTarget;
 
@@ -18,35 +18,56 @@ pub struct SourceState {
     coverage: Option<Arc<Coverage>>,
     /// Whether all of its bytes for the current span have been delivered.
     pub is_read: bool,
+    status: SourceStatus,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SourceStatus {
+    InUse,
+    /// The task ends without its rows, unless it is replaced first.
+    Skipped,
+    Replaced,
 }
 
 impl SourceState {
     fn new(source: &RunSource) -> Self {
-        Self { source: source.clone(), span_bytes: None, coverage: None, is_read: false }
+        Self {
+            source: source.clone(),
+            span_bytes: None,
+            coverage: None,
+            is_read: false,
+            status: SourceStatus::InUse,
+        }
     }
 
-    /// Returns the sources that take its place, if any of its runs has moved.
-    pub fn replacements(&self, moves: &[Arc<[RunRedirect]>]) -> Option<Vec<Self>> {
+    pub fn is_in_use(&self) -> bool {
+        self.status == SourceStatus::InUse
+    }
+
+    /// Returns the sources that take its place, if any of its runs has moved or it has been skipped.
+    fn replacements(&self, moves: &[RunRedirect]) -> Option<Vec<Self>> {
         let own = SourceList::new([self.source.clone()].into(), 0);
-        let moved = apply_redirects(&own, moves);
+        let moved = own.redirected(moves);
         let replace = |source| Self { is_read: self.is_read, ..Self::new(source) };
-        (moved != own).then(|| moved.iter().map(replace).collect())
+        (moved != own || !self.is_in_use()).then(|| moved.iter().map(replace).collect())
     }
 }
 
-/// All of a task's sources. Their positions change only in [`SourceSet::redirect`].
+/// All the sources that a task has had. Their positions never change.
 pub struct SourceSet {
     sources: Vec<SourceState>,
     /// What the sources must cover together, and whether that has been checked since they last changed.
     coverage: Coverage,
     is_checked: bool,
+    /// The sources from this position on have not been queued for the current span.
+    first_new: Option<usize>,
 }
 
 impl SourceSet {
     /// Creates a set about which nothing is known yet.
     pub fn new(task: &TaskDescription) -> Self {
         let sources = task.sources.iter().map(SourceState::new).collect();
-        Self { sources, coverage: task.coverage.clone(), is_checked: false }
+        Self { sources, coverage: task.coverage.clone(), is_checked: false, first_new: None }
     }
 
     /// Creates a set from sizes whose coverage has already been checked against the task's.
@@ -56,7 +77,12 @@ impl SourceSet {
             coverage: Some(coverage),
             ..SourceState::new(source)
         });
-        Self { sources: sources.collect(), coverage: sizes.coverage().clone(), is_checked: true }
+        Self {
+            sources: sources.collect(),
+            coverage: sizes.coverage().clone(),
+            is_checked: true,
+            first_new: None,
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &SourceState> {
@@ -65,13 +91,13 @@ impl SourceSet {
 
     /// Lists the sources whose sizes are unknown.
     pub fn without_sizes(&self) -> SourceList {
-        let unknown = self.iter().filter(|state| state.span_bytes.is_none());
+        let unknown = self.iter().filter(|state| state.is_in_use() && state.span_bytes.is_none());
         SourceList::new(unknown.map(|state| state.source.clone()).collect(), 0)
     }
 
     /// Records the responses of the sources that [`SourceSet::without_sizes`] listed.
     pub fn set_sizes(&mut self, sizes: &SourceSizes, spans: &[Range<u32>]) {
-        let unknown = self.sources.iter_mut().filter(|state| state.span_bytes.is_none());
+        let unknown = self.sources.iter_mut().filter(|state| state.is_in_use() && state.span_bytes.is_none());
         for (state, (_, coverage, span_bytes)) in unknown.zip(sizes.by_source(spans)) {
             state.span_bytes = Some(span_bytes);
             state.coverage = Some(coverage);
@@ -89,8 +115,14 @@ impl SourceSet {
     /// Checks that the sources cover exactly what the task must count, and marks them unread for the next span.
     pub fn finish_span(&mut self, target: FetchTarget) -> Result<(), TaskError> {
         if !self.is_checked {
-            let found = target.join(self.iter().filter_map(|state| state.coverage.as_deref()))?;
-            target.check(&found, &self.coverage)?;
+            let read = self.iter().filter(|state| state.is_in_use());
+            let found = target.join(read.filter_map(|state| state.coverage.as_deref()))?;
+            if self.iter().any(|state| state.status == SourceStatus::Skipped) {
+                // The leader checks that this is made of whole inputs of the task, and has the others merged separately.
+                self.coverage = found;
+            } else {
+                target.check(&found, &self.coverage)?;
+            }
             self.is_checked = true;
         }
         self.sources.iter_mut().for_each(|state| state.is_read = false);
@@ -102,16 +134,40 @@ impl SourceSet {
         self.is_checked.then_some(&self.coverage)
     }
 
-    /// Replaces the sources whose runs have moved. In the last span, one that has been read is no longer needed,
-    /// and stays as it is.
-    pub fn redirect(&mut self, moves: &[Arc<[RunRedirect]>], is_last_span: bool) {
-        for state in std::mem::take(&mut self.sources) {
-            match state.replacements(moves).filter(|_| !(state.is_read && is_last_span)) {
-                Some(replacements) => self.sources.extend(replacements),
-                None => self.sources.push(state),
-            }
+    /// Follows a redirect, and returns the positions of the sources that it gives up. In the last span, one that has been
+    /// read is no longer needed, and stays as it is.
+    pub fn redirect(&mut self, redirect: &Redirect, is_last_span: bool) -> BTreeSet<usize> {
+        let moved = match redirect {
+            Redirect::Moved(moves) => moves.iter().map(|it| it.old).collect(),
+            _ => BTreeSet::new(),
+        };
+        let mut given_up = BTreeSet::new();
+        let mut added = Vec::new();
+        for (position, state) in self.sources.iter_mut().enumerate() {
+            state.status = match redirect {
+                _ if state.status == SourceStatus::Replaced || (state.is_read && is_last_span) => continue,
+                Redirect::Skip(holders) if holders.contains(&state.source.holder) => SourceStatus::Skipped,
+                Redirect::Moved(moves) if state.source.runs.iter().any(|run| moved.contains(&run)) => {
+                    let Some(replacements) = state.replacements(moves) else { continue };
+                    added.extend(replacements);
+                    SourceStatus::Replaced
+                }
+                _ => continue,
+            };
+            state.span_bytes = None;
+            given_up.insert(position);
         }
-        self.is_checked = false;
+        if !given_up.is_empty() {
+            self.first_new.get_or_insert(self.sources.len());
+            self.sources.extend(added);
+            self.is_checked = false;
+        }
+        given_up
+    }
+
+    /// Returns the positions of the sources that redirects have added since the last call.
+    pub fn take_new(&mut self) -> Range<usize> {
+        self.first_new.take().unwrap_or(self.sources.len())..self.sources.len()
     }
 }
 

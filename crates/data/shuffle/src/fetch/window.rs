@@ -7,7 +7,7 @@ use tidewater_sys::SharedSlice;
 use tidewater_types::{TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
 use super::buffers::{Buffer, BufferPool};
 use super::queue::{TransferId, TransferRequest};
@@ -40,8 +40,15 @@ pub struct TransferWindow {
     pool: BufferPool,
     permits: Arc<Semaphore>,
     in_flight: JoinSet<Response>,
-    /// Every undelivered transfer, with its data once that has arrived.
-    transfers: BTreeMap<TransferId, Option<ShuffleTransfer>>,
+    /// The responses that arrived while [`TransferWindow::give_up`] waited for other requests.
+    early: Vec<Response>,
+    /// Every undelivered transfer.
+    transfers: BTreeMap<TransferId, Undelivered>,
+}
+
+enum Undelivered {
+    Requested(AbortHandle),
+    Arrived(ShuffleTransfer),
 }
 
 impl TransferWindow {
@@ -51,6 +58,7 @@ impl TransferWindow {
             pool: BufferPool::new(memory),
             permits: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
             in_flight: JoinSet::new(),
+            early: Vec::new(),
             transfers: BTreeMap::new(),
         }
     }
@@ -91,13 +99,17 @@ impl TransferWindow {
             };
             Response { id, extent, header, data }
         };
-        self.in_flight.spawn_on(request, &self.runtime);
-        self.transfers.insert(id, None);
+        self.transfers.insert(id, Undelivered::Requested(self.in_flight.spawn_on(request, &self.runtime)));
     }
 
     /// Returns a response that has already arrived. A request is aborted only if the runtime is shutting down.
     pub fn try_next_response(&mut self) -> Result<Option<Response>, TaskError> {
-        self.in_flight.try_join_next().transpose().map_err(|_| TaskError::Cancelled)
+        self.early
+            .pop()
+            .map(Ok)
+            .or_else(|| self.in_flight.try_join_next())
+            .transpose()
+            .map_err(|_| TaskError::Cancelled)
     }
 
     pub async fn next_response(&mut self) -> Result<Response, TaskError> {
@@ -109,7 +121,7 @@ impl TransferWindow {
     }
 
     pub fn complete(&mut self, id: TransferId, transfer: ShuffleTransfer) {
-        self.transfers.insert(id, Some(transfer));
+        self.transfers.insert(id, Undelivered::Arrived(transfer));
     }
 
     /// Forgets a transfer whose response had no bytes.
@@ -122,25 +134,38 @@ impl TransferWindow {
         &mut self,
         is_deliverable: impl Fn(TransferId) -> bool,
     ) -> Option<(TransferId, ShuffleTransfer)> {
-        let (&id, _) =
-            self.transfers.iter().find(|&(&id, transfer)| transfer.is_some() && is_deliverable(id))?;
-        Some((id, self.transfers.remove(&id)??))
+        let mut arrived = self.transfers.iter().filter(|(_, it)| matches!(it, Undelivered::Arrived(_)));
+        let (&id, _) = arrived.find(|&(&id, _)| is_deliverable(id))?;
+        let Undelivered::Arrived(transfer) = self.transfers.remove(&id)? else { return None };
+        Some((id, transfer))
     }
 
     pub fn has_delivered_all_of(&self, span: usize) -> bool {
         self.transfers.keys().next().is_none_or(|id| id.span > span)
     }
 
-    /// Aborts every request, waits until none can write to its buffer, and discards what has arrived.
-    pub fn clear(&mut self) {
-        self.runtime.block_on(self.in_flight.shutdown());
-        self.transfers.clear();
+    /// Aborts some transfers, waits until their buffers are free, and discards what has arrived of them.
+    pub fn give_up(&mut self, is_unwanted: impl Fn(TransferId) -> bool) {
+        let mut outstanding = 0;
+        for (_, transfer) in self.transfers.extract_if(.., |&id, _| is_unwanted(id)) {
+            if let Undelivered::Requested(request) = transfer {
+                request.abort();
+                outstanding += 1;
+            }
+        }
+        outstanding -= self.early.extract_if(.., |response| is_unwanted(response.id)).count();
+        while outstanding > 0 {
+            match self.runtime.block_on(self.in_flight.join_next()) {
+                Some(Ok(response)) if !is_unwanted(response.id) => self.early.push(response),
+                _ => outstanding -= 1,
+            }
+        }
     }
 }
 
 impl Drop for TransferWindow {
     /// The requests must stop first, because their buffers are about to be used for another task.
     fn drop(&mut self) {
-        self.clear();
+        self.runtime.block_on(self.in_flight.shutdown());
     }
 }

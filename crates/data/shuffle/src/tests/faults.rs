@@ -69,7 +69,7 @@ fn a_reader_reports_a_lost_run_and_goes_on_with_its_recomputation() {
     let redirects = attempt.redirects.clone();
     attempt.report_lost_run = Some(Arc::new(move |error| {
         assert!(matches!(error, TaskError::RunLost { holder: SOURCE, run, .. } if run == old));
-        redirects.add([RunRedirect { old, new, holder: WorkerId(3) }].into());
+        redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
     }));
     let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(BUFFER_BYTES), &attempt);
     let mut fetched = Contents::new();
@@ -88,10 +88,10 @@ fn a_suspended_reader_waits_for_as_long_as_the_runs_of_a_restarted_source_take_t
     let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(BUFFER_BYTES), &attempt);
     let mut fetched = Contents::new();
     std::thread::scope(|scope| {
-        attempt.redirects.add(Arc::default());
+        attempt.redirects.add(Redirect::Wait);
         scope.spawn(|| read_span(&mut fetcher, 0, &mut fetched).unwrap());
         std::thread::sleep(crate::retry::LOSS_NOTICE_TIMEOUT + Duration::from_secs(1));
-        attempt.redirects.add([RunRedirect { old, new, holder: WorkerId(3) }].into());
+        attempt.redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
     });
     assert!(fetched.keys().eq([&(new, 0)]));
 }
@@ -144,7 +144,9 @@ fn a_reader_that_is_redirected_part_way_through_a_source_reads_no_row_twice() {
                 transfers += 1;
                 if transfers == redirect_after {
                     is_inside_lost_source = transfer.holder == SOURCE && !transfer.is_last_of_source;
-                    attempt.redirects.add([RunRedirect { old, new, holder: WorkerId(3) }].into());
+                    attempt
+                        .redirects
+                        .add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
                 }
             }
             Ok(())
@@ -162,4 +164,68 @@ fn a_reader_that_is_redirected_part_way_through_a_source_reads_no_row_twice() {
         }
     }
     assert!(restarts > 0);
+}
+
+#[test]
+fn a_reader_goes_on_with_the_same_run_on_another_holder() {
+    let mut cluster = Cluster::start(3);
+    let run = cluster.add_run(2, 0, 100);
+    let task = cluster.task(1, 100);
+    let stored = cluster.workers[1].runs().get(JOB, run).unwrap();
+    cluster.workers[1].runs().remove(JOB, |_| true);
+    cluster.workers[2].runs().insert(JOB, run, Arc::into_inner(stored).unwrap());
+    let attempt = AttemptHandle::default();
+    let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(BUFFER_BYTES), &attempt);
+    attempt.redirects.add(Redirect::Moved([RunRedirect { old: run, new: run, holder: WorkerId(3) }].into()));
+    let mut fetched = Contents::new();
+    read_span(&mut fetcher, 0, &mut fetched).unwrap();
+    assert_eq!(fetched[&(run, 0)], cluster.contents[&(run, 0)]);
+}
+
+#[test]
+fn a_merge_ends_without_a_skipped_source_unless_that_is_replaced_first() {
+    let mut cluster = Cluster::start(4);
+    let kept = cluster.add_run(4, 0, 2500);
+    let old = cluster.add_run(2, 1, 2500);
+    let task = cluster.task(2, 0);
+    let new = cluster.add_run(3, 1, 2100);
+    cluster.intercept(|_, connection| async move {
+        let _open = connection;
+        std::future::pending().await
+    });
+    for is_replaced in [false, true] {
+        let attempt = AttemptHandle::default();
+        let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(BUFFER_BYTES), &attempt);
+        attempt.redirects.add(Redirect::Skip([SOURCE].into()));
+        if is_replaced {
+            attempt.redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
+        }
+        let mut fetched = Contents::new();
+        read_span(&mut fetcher, 0, &mut fetched).unwrap();
+        assert!(fetched.keys().map(|&(run, _)| run).eq([kept].into_iter().chain(is_replaced.then_some(new))));
+        assert_eq!(fetcher.coverage(), Ok(&Coverage::all(1 + u32::from(is_replaced))));
+    }
+}
+
+/// The first source loses its run once it has answered, so the reader would fail if it asked again.
+#[test]
+fn a_reader_keeps_the_sizes_that_it_has_across_a_redirect() {
+    let mut cluster = Cluster::start(3);
+    cluster.add_run(1, 0, 100);
+    let old = cluster.add_run(2, 1, 100);
+    let task = cluster.task(2, 0);
+    let new = cluster.add_run(3, 1, 100);
+    cluster.intercept(|_, connection| async move {
+        let _open = connection;
+        std::future::pending().await
+    });
+    let attempt = AttemptHandle::default();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            cluster.workers[0].map_output_stats(&task, 0..BUCKETS, BUCKETS, &attempt).map(drop).unwrap()
+        });
+        std::thread::sleep(Duration::from_secs(2));
+        cluster.workers[0].runs().remove(JOB, |_| true);
+        attempt.redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
+    });
 }

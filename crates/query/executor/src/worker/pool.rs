@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tidewater_datasource::AllowedPaths;
@@ -11,7 +12,7 @@ use tidewater_rpc::{Connection, Dialer};
 use tidewater_run::RunMemory;
 use tidewater_shuffle::{RunStore, ShuffleService};
 use tidewater_storage::ReplicaStore;
-use tidewater_types::{AttemptId, ByteCount, JobId};
+use tidewater_types::{AttemptId, ByteCount, JobId, TaskError, TaskOutput, WorkerId, format};
 use tokio::runtime::Handle;
 
 use super::memory::MemoryMonitor;
@@ -87,6 +88,21 @@ impl ExecutorPool {
     /// Reads these runs, and returns those that are corrupt or gone.
     pub async fn find_lost_runs(&self, job: JobId, runs: Vec<AttemptId>) -> Vec<AttemptId> {
         self.shuffle.runs().find_lost(job, runs).await
+    }
+
+    /// Copies another worker's run, serves it until it is dropped, and returns the output of its attempt.
+    pub async fn copy_run(
+        &self,
+        job: JobId,
+        run: AttemptId,
+        holder: WorkerId,
+    ) -> Result<TaskOutput, TaskError> {
+        // An earlier copy of the same run deletes its file only when its last reader has finished.
+        static COPIES: AtomicU64 = AtomicU64::new(0);
+        let path =
+            self.folder.join(format!("{job}-{run}-copy-{}.run", COPIES.fetch_add(1, Ordering::Relaxed)));
+        let output = self.shuffle.copy_run(job, run, holder, path, self.run_memory.clone()).await?;
+        format::decode(&output).map_err(|error| TaskError::Peer { peer: holder, detail: error.to_string() })
     }
 
     /// Deletes one attempt's run. This method blocks.

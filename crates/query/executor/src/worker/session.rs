@@ -184,9 +184,11 @@ impl<'a> AttemptSession<'a> {
 
     fn create_result_file(&mut self, memory: usize) -> Result<(), TaskError> {
         require(self.open_file.is_none())?;
+        let redirects = self.attempt.redirects.clone();
         self.open_file = Some(self.worker.store.create(
             self.task.job,
             &self.task.replica_targets,
+            move |target| redirects.has_dropped_target(target),
             memory,
             &self.attempt.cancel,
         )?);

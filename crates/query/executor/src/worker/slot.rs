@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewater_memory::WorkerBudget;
 use tidewater_shuffle::{AttemptHandle, StoredRun};
 use tidewater_sys::{CancellationToken, PagePoolReservation};
-use tidewater_types::{ByteCount, Failure, JobPlan, TaskDescription, TaskError, TaskOutput};
+use tidewater_types::{ByteCount, Failure, JobPlan, TaskDescription, TaskError, TaskOutput, format};
 
 use super::permits::MemoryPermit;
 use super::pool::ExecutorPool;
@@ -64,9 +64,12 @@ impl TaskSlot {
         handle: &AttemptHandle,
     ) -> Result<TaskOutput, TaskError> {
         *self.worker.plans.lock() = plans;
+        let started = Instant::now();
         let output = self.compute(plan, self.budget_beside(plans), tables, task, handle);
         self.idle_since = Instant::now();
-        self.task_output(plan, task, output?, &handle.cancel)
+        let mut output = output?;
+        output.stats.milliseconds = started.elapsed().as_millis() as u32;
+        self.task_output(plan, task, output, &handle.cancel)
     }
 
     fn budget_beside(&self, plans: ByteCount) -> WorkerBudget {
@@ -213,12 +216,19 @@ impl TaskSlot {
         stats.spilled_bytes += ByteCount(self.worker.run_memory.take_evicted_bytes(task.job));
         if let Some((run, tag)) = run.zip(task.output_tag()) {
             stats.run_bytes = ByteCount(run.bytes());
+            let output =
+                format::encode_oldest(&TaskOutput::new(task, coverage.clone(), Vec::new(), stats.clone()))
+                    .into();
             let coverage = task.output_coverage(plan.stage(task.stage), &coverage);
             let _sealing = self.worker.sealing.lock();
             if cancel.is_cancelled() {
                 return Err(TaskError::Cancelled);
             }
-            self.worker.shuffle.runs().insert(task.job, task.attempt, StoredRun { run, tag, coverage });
+            self.worker.shuffle.runs().insert(
+                task.job,
+                task.attempt,
+                StoredRun { run, tag, coverage, output },
+            );
         }
         Ok(TaskOutput::new(task, coverage, files, stats))
     }

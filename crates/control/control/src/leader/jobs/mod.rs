@@ -92,7 +92,7 @@ impl JobManager {
             && self.is_dedicated.replace(is_dedicated) != Some(is_dedicated)
         {
             match is_dedicated {
-                true => self.worker_draining(cx, cx.me),
+                true => self.worker_leaving(cx, cx.me),
                 false if takes_no_tasks(cx, sessions, cx.me) => {}
                 false => self.worker_up(cx, sessions, cx.me),
             }
@@ -118,8 +118,8 @@ impl JobManager {
         }
     }
 
-    pub fn worker_draining(&mut self, cx: &ControlContext, worker: WorkerId) {
-        self.running.values_mut().for_each(|job| job.schedule.worker_draining(worker, cx.uptime));
+    pub fn worker_leaving(&mut self, cx: &ControlContext, worker: WorkerId) {
+        self.running.values_mut().for_each(|job| announce_leaving(cx, &mut job.schedule, worker));
     }
 
     pub fn worker_lost(&mut self, cx: &ControlContext, worker: WorkerId, session: &Session) {
@@ -268,6 +268,7 @@ impl JobManager {
         result: Result<TaskOutput, TaskError>,
     ) {
         let Some(job) = self.running.get_mut(&id) else { return };
+        tracing::trace!(job = %id, %attempt, %worker, has_succeeded = result.is_ok(), "attempt ended");
         job.attempts = job.attempts.saturating_sub(1);
         match result {
             Ok(output) => {
@@ -307,6 +308,19 @@ impl JobManager {
     pub fn runs_checked(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, lost: &[AttemptId]) {
         if let Some(job) = self.running.get_mut(&id) {
             job.schedule.runs_checked(worker, lost, cx.uptime);
+        }
+    }
+
+    pub fn copy_ended(
+        &mut self,
+        cx: &ControlContext,
+        worker: WorkerId,
+        id: JobId,
+        run: AttemptId,
+        has_succeeded: bool,
+    ) {
+        if let Some(job) = self.running.get_mut(&id) {
+            job.schedule.copy_ended(worker, run, has_succeeded, cx.uptime);
         }
     }
 
@@ -425,12 +439,12 @@ impl JobManager {
         if mem::take(&mut self.queue_has_changed) {
             self.admit(cx, sessions);
         }
-        self.apply_scheduler_actions(sessions);
+        self.apply_scheduler_actions(cx, sessions);
         while sessions.has_room_for_tasks()
             && let Some(worker) = self.offers.pop_first()
         {
             self.fill(cx, sessions, worker);
-            self.apply_scheduler_actions(sessions);
+            self.apply_scheduler_actions(cx, sessions);
         }
         let undecided = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
         let done: Vec<_> =
@@ -464,7 +478,9 @@ impl JobManager {
                     awaited.push(worker);
                 } else if !is_up {
                     schedule.worker_lost(worker, cx.uptime);
-                } else if takes_no_tasks(cx, sessions, worker) || sessions.is_stopping(worker) {
+                } else if sessions.is_stopping(worker) || cx.catalog.members.is_draining(worker) {
+announce_leaving(cx, &mut schedule, worker);
+                } else if takes_no_tasks(cx, sessions, worker) {
                     schedule.worker_draining(worker, cx.uptime);
                 } else {
                     self.offers.insert(worker);
@@ -476,7 +492,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         })
     }
 
-    fn apply_scheduler_actions(&mut self, sessions: &mut Sessions) {
+    fn apply_scheduler_actions(&mut self, cx: &ControlContext, sessions: &mut Sessions) {
         for (&id, job) in &mut self.running {
             while let Some(action) = job.schedule.poll_action() {
                 match action {
@@ -484,8 +500,15 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
                     SchedulerAction::Cancel(worker, attempt) => {
                         sessions.send(worker, WorkerCommand::Cancel(id, attempt))
                     }
-                    SchedulerAction::Redirect(worker, attempt, moves) => {
-                        sessions.send(worker, WorkerCommand::Redirect(id, attempt, moves))
+                    SchedulerAction::Redirect(worker, attempt, redirect) => {
+                        sessions.send(worker, WorkerCommand::Redirect(id, attempt, redirect))
+                    }
+                    SchedulerAction::CopyRun { run, holder, target } => {
+                        sessions.brief(cx, target, id);
+                        sessions.send(
+                            target,
+                            WorkerCommand::CopyRun { job: id, accepted: job.accepted, run, holder },
+                        )
                     }
                     SchedulerAction::CheckRuns(worker) => sessions.send(worker, WorkerCommand::CheckRuns(id)),
                     SchedulerAction::DropRun(worker, attempt) => {
@@ -521,6 +544,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
                 jobs.swap_remove(next);
                 continue;
             };
+            tracing::trace!(job = %task.job, attempt = %task.attempt, %worker, stage = task.stage.0, fragment = ?task.fragment, "attempt assigned");
             job.attempts += 1;
             job.share.attempt_started(cx.uptime);
             session.attempts.insert((task.job, task.attempt));
@@ -530,6 +554,14 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
                 WorkerCommand::Run { task: Arc::new(task), accepted: job.accepted, counts: job.counts() },
             );
         }
+    }
+}
+
+/// A leader that is drained keeps its runs, and so stays until its jobs end. Its departure would restart every attempt.
+fn announce_leaving(cx: &ControlContext, schedule: &mut JobScheduler, worker: WorkerId) {
+    match worker == cx.me {
+        true => schedule.worker_draining(worker, cx.uptime),
+        false => schedule.worker_leaving(worker, cx.uptime),
     }
 }
 

@@ -1,0 +1,253 @@
+//! Giving runs further [holders](crate::holders). A worker pulls each copy in the background, and no task waits for one.
+//!
+//! A run is copied to another failure domain for either of two reasons. It is small and would be costly to recompute
+//! ([`worth`]), or its holder is leaving ([`departure`]).
+
+mod departure;
+mod worth;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_types::{AttemptId, TaskStats};
+
+use self::departure::Departure;
+use self::worth::{LossSeries, StageCosts};
+use crate::execution::Execution;
+use crate::graph::{InputRun, TaskState};
+use crate::ids::{TaskId, WorkerIdx};
+use crate::job::JobInfo;
+use crate::{holders, lineage, redirects};
+
+const MAX_COPIES_PER_HOLDER: usize = 3;
+/// This bounds the leader's memory. Runs that are accepted after that many get no copy.
+const MAX_SPARE_HOLDERS: usize = 24 << 10;
+/// A run that could not be copied to this many workers is probably corrupt, which its readers will find.
+const MAX_FAILURES_PER_RUN: u8 = 3;
+/// A review reads every task's record.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(300);
+/// A copy to a worker whose disk hangs may never end.
+const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug, Default)]
+pub struct Copier {
+    costs: StageCosts,
+    losses: LossSeries,
+    /// For each stage, whether its runs are worth copying.
+    is_worthwhile: Vec<bool>,
+    /// By holder.
+    outgoing: BTreeMap<WorkerIdx, Outgoing>,
+    /// By run.
+    in_flight: BTreeMap<AttemptId, Transfer>,
+    failures: BTreeMap<AttemptId, u8>,
+    departures: BTreeMap<WorkerIdx, Departure>,
+    /// The workers take turns as targets.
+    last_target: WorkerIdx,
+    needs_review: bool,
+    next_review: Duration,
+    /// [`Execution::worker_changes`] at the last review.
+    worker_changes: u64,
+}
+
+#[derive(Debug, Default)]
+struct Outgoing {
+    /// The last is copied first, and so later stages go before earlier ones.
+    waiting: Vec<InputRun>,
+    in_flight: usize,
+}
+
+#[derive(Debug)]
+struct Transfer {
+    task: TaskId,
+    holder: WorkerIdx,
+    target: WorkerIdx,
+    started: Duration,
+}
+
+impl Copier {
+    /// Call this when a task has just been accepted.
+    pub fn task_accepted(
+        &mut self,
+        job: &JobInfo,
+        execution: &mut Execution,
+        task: TaskId,
+        stats: &TaskStats,
+        now: Duration,
+    ) {
+        let graph = &execution.graph;
+        if !task.is_fragment() {
+            self.costs.record(task.stage, job.split_bytes(graph, task).max(graph.input_bytes(task)), stats);
+            self.weigh_stages(execution, now);
+        }
+        let holder = graph.record(task).holder;
+        self.needs_review |= execution.workers[holder].is_leaving();
+        if execution.has_started && !graph.writes_files(task) && self.wants_copy(execution, task) {
+            self.outgoing.entry(holder).or_default().waiting.push(InputRun::of(task));
+            self.start_copies(execution, holder, now);
+        }
+    }
+
+    pub fn copy_ended(
+        &mut self,
+        execution: &mut Execution,
+        target: WorkerIdx,
+        run: AttemptId,
+        has_succeeded: bool,
+        now: Duration,
+    ) {
+        let Some((_, Transfer { task, holder, .. })) =
+            self.in_flight.extract_if(run..=run, |_, transfer| transfer.target == target).next()
+        else {
+            return;
+        };
+        self.outgoing.entry(holder).or_default().in_flight -= 1;
+        if has_succeeded && execution.workers[target].state().serves_runs() {
+            holders::add(execution, task, target, run, now);
+            self.departures.entry(holder).and_modify(|it| it.record_move(&execution.graph, task));
+        } else {
+            *self.failures.entry(run).or_default() += 1;
+            self.needs_review = true;
+        }
+        self.start_copies(execution, holder, now);
+    }
+
+    /// Forgets the copies that a worker was making. It will not report them, even if it is back by the next review.
+    pub fn worker_lost(&mut self, execution: &Execution, worker: WorkerIdx, now: Duration) {
+        if execution.has_started && !execution.workers[worker].is_leaving() {
+            self.losses.record(now);
+        }
+        self.give_up(|transfer| transfer.target == worker);
+    }
+
+    pub fn tick(&mut self, execution: &mut Execution, now: Duration) {
+        let is_wanted = self.needs_review || self.worker_changes != execution.worker_changes;
+        if is_wanted && now >= self.next_review {
+            self.next_review = now + REVIEW_INTERVAL;
+            self.worker_changes = execution.worker_changes;
+            self.weigh_stages(execution, now);
+            self.review(execution, now);
+        }
+    }
+
+    fn weigh_stages(&mut self, execution: &Execution, now: Duration) {
+        let is_worthwhile = self.costs.worth_copying(execution, self.losses.expected(now));
+        self.needs_review |= is_worthwhile != self.is_worthwhile;
+        self.is_worthwhile = is_worthwhile;
+    }
+
+    fn give_up(&mut self, is_hopeless: impl Fn(&Transfer) -> bool) {
+        for (_, transfer) in self.in_flight.extract_if(.., |_, transfer| is_hopeless(transfer)) {
+            self.outgoing.entry(transfer.holder).or_default().in_flight -= 1;
+        }
+    }
+
+    /// Finds every run that lacks a copy, and takes the next step for each worker that is leaving.
+    fn review(&mut self, execution: &mut Execution, now: Duration) {
+        let Execution { graph, workers, .. } = &*execution;
+        self.give_up(|it| !workers[it.target].is_usable() || now > it.started + COPY_TIMEOUT);
+        self.outgoing.values_mut().for_each(|outgoing| outgoing.waiting.clear());
+        let mut leaving = BTreeMap::<WorkerIdx, Vec<TaskId>>::new();
+        let can_move = workers.usable().next().is_some();
+        for (task, holder, _) in graph.accepted_runs() {
+            if workers[holder].is_leaving() && can_move {
+                leaving.entry(holder).or_default().push(task);
+            } else if self.wants_copy(execution, task) {
+                self.outgoing.entry(holder).or_default().waiting.push(InputRun::of(task));
+            }
+        }
+        self.needs_review = !leaving.is_empty();
+        self.departures.retain(|holder, _| leaving.contains_key(holder));
+        let slots_for_each = f64::from(execution.usable_slots()) / leaving.len().max(1) as f64;
+        for (holder, tasks) in leaving {
+            self.empty_worker(execution, holder, tasks, slots_for_each, now);
+        }
+        redirects::update_all(execution, now);
+        for holder in Vec::from_iter(self.outgoing.keys().copied()) {
+            self.start_copies(execution, holder, now);
+        }
+    }
+
+    fn empty_worker(
+        &mut self,
+        execution: &mut Execution,
+        holder: WorkerIdx,
+        tasks: Vec<TaskId>,
+        slots: f64,
+        now: Duration,
+    ) {
+        let graph = &execution.graph;
+        let is_in_use = |&task: &TaskId| match graph.fragments().is_repartition(task) {
+            true => graph.state(task.parent()) == TaskState::Split,
+            false => self.wants_copy(execution, task),
+        };
+        // The runs that nothing needs are kept to the last, because they may be the inputs of those that are not moved yet.
+        if !tasks.iter().any(is_in_use) && execution.attempts.count_on(holder) == 0 {
+            return tasks.into_iter().for_each(|task| lineage::retire(execution, task, now));
+        }
+        let in_flight =
+            Vec::from_iter(self.in_flight.values().filter(|it| it.holder == holder).map(|it| it.task));
+        let bytes_in_flight = in_flight.iter().map(|&task| departure::run_bytes(graph, task)).sum();
+        let mut unmoved = tasks;
+        let moved = Vec::from_iter(unmoved.extract_if(.., |task| has_copy(execution, *task)));
+        unmoved.retain(|task| self.wants_copy(execution, *task) && !in_flight.contains(task));
+        // The time in which it had nothing to move says nothing about its rate.
+        if in_flight.is_empty()
+            && unmoved.iter().all(|&it| !self.failures.contains_key(&graph.last_accepted(it)))
+        {
+            self.departures.remove(&holder);
+        }
+        let departure = self.departures.entry(holder).or_insert_with(|| Departure::new(now));
+        let recomputed = departure.take_faster_to_recompute(graph, &mut unmoved, bytes_in_flight, slots, now);
+        moved.into_iter().chain(recomputed).for_each(|task| lineage::retire(execution, task, now));
+        self.outgoing.entry(holder).or_default().waiting = unmoved.into_iter().map(InputRun::of).collect();
+    }
+
+    fn wants_copy(&self, execution: &Execution, task: TaskId) -> bool {
+        let graph = &execution.graph;
+        let is_leaving = execution.workers[graph.record(task).holder].is_leaving();
+        let is_worthwhile = self.is_worthwhile.get(task.stage) == Some(&true)
+            && execution.spare_holders.len() < MAX_SPARE_HOLDERS;
+        // A run that has been merged is needed again if the merged run is lost.
+        let is_wanted = match is_worthwhile {
+            true => graph.is_needed(task) || graph[graph.consumer(task.stage)].is_merge(),
+            false => is_leaving && graph.is_needed(task),
+        };
+        is_wanted && !graph.fragments().is_repartition(task) && !has_copy(execution, task)
+    }
+
+    fn start_copies(&mut self, execution: &mut Execution, holder: WorkerIdx, now: Duration) {
+        let mut outgoing = self.outgoing.remove(&holder).unwrap_or_default();
+        while outgoing.in_flight < MAX_COPIES_PER_HOLDER
+            && let Some(task) = outgoing.waiting.pop().map(|run| run.task())
+        {
+            if let Some((_, run)) = execution.graph.accepted(task).filter(|&(current, _)| current == holder)
+                && !self.in_flight.contains_key(&run)
+                && self.failures.get(&run).is_none_or(|&failures| failures < MAX_FAILURES_PER_RUN)
+                && self.wants_copy(execution, task)
+                && let Some(target) = self.next_target(execution, holder)
+            {
+                outgoing.in_flight += 1;
+                self.in_flight.insert(run, Transfer { task, holder, target, started: now });
+                execution.copy_run(run, holder, target);
+            }
+        }
+        if outgoing.in_flight > 0 {
+            self.outgoing.insert(holder, outgoing);
+        }
+    }
+
+    /// Returns a usable worker of another failure domain, or if there is none, any other usable worker.
+    fn next_target(&mut self, execution: &Execution, holder: WorkerIdx) -> Option<WorkerIdx> {
+        let workers = &execution.workers;
+        let in_turn = (self.last_target + 1..workers.all().end).chain(0..=self.last_target);
+        let mut others = in_turn.filter(|&other| other != holder && workers[other].is_usable());
+        let is_apart =
+            |&other: &WorkerIdx| workers[other].failure_domain() != workers[holder].failure_domain();
+        self.last_target = others.clone().find(is_apart).or_else(|| others.next())?;
+        Some(self.last_target)
+    }
+}
+
+fn has_copy(execution: &Execution, task: TaskId) -> bool {
+    execution.spare_holders.of(task).any(|holder| execution.workers[holder].is_usable())
+}

@@ -1,0 +1,103 @@
+//! The workers that hold a task's run.
+//!
+//! A run has a set of holders. Readers are sent to one of them, which is in the task's record, and the others are
+//! *spare*: they have a copy, or they are unreachable and may return. A task is recomputed only while none of its holders
+//! can be read.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_types::AttemptId;
+
+use crate::batching;
+use crate::execution::Execution;
+use crate::ids::{TaskId, WorkerIdx};
+use crate::workers::Workers;
+
+/// Neighbouring tasks share a list, which takes under half the memory of a map with an entry for each.
+const TASKS_PER_LIST: u32 = 32;
+
+#[derive(Debug, Default)]
+pub struct SpareHolders {
+    /// By stage, and by the first task of the list.
+    lists: BTreeMap<(usize, u32), Vec<Spare>>,
+    len: usize,
+}
+
+#[derive(Debug)]
+struct Spare {
+    index: u32,
+    fragment: u16,
+    holder: WorkerIdx,
+    run: AttemptId,
+}
+
+impl Spare {
+    fn is_of(&self, task: TaskId) -> bool {
+        (self.index, self.fragment) == (task.index, task.fragment)
+    }
+}
+
+fn list_of(task: TaskId) -> (usize, u32) {
+    (task.stage, task.index - task.index % TASKS_PER_LIST)
+}
+
+impl SpareHolders {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn of(&self, task: TaskId) -> impl Iterator<Item = WorkerIdx> {
+        let list = self.lists.get(&list_of(task)).into_iter().flatten();
+        list.filter(move |spare| spare.is_of(task)).map(|spare| spare.holder)
+    }
+
+    pub fn insert(&mut self, task: TaskId, holder: WorkerIdx, run: AttemptId) {
+        self.remove(task, holder);
+        let spare = Spare { index: task.index, fragment: task.fragment, holder, run };
+        self.lists.entry(list_of(task)).or_default().push(spare);
+        self.len += 1;
+    }
+
+    fn remove(&mut self, task: TaskId, holder: WorkerIdx) -> Option<AttemptId> {
+        let list = self.lists.get_mut(&list_of(task))?;
+        let spare = list.extract_if(.., |spare| spare.is_of(task) && spare.holder == holder).next()?;
+        self.len -= 1;
+        Some(spare.run)
+    }
+
+    /// Removes and returns the healthiest of a task's spare holders that can be read.
+    pub fn take_readable(&mut self, task: TaskId, workers: &Workers) -> Option<(WorkerIdx, AttemptId)> {
+        let readable = self.of(task).filter(|&holder| workers[holder].state().serves_runs());
+        let holder = readable.min_by_key(|&holder| workers[holder].state())?;
+        Some((holder, self.remove(task, holder)?))
+    }
+
+    /// Removes and returns all the runs of which a worker is a spare holder.
+    pub fn take_held_by(&mut self, worker: WorkerIdx) -> Vec<(TaskId, AttemptId)> {
+        let held = self.lists.iter_mut().flat_map(|(&(stage, _), list)| {
+            let own = list.extract_if(.., |spare| spare.holder == worker);
+            own.map(move |Spare { index, fragment, run, .. }| (TaskId { stage, index, fragment }, run))
+        });
+        let mut held = Vec::from_iter(held);
+        held.sort_unstable();
+        self.len -= held.len();
+        held
+    }
+}
+
+/// Records that a reachable worker holds a run of a task that has been accepted before. The run is used if the task has
+/// none, is spare if it is a copy of the task's run, and is deleted otherwise.
+pub fn add(execution: &mut Execution, task: TaskId, holder: WorkerIdx, run: AttemptId, now: Duration) {
+    match (execution.graph.accepted(task), execution.graph.age_of(run)) {
+        (Some(accepted), _) if accepted == (holder, run) => {}
+        (Some((_, accepted)), _) if accepted == run => execution.spare_holders.insert(task, holder, run),
+        (None, Some(age)) if execution.graph.awaits_output(task) => {
+            execution.cancel_all(task, now);
+            execution.mark_done(task, holder, run.serial, age);
+            // The run is in a batch already, so its size is not needed.
+            batching::publish_run(execution, task, 0, now);
+        }
+        _ => execution.drop_run(holder, run),
+    }
+}
