@@ -689,8 +689,8 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 399 | [`strptime` did not apply PM to `%H`](bug-pm-beside-a-24-hour-field.md) |
 | 510 | [`strptime` refused `epoch`](bug-words-in-strptime.md) |
 | 511 | [HAVING could not repeat a key that was rounded to tens](bug-key-rounded-to-tens.md) |
-| 512 | [An alias beside a subquery is refused if a key has another subquery](bug-alias-beside-a-subquery.md), which is open |
-| 513 | [HAVING cannot read an alias and the column that it hides](bug-alias-and-column-in-one-condition.md), which is open |
+| 512 | [An alias beside a subquery is refused if a key has another subquery](bug-alias-beside-a-subquery.md) |
+| 513 | [HAVING cannot read an alias and the column that it hides](bug-alias-and-column-in-one-condition.md) |
 | 330 | [The plug-in aggregated a damaged file that Spark refuses](bug-spark-crc-files.md) |
 | 331 | [The fallback to Spark padded a LIKE on a CHAR column](bug-spark-fallback-analyzed-twice.md) |
 | 332 | [The plug-in read buckets that Spark skips](bug-spark-skipped-buckets.md) |

@@ -1,13 +1,13 @@
 # HAVING cannot read an alias and the column that it hides
 
-Bug 513, which is open. Release 0.2.0 refuses this too.
+Bug 513. Release 0.2.0 refuses this too.
 
 **How it shows.** Under `SELECT upper(s) AS s, length(upper(s)) AS y … GROUP BY ROLLUP (2, 1)`, `HAVING s IS NOT NULL OR y IS NULL` is refused. So is `HAVING upper(s) > 'B' AND s IS NOT NULL`. Spark and DuckDB answer both.
 
-**Cause.** Not traced. `s` alone is read as the alias. It is refused once the condition also has a key that is computed from the column `s`.
+**Cause.** Whether `s` meant the alias or the column was decided once for the whole condition. A key in one term made it the column in all.
 
-**Test.** The case of bug 513 in `tools/reproductions/sql.py`, which is expected to fail.
+**Fix.** If that leaves a column outside every key, the terms of AND and OR are bound one by one.
 
-**Fix.** None was tried. It was found in the last review of the release.
+**Test.** The case of bug 513 in `tools/reproductions/sql.py`.
 
-**Cost.** None, as nothing has changed.
+**Cost.** None. Only conditions that were refused are bound again.

@@ -28,7 +28,7 @@ pub fn refuse_in(
             erase(&mut expr, |node| {
                 !matches!(node, ast::Expr::Identifier(_)) && written_keys.is_only_named(node)
             });
-            check(binder, by_columns, &expr)?;
+            check(binder, written_keys, by_columns, &expr)?;
         }
     }
     let is_column = |key: &&ast::Expr| binder.scope.columns.iter().any(|column| column.expr == **key);
@@ -47,12 +47,15 @@ pub fn refuse_in(
             later.extend(window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.expr)));
         }
     }
-    later.into_iter().try_for_each(|expr| check(binder, by_aliases, expr))
+    later.into_iter().try_for_each(|expr| check(binder, written_keys, by_aliases, expr))
 }
 
 /// `binder` has all the keys, and `reader` resolves the names. A mistake is reported when the expression is bound.
-fn check(binder: ExprBinder, reader: ExprBinder, written: &ast::Expr) -> Result<()> {
+fn check(binder: ExprBinder, keys: &WrittenKeys, reader: ExprBinder, written: &ast::Expr) -> Result<()> {
     let expr = over_groups(written);
+    let is_alias_of_subquery = |node: &ast::Expr| matches!(node, ast::Expr::Identifier(name) if binder.alias(&name.value).is_some_and(|it| has_subquery(&it.1.expr)));
+    let may_share_subquery =
+        keys.share_subquery_with(written) || has_subquery(written) && keys.have_node(is_alias_of_subquery);
     for (position, item) in binder.aliases.iter().enumerate() {
         let is_its_name = |node: &ast::Expr| matches!(node, ast::Expr::Identifier(it) if is_same_name(&it.value, &item.name));
         if find_node(&expr, |node| is_its_name(node).then_some(())).is_none() {
@@ -71,9 +74,8 @@ fn check(binder: ExprBinder, reader: ExprBinder, written: &ast::Expr) -> Result<
                 }
         });
         let count = |expr, key| reader.bind(expr).map_or(0, |bound| occurrences(&bound, key));
-        let is_formed = |key| {
-            has_subquery(key) && has_subquery(written) || count(&expr, key) > count(&without_alias, key)
-        };
+        let is_formed =
+            |key| has_subquery(key) && may_share_subquery || count(&expr, key) > count(&without_alias, key);
         if without_alias != expr && larger_keys(binder, &item.expr).any(is_formed) {
             return plan_err!(
                 "an expression over the alias \"{}\" is also a key of the grouping sets, and could mean either: write \

@@ -112,12 +112,18 @@ impl<'a> WrittenKeys<'a> {
             && find_node(&self.clause, |node| (node == written).then_some(())).is_none()
     }
 
+    pub fn have_node(&self, test: impl Fn(&ast::Expr) -> bool) -> bool {
+        find_node(&self.all, |node| test(node).then_some(())).is_some()
+    }
+
     pub fn have_subquery(&self) -> bool {
-        use ast::Expr::{Exists, InSubquery, Subquery};
-        find_node(&self.all, |node| {
-            matches!(node, Subquery(_) | InSubquery { .. } | Exists { .. }).then_some(())
-        })
-        .is_some()
+        self.have_node(|node| subquery_of(node).is_some())
+    }
+
+    /// Only subqueries that are spelled alike are bound alike, and so can make an expression match a key.
+    pub fn share_subquery_with(&self, written: &ast::Expr) -> bool {
+        let is_shared = |own: &&ast::Query| self.have_node(|node| subquery_of(node) == Some(own));
+        find_node(written, |node| subquery_of(node).filter(is_shared).map(drop)).is_some()
     }
 
     /// Checks the clauses that are evaluated after grouping, as they are written.
@@ -153,6 +159,14 @@ impl<'a> WrittenKeys<'a> {
                  either: write an alias where the key is meant, or select the key in a subquery and group by that column"
             )
         })
+    }
+}
+
+fn subquery_of(node: &ast::Expr) -> Option<&ast::Query> {
+    use ast::Expr::{Exists, InSubquery, Subquery};
+    match node {
+        Subquery(subquery) | InSubquery { subquery, .. } | Exists { subquery, .. } => Some(subquery),
+        _ => None,
     }
 }
 

@@ -18,6 +18,11 @@ pub fn open_ungrouped(binder: &ExprBinder, keys: &[ast::Expr], syntax: &mut impl
     Ok(())
 }
 
+/// Whether a bound expression reads a column outside any key or aggregate.
+pub fn reads_ungrouped(binder: &ExprBinder, keys: &[ast::Expr], bound: &ast::Expr) -> bool {
+    Visit::visit(bound, &mut Grouped { scope: binder.scope, keys, depth: 0 }).is_break()
+}
+
 /// Tracks whether a visit is inside a key or an aggregate. As a visitor, it stops at a column that is not.
 #[derive(Clone, Copy)]
 struct Grouped<'a> {

@@ -95,6 +95,17 @@ impl<'a> ExprBinder<'a> {
         let contains = |whole: &ast::Expr, part: &ast::Expr| {
             find_node(whole, |node| (node == part).then_some(())).is_some()
         };
+        // A key in one term of a condition does not decide what a name means in another.
+        if let ast::Expr::BinaryOp {
+            left,
+            op: op @ (ast::BinaryOperator::And | ast::BinaryOperator::Or),
+            right,
+        } = super::select::without_parentheses(expr)
+            && self.has_grouping_sets
+            && super::enclosed::reads_ungrouped(self, keys, &opened)
+        {
+            return self.defer_operator(&self.bind(left)?, op.clone(), &self.bind(right)?);
+        }
         let is_needed =
             |key: &&ast::Expr| matches!(key, ast::Expr::CompoundIdentifier(_)) || contains(&opened, key);
         let needed = Vec::from_iter(keys.iter().filter(is_needed).cloned());

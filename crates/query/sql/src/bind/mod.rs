@@ -136,6 +136,12 @@ impl Binder<'_> {
             self.ctes.push(Cte { name, id, columns });
         }
         self.limit(query)?;
+        // Parentheses around a bare SELECT do not hide its tables from the ORDER BY after them.
+        while let SetExpr::Query(inner) = &*query.body
+            && inner.to_string() == inner.body.to_string()
+        {
+            query.body = inner.body.clone();
+        }
         if let SetExpr::Select(select) = &mut *query.body {
             return self.select(select, query.order_by.as_mut());
         }
