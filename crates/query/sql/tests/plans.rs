@@ -133,6 +133,24 @@ fn a_bound_on_a_rank_goes_into_its_window() {
 }
 
 #[test]
+fn windows_with_the_same_partitions_are_one() {
+    check(
+        "SELECT sum(v + 1) OVER (PARTITION BY k), rank() OVER (PARTITION BY k ORDER BY -v) FROM a",
+        "Window(a)",
+    );
+    check(
+        "SELECT rank() OVER (PARTITION BY k), rank() OVER (PARTITION BY k ORDER BY v) FROM a",
+        "Window(Window(a))",
+    );
+}
+
+#[test]
+fn not_in_a_large_table_needs_no_broadcast() {
+    check("SELECT v NOT IN (SELECT v FROM b) FROM a", "NullAwareMark=(a, b)");
+    check("SELECT v NOT IN (SELECT v FROM a) FROM b", "Single(Single(Mark=(b, a), Sort(a)), Sort(a?))");
+}
+
+#[test]
 fn a_costly_cte_is_computed_once() {
     check(
         "WITH t AS (SELECT k, sum(v) AS s FROM a GROUP BY k) SELECT * FROM t WHERE k = 1 UNION ALL SELECT * FROM t WHERE k = 2",

@@ -59,6 +59,11 @@ fn joins_unions_and_nested_aggregations_agree_with_duckdb() {
 }
 
 #[test]
+fn unnested_and_optimized_statements_agree_with_duckdb_or_sqlite() {
+    check_chosen_seeds("plans.py", "1000", &[]);
+}
+
+#[test]
 fn the_h2o_queries_agree_with_duckdb() {
     let scratch = common::scratch();
     let mut command = Command::new(common::python_path());

@@ -1,9 +1,14 @@
 //! What follows from a condition: its terms, the terms that an OR implies, and the NULLs that it rejects.
 
+use tidewater_expr::kernels::{
+    DECIMAL_ADD, DECIMAL_DIVIDE, DECIMAL_MULTIPLY, DECIMAL_SUBTRACT, DIVIDE, Kernel,
+};
 use tidewater_expr::{Operation, ScalarExpr};
 
 use crate::algebra::scalars::{self, AND, DISTINCT, NOT_DISTINCT, OR, split};
 use crate::algebra::{Columns, Plan, Term};
+
+const ARITHMETIC: [Kernel; 5] = [DIVIDE, DECIMAL_ADD, DECIMAL_SUBTRACT, DECIMAL_MULTIPLY, DECIMAL_DIVIDE];
 
 /// Splits each AND, and takes the terms that all alternatives of an OR have out of it. So `a.k = b.k AND x OR a.k = b.k
 /// AND y` gives a join its key.
@@ -99,6 +104,9 @@ fn is_null_with(value: &ScalarExpr, columns: &Columns) -> bool {
         }
         ScalarExpr::Apply(Not | In | Cast(_) | TryCast(_) | Canonical, operands) => {
             is_null_with(&operands[0], columns)
+        }
+        ScalarExpr::Apply(Call(name), operands) if ARITHMETIC.iter().any(|kernel| kernel.name() == name) => {
+            operands[..2].iter().any(|operand| is_null_with(operand, columns))
         }
         _ => false,
     }

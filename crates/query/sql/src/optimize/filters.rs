@@ -5,17 +5,14 @@
 
 use std::collections::{HashMap, HashSet};
 
-use datafusion_common::ScalarValue;
 use tidewater_expr::ScalarExpr;
-use tidewater_expr::relation::{JoinType, PartitionTop, WindowFunction};
+use tidewater_expr::relation::JoinType;
 
 use super::conditions::{implied, normalized};
 use super::estimate::Estimator;
-use super::{join_order, joins};
+use super::{join_order, joins, windows};
 use crate::algebra::scalars::{self, Definitions};
-use crate::algebra::{
-    Aggregate, ColumnId, Columns, Definition, Plan, Rel, Renaming, SubplanId, Term, Window,
-};
+use crate::algebra::{Aggregate, ColumnId, Columns, Definition, Plan, Rel, Renaming, SubplanId, Term};
 
 pub struct Pushdown<'a> {
     pub plan: &'a mut Plan,
@@ -71,10 +68,7 @@ impl Pushdown<'_> {
             }
             Rel::Map { ref definitions, .. } => self.through_map(definitions, terms),
             Rel::Aggregate(ref aggregate) => self.through_aggregate(aggregate, terms),
-            Rel::Window(ref mut window) => {
-                let terms = take_top(window, terms);
-                self.divide(terms, &self.without_floats(window.spec.partition.iter().copied()), false)
-            }
+            Rel::Window(window) => return windows::push(self, *window, terms),
             Rel::Limit(_) => (Vec::new(), terms),
         };
         self.push_into(rel.inputs_mut().remove(0), below);
@@ -131,7 +125,7 @@ impl Pushdown<'_> {
     }
 
     /// A term could tell -0 from 0, which are in one group.
-    fn without_floats(&self, keys: impl Iterator<Item = ColumnId>) -> Columns {
+    pub fn without_floats(&self, keys: impl Iterator<Item = ColumnId>) -> Columns {
         keys.filter(|&key| !self.plan.data_type(key).is_floating()).collect()
     }
 }
@@ -139,33 +133,4 @@ impl Pushdown<'_> {
 fn renamed(terms: &[Term], columns: impl Iterator<Item = (ColumnId, ColumnId)>) -> Vec<Term> {
     let renaming = Renaming(columns.collect());
     terms.iter().map(|term| Term { scalar: renaming.scalar(&term.scalar), ..term.clone() }).collect()
-}
-
-/// Lets a window keep only the first rows of each partition, if a term bounds their rank. Returns the terms that remain.
-fn take_top(window: &mut Window, mut terms: Vec<Term>) -> Vec<Term> {
-    let top_of = |term: &Term| {
-        let (rank, symbol, bound) = match scalars::as_binary(&term.scalar)? {
-            (bound, ">", ScalarExpr::Column(rank)) => (rank, "<", bound),
-            (bound, ">=", ScalarExpr::Column(rank)) => (rank, "<=", bound),
-            (bound, symbol @ "=", ScalarExpr::Column(rank))
-            | (ScalarExpr::Column(rank), symbol @ ("<" | "<=" | "="), bound) => (rank, symbol, bound),
-            _ => return None,
-        };
-        let call = &window.spec.calls[window.columns.iter().position(|column| column == rank)?];
-        let WindowFunction::Ranking(ranking) = call.function else { return None };
-        let ScalarValue::Int64(Some(bound)) = scalars::as_literal(bound)? else { return None };
-        let limit = u64::try_from(bound.saturating_sub((symbol == "<").into())).ok().filter(|&it| it > 0)?;
-        Some((PartitionTop { ranking, limit }, symbol != "=" || limit == 1))
-    };
-    if window.spec.top.is_none()
-        && window.spec.calls.iter().all(|call| call.function.is_ranking())
-        && let Some((position, (top, is_exact))) =
-            terms.iter().enumerate().find_map(|(at, it)| Some((at, top_of(it)?)))
-    {
-        window.spec.top = Some(top);
-        if is_exact {
-            terms.remove(position);
-        }
-    }
-    terms
 }

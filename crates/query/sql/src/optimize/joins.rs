@@ -1,12 +1,16 @@
 //! Pushes filters through the joins that are not inner joins, and simplifies those joins by them.
 
+use arrow::datatypes::DataType;
 use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::JoinType;
 
 use super::conditions::{normalized, rejects_nulls, transferred};
 use super::filters::Pushdown;
 use super::keys;
-use crate::algebra::{Definition, Join, Rel, Term, scalars};
+use crate::algebra::{Definition, Join, Plan, Rel, Term, scalars};
+
+/// A null-aware join with no other key must broadcast its right side. Beyond this size, two more scans of that cost less.
+const MAX_NULL_AWARE_ROWS: f64 = 200_000.0;
 
 /// Returns the optimized form of a join with a filter of `terms` above it.
 pub fn push(pushdown: &mut Pushdown, mut join: Join, mut terms: Vec<Term>) -> Rel {
@@ -15,6 +19,13 @@ pub fn push(pushdown: &mut Pushdown, mut join: Join, mut terms: Vec<Term>) -> Re
     }
     if drop_outer_side(&mut join, &terms) {
         return pushdown.push(join.into(), terms);
+    }
+    if join.kind == JoinType::NullAwareMark
+        && join.terms.is_empty()
+        && pushdown.estimator.of(pushdown.plan, &join.right).rows > MAX_NULL_AWARE_ROWS
+    {
+        let shuffled = without_null_awareness(pushdown.plan, join);
+        return pushdown.push(shuffled, terms);
     }
     join.terms = normalized(pushdown.plan, join.terms);
     keys::of_other_join(pushdown.plan, &mut join);
@@ -51,6 +62,36 @@ fn mark_to_filter(join: &mut Join, terms: &mut Vec<Term>) -> Option<Definition> 
     join.kind = if has_match { JoinType::Semi } else { JoinType::Anti };
     join.mark = None;
     Some(Definition { column, scalar: scalars::literal(has_match) })
+}
+
+/// Returns a plain mark join, which can be shuffled. Two constant subqueries tell whether a row without a match gets NULL.
+fn without_null_awareness(plan: &mut Plan, mut join: Join) -> Rel {
+    let [value, listed] = join.compared.take().expect("a null-aware join compares two columns");
+    let mut has_row = |must_be_null: bool, name: &str| {
+        let (rows, copied) = plan.duplicate(&mut join.right);
+        let is_null = Term::total(scalars::is_null(ScalarExpr::Column(copied.of(listed))), name);
+        let found = rows.filter(Vec::from_iter(must_be_null.then_some(is_null))).first_rows(1);
+        scalars::not(scalars::is_null(plan.add_constant(
+            found,
+            scalars::literal(true),
+            name,
+            DataType::Boolean,
+        )))
+    };
+    let compares_null = scalars::any(vec![
+        scalars::all(vec![
+            scalars::is_null(ScalarExpr::Column(value)),
+            has_row(false, "the subquery has a row"),
+        ]),
+        has_row(true, "the subquery has a NULL"),
+    ]);
+    let has_match = plan.add_column("has match", DataType::Boolean);
+    let column = join.mark.replace(has_match).expect("a null-aware join has a mark");
+    let unknown = scalars::all(vec![compares_null, scalars::literal(None::<bool>)]);
+    join.kind = JoinType::Mark;
+    join.terms.push(plan.comparison(value, scalars::EQUALS, listed));
+    Rel::from(join)
+        .map(vec![Definition { column, scalar: scalars::any(vec![ScalarExpr::Column(has_match), unknown]) }])
 }
 
 /// Stops preserving a side whose unmatched rows a term would drop. Returns whether it has.

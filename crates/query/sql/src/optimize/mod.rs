@@ -2,7 +2,8 @@
 //!
 //! - `prune` removes the columns that nothing reads, and the operators that only compute those.
 //! - `filters` moves each condition as far down as it may go. On the way, `joins` turns a join into a cheaper kind where a
-//!   condition allows that, `join_order` orders inner joins, and `keys` makes keys of equalities that can fail.
+//!   condition allows that, `join_order` orders inner joins, `keys` makes keys of equalities that can fail, and
+//!   `windows` finds the windows of which only the first rows are needed.
 //!
 //! One rule keeps the answer and the failures right: an expression that can fail never moves ahead of its guards.
 
@@ -13,6 +14,7 @@ mod join_order;
 mod joins;
 mod keys;
 mod prune;
+mod windows;
 
 pub use self::estimate::Estimator;
 use crate::algebra::{Columns, Plan, Rel};

@@ -99,7 +99,10 @@ impl Translator<'_> {
             self.aggregate_call(rel, scope, &call)?;
         let function = match function {
             Function::Plain(function) => {
-                let arguments = arguments.iter().map(|argument| self.define(rel, argument)).collect();
+                // Like an aggregation, a window gives 0 for a least value of -0.
+                let normalized =
+                    |argument: &Value| Ok(self.define(rel, &argument.map(TypedExpr::comparable)?));
+                let arguments = arguments.iter().map(normalized).collect::<Result<_>>()?;
                 WindowFunction::Aggregate(AggregateExpr {
                     function,
                     arguments,

@@ -1,0 +1,210 @@
+"""Tests unnesting and the optimizer on random statements: plans.py BINARY SCRATCH FIRST_SEED COUNT.
+
+A statement has joins of every kind, correlated subqueries in any clause, set operations, windows, limits and CTEs, over
+tiny tables of integers with many NULLs and ties. Its divisions fail unless they stay behind their guards. DuckDB unnests
+subqueries too, and is not always right. So where it differs, the answer of SQLite, which runs them row by row, decides.
+"""
+
+import os
+import re
+import sqlite3
+import subprocess
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+import duckdb
+
+TABLE_ROWS = {"t0": 0, "t1": 1, "t2": 5, "t3": 7, "t4": 12}
+COLUMNS = "abc"
+COMPARISONS = ["=", "=", "=", "<>", "<", "<=", ">", ">="]
+TIMEOUT_SECONDS = 180
+
+
+class Generator:
+    """`own` lists the columns of the current FROM, and `outer` those of the enclosing queries."""
+
+    def __init__(self, seed):
+        self.random = Random(f"plan {seed}")
+        self.spare_parts = self.random.randint(1, 4)
+        self.aliases = 0
+        self.tables = ["t0", "t1", *["t2", "t3", "t4"] * 5]
+
+    def chance(self, share):
+        return self.random.random() < share
+
+    def pick(self, *choices):
+        return self.random.choice(choices)
+
+    def grows(self, share):
+        """Whether to add a join or a subquery. Their number is bounded."""
+        if self.spare_parts <= 0 or not self.chance(share):
+            return False
+        self.spare_parts -= 1
+        return True
+
+    def statement(self):
+        prefix = ""
+        if self.chance(0.2):
+            prefix = f"WITH w AS ({self.query([])}) "
+            self.tables += ["w"] * 20
+            self.spare_parts += 1
+        return prefix + self.query([])
+
+    def column(self, own, outer):
+        return self.random.choice(outer if outer and (not own or self.chance(0.2)) else own)
+
+    def value(self, own, outer):
+        if self.grows(0.06):
+            return self.scalar_subquery(own + outer)
+        one, other, number = self.column(own, outer), self.column(own, outer), self.random.randint(0, 3)
+        if self.chance(0.07):
+            return f"CASE WHEN {self.condition(own, outer)} THEN {self.value(own, outer)} ELSE {number} END"
+        return self.pick(*[one] * 7, f"{one} + {number}", f"{one} - {other}", f"coalesce({one}, {number})", f"({number} + 0)")
+
+    def scalar_subquery(self, outer):
+        source, own = self.filtered_source(outer)
+        if self.chance(0.6):
+            having = f" HAVING count(*) {self.pick(*COMPARISONS)} 1" if self.chance(0.2) else ""
+            return f"(SELECT {self.aggregate(own, outer)}{self.pick('', '', f' + {self.pick(*outer)}')} FROM {source}{having})"
+        return f"(SELECT {self.value(own, outer)} FROM {source} ORDER BY 1{self.direction()} LIMIT 1{self.pick('', ' OFFSET 1')})"
+
+    def aggregate(self, own, outer):
+        argument = self.pick(*own) + self.pick("", "", "", f" + {self.column(own, outer)}")
+        call = self.pick("count(*)", "count({})", "count(DISTINCT {})", "sum({})", "min({})", "max({})").format(argument)
+        return call + (f" FILTER (WHERE {self.pick(*own)} > 1)" if self.chance(0.1) else "")
+
+    def direction(self):
+        return self.pick("", " DESC") + self.pick(" NULLS FIRST", " NULLS LAST")
+
+    def link(self, one, other):
+        """A condition on a column of each list."""
+        left, right = self.random.sample([self.pick(*one), self.pick(*other)], 2)
+        forms = [f"{left} = {right}"] * 6 + [f"{left} {self.pick(*COMPARISONS)} {right}", f"{left} + 1 = {right}"]
+        return self.pick(*forms, f"({left} IS NOT DISTINCT FROM {right})", f"({left} <> 0 AND 7 % [{left}] = {right})")
+
+    def condition(self, own, outer):
+        if self.grows(0.3):
+            negation, column = self.pick("", "NOT "), self.column(own, outer)
+            if self.chance(0.4):
+                return f"{negation}EXISTS ({self.query(own + outer, 1)})"
+            test = self.pick(*[f"{negation}IN"] * 2, f"{self.pick(*COMPARISONS)} {self.pick('ANY', 'ALL')}")
+            operand = f"{column} <> 0 AND 7 % [{column}]" if self.chance(0.15) else self.value(own, outer)
+            return f"({operand} {test} ({self.query(own + outer, 1)}))"
+        if self.chance(0.25):
+            one, other, common = self.condition(own, outer), self.condition(own, outer), self.link(own, own + outer)
+            shared = f"({common} AND {one} OR {other} AND {common})"
+            return self.pick(f"{one} AND {other}", f"({one} OR {other})", f"NOT ({one} AND {other})", shared)
+        value = self.value(own, outer)
+        tests = ["IS NULL", "IS NOT NULL", "IN (0, 1, 3)", f"{self.pick(*COMPARISONS[2:])} {self.random.randint(0, 3)}"]
+        return f"({value} {self.pick(*tests, tests[-1], f'{self.pick(*COMPARISONS[2:])} {self.column(own, outer)}')})"
+
+    def relation(self, outer):
+        self.aliases += 1
+        alias = f"r{self.aliases}"
+        rows = f"({self.query(outer)})" if self.grows(0.25) else self.pick(*self.tables)
+        return f"{rows} AS {alias}", [f"{alias}.{column}" for column in COLUMNS]
+
+    def filtered_source(self, outer):
+        source, own = self.relation(outer)
+        terms = []
+        while self.grows(0.35):
+            other, columns = self.relation(outer)
+            on = [self.link(own, columns) for _ in range(self.pick(1, 1, 1, 2))]
+            on += [self.condition(own + columns, outer)] if self.chance(0.4) else []
+            self.random.shuffle(on)
+            kind = self.pick("CROSS", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI")
+            source += f" {kind} JOIN {other}" + ("" if kind == "CROSS" else f" ON {' AND '.join(on)}")
+            terms += on if kind == "CROSS" else []
+            own = own + ([] if kind in ("SEMI", "ANTI") else columns)
+        terms += [self.link(own, outer)] if outer and self.chance(0.7) else []
+        terms += [self.condition(own, outer) for _ in range(self.pick(0, 1, 1, 2))]
+        self.random.shuffle(terms)
+        return source + (f" WHERE {' AND '.join(terms)}" if terms else ""), own
+
+    def query(self, outer, width=3):
+        sql = self.select(outer, width)
+        if self.grows(0.12):
+            sql += f" {self.pick('UNION ALL', 'UNION ALL', 'UNION', 'INTERSECT', 'EXCEPT')} {self.select(outer, width)}"
+        if self.chance(0.12):
+            order = ", ".join(f"{position + 1}{self.direction()}" for position in self.random.sample(range(width), width))
+            sql += f" ORDER BY {order} LIMIT {self.pick(0, 1, 2, 2, 5)}{self.pick('', '', ' OFFSET 1')}"
+        return sql
+
+    def select(self, outer, width):
+        source, own = self.filtered_source(outer)
+        if self.chance(0.3):
+            keys = self.random.sample(own, self.pick(0, 1, 1, 2))
+            items = [self.pick(*keys) if keys and self.chance(0.4) else self.aggregate(own, outer) for _ in range(width)]
+            source += self.pick(*[" GROUP BY {}"] * 4, " GROUP BY ROLLUP ({})").format(", ".join(keys)) if keys else ""
+            if self.chance(0.3):
+                source += f" HAVING {self.condition(keys, outer) if keys and self.chance(0.6) else 'count(*) <> 1'}"
+        else:
+            items = [self.window(own) if self.chance(0.06) else self.value(own, outer) for _ in range(width)]
+        named = ", ".join(f"{item} AS {name}" for item, name in zip(items, COLUMNS, strict=False))
+        return f"SELECT {'DISTINCT ' if self.chance(0.1) else ''}{named} FROM {source}"
+
+    def window(self, own):
+        call = self.pick("rank()", "dense_rank()", "count(*)", f"sum({self.pick(*own)})")
+        return f"{call} OVER ({self.pick('', f'PARTITION BY {self.pick(*own)} ')}ORDER BY {self.pick(*own)}{self.direction()})"
+
+
+def definitions():
+    """The SQL that makes the tables."""
+    random = Random("tables")
+    for table, rows in TABLE_ROWS.items():
+        yield f"CREATE TABLE {table} (a INTEGER, b INTEGER, c BIGINT)"
+        for _ in range(rows):
+            yield f"INSERT INTO {table} VALUES ({', '.join(random.choices(['NULL', *'011223'], k=3))})"
+
+
+def reference(engine, sql):
+    """Returns the rows as text, or `None` if the engine refuses the statement. A divisor is in brackets."""
+    database = engine.connect(":memory:")
+    try:
+        for statement in [*definitions(), *["SET threads = 1", "PRAGMA disable_optimizer"] * (engine is duckdb)]:
+            database.execute(statement)
+        rows = database.execute(re.sub(r"\[(.*?)]", r"nullif(\1, 0)", sql)).fetchall()
+        return Counter(",".join("" if value is None else str(value) for value in row) for row in rows)
+    except engine.Error:
+        return None
+    finally:
+        database.close()
+
+
+def check(tidewater, folder, seed):
+    sql = Generator(seed).statement()
+    expected = [rows for engine in (duckdb, sqlite3) if (rows := reference(engine, sql)) is not None]
+    plain = re.sub(r"[][]", "", sql)
+    done = tidewater("run", plain, "--format", "csv", *(f"--table={name}={folder / name}.parquet" for name in TABLE_ROWS))
+    found = Counter(line.replace('""', "") for line in done.stdout.splitlines()[1:])
+    if done.returncode == 0 and (not expected or found in expected):
+        return "passed" if expected else "ran without a reference"
+    print(f"\nTIDEWATER_SEED={seed}: {plain}\n  {done.stderr[-400:] if done.returncode else found}\n  {expected}", flush=True)
+    return "failed"
+
+
+def main(binary, scratch, first, count):
+    folder = Path(scratch)
+    database = duckdb.connect()
+    for statement in [*definitions(), *(f"COPY {name} TO '{folder / name}.parquet'" for name in TABLE_ROWS)]:
+        database.execute(statement)
+
+    def tidewater(*arguments):
+        command = [binary, *arguments, "--cluster", folder / "cluster"]
+        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+    try:
+        tidewater("cluster", "up", "--workers", "2", "--memory", "256MiB").check_returncode()
+        with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), 6)) as pool:
+            tally = Counter(pool.map(lambda seed: check(tidewater, folder, seed), range(int(first), int(first) + int(count))))
+    finally:
+        tidewater("cluster", "down")
+    print(", ".join(f"{number} {what}" for what, number in tally.items()))
+    return tally["failed"] > 0 or tally["passed"] == 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
