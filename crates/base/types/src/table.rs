@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, FileId, WorkerId};
+use crate::{ByteCount, FileId, FileLocation, InputFile, WorkerId};
 
 /// One version of a table, or a job's result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,12 @@ pub struct StoredFile {
     pub size: ByteCount,
     pub rows: u64,
     pub holders: Vec<WorkerId>,
+}
+
+impl StoredFile {
+    pub fn as_input(&self) -> InputFile {
+        InputFile::new(FileLocation::Stored { id: self.id, holders: self.holders.clone() }, self.size)
+    }
 }
 
 impl TableManifest {

@@ -7,15 +7,11 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{CatalogVersion, ClientReply, ClientRequest, ReadTarget, ReaderId};
 use tidewater_datasource::{
-    FileOpener, InputTable, SplitScan, build_input, cast_to_schema, decode_schema, prefetch_files, scan,
-    scan_file, without_null_types,
+    FileOpener, InputTable, SplitScan, cast_to_schema, decode_schema, prefetch_files, scan_file,
+    without_null_types,
 };
 use tidewater_expr::PruningPredicate;
-use tidewater_sql::Batches;
-use tidewater_types::{
-    ByteCount, Failure, FileLocation, InputFile, InputFormat, InputSplits, TableManifest, TableState,
-    TaskError,
-};
+use tidewater_types::{Failure, InputFormat, StoredFile, TableManifest, TableState, TaskError};
 
 use crate::lease::Lease;
 use crate::table_names::find;
@@ -23,9 +19,6 @@ use crate::upload::READER_MEMORY_PER_COLUMN;
 use crate::{Client, Result, no_table, unexpected_reply};
 
 const READER_MEMORY: usize = 64 << 20;
-/// Each partition gets several splits, which evens out the partitions' sizes.
-const SPLITS_PER_PARTITION: u64 = 4;
-const MIN_SPLIT_SIZE: ByteCount = ByteCount::mib(1);
 
 /// One version of a table, or a job's result. A lease keeps its files until the snapshot is closed or
 /// dropped, even if the table is replaced.
@@ -119,9 +112,7 @@ impl TableSnapshot {
     }
 
     pub(crate) fn source(&self) -> InputTable {
-        let files = self.manifest.files.iter().map(|file| {
-            InputFile::new(FileLocation::Stored { id: file.id, holders: file.holders.clone() }, file.size)
-        });
+        let files = self.manifest.files.iter().map(StoredFile::as_input);
         InputTable::new(InputFormat::Parquet, files.collect(), self.schema())
     }
 }
@@ -139,35 +130,6 @@ pub(crate) fn read(
         let scan = scan_file(&source, file, reader_memory(&source.schema), open.clone());
         logical_batches(scan, source.schema.clone(), pruning.clone())
     })
-}
-
-/// Like [`read`], but divides the rows among this many readers, in no particular order.
-pub(crate) fn read_in_partitions(
-    source: &InputTable,
-    partitions: usize,
-    pruning: Option<PruningPredicate>,
-    open: &Arc<dyn FileOpener>,
-) -> Result<Vec<Batches>, Failure> {
-    let split_size =
-        ByteCount(source.size().0 / (SPLITS_PER_PARTITION * partitions as u64)).max(MIN_SPLIT_SIZE);
-    let input = Arc::new(build_input(source, split_size, &**open)?);
-    let splits = InputSplits::new(&input);
-    let pruning = pruning.map(Arc::new);
-    let partition = |first: usize| -> Batches {
-        let own = Vec::from_iter(
-            (first as u32..splits.count()).step_by(partitions).map(|at| splits.get(&input, at)),
-        );
-        let files = Vec::from_iter(own.iter().flatten().map(|slice| input.files.get(slice.file)));
-        let open = prefetch_files(&files, open.clone());
-        let input = input.clone();
-        let schema = source.schema.clone();
-        let pruning = pruning.clone();
-        Box::new(own.into_iter().flat_map(move |split| {
-            let scan = scan(&input, split, schema.clone(), reader_memory(&schema), open.clone());
-            logical_batches(scan, schema.clone(), pruning.clone())
-        }))
-    };
-    Ok((0..partitions).map(partition).collect())
 }
 
 fn reader_memory(schema: &SchemaRef) -> usize {

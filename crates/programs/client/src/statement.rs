@@ -2,8 +2,8 @@
 //!
 //! A [`CheckedQuery`] is parsed first, and is then *bound*: its tables are opened, and it is planned against their
 //! columns. From then on, [`CheckedQuery::advance`] returns one [`QueryStep`] after another. The caller runs each job,
-//! because it knows how to show progress and when to cancel. A statement ends either with a job whose result is
-//! its own, or with rows that DataFusion computes in the planner process.
+//! because it knows how to show progress and when to cancel. Nearly every statement is one job. A tiny one has none, and the
+//! planner process computes its rows. An earlier job is needed only for a subquery whose value planning needs, as in a LIMIT.
 //!
 //! Each cluster table is opened once, so all of a statement's jobs see the same version of it.
 
@@ -14,15 +14,14 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use parking_lot::Mutex;
 use tidewater_control::protocol::{
     CatalogVersion, InputFingerprint, ReadTarget, RequestFingerprint, WorkerLiveness,
 };
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, IoLimits, JobId, JobInput, Member, OutputDestination,
-    QuorumRisk, SaveMode, TableManifest, TaskError,
+    Failure, FailureKind, FileId, IoLimits, JobId, JobInput, Member, OutputDestination, QuorumRisk, SaveMode,
+    TableManifest, TaskError,
 };
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
@@ -57,11 +56,10 @@ pub struct CheckedQuery {
     tables: Vec<QueryTable>,
     bound: Option<BoundStatement>,
     target: Option<TargetTable>,
-    /// The results of the jobs that have run.
-    results: Vec<TableSnapshot>,
-    /// The files of those results, which stay listed here once the final job has taken them.
+    /// The files of its intermediate jobs' results.
     result_files: Vec<FileId>,
     restarts: u32,
+    needs_job: bool,
     /// What the earlier statements of its script have read.
     earlier_inputs: Vec<PathInput>,
     planner: Planner,
@@ -93,17 +91,11 @@ pub enum QueryStep {
 pub struct LocalResult {
     pub schema: SchemaRef,
     planner: Planner,
-    /// The answer to the first call of [`Self::next`], if it has been computed ahead.
-    read_ahead: Mutex<Option<Option<RecordBatch>>>,
 }
 
 impl LocalResult {
     pub async fn next(&self) -> Result<Option<RecordBatch>> {
-        let read_ahead = self.read_ahead.lock().take();
-        match read_ahead {
-            Some(first) => Ok(first),
-            None => self.planner.next_rows().await,
-        }
+        self.planner.next_rows().await
     }
 
     /// Computes the rows and discards them. Returns the line that EXPLAIN ANALYZE prints for them.
@@ -118,7 +110,7 @@ impl LocalResult {
 
     /// The line that EXPLAIN ANALYZE prints for rows that have just been computed.
     pub fn analysis(rows: u64, started: std::time::Instant) -> String {
-        format!("Rows from the client's part: {rows}, in {:.2} s", started.elapsed().as_secs_f64())
+        format!("Rows computed in the client: {rows}, in {:.2} s", started.elapsed().as_secs_f64())
     }
 
     /// The iterator blocks, so it must be driven outside the runtime's own threads.
@@ -184,9 +176,9 @@ impl CheckedQuery {
             tables,
             bound: None,
             target: None,
-            results: Vec::new(),
             result_files: Vec::new(),
             restarts: 0,
+            needs_job: false,
             earlier_inputs: Vec::new(),
             planner,
         })
@@ -346,18 +338,14 @@ impl CheckedQuery {
         .await
     }
 
+    /// Makes even a tiny statement a job, which the cluster finishes without its client and recognizes in a retry.
+    pub fn require_job(&mut self) {
+        self.needs_job = !matches!(self.kind(), StatementKind::DropTable { .. });
+    }
+
+    /// Whether its rows come from a job, and not from the planner process.
     pub fn has_jobs(&self) -> bool {
-        self.bound().jobs > 0
-    }
-
-    /// Whether its last step is a job, rather than rows from the planner process.
-    pub fn ends_with_job(&self) -> bool {
-        self.bound().ends_with_job
-    }
-
-    /// The size of the tables that the planner process reads itself, before any pruning.
-    pub fn local_scan_size(&self) -> ByteCount {
-        self.bound().local_scan_size
+        self.needs_job || !self.bound().is_tiny
     }
 
     pub fn fingerprint(&self, options: &JobOptions) -> RequestFingerprint {
@@ -405,7 +393,7 @@ impl CheckedQuery {
         })
     }
 
-    /// Plans every job for workers that need not exist, and says what runs where.
+    /// Plans the job for workers that need not exist, and describes it.
     pub async fn explain(&self, target: PlanningTarget, options: &JobOptions) -> Result<Explanation> {
         self.guard(self.planner.explain(self.request(target, options)?)).await
     }
@@ -436,13 +424,7 @@ impl CheckedQuery {
         Ok(match progress {
             PlannerProgress::Rows { schema } => {
                 match (self.local_result(&schema)?, self.destination(options)) {
-                    (mut rows, OutputDestination { table: None, .. }) => {
-                        // Until a row has been delivered, the loss of an intermediate result can restart the statement.
-                        if !self.results.is_empty() && self.explain_mode() == ExplainMode::No {
-                            rows.read_ahead = Mutex::new(Some(self.guard(rows.next()).await?));
-                        }
-                        QueryStep::Rows(rows)
-                    }
+                    (rows, OutputDestination { table: None, .. }) => QueryStep::Rows(rows),
                     (rows, destination) => {
                         let declared = &self.summary.declared_timestamps;
                         let (manifest, risk) =
@@ -452,12 +434,9 @@ impl CheckedQuery {
                     }
                 }
             }
-            PlannerProgress::Job { planned, tables, is_final } => {
-                let snapshot = |table: usize| match table.checked_sub(self.tables.len()) {
-                    None => self.tables[table].snapshot(),
-                    Some(result) => Some(&self.results[result]),
-                };
-                let mut plan = planned.plan;
+            PlannerProgress::Job { planned, is_final } => {
+                let snapshot = |table: usize| self.tables[table].snapshot();
+                let (mut plan, tables) = (planned.plan, planned.tables);
                 if is_final {
                     plan.result_schema = with_inputs(plan.result_schema, &self.path_inputs());
                 }
@@ -474,7 +453,7 @@ impl CheckedQuery {
                 }
                 // The leader can list a cluster table's files itself, which keeps the plan small. But it would
                 // include those of later inserts, and the jobs of one statement must all read the same rows.
-                if is_final && self.bound().jobs == 1 && self.local_scan_size().0 == 0 {
+                if !self.bound().has_prerequisite {
                     let stored = plan.all_inputs_mut().zip(&reads).filter(|(_, version)| version.is_some());
                     stored.for_each(|(input, _)| input.files = Default::default());
                 }
@@ -499,9 +478,9 @@ impl CheckedQuery {
         // From here on the lease keeps the files, so they go soon even if this client dies.
         client.release(job).await;
         self.planner.read_stored_files_with(client.file_opener()).await;
-        self.planner.add_result((&result).into()).await?;
-        self.results.push(result);
-        Ok(())
+        let outcome = result.lease.guard(self.planner.add_result((&result).into())).await;
+        result.close().await;
+        outcome
     }
 
     /// Whether [`Self::restart`] may get past the failure: an intermediate result was lost, or an input file was touched,
@@ -519,7 +498,9 @@ impl CheckedQuery {
         let parsed = Self::parse(self.sql.clone(), self.environment.clone(), self.planner.renewed()).await?;
         let restarts = self.restarts + 1;
         let earlier_inputs = std::mem::take(&mut self.earlier_inputs);
-        std::mem::replace(self, Self { restarts, earlier_inputs, ..parsed }).close().await;
+        std::mem::replace(self, Self { restarts, earlier_inputs, needs_job: self.needs_job, ..parsed })
+            .close()
+            .await;
         self.bind(Some(client)).await
     }
 
@@ -563,7 +544,7 @@ impl CheckedQuery {
         Ok(query.fingerprint_with(&inputs, options))
     }
 
-    /// Releases the tables and the intermediate results. Otherwise they stay until their leases expire.
+    /// Releases the tables. Otherwise they stay until their leases expire.
     pub async fn close(mut self) {
         futures::future::join_all(self.take_snapshots().into_iter().map(TableSnapshot::close)).await;
     }
@@ -573,12 +554,12 @@ impl CheckedQuery {
             QueryTable::Cluster(snapshot) => snapshot.take().and_then(Arc::into_inner),
             QueryTable::Path(_) => None,
         });
-        tables.chain(self.results.drain(..)).collect()
+        tables.collect()
     }
 
     fn local_result(&self, schema: &[u8]) -> Result<LocalResult> {
         let schema = decode_schema(schema)?;
-        Ok(LocalResult { schema, planner: self.planner.clone(), read_ahead: Mutex::default() })
+        Ok(LocalResult { schema, planner: self.planner.clone() })
     }
 
     fn request(&self, target: PlanningTarget, options: &JobOptions) -> Result<JobRequest> {
@@ -592,12 +573,13 @@ impl CheckedQuery {
             is_encrypted,
             destination: self.destination(options),
             overrides: options.overrides,
+            needs_job: self.needs_job || options.overrides.input_size.is_some(),
         })
     }
 
     /// Gives up on work that reads from the cluster once no majority answers.
     async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        match self.tables.iter().filter_map(QueryTable::snapshot).chain(&self.results).next() {
+        match self.tables.iter().filter_map(QueryTable::snapshot).next() {
             Some(snapshot) => snapshot.lease.guard(work).await,
             None => work.await,
         }

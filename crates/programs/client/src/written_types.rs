@@ -2,11 +2,11 @@
 
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use tidewater_datasource::StoredAs;
-use tidewater_sql::{ColumnOrigins, PlanningCatalog, QueryPlan};
+use tidewater_sql::{ColumnOrigins, PlanningCatalog, StatementPlan};
 use tidewater_types::Failure;
 
 /// The result's columns, each of which is to be stored as its values were in the tables.
-pub(crate) fn result_schema(plan: &QueryPlan, catalog: &PlanningCatalog) -> SchemaRef {
+pub(crate) fn result_schema(plan: &StatementPlan, catalog: &PlanningCatalog) -> SchemaRef {
     let schema = plan.result_schema();
     if catalog.tables.iter().flat_map(|table| table.schema.fields()).all(|it| StoredAs::of(it).is_none()) {
         return schema;

@@ -1,15 +1,16 @@
 //! Runs a whole job in this process, one task after another. It is for statements that are too small for a cluster.
 
 use std::cell::RefCell;
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
-use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
+use tempfile::SpooledTempFile;
+use tidewater_datasource::{FileOpener, ReadAt};
 use tidewater_memory::WorkerBudget;
 use tidewater_run::{Buckets, ChecksumSeed, Run, RunBuilder, RunMemory, SpillSink, SpillSummary};
+use tidewater_sys::DirectFile;
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, FileId, FileLocation, Fragment, HashRanges, InputFile, JobId, JobPlan,
     JobSplits, MaterializedInput, Partitioning, RowTally, StageId, StageKind, StageNode, StoredFile,
@@ -18,12 +19,17 @@ use tidewater_types::{
 
 use crate::{ExecutableJob, InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 
-const JOB: JobId = JobId(1);
-const RUN_MEMORY_BYTES: usize = 8 << 20;
+/// A larger file of the job's own moves from memory to the disk.
+const MAX_FILE_BYTES_IN_MEMORY: usize = 1 << 20;
+
+/// The holder of the job's own runs and files, which tells those from the files of cluster tables.
+const THIS_PROCESS: WorkerId = WorkerId(0);
 
 type OutputRun = (AttemptId, Run);
 
 pub struct LocalJob {
+    /// It is random, because the names of temporary files start with it.
+    id: JobId,
     plan: Arc<JobPlan>,
     stages: Vec<StageNode>,
     job: ExecutableJob,
@@ -43,7 +49,7 @@ struct StageOutput {
 }
 
 impl LocalJob {
-    /// `inputs` opens the files that the plan lists. Everything that the job writes goes in `folder`.
+    /// `inputs` opens the files that the plan lists. What does not fit in memory goes to temporary files in `folder`.
     pub fn new(
         plan: JobPlan,
         memory: WorkerBudget,
@@ -52,11 +58,12 @@ impl LocalJob {
     ) -> Result<Self, TaskError> {
         let plan = Arc::new(plan);
         Ok(Self {
+            id: JobId(tidewater_record::random_seed()),
             stages: StageNode::all(&plan, &JobSplits::new(&plan.inputs))?,
             job: ExecutableJob::new(plan.clone(), memory, memory.task)?,
             plan,
-            files: Arc::new(LocalFiles { inputs, folder: folder.into() }),
-            memory: RunMemory::new(RUN_MEMORY_BYTES),
+            files: Arc::new(LocalFiles { inputs, folder: folder.into(), own: Mutex::default() }),
+            memory: RunMemory::new(memory.runs.as_usize()),
             partitioning: None,
             stats: Vec::new(),
         })
@@ -70,6 +77,11 @@ impl LocalJob {
     /// The statistics of each attempt so far.
     pub fn stats(&self) -> &[TaskStats] {
         &self.stats
+    }
+
+    /// Opens the files of the result, which last as long as this does.
+    pub fn file_opener(&self) -> Arc<dyn FileOpener> {
+        self.files.clone()
     }
 
     /// Returns the files of the result, in order.
@@ -94,7 +106,7 @@ impl LocalJob {
             outputs.push(output);
         }
         let result = outputs.pop().expect("a plan has a stage").files_by_task.concat();
-        Ok(result.iter().map(|file| self.files.own(file.id, file.size)).collect())
+        Ok(result.iter().map(StoredFile::as_input).collect())
     }
 
     fn tasks_of(&self, stage: StageId, node: &StageNode, earlier: &[StageOutput]) -> Vec<TaskDescription> {
@@ -113,7 +125,7 @@ impl LocalJob {
                 scanned: node.scanned.iter().flat_map(|&it| files_of(it)[number as usize].clone()).collect(),
                 broadcasts: node.broadcasts.iter().map(|&it| files_of(it).concat()).collect(),
             },
-            ..task(stage, HashRanges { start: number * width, end: (number + 1) * width })
+            ..task(self.id, stage, HashRanges { start: number * width, end: (number + 1) * width })
         };
         (0..count).map(numbered).collect()
     }
@@ -157,36 +169,39 @@ impl LocalJob {
     }
 }
 
-/// The job's own files have no holders, which tells them from those of cluster tables.
 struct LocalFiles {
     inputs: Arc<dyn FileOpener>,
     folder: PathBuf,
+    /// A file's id is its position here.
+    own: Mutex<Vec<Arc<SavedFile>>>,
 }
 
-impl LocalFiles {
-    fn path(&self, id: FileId) -> PathBuf {
-        self.folder.join(format!("{id}.parquet"))
-    }
-
-    fn own(&self, id: FileId, size: ByteCount) -> InputFile {
-        InputFile::new(FileLocation::unversioned(self.path(id).to_string_lossy().into()), size)
-    }
-}
+struct SavedFile(Mutex<SpooledTempFile>);
 
 impl FileOpener for LocalFiles {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         match &file.location {
-            FileLocation::Stored { id, holders } if holders.is_empty() => {
-                PathOpener.open(&self.own(*id, file.size))
+            FileLocation::Stored { id, holders } if holders[..] == [THIS_PROCESS] => {
+                Ok(self.own.lock().expect("a panic ends the process")[id.0 as usize].clone())
             }
             _ => self.inputs.open(file),
         }
     }
 }
 
-fn task(stage: StageId, ranges: HashRanges) -> TaskDescription {
+impl ReadAt for SavedFile {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        let filled = DirectFile::position_in_buffer(&bytes);
+        let mut file = self.0.lock().expect("a panic ends the process");
+        file.seek(SeekFrom::Start(bytes.start)).map_err(temporary_file_error)?;
+        file.read_exact(&mut buffer[filled.clone()]).map_err(temporary_file_error)?;
+        Ok(filled)
+    }
+}
+
+fn task(job: JobId, stage: StageId, ranges: HashRanges) -> TaskDescription {
     TaskDescription {
-        job: JOB,
+        job,
         attempt: AttemptId { term: 1, serial: 0 },
         stage,
         ranges,
@@ -241,16 +256,15 @@ impl WorkerServices for Services<'_> {
     }
 
     fn create_run(&self, buckets: Buckets) -> Result<(PathBuf, Box<dyn SpillSink + '_>), TaskError> {
-        let path = self.job.files.folder.join(format!("{}.run", self.attempt));
-        let seed = ChecksumSeed::new(JOB, self.attempt);
+        let path = self.job.files.folder.join(format!("{}-{}.run", self.job.id, self.attempt));
+        let seed = ChecksumSeed::new(self.job.id, self.attempt);
         self.run.replace(Some(RunBuilder::new(path.clone(), seed, buckets, self.job.memory.clone())));
         Ok((path, Box::new(self)))
     }
 
     fn create_result_file(&self, _memory: usize) -> Result<Box<dyn ResultFile>, TaskError> {
-        let id = FileId(tidewater_record::random_seed() as _);
-        let file = BufWriter::new(File::create(self.job.files.path(id)).map_err(cannot_write)?);
-        Ok(Box::new(LocalFile { id, file, saved: self.saved.clone() }))
+        let file = SpooledTempFile::new_in(MAX_FILE_BYTES_IN_MEMORY, &self.job.files.folder);
+        Ok(Box::new(LocalFile { file, files: self.job.files.clone(), saved: self.saved.clone() }))
     }
 
     fn report_progress(&self) {}
@@ -285,13 +299,13 @@ impl ShuffleInput for Transfers<'_> {
             Ok(())
         })?;
         let pieces = vec![(*attempt, &self.bytes[..])];
-        Ok(Some(ShuffleTransfer { holder: WorkerId(1), pieces, is_last_of_source: true }))
+        Ok(Some(ShuffleTransfer { holder: THIS_PROCESS, pieces, is_last_of_source: true }))
     }
 }
 
 struct LocalFile {
-    id: FileId,
-    file: BufWriter<File>,
+    file: SpooledTempFile,
+    files: Arc<LocalFiles>,
     saved: mpsc::Sender<StoredFile>,
 }
 
@@ -307,13 +321,15 @@ impl Write for LocalFile {
 
 impl ResultFile for LocalFile {
     fn save(mut self: Box<Self>, rows: u64) -> Result<(), TaskError> {
-        let written = self.flush().and_then(|()| self.file.get_ref().metadata()).map_err(cannot_write)?;
-        let file = StoredFile { id: self.id, size: ByteCount(written.len()), rows, holders: Vec::new() };
+        let size = ByteCount(self.file.stream_position().map_err(temporary_file_error)?);
+        let mut own = self.files.own.lock().expect("a panic ends the process");
+        let file = StoredFile { id: FileId(own.len() as _), size, rows, holders: vec![THIS_PROCESS] };
+        own.push(Arc::new(SavedFile(Mutex::new(self.file))));
         self.saved.send(file).expect("a task's files are collected after it ends");
         Ok(())
     }
 }
 
-fn cannot_write(error: io::Error) -> TaskError {
-    TaskError::Local(format!("cannot write a temporary file: {error}"))
+fn temporary_file_error(error: io::Error) -> TaskError {
+    TaskError::Local(format!("cannot use a temporary file: {error}"))
 }

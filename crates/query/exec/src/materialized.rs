@@ -8,11 +8,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema, SchemaRef};
 use tidewater_batch::{Column, Sink, batch_of};
+use tidewater_datasource::{InputTable, scan_file};
 use tidewater_expr::ColumnDef;
 use tidewater_memory::OperatorBudgets;
-use tidewater_types::{
-    Failure, FileLocation, FileSlice, InputFile, InputFormat, JobInput, StoredFile, TaskError,
-};
+use tidewater_types::{Failure, InputFormat, StoredFile, TaskError};
 
 use crate::context::TaskContext;
 
@@ -47,13 +46,9 @@ pub fn read(
     budget: OperatorBudgets,
     sink: &mut Sink,
 ) -> Result<(), TaskError> {
-    let schema = schema(columns);
-    for StoredFile { id, size, holders, .. } in files {
-        let file = InputFile::new(FileLocation::Stored { id: *id, holders: holders.clone() }, *size);
-        let input = JobInput::new(InputFormat::Parquet, [file].into_iter().collect(), *size);
-        let whole = vec![FileSlice { file: 0, bytes: 0..size.0 }];
-        let opener = attempt.services.input_files();
-        let scan = tidewater_datasource::scan(&input, whole, schema.clone(), budget.input, opener);
+    let table = InputTable::new(InputFormat::Parquet, Vec::new(), schema(columns));
+    for file in files {
+        let scan = scan_file(&table, file.as_input(), budget.input, attempt.services.input_files());
         for batch in scan.with_spill_dir(attempt.temp_dir) {
             attempt.report_progress();
             sink(&convert(&batch?, columns, |array, own, stored| {

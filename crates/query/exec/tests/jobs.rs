@@ -4,21 +4,20 @@
 //! reduce task split into fragments. All must give the same rows.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use tidewater_datasource::{PathOpener, resolve_table};
+use tidewater_datasource::{InputTable, PathOpener, decode_schema, resolve_table, scan_file};
 use tidewater_exec::LocalJob;
 use tidewater_memory::WorkerBudget;
 use tidewater_planner::{PlanOverrides, PlanRequest};
-use tidewater_sql::{PlanningCatalog, QueryPhase, QueryPlan, TableInfo};
+use tidewater_sql::{PlanningCatalog, StatementPlan, TableInfo};
 use tidewater_types::{
-    ByteCount, InputFile, JobPlan, Member, OutputDestination, Partitioning, TaskError, TaskStats, WorkerId,
+    ByteCount, InputFormat, JobPlan, Member, OutputDestination, Partitioning, TaskError, TaskStats, WorkerId,
 };
 
 const MEMORY_CAP: ByteCount = ByteCount::mib(64);
@@ -58,9 +57,8 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
         size: open(name).files[0].size,
     };
     let catalog = PlanningCatalog { tables: names.iter().map(info).collect(), ..PlanningCatalog::default() };
-    let statement = QueryPlan::new(sql, catalog).unwrap();
-    let [QueryPhase { jobs, local: None, .. }] = statement.phases() else { panic!("{sql} is not one job") };
-    let query = &jobs[0].query.to_relation();
+    let statement = StatementPlan::new(sql, catalog).unwrap();
+    let query = statement.plan();
     let tables = Vec::from_iter(query.table_reads().iter().map(|read| open(&names[read.table])));
     let member = |id| Member {
         id: WorkerId(id),
@@ -87,12 +85,11 @@ fn start(plan: JobPlan, folder: &Path) -> Result<LocalJob, TaskError> {
     LocalJob::new(plan, WorkerBudget::new(MEMORY_CAP, 1), Arc::new(PathOpener), folder)
 }
 
-fn read_result(files: &[InputFile]) -> Vec<Row> {
+fn run(job: &mut LocalJob, schema: &[u8]) -> Vec<Row> {
+    let result = InputTable::new(InputFormat::Parquet, job.run().unwrap(), decode_schema(schema).unwrap());
     let mut rows = Vec::new();
-    for path in files.iter().map(InputFile::name) {
-        for batch in
-            ParquetRecordBatchReaderBuilder::try_new(File::open(path).unwrap()).unwrap().build().unwrap()
-        {
+    for file in &result.files {
+        for batch in scan_file(&result, file.clone(), 16 << 20, job.file_opener()) {
             let batch = batch.unwrap();
             let columns =
                 Vec::from_iter(batch.columns().iter().map(|it| cast(it, &DataType::Int64).unwrap()));
@@ -120,8 +117,8 @@ fn check(sql: &str, mut expected: Vec<Row>) -> bool {
     for (overrides, partitioning) in ways {
         let folder = tempfile::tempdir().unwrap();
         let plan = plan(sql, folder.path(), overrides);
-        let mut job = start(plan, folder.path()).unwrap().with_split_tasks(partitioning);
-        let mut found = read_result(&job.run().unwrap());
+        let mut job = start(plan.clone(), folder.path()).unwrap().with_split_tasks(partitioning);
+        let mut found = run(&mut job, &plan.result_schema);
         if !sql.contains("ORDER BY") {
             found.sort();
             expected.sort();

@@ -8,9 +8,7 @@ use tidewater_client::{
     QueryEnvironment, QueryStep, RequestFingerprint, StatementKind, StatementTracker, UTC, check_table_names,
     split_script,
 };
-use tidewater_types::{
-    ByteCount, Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest,
-};
+use tidewater_types::{Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest};
 
 use super::monitor::JobMonitor;
 use super::other_attempts::OtherAttempts;
@@ -25,8 +23,6 @@ use crate::terminal::rows::Format;
 use crate::terminal::{count, events, note, print, screen_width, wrap};
 
 const PLANNING: &str = "Planning";
-/// One process takes long enough to read this much that the user should know that no worker helps.
-const LARGE_LOCAL_SCAN: ByteCount = ByteCount::mib(10 << 10);
 
 /// Runs each statement of the text in turn, and stops at the first that fails.
 pub async fn run(mut args: RunArgs) -> Result<()> {
@@ -181,6 +177,10 @@ impl QueryRun<'_> {
             query.set_earlier_inputs(self.path_inputs.clone());
             self.tracker.set_table(query.written_table().or(self.save.as_deref()));
             self.is_recorded = query.explain_mode() != ExplainMode::Plan;
+            // The cluster remembers request ids only for jobs, so it cannot recognize a retry of the client's own commit.
+            if self.args.detach || self.name.repeatable && self.changes_table(query) {
+                query.require_job();
+            }
         }
         if let Ok(StatementKind::SetTimeZone(zone)) = query.as_ref().map(CheckedQuery::kind) {
             self.refuse_destination()?;
@@ -433,29 +433,21 @@ impl QueryRun<'_> {
             self.refuse_destination()?;
             self.monitor.print_nothing();
         }
-        // The cluster remembers request ids only for jobs, so it cannot recognize a retry of the client's own commit.
-        let changes_table = self.save.is_some() || query.kind().target().is_some();
-        if self.name.repeatable && changes_table && !query.ends_with_job() {
-            let message = "--request-id cannot keep this statement from changing its table twice, because it ends in \
-                           the client. Run it without that option. EXPLAIN shows what runs where";
-            return Err(Failure::invalid(message).into());
+        if query.has_jobs() {
+            return Ok(());
         }
-        if !query.ends_with_job() {
-            self.tracker.expect_no_final_job();
-            self.monitor.expect_no_final_job();
+        if self.args.detach || self.name.repeatable && self.changes_table(query) {
+            return Err(
+                Failure::invalid("--detach and --request-id need a job, and DROP TABLE has none").into()
+            );
         }
-        if self.args.detach && !query.ends_with_job() {
-            let message = "--detach needs a query that the workers can finish, but the end of this one runs in the \
-                           client. EXPLAIN shows what runs where";
-            return Err(Failure::invalid(message).into());
-        }
-        if query.local_scan_size() > LARGE_LOCAL_SCAN {
-            note(format!(
-                "warning: the client may read up to {} without help from the workers. EXPLAIN shows what runs where.",
-                query.local_scan_size()
-            ));
-        }
+        self.tracker.expect_no_final_job();
+        self.monitor.expect_no_final_job();
         Ok(())
+    }
+
+    fn changes_table(&self, query: &CheckedQuery) -> bool {
+        self.save.is_some() || query.kind().target().is_some()
     }
 
     async fn run_intermediate_job(

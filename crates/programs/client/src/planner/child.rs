@@ -39,7 +39,7 @@ fn serve(mut socket: UnixStream) -> io::Result<()> {
     thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn(move || {
         let mut session = None;
         for (step, memory) in pending_steps {
-            limit_memory(memory, session.as_ref().and_then(PlannerSession::rows));
+            limit_memory(memory);
             step_parent.send(&ToParent::Finished(run_step(&mut session, step, memory, &step_parent)));
         }
     })?;

@@ -1,7 +1,7 @@
 //! Runs a query's client-side work in a child process, with limits on its memory and its time.
 //!
 //! Planning evaluates the user's expressions: it folds constants, prunes partitions and filters a sample. So
-//! does the part of a query that DataFusion runs above the jobs. One call of a function may run for hours,
+//! does a `tiny` statement, which runs there. One call of a function may run for hours,
 //! allocate without bound or abort, and a thread cannot be killed. A [`Planner`] therefore sends each step to
 //! a child process, and dropping the step's future kills that process.
 //!
@@ -15,6 +15,7 @@ mod process;
 mod protocol;
 mod session;
 mod tail_cache;
+mod tiny;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,8 +44,6 @@ use crate::{InputFingerprint, Result};
 pub const PLANNER_ARGUMENT: &str = "planner";
 /// Planning reads large CSV files completely, so its timeout grows by one second for each of these.
 const CSV_BYTES_PER_SECOND: u64 = 10 << 20;
-/// The timeout grows in the same way with the size of the tables and results that DataFusion reads.
-const LOCAL_BYTES_PER_SECOND: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlannerLimits {
@@ -114,7 +113,6 @@ impl Planner {
     pub(crate) async fn bind(&self, request: BindRequest) -> Result<BoundStatement> {
         let bound: BoundStatement = self.run(PlannerStep::Bind(request)).await?;
         self.extend_timeout_for(bound.csv_size, CSV_BYTES_PER_SECOND).await;
-        self.extend_timeout_for(bound.local_scan_size, LOCAL_BYTES_PER_SECOND).await;
         Ok(bound)
     }
 
@@ -137,8 +135,6 @@ impl Planner {
     }
 
     pub(crate) async fn add_result(&self, result: StoredTable) -> Result<()> {
-        let size = ByteCount(result.files.iter().map(|file| file.size.0).sum());
-        self.extend_timeout_for(size, LOCAL_BYTES_PER_SECOND).await;
         self.run(PlannerStep::AddResult(result)).await
     }
 
@@ -171,7 +167,7 @@ impl Planner {
     fn timed_out(&self, work: &str) -> Failure {
         let message = format!(
             "{work} timed out after {:?}. Outside the workers, a query lists its input, evaluates its expressions on \
-             constants and on a sample, and runs whatever is not an aggregation: simplify those, or raise \
+             constants and on a sample, and runs if it is tiny: simplify those, or raise \
              --planning-timeout",
             self.limits.timeout
         );

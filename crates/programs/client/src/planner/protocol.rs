@@ -91,12 +91,12 @@ pub struct BoundStatement {
     pub lake_columns: u64,
     /// One for each table that is given by a path.
     pub path_inputs: Vec<PathInput>,
-    pub jobs: usize,
-    pub ends_with_job: bool,
+    /// Whether the child can run it without a job.
+    pub is_tiny: bool,
+    /// Whether its own job comes after others, which compute values that planning needs.
+    pub has_prerequisite: bool,
     /// The size of the CSV files that the jobs read.
     pub csv_size: ByteCount,
-    /// The size of the tables that the child reads itself.
-    pub local_scan_size: ByteCount,
 }
 
 /// The parts of a [`tidewater_planner::PlanRequest`] that the child does not have.
@@ -107,21 +107,21 @@ pub struct JobRequest {
     pub is_encrypted: bool,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,
+    /// Whether even a tiny statement must be a job.
+    pub needs_job: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Explanation {
-    /// Says what runs where, with the reason for each choice in each job.
+    /// Describes the job's stages, with the reason for each choice.
     pub text: String,
-    /// The total of all jobs.
     pub estimate: CostEstimate,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum PlannerProgress {
-    /// The statement needs this job next. `tables` are its inputs, as positions in [`BindRequest::tables`]
-    /// followed by the results of all its earlier jobs.
-    Job { planned: Box<PlannedJob>, tables: Vec<usize>, is_final: bool },
+    /// The statement needs this job next.
+    Job { planned: Box<PlannedJob>, is_final: bool },
     /// The statement's rows can now be read.
     Rows { schema: Bytes },
 }

@@ -1,21 +1,17 @@
 //! One statement's state in the planner process: its tables, its plan, and how far it has run.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use tidewater_datasource::{
     AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, decode_schema, encode_schema,
 };
-use tidewater_expr::{PruningPredicate, TableRead};
+use tidewater_expr::TableRead;
+use tidewater_expr::relation::RelationalPlan;
 use tidewater_lake::open_table;
 use tidewater_planner::{CostEstimate, PlanRequest, PlannedJob};
-use tidewater_sql::{
-    Batches, InputId, LocalInputs, LocalRows, PLANNING_STACK_BYTES, PlanningCatalog, QueryPhase, QueryPlan,
-    TableInfo, WorkerQuery,
-};
+use tidewater_sql::{PLANNING_STACK_BYTES, PlanningCatalog, StatementPlan, TableInfo};
 use tidewater_sys::process;
 use tidewater_types::{
     ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
@@ -25,21 +21,16 @@ use super::protocol::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
     encode_batch, should_be_split,
 };
+use super::tiny::{self, Batches};
 use crate::InputFingerprint;
 use crate::environment::job_text;
 use crate::fingerprint::{digest_columns, digest_files, fingerprint_outside};
-use crate::open_upload::MAX_REPLICAS;
 use crate::provenance::PathInput;
 use crate::{snapshot, written_types};
 
-/// DataFusion's operators may reserve this share of the process's memory. The rest is for the scans, and for what
-/// DataFusion does not count.
-const OPERATOR_MEMORY_DIVISOR: u64 = 2;
-
-/// Limits the process's memory. The threads' stacks are mostly untouched, but all of each counts against the limit.
-pub fn limit_memory(memory: ByteCount, rows: Option<&LocalRows>) {
-    let stacks = PLANNING_STACK_BYTES + rows.map_or(0, LocalRows::stack_bytes);
-    process::limit_private_memory(memory.0.saturating_add(stacks as u64))
+/// Limits the process's memory. The planning thread's stack is mostly untouched, but all of it counts against the limit.
+pub fn limit_memory(memory: ByteCount) {
+    process::limit_private_memory(memory.0.saturating_add(PLANNING_STACK_BYTES as u64))
         .expect("a process may change its own soft limit");
 }
 
@@ -50,26 +41,18 @@ struct BoundTable {
     opener: Arc<dyn FileOpener>,
 }
 
-/// What the local plan of a phase reads.
-#[derive(Clone)]
-struct PhaseInputs {
-    tables: Arc<[BoundTable]>,
-    /// The results of the phase's jobs so far.
-    results: Vec<BoundTable>,
-}
-
 pub struct PlannerSession {
     job_text: String,
-    plan: QueryPlan,
+    plan: StatementPlan,
     catalog: PlanningCatalog,
-    inputs: PhaseInputs,
+    tables: Vec<BoundTable>,
     path_inputs: Vec<PathInput>,
     stored_files: Arc<dyn FileOpener>,
-    /// The jobs of the current phase that EXPLAIN has planned already, by position.
-    planned: HashMap<usize, PlannedJob>,
-    /// The number of jobs in the phases that are over.
-    earlier_results: usize,
-    rows: Option<LocalRows>,
+    /// If the statement is [`tiny`], what each of its scans reads.
+    tiny_inputs: Option<Vec<InputTable>>,
+    /// The next job, if EXPLAIN has planned it already.
+    planned: Option<PlannedJob>,
+    rows: Option<Batches>,
     /// What is left of the latest batch of `rows`, in reverse order.
     unsent_rows: Vec<RecordBatch>,
 }
@@ -84,6 +67,7 @@ impl PlannerSession {
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
         let mut catalog = PlanningCatalog { tables: Vec::new(), listing, time_zone };
+        let may_join = tables.len() > 1;
         for (name, source) in tables {
             let mut input = match source {
                 TableSource::Path(path) => {
@@ -100,7 +84,7 @@ impl PlannerSession {
                 name,
                 schema: input.table.schema.clone(),
                 size: input.table.size(),
-                rows: None,
+                rows: may_join.then(|| input.estimated_rows()).flatten(),
                 char_columns: input.table.char_columns.clone(),
             });
             inputs.push(input);
@@ -111,82 +95,68 @@ impl PlannerSession {
         for table in tidewater_sql::tables_read_whole(&sql, catalog.clone(), sampled)? {
             inputs[table].table.refuse_other_columns();
         }
-        let inputs = PhaseInputs { tables: inputs.into(), results: Vec::new() };
-        let session = Self {
+        let mut session = Self {
             job_text,
             plan,
             catalog,
-            inputs,
+            tables: inputs,
             path_inputs,
             stored_files,
-            planned: HashMap::new(),
-            earlier_results: 0,
+            tiny_inputs: None,
+            planned: None,
             rows: None,
             unsent_rows: Vec::new(),
         };
-        let bound = session.describe(&sql)?;
+        if session.plan.prerequisite().is_none() || session.tables.is_empty() {
+            let mut scanned = session.scanned_tables(session.plan.plan());
+            session.tiny_inputs =
+                tiny::narrow(session.plan.plan(), &mut scanned, &session.opener()).then_some(scanned);
+        }
+        let bound = session.describe(&sql);
         Ok((session, bound))
     }
 
-    fn describe(&self, sql: &str) -> Result<BoundStatement, Failure> {
-        let phases = self.plan.phases();
-        let local_plans = || phases.iter().filter_map(|phase| phase.local.as_ref());
-        // A plan that DataFusion cannot run is refused now, before any job has run.
-        local_plans().try_for_each(|local| local.explain(Arc::new(self.inputs.clone())).map(drop))?;
-        let table = |&position: &usize| &self.inputs.tables[position].table;
-        let read_by_jobs = phases
-            .iter()
-            .flat_map(|phase| &phase.jobs)
-            .flat_map(WorkerQuery::tables)
-            .filter_map(|position| Some(&self.inputs.tables.get(position)?.table));
-        Ok(BoundStatement {
+    fn describe(&self, sql: &str) -> BoundStatement {
+        let plans = self.plan.prerequisite().into_iter().chain([self.plan.plan()]);
+        let reads = Vec::from_iter(plans.flat_map(RelationalPlan::table_reads));
+        let scanned = reads.iter().map(|read| &self.tables[read.table].table);
+        BoundStatement {
             result_schema: self.result_schema(),
             flattened_field: tidewater_sql::flattened_field(sql, &self.catalog, &self.plan.result_schema()),
-            fingerprints: (0..self.inputs.tables.len()).map(|table| self.fingerprint(table)).collect(),
+            fingerprints: (0..self.tables.len()).map(|table| self.fingerprint(table, &reads)).collect(),
             declarations: self
-                .inputs
                 .tables
                 .iter()
                 .fold(0, |all, it| all.rotate_left(1) ^ it.table.declaration_digest),
-            lake_columns: self.digest_lake_columns(),
+            lake_columns: self.digest_lake_columns(&reads),
             path_inputs: self.path_inputs.clone(),
-            jobs: phases.iter().map(|phase| phase.jobs.len()).sum(),
-            ends_with_job: phases.last().is_some_and(|phase| phase.local.is_none()),
-            csv_size: total_size(read_by_jobs.filter(|table| table.format == InputFormat::Csv)),
-            local_scan_size: total_size(local_plans().flat_map(|local| &local.tables).map(table)),
-        })
+            is_tiny: self.tiny_inputs.is_some(),
+            has_prerequisite: self.plan.prerequisite().is_some(),
+            csv_size: scanned.filter(|table| table.format == InputFormat::Csv).map(InputTable::size).sum(),
+        }
     }
 
     fn result_schema(&self) -> Bytes {
         encode_schema(&written_types::result_schema(&self.plan, &self.catalog))
     }
 
-    /// All columns count for a table that the client scans itself.
-    fn digest_lake_columns(&self) -> u64 {
-        let phases = self.plan.phases();
-        let reads =
-            Vec::from_iter(phases.iter().flat_map(|it| &it.jobs).flat_map(|job| job.query.table_reads()));
-        let tables = self.inputs.tables.iter().map(|input| &input.table).enumerate();
+    fn digest_lake_columns(&self, reads: &[TableRead]) -> u64 {
+        let tables = self.tables.iter().map(|input| &input.table).enumerate();
         tables.filter(|(_, table)| table.options.snapshot.is_some()).fold(0, |all, (position, table)| {
-            let is_local = phases.iter().flat_map(|it| &it.local).any(|it| it.tables.contains(&position));
-            let read = reads.iter().filter(|read| read.table == position).map(|read| &read.columns);
-            let columns = read.chain(is_local.then_some(&table.schema)).flat_map(|it| it.fields());
-            all.rotate_left(1) ^ digest_columns(columns, &table.options)
+            let own = reads.iter().filter(|read| read.table == position);
+            all.rotate_left(1) ^ digest_columns(own.flat_map(|read| read.columns.fields()), &table.options)
         })
     }
 
-    /// If a table is read only once, and by a job, the files that the job's filter rules out do not count as read.
-    fn fingerprint(&self, position: usize) -> InputFingerprint {
-        let mut table = self.inputs.tables[position].table.clone();
+    /// If a table is read only once, the files that the filter rules out do not count as read.
+    fn fingerprint(&self, position: usize, reads: &[TableRead]) -> InputFingerprint {
+        let mut table = self.tables[position].table.clone();
         if table.files.is_empty() {
             return InputFingerprint::Absent;
         }
         let listed = digest_files(&table.files);
-        if let [QueryPhase { jobs, local, .. }] = self.plan.phases()
-            && let [job] = &jobs[..]
-            && let [read] =
-                &Vec::from_iter(job.query.table_reads().into_iter().filter(|read| read.table == position))[..]
-            && local.as_ref().is_none_or(|local| !local.tables.contains(&position))
+        if let [read] = Vec::from_iter(reads.iter().filter(|read| read.table == position))[..]
+            && self.plan.prerequisite().is_none()
         {
             prune(&mut table, read);
         }
@@ -194,93 +164,57 @@ impl PlannerSession {
     }
 
     pub fn fingerprint_outside(&self, table: usize, path: &str, output: &str) -> Option<InputFingerprint> {
-        fingerprint_outside(path, &self.inputs.tables[table].table.files, output)
+        fingerprint_outside(path, &self.tables[table].table.files, output)
     }
 
-    /// Plans every job, and says what runs where.
+    /// Plans the statement's job, and describes it.
     pub fn explain(&mut self, request: &JobRequest) -> Result<Explanation, Failure> {
-        let phases = self.plan.phases();
-        let is_one_job = matches!(phases, [QueryPhase { jobs, local: None, .. }] if jobs.len() == 1);
-        let mut sections = Vec::new();
-        let mut estimate = CostEstimate::default();
-        for (index, phase) in phases.iter().enumerate() {
-            match index + 1 {
-                number if number < phases.len() => sections.push(format!("To compute subquery {number}:")),
-                number if number > 1 => {
-                    sections.push("Then, planned again with each subquery's value in place of NULL:".into())
-                }
-                _ => {}
-            }
-            for (position, job) in phase.jobs.iter().enumerate() {
-                let planned = self.plan_job(phase, position, request)?;
-                let reads_results = job.tables().iter().any(|&table| table >= self.inputs.tables.len());
-                let heading = if is_one_job {
-                    String::new()
-                } else if reads_results {
-                    format!(
-                        "Job {}, on the workers, planned again once the results that it reads exist:\n",
-                        position + 1
-                    )
-                } else {
-                    format!("Job {}, on the workers:\n", position + 1)
-                };
-                sections.push(heading + planned.explanation.trim_end());
-                estimate.seconds += planned.estimate.seconds;
-                estimate.network_bytes += planned.estimate.network_bytes;
-                estimate.spilled_bytes += planned.estimate.spilled_bytes;
-                if index == 0 && !reads_results {
-                    self.planned.insert(position, planned);
-                }
-            }
-            if let Some(local) = &phase.local {
-                let operators = local.explain(Arc::new(self.inputs.clone()))?;
-                sections.push(format!("In the client, by DataFusion:\n{}", operators.trim_end()));
-            }
+        let operators = format!("Operators:\n{}", self.plan.plan());
+        if self.tiny_inputs.is_some() && !request.needs_job {
+            let text =
+                format!("The statement is tiny, so it runs in the client and needs no job.\n\n{operators}");
+            return Ok(Explanation { text, estimate: CostEstimate::default() });
         }
-        Ok(Explanation { text: sections.join("\n\n") + "\n", estimate })
+        let planned = self.plan_next_job(request)?;
+        let heading = match self.plan.prerequisite() {
+            Some(_) => "Planning needs the value of a subquery, which this job computes first:\n",
+            None => "",
+        };
+        let text = format!("{heading}{}\n{operators}", planned.explanation);
+        Ok(Explanation { text, estimate: self.planned.insert(planned).estimate })
     }
 
-    /// Runs the statement until it needs a job, or until its rows can be read.
+    /// Returns the statement's next job, or runs it here if it is tiny.
     pub fn advance(&mut self, request: &JobRequest, memory: ByteCount) -> Result<PlannerProgress, Failure> {
-        loop {
-            let phase = &self.plan.phases()[0];
-            let position = self.inputs.results.len();
-            if position < phase.jobs.len() {
-                let is_final = phase.is_final(position);
-                let mut planned = self
-                    .planned
-                    .remove(&position)
-                    .map_or_else(|| self.plan_job(phase, position, request), Ok)?;
-                if is_final {
-                    planned.plan.result_schema = self.result_schema();
+        if let Some(tables) = self.tiny_inputs.take().filter(|_| !request.needs_job) {
+            let request = tiny::request(request, memory);
+            loop {
+                let rows = tiny::run(self.plan_job(&tables, &request)?.plan, &request, self.opener())?;
+                if self.plan.prerequisite().is_none() {
+                    self.rows = Some(rows);
+                    return Ok(PlannerProgress::Rows { schema: self.result_schema() });
                 }
-                // The parent numbers the results of all phases together.
-                let renumber =
-                    |table| table + if table < self.inputs.tables.len() { 0 } else { self.earlier_results };
-                let tables = planned.tables.iter().copied().map(renumber).collect();
-                return Ok(PlannerProgress::Job { planned: planned.into(), tables, is_final });
+                self.supply(rows)?;
             }
-            let local = phase.local.as_ref().ok_or_else(out_of_order)?;
-            let rows = local
-                .execute(Arc::new(self.inputs.clone()), ByteCount(memory.0 / OPERATOR_MEMORY_DIVISOR))?;
-            limit_memory(memory, Some(&rows));
-            if self.plan.phases().len() == 1 {
-                self.rows = Some(rows);
-                return Ok(PlannerProgress::Rows { schema: self.result_schema() });
-            }
-            self.plan.complete_subquery(rows)?;
-            self.earlier_results += self.inputs.results.drain(..).len();
         }
+        let mut planned = self.planned.take().map_or_else(|| self.plan_next_job(request), Ok)?;
+        let is_final = self.plan.prerequisite().is_none();
+        match is_final {
+            true => planned.plan.result_schema = self.result_schema(),
+            false => planned.plan.destination = OutputDestination::new(None, request.destination.replicas),
+        }
+        Ok(PlannerProgress::Job { planned: planned.into(), is_final })
     }
 
     /// Takes the result of the job that [`Self::advance`] returned last.
     pub fn add_result(&mut self, result: &StoredTable) -> Result<(), Failure> {
-        self.inputs.results.push(open_stored(result, &self.stored_files)?);
-        Ok(())
+        let BoundTable { table, opener } = open_stored(result, &self.stored_files)?;
+        self.supply(Box::new(snapshot::read(table, None, opener)))
     }
 
-    pub fn rows(&self) -> Option<&LocalRows> {
-        self.rows.as_ref()
+    fn supply(&mut self, mut rows: Batches) -> Result<(), Failure> {
+        let row = rows.next().ok_or_else(|| Failure::internal("a subquery's value is missing"))??;
+        self.plan.supply(row.column(0))
     }
 
     pub fn next_rows(&mut self) -> Result<Option<Bytes>, Failure> {
@@ -299,45 +233,51 @@ impl PlannerSession {
         Ok(None)
     }
 
-    fn plan_job(
-        &self,
-        phase: &QueryPhase,
-        position: usize,
-        request: &JobRequest,
-    ) -> Result<PlannedJob, Failure> {
-        let (query, is_final) = (&phase.jobs[position].query.to_relation(), phase.is_final(position));
-        let reads = query.table_reads();
+    fn next_plan(&self) -> &RelationalPlan {
+        self.plan.prerequisite().unwrap_or(self.plan.plan())
+    }
+
+    /// One table for each scan of a plan, without the files that its filter rules out.
+    fn scanned_tables(&self, plan: &RelationalPlan) -> Vec<InputTable> {
         let pruned = |read: &TableRead| {
-            let input = read
-                .table
-                .checked_sub(self.inputs.tables.len())
-                .map_or(InputId::Table(read.table), InputId::JobResult);
-            // EXPLAIN plans a job before the results that it reads exist.
-            let empty = || InputTable::new(InputFormat::Parquet, Vec::new(), read.columns.clone());
-            let mut table = self.inputs.get(input).map_or_else(empty, |input| input.table.clone());
+            let mut table = self.tables[read.table].table.clone();
             prune(&mut table, read);
             table
         };
-        let openers =
-            self.inputs.tables.iter().filter(|input| !Arc::ptr_eq(&input.opener, &self.stored_files));
-        let opener = JobFiles {
-            stored: self.stored_files.clone(),
-            external: openers.map(|input| input.opener.clone()).next(),
-        };
-        let members = request.workers.iter().filter(|worker| !worker.id.is_elastic()).count();
-        let replicas = request.destination.replicas.max(replicas_to_outlast_a_minority(members));
-        let intermediate = || OutputDestination { table: None, replicas, ..request.destination.clone() };
+        plan.table_reads().iter().map(pruned).collect()
+    }
+
+    fn opener(&self) -> Arc<dyn FileOpener> {
+        let mut openers = self.tables.iter().map(|input| &input.opener);
+        let external = openers.find(|opener| !Arc::ptr_eq(opener, &self.stored_files)).cloned();
+        Arc::new(JobFiles { stored: self.stored_files.clone(), external })
+    }
+
+    fn plan_next_job(&self, request: &JobRequest) -> Result<PlannedJob, Failure> {
+        self.plan_job(&self.scanned_tables(self.next_plan()), request)
+    }
+
+    fn plan_job(&self, tables: &[InputTable], request: &JobRequest) -> Result<PlannedJob, Failure> {
         tidewater_planner::plan(PlanRequest {
             sql: &self.job_text,
-            query,
-            tables: &Vec::from_iter(reads.iter().map(pruned)),
-            open: Arc::new(opener),
+            query: self.next_plan(),
+            tables,
+            open: self.opener(),
             workers: &request.workers,
             io_limits: request.io_limits,
             is_encrypted: request.is_encrypted,
-            destination: if is_final { request.destination.clone() } else { intermediate() },
+            destination: request.destination.clone(),
             overrides: request.overrides,
         })
+    }
+}
+
+impl BoundTable {
+    /// The number of rows, extrapolated from a few footers. Any error is left for the scan to report.
+    fn estimated_rows(&self) -> Option<u64> {
+        let no_columns = Arc::new(arrow::datatypes::Schema::empty());
+        let table = Some(&self.table).filter(|table| table.format == InputFormat::Parquet)?;
+        Some(tidewater_datasource::sample(table, &no_columns, 1, &*self.opener).ok()?.estimated_rows)
     }
 }
 
@@ -346,16 +286,16 @@ fn plan_over(
     sql: &str,
     catalog: &mut PlanningCatalog,
     inputs: &mut [BoundTable],
-) -> Result<QueryPlan, Failure> {
+) -> Result<StatementPlan, Failure> {
     if inputs.iter().all(|input| input.table.format == InputFormat::Parquet) {
-        return QueryPlan::new(sql, catalog.clone());
+        return StatementPlan::new(sql, catalog.clone());
     }
     let uses = tidewater_sql::column_uses(sql)?;
     for (input, info) in inputs.iter_mut().zip(&mut catalog.tables) {
         input.table.settle_doubts(&uses);
         info.schema = input.table.schema.clone();
     }
-    QueryPlan::new(sql, catalog.clone()).or_else(|mut failure| {
+    StatementPlan::new(sql, catalog.clone()).or_else(|mut failure| {
         // A column with no values is text unless the statement needs it to be something else, as `sum` does.
         let mut has_changed = false;
         for (input, info) in inputs.iter_mut().zip(&mut catalog.tables) {
@@ -373,14 +313,8 @@ fn plan_over(
         if let Err(doubt) = inputs.iter().try_for_each(likely_cause) {
             failure.message = format!("{failure}\n{doubt}");
         }
-        has_changed.then(|| QueryPlan::new(sql, catalog.clone()).ok()).flatten().ok_or(failure)
+        has_changed.then(|| StatementPlan::new(sql, catalog.clone()).ok()).flatten().ok_or(failure)
     })
-}
-
-/// An intermediate result has no lineage, and a final job that fails under a request id is not run again. So some replica
-/// must outlast any minority of the workers, as far as a file can have that many.
-fn replicas_to_outlast_a_minority(workers: usize) -> u8 {
-    workers.div_ceil(2).min(MAX_REPLICAS.into()) as u8
 }
 
 /// Opens the files of a job that may read both cluster tables and paths.
@@ -394,40 +328,6 @@ impl FileOpener for JobFiles {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         let is_stored = matches!(file.location, FileLocation::Stored { .. });
         self.external.as_ref().filter(|_| !is_stored).unwrap_or(&self.stored).open(file)
-    }
-}
-
-impl PhaseInputs {
-    fn get(&self, input: InputId) -> Option<&BoundTable> {
-        match input {
-            InputId::Table(position) => self.tables.get(position),
-            InputId::JobResult(position) => self.results.get(position),
-        }
-    }
-}
-
-impl LocalInputs for PhaseInputs {
-    fn size(&self, input: InputId) -> Option<ByteCount> {
-        self.get(input).map(|input| input.table.size())
-    }
-
-    fn scan(
-        &self,
-        input: InputId,
-        columns: SchemaRef,
-        pruning: Option<PruningPredicate>,
-        partitions: usize,
-    ) -> Result<Vec<Batches>, Failure> {
-        let BoundTable { mut table, opener } = self.get(input).expect("a phase runs after its jobs").clone();
-        if let Some(pruning) = &pruning {
-            table.prune(&columns, &|bounds| pruning.may_match(bounds));
-        }
-        table.check_columns(&columns, &*opener)?;
-        table.schema = columns;
-        match partitions {
-            1 => Ok(vec![Box::new(snapshot::read(table, pruning, opener))]),
-            _ => snapshot::read_in_partitions(&table, partitions, pruning, &opener),
-        }
     }
 }
 
@@ -451,10 +351,6 @@ fn prune(table: &mut InputTable, read: &TableRead) {
     if let Some(pruning) = &read.pruning {
         table.prune(&read.columns, &|bounds| pruning.may_match(bounds));
     }
-}
-
-fn total_size<'a>(tables: impl Iterator<Item = &'a InputTable>) -> ByteCount {
-    ByteCount(tables.map(|table| table.size().0).sum())
 }
 
 pub fn out_of_order() -> Failure {
