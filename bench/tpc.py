@@ -147,7 +147,7 @@ def main() -> int:
             size = ["--workers", options.workers, "--memory", options.memory, "--cores", 1]
             tidewater(options, scratch, "cluster", "up", *size).check_returncode()
             print("| Query | Tidewater, s | DuckDB, s | Ratio | Answer |\n|---|---|---|---|---|")
-            return any([run_suite(options, scratch, suite) for suite in SUITES])
+            return sum(run_suite(options, scratch, suite) for suite in SUITES) > 0
         finally:
             tidewater(options, scratch, "cluster", "down")
 

@@ -198,26 +198,6 @@ impl GroupEvaluator {
     }
 }
 
-/// Computes one expression for batches of any size. Only its intermediate results are bounded, so it is for a
-/// process that has a memory limit of its own.
-pub struct ScalarEvaluator(FilterProject);
-
-impl ScalarEvaluator {
-    pub fn new(input: &[ColumnDef], expr: &NamedExpr) -> Result<Self, Failure> {
-        FilterProject::new(input, None, [expr].into_iter()).map(Self)
-    }
-
-    /// See [`RowEvaluator::testing`].
-    pub fn testing(input: &[ColumnDef], condition: &NamedExpr) -> Result<Self, Failure> {
-        FilterProject::testing(input, condition).map(Self)
-    }
-
-    pub fn evaluate(&self, count: usize, columns: Vec<ArrayRef>) -> Result<ArrayRef, Failure> {
-        let slices = self.0.slices(count, columns).collect::<Result<Vec<_>, _>>()?;
-        concat(&Vec::from_iter(slices.iter().map(|(_, outputs)| &*outputs[0]))).map_err(schema_mismatch)
-    }
-}
-
 /// The number of rows that passed the filter, and their output columns.
 type Slice = (usize, Vec<ArrayRef>);
 

@@ -7,13 +7,12 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
-use datafusion_common::{Result, ScalarValue};
+use datafusion_common::Result;
 use datafusion_expr::ColumnarValue;
 use datafusion_physical_expr::{PhysicalExpr, PhysicalExprRef};
 
 use crate::budget;
-use crate::job_query::{Join, JoinKind, Pipeline, RowOperator, RowPlan};
-use crate::scalar::{Literal, Operation, ScalarExpr};
+use crate::scalar::{Operation, ScalarExpr};
 
 pub const FAILS: &str = "fails";
 
@@ -84,69 +83,4 @@ impl ScalarExpr {
     pub fn is_failure_of(&self, condition: &Self) -> bool {
         matches!(self, Self::Apply(Operation::Call(name), operands) if name == FAILS && operands.first() == Some(condition))
     }
-
-    fn assume_no_failures(&mut self) {
-        match self {
-            Self::Apply(Operation::Call(name), _) if name == FAILS => {
-                *self = Self::Literal(Literal::new(&ScalarValue::from(false)).expect("false is a literal"));
-            }
-            Self::Apply(_, operands) => operands.iter_mut().for_each(Self::assume_no_failures),
-            Self::Column(_) | Self::Literal(_) => {}
-        }
-    }
-}
-
-impl RowPlan {
-    /// Lets each join key fail for any row. The joins that decide whether such a row is needed then go, and so do their
-    /// dimensions.
-    pub fn drop_key_checks(&mut self) {
-        self.rewrite_operators(|operator| {
-            if let RowOperator::Project { outputs, .. } = operator {
-                outputs.iter_mut().for_each(|it| it.scalar.assume_no_failures());
-            }
-        });
-        self.all_scans_mut().for_each(|scan| scan.pipeline.drop_unread_marks());
-        self.links.iter_mut().for_each(Pipeline::drop_unread_marks);
-        // A dimension may join only those that come before it.
-        for position in (0..self.dimensions.len()).rev() {
-            if self.pipelines().flat_map(Pipeline::joins).any(|join| join.dimension == position) {
-                continue;
-            }
-            self.dimensions.remove(position);
-            self.rewrite_operators(|operator| {
-                if let RowOperator::Join(join) = operator {
-                    join.dimension -= usize::from(join.dimension > position);
-                }
-            });
-        }
-    }
-
-    fn rewrite_operators(&mut self, rewrite: impl Fn(&mut RowOperator)) {
-        self.all_scans_mut().flat_map(|scan| &mut scan.pipeline.operators).for_each(&rewrite);
-        self.links.iter_mut().flat_map(|link| &mut link.operators).for_each(&rewrite);
-    }
-}
-
-impl Pipeline {
-    /// Such a mark join is there only for the failures of its condition.
-    fn drop_unread_marks(&mut self) {
-        while let Some(position) = self.operators.windows(3).position(has_unread_mark) {
-            self.operators.remove(position + 1);
-        }
-    }
-}
-
-fn has_unread_mark(operators: &[RowOperator]) -> bool {
-    let [
-        RowOperator::Project { outputs: inputs, .. },
-        RowOperator::Join(Join { kind: JoinKind::Exists, condition: Some(_), .. }),
-        RowOperator::Project { filter, outputs },
-    ] = operators
-    else {
-        return false;
-    };
-    let mark = inputs.len();
-    let mut is_read = vec![false; mark + 1];
-    filter.iter().chain(outputs).for_each(|it| it.scalar.mark_columns(&mut is_read));
-    !is_read[mark]
 }

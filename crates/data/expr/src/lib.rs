@@ -1,6 +1,6 @@
 //! Scalar expressions and queries as serializable values, and their evaluation.
 //!
-//! The client's SQL front end produces a [`JobQuery`], which is all that a worker receives. Resident code
+//! The client's SQL front end produces a [`relation`]al plan, whose parts are all that a worker receives. Resident code
 //! counts against the memory cap, so workers never run a parser or a planner. They build an evaluator for each
 //! end of an [`AggregateQuery`]:
 //!
@@ -28,7 +28,6 @@ mod footprint;
 pub mod functions;
 mod guards;
 mod instants;
-mod job_query;
 pub mod kernels;
 mod like;
 mod pruning;
@@ -48,15 +47,10 @@ pub use casts::intervals::parse_interval;
 pub use casts::numbers::{decimal_to_float, float_to_decimal};
 pub use engine::Engine;
 pub use evaluate::{
-    EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, ScalarEvaluator, is_failure_to_compute,
-    to_logical,
+    EvaluatedRows, GroupEvaluator, ResultRows, RowEvaluator, is_failure_to_compute, to_logical,
 };
 pub use fails::FAILS;
 pub use footprint::ExpressionFootprint;
-pub use job_query::{
-    Dimension, JobQuery, Join, JoinKind, MAX_AGGREGATIONS, MAX_DIMENSIONS, MAX_OPERATORS, Pipeline,
-    RowOperator, RowPlan, TableScan,
-};
 pub use like::with_backslash_escapes;
 pub use pruning::PruningPredicate;
 pub use query::{AggregateQuery, ColumnDef, MAX_GROUPING_SETS, NamedExpr, SortKey, schema_of};

@@ -10,7 +10,7 @@ use datafusion_sql::sqlparser::ast::{
 use tidewater_types::{ColumnUses, Failure};
 
 use crate::parse::parse;
-use crate::query_plan::planning_failure;
+use crate::statement_plan::planning_failure;
 use crate::wildcards::join_constraint;
 
 /// Whoever passes a column to one of these, or to its `try_` form, knows that it is text.

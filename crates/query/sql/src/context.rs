@@ -24,8 +24,6 @@ use datafusion_sql::planner::{NullOrdering, ParserOptions, PlannerContext, SqlTo
 use datafusion_sql::sqlparser::ast;
 use tidewater_aggregate::AggregateFunctionRef;
 
-use tidewater_expr::JobQuery;
-
 use crate::bind::Seconds;
 use crate::deferred::{DeferredFunctions, Role};
 use crate::functions::ScalarFunction;
@@ -75,8 +73,6 @@ pub fn is_percentile_name(name: &str) -> bool {
 /// What the planning of one statement shares.
 pub struct Context {
     tables: Vec<TableInfo>,
-    /// The jobs whose results other jobs read. They are numbered like tables, after the last of those.
-    result_tables: RefCell<Vec<JobQuery>>,
     deferred: RefCell<DeferredFunctions>,
     next_id: Cell<usize>,
     /// The lengths of the columns that are a `CHAR`, by their bound expressions.
@@ -94,11 +90,10 @@ impl Context {
     pub fn new(tables: Vec<TableInfo>) -> Self {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let mut options = ConfigOptions::default();
-        // The `sorts` module does this, and keeps the sorts that matter.
+        // It would also drop the sorts that an enclosing LIMIT depends on.
         options.sql_parser.enable_subquery_sort_elimination = false;
         Self {
             tables,
-            result_tables: RefCell::default(),
             deferred: RefCell::default(),
             next_id: Cell::new(0),
             seconds: Seconds::default(),
@@ -116,22 +111,6 @@ impl Context {
 
     pub fn tables(&self) -> &[TableInfo] {
         &self.tables
-    }
-
-    /// Returns the position by which another job can scan this job's result.
-    pub fn result_table(&self, job: JobQuery) -> usize {
-        let mut jobs = self.result_tables.borrow_mut();
-        let known = jobs.iter().position(|known| *known == job);
-        self.tables.len()
-            + known.unwrap_or_else(|| {
-                jobs.push(job);
-                jobs.len() - 1
-            })
-    }
-
-    /// The inverse of [`Self::result_table`]. It returns `None` for a real table.
-    pub fn job_of_table(&self, position: usize) -> Option<JobQuery> {
-        Some(self.result_tables.borrow()[position.checked_sub(self.tables.len())?].clone())
     }
 
     pub fn table_position(&self, name: &str) -> Result<usize> {

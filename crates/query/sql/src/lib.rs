@@ -1,16 +1,17 @@
-//! The SQL front end. It runs only in the client, and turns a statement into jobs for the workers and a plan that
-//! DataFusion runs over their results. `docs/sql.md` describes the dialect.
+//! The SQL front end. It runs only in the client, and turns a statement into one relational plan. `docs/sql.md` describes
+//! the dialect.
 //!
 //! 1. `parse` finds out what the statement does and which tables it reads, so that the caller can open them.
 //! 2. `bind` resolves the names in the syntax tree, and hides its scalar expressions (`deferred`).
 //! 3. DataFusion's SQL planner builds a logical plan from that tree. The plan has no real types yet.
-//! 4. `pushdown` turns each subplan that the workers can run into a job, and `local` rebuilds what lies above.
-//! 5. For both, `lower` gives each scalar expression Spark's types and semantics. `rules` has the tables of types,
+//! 4. `translate` turns that into the typed `algebra`, in which columns have ids. It has `unnest` make a join of each
+//!    subquery, and `lower` give each scalar expression Spark's types and semantics. `rules` has the tables of types,
 //!    `coerce` the casts, `operators` the operators and `functions` the functions.
+//! 5. `optimize` pushes filters down, orders joins and prunes columns.
+//! 6. `emit` gives the columns positions.
 //!
-//! [`QueryPlan`] drives these steps.
+//! [`StatementPlan`] drives these steps.
 
-mod aggregation;
 mod algebra;
 mod bind;
 mod coerce;
@@ -19,9 +20,7 @@ mod context;
 mod deferred;
 mod emit;
 mod functions;
-mod guards;
 mod insert;
-mod local;
 mod lower;
 mod names;
 mod operators;
@@ -29,10 +28,7 @@ mod optimize;
 mod origins;
 mod parse;
 mod precedence;
-mod pushdown;
-mod query_plan;
 mod rules;
-mod sorts;
 mod statement;
 mod statement_plan;
 mod text;
@@ -48,16 +44,13 @@ use std::thread;
 
 use arrow::datatypes::Schema;
 use tidewater_expr::AggregateQuery;
-use tidewater_expr::relation::{Node, Relation};
+use tidewater_expr::relation::{Node, Relation, RelationalPlan};
 use tidewater_types::{ByteCount, Failure};
 
 pub use self::column_uses::column_uses;
 pub use self::functions::ScalarFunction;
-pub use self::local::{Batches, InputId, LocalInputs, LocalPlan, LocalRows};
 pub use self::origins::ColumnOrigins;
 pub use self::parse::{CATALOG, MAX_SQL_BYTES, SCHEMA};
-pub use self::pushdown::WorkerQuery;
-pub use self::query_plan::{QueryPhase, QueryPlan};
 pub use self::statement::{
     DeclaredTimestamp, ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
@@ -70,12 +63,13 @@ pub const PLANNING_STACK_BYTES: usize = 256 << 20;
 
 /// Parses a statement. The calling thread needs a stack of [`PLANNING_STACK_BYTES`].
 pub fn summarize(sql: &str) -> Result<StatementSummary, Failure> {
-    parse::parse(sql).map(|parsed| parsed.summary).map_err(|error| query_plan::planning_failure(&error))
+    parse::parse(sql).map(|parsed| parsed.summary).map_err(|error| statement_plan::planning_failure(&error))
 }
 
 /// A statement that is one aggregation of one table.
 pub struct JobStatement {
     pub explain: ExplainMode,
+    pub plan: RelationalPlan,
     pub query: AggregateQuery,
 }
 
@@ -92,11 +86,12 @@ pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
         };
         let catalog =
             PlanningCatalog { tables: tables.into_iter().map(table).collect(), ..PlanningCatalog::default() };
-        match &StatementPlan::new(sql, catalog)?.plan().nodes[..] {
+        let plan = StatementPlan::new(sql, catalog)?.plan().clone();
+        match &plan.nodes[..] {
             [
                 Node { relation: Relation::Scan { .. }, .. },
                 Node { relation: Relation::Aggregate { query, .. }, .. },
-            ] => Ok(JobStatement { explain, query: (**query).clone() }),
+            ] => Ok(JobStatement { explain, query: (**query).clone(), plan }),
             _ => Err(Failure::invalid("this statement is not one aggregation of one table")),
         }
     };

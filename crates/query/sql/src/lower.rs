@@ -5,112 +5,34 @@
 //! which rows fail and what NaN does, and a query's few expressions gain little from it.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::collections::HashMap;
 
-use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
-use datafusion_common::metadata::FieldMetadata;
-use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion_common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_expr::expr::{Between, BinaryExpr, Case, InList, Like, ScalarFunction};
 use datafusion_expr::{Expr, Operator};
+use tidewater_expr::compile::root_cause;
+use tidewater_expr::{Operation, types};
 
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
 use crate::names::display_name;
 use crate::operators::{self, binary, negative};
-use crate::parse::MAX_EXPRESSION_DEPTH;
-use crate::time_zone;
 use crate::typed::{MAX_NODES, TypedExpr};
-use crate::{functions, guards, insert};
-use tidewater_expr::compile::root_cause;
-use tidewater_expr::types;
-use tidewater_expr::{ColumnDef, FAILS, NamedExpr};
-use tidewater_expr::{Operation, SerializedType};
+use crate::{functions, insert};
 
-const NOMINAL_TYPE_KEY: &str = "nominal_type";
-
-/// Lowers expressions over one set of columns.
+/// Lowers one expression.
 pub struct ExprLowerer<'a> {
     context: &'a Context,
-    input: SchemaRef,
-    /// The nominal type of each column, where that does not follow from its storage type.
-    nominal: Vec<Option<DataType>>,
+    /// The value of each column that the expression reads, by its name.
     operands: HashMap<String, TypedExpr>,
-    /// The number of nodes in all expressions so far, before and after lowering.
+    /// The number of nodes so far, before lowering.
     written_nodes: Cell<usize>,
-    lowered_nodes: Cell<usize>,
 }
 
 impl<'a> ExprLowerer<'a> {
-    pub fn new(context: &'a Context, input: SchemaRef) -> Self {
-        Self {
-            context,
-            input,
-            nominal: Vec::new(),
-            operands: HashMap::new(),
-            written_nodes: Cell::new(0),
-            lowered_nodes: Cell::new(0),
-        }
-    }
-
-    /// `operands` has the value of each column that the expressions read, by its name.
     pub fn over(context: &'a Context, operands: HashMap<String, TypedExpr>) -> Self {
-        Self { operands, ..Self::new(context, Arc::new(Schema::empty())) }
-    }
-
-    pub fn with_nominal_types(self, nominal: Vec<Option<DataType>>) -> Self {
-        Self { nominal, ..self }
-    }
-
-    pub fn typed(&self, expr: &Expr) -> Result<TypedExpr> {
-        self.lower(expr).map_err(|error| within(&display_name(expr), &error))
-    }
-
-    /// Whether an expression fails for some rows. One that cannot be lowered is refused elsewhere.
-    pub fn can_fail(&self, expr: &Expr) -> bool {
-        // The nodes of an expression that is only examined do not count towards the limit.
-        let lowerer = Self::new(self.context, self.input.clone()).with_nominal_types(self.nominal.clone());
-        lowerer.lower(expr).map_or(true, |value| guards::can_fail(&value.scalar, &self.input))
-    }
-
-    /// Returns the storage type of an expression.
-    pub fn type_of(&self, expr: &Expr) -> Result<DataType> {
-        Ok(self.typed(expr)?.storage)
-    }
-
-    /// Lowers a key or an argument to a type that the engine supports, and also returns its nominal type.
-    pub fn value(&self, expr: &Expr, name: String) -> Result<(NamedExpr, DataType)> {
-        self.expression(
-            expr,
-            name,
-            |value| if value.is_days() { Ok(value) } else { coerce::as_duration(value) },
-        )
-    }
-
-    /// Like [`Self::value`], but for a column that the user sees.
-    pub fn result(&self, expr: &Expr, name: String) -> Result<(NamedExpr, DataType)> {
-        self.expression(expr, name, coerce::as_duration)
-    }
-
-    pub fn sort_key(&self, expr: &Expr) -> Result<NamedExpr> {
-        Ok(self.expression(expr, display_name(expr), TypedExpr::comparable)?.0)
-    }
-
-    pub fn condition(&self, expr: &Expr, clause: &str) -> Result<NamedExpr> {
-        Ok(self.expression(expr, format!("{clause} {}", display_name(expr)), coerce::condition)?.0)
-    }
-
-    fn expression(
-        &self,
-        expr: &Expr,
-        name: String,
-        finish: fn(TypedExpr) -> Result<TypedExpr>,
-    ) -> Result<(NamedExpr, DataType)> {
-        let value = self.lower(expr).and_then(finish).map_err(|error| within(&name, &error))?;
-        count_nodes(&self.lowered_nodes, value.nodes)?;
-        let TypedExpr { scalar, storage, nominal, .. } = to_supported_type(value, &name)?;
-        Ok((NamedExpr { column: ColumnDef { name, data_type: SerializedType(storage) }, scalar }, nominal))
+        Self { context, operands, written_nodes: Cell::new(0) }
     }
 
     pub fn lower(&self, expr: &Expr) -> Result<TypedExpr> {
@@ -120,12 +42,7 @@ impl<'a> ExprLowerer<'a> {
             binary(self.lower(value)?, operator, TypedExpr::constant(truth)?)
         };
         match expr {
-            Expr::Column(column) => self.column(&column.name),
-            Expr::Literal(value, Some(metadata))
-                if let Some(nominal) = metadata.inner().get(NOMINAL_TYPE_KEY) =>
-            {
-                Ok(TypedExpr::constant(value.clone())?.with_nominal(nominal.parse()?))
-            }
+            Expr::Column(column) => Ok(self.operands[&column.name].clone()),
             Expr::Literal(value, _) if !value.data_type().is_nested() => literal(value),
             Expr::Alias(alias) => self.lower(&alias.expr),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
@@ -162,27 +79,6 @@ impl<'a> ExprLowerer<'a> {
         exprs.into_iter().map(|expr| self.lower(expr)).collect()
     }
 
-    fn column(&self, name: &str) -> Result<TypedExpr> {
-        if let Some(operand) = self.operands.get(name) {
-            return Ok(operand.clone());
-        }
-        let position = self.input.index_of(name)?;
-        let storage = self.input.field(position).data_type();
-        if storage.is_nested() {
-            return not_impl_err!(
-                "{name} is of type {storage}, which cannot be read, grouped, aggregated or returned"
-            );
-        }
-        let column = TypedExpr::column(position, storage);
-        if let Some(in_session) = time_zone::in_session(storage) {
-            return column.cast(&in_session);
-        }
-        Ok(match self.nominal.get(position) {
-            Some(Some(nominal)) => column.with_nominal(nominal.clone()),
-            _ => column,
-        })
-    }
-
     fn like(&self, like: &Like) -> Result<TypedExpr> {
         let operator = if like.case_insensitive { Operator::ILikeMatch } else { Operator::LikeMatch };
         operators::like(self.lower(&like.expr)?, operator, self.lower(&like.pattern)?, like.escape_char)?
@@ -215,9 +111,6 @@ impl<'a> ExprLowerer<'a> {
     fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<TypedExpr> {
         match functions::ScalarFunction::named(func.name()) {
             Some(function) => function.lower(self.lower_all(args)?, &self.context.now),
-            None if func.name() == FAILS => {
-                TypedExpr::call(FAILS, vec![coerce::condition(self.lower(&args[0])?)?])
-            }
             None => not_impl_err!("the function {}", func.name()),
         }
     }
@@ -237,28 +130,6 @@ pub fn to_supported_type(value: TypedExpr, name: &str) -> Result<TypedExpr> {
             "{name} is of type {}, which cannot be grouped, aggregated or returned",
             value.storage
         ),
-    }
-}
-
-/// Returns a constant that was computed, and so has a nominal type of its own.
-pub fn typed_literal(value: ScalarValue, nominal: &DataType) -> Expr {
-    let metadata = BTreeMap::from([(NOMINAL_TYPE_KEY.to_owned(), nominal.to_string())]);
-    Expr::Literal(value, Some(FieldMetadata::from(metadata)))
-}
-
-/// Returns what a column with this definition stands for. Unlike an integer literal, it has all the digits of its type.
-pub fn as_column(definition: &Expr) -> Result<Expr> {
-    match definition {
-        Expr::Literal(value @ ScalarValue::Int64(Some(_)), None) => {
-            Ok(typed_literal(value.clone(), &literal(value)?.nominal))
-        }
-        Expr::ScalarFunction(call)
-            if call.name() == "long_literal"
-                && let [Expr::Literal(value @ ScalarValue::Int64(_), None)] = &call.args[..] =>
-        {
-            Ok(typed_literal(value.clone(), &DataType::Int64))
-        }
-        _ => Ok(definition.clone()),
     }
 }
 
@@ -296,11 +167,6 @@ fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<Type
     cast(coerce::round_for_cast(operand, to.data_type(), cast)?, to.data_type())
 }
 
-/// Evaluates a constant expression as a BIGINT. It refuses a fraction.
-pub fn constant_integer(expr: &Expr, context: &Context) -> Result<Option<i64>> {
-    whole_number(ExprLowerer::new(context, Arc::new(Schema::empty())).lower(expr)?)
-}
-
 /// Returns the value of a constant as a BIGINT. It refuses a fraction.
 pub fn whole_number(number: TypedExpr) -> Result<Option<i64>> {
     let whole = coerce::cast(number.clone(), &DataType::Int64, OnFailure::Error)?;
@@ -309,20 +175,4 @@ pub fn whole_number(number: TypedExpr) -> Result<Option<i64>> {
         Some(ScalarValue::Int64(number)) if !has_fraction => Ok(number),
         _ => plan_err!("it is not a whole number"),
     }
-}
-
-pub fn check_size(expr: Expr) -> Result<Expr> {
-    let mut nodes = 0;
-    let mut pending = vec![(&expr, 1)];
-    while let Some((node, depth)) = pending.pop() {
-        nodes += 1;
-        if nodes > MAX_NODES || depth > MAX_EXPRESSION_DEPTH {
-            return plan_err!("an expression is too large once its aliases are written out");
-        }
-        node.apply_children(|child| {
-            pending.push((child, depth + 1));
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-    }
-    Ok(expr)
 }

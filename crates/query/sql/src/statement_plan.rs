@@ -42,7 +42,7 @@ impl StatementPlan {
         Ok(planned)
     }
 
-    /// While there is a [prerequisite](Self::prerequisite), this has the right columns and reads, but must not be run.
+    /// While there is a [prerequisite](Self::prerequisite), this has the right columns, but must not be run.
     pub fn plan(&self) -> &RelationalPlan {
         &self.plan
     }

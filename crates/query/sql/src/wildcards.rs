@@ -11,16 +11,17 @@ use arrow::datatypes::{DataType, Field, Schema};
 use datafusion_sql::sqlparser::ast::{
     self, JoinConstraint, JoinOperator, SelectItem, TableFactor, Visit, Visitor,
 };
+use tidewater_expr::relation::{Node, Relation};
 use tidewater_types::Failure;
 
 use crate::parse::parse;
-use crate::query_plan::{QueryPlan, planning_failure};
 use crate::statement::PlanningCatalog;
+use crate::statement_plan::{StatementPlan, planning_failure};
 
 const EXTRA_COLUMN: &str = "tidewater_unsampled_column";
 
 /// Returns those of the `sampled` tables of which the statement needs every column, whether the catalog has it or not.
-/// The calling thread must be fit for [`QueryPlan::new`].
+/// The calling thread must be fit for [`StatementPlan::new`].
 pub fn tables_read_whole(
     sql: &str,
     catalog: PlanningCatalog,
@@ -69,16 +70,18 @@ fn readers_of_extra_column(
         let extra = Arc::new(Field::new(EXTRA_COLUMN, DataType::Utf8, true));
         *schema = Schema::new(Vec::from_iter(schema.fields().iter().cloned().chain([extra]))).into();
     }
-    let mut scans = Vec::new();
-    for phase in QueryPlan::new(sql, catalog)?.phases() {
-        let reads = phase.jobs.iter().flat_map(|job| job.query.table_reads());
-        scans.extend(reads.map(|read| (read.table, read.columns.clone())));
-        if let Some(local) = &phase.local {
-            scans.extend(local.table_scans()?);
+    let reader = |node: &Node| match &node.relation {
+        Relation::Scan { table, columns, .. } if columns.iter().any(|it| it.name == EXTRA_COLUMN) => {
+            Some(*table)
         }
+        _ => None,
+    };
+    let planned = StatementPlan::new(sql, catalog)?;
+    // Not all that the subqueries read is known while one is a prerequisite.
+    if planned.prerequisite().is_some() {
+        return Ok(sampled.to_vec());
     }
-    scans.retain(|(_, columns)| columns.fields().find(EXTRA_COLUMN).is_some());
-    Ok(scans.into_iter().map(|(table, _)| table).collect())
+    Ok(planned.plan().nodes.iter().filter_map(reader).collect())
 }
 
 #[derive(Default)]

@@ -1,7 +1,6 @@
 """Tests random aggregations over joins, unions and other aggregations: relations.py BINARY SCRATCH FIRST_SEED COUNT.
 
 Each case builds a relation from the table `t` and a dimension table `d`, and runs a query of `queries.py` over it.
-The workers must run all of it.
 """
 
 import sys
@@ -53,9 +52,7 @@ class Fixture(run.Fixture):
         if mismatch := super().mismatch(query, flags, tally):
             return mismatch
         plan = self.tidewater("run", f"EXPLAIN {query.sql()}", *self.table_flags()).stdout
-        if "In the client" in plan:
-            return f"the workers did not run all of it:\n{plan}"
-        tally.update(f"had '{words}'" for words in ["Broadcast", "UNION ALL input", "input of aggregation", "Job 2"] if words in plan)
+        tally.update(f"had '{words}'" for words in ["Inner join", "Left join", "Semi join", "Anti join", "Union all"] if words in plan)
         return None
 
 

@@ -108,11 +108,11 @@ impl RawClient {
     fn plan(&mut self, sql: &str, path: &str, overrides: PlanOverrides) -> JobPlan {
         let workers: Vec<_> = self.cluster().workers.into_iter().map(|worker| worker.member).collect();
         let source = resolve_table(path).unwrap();
-        let query = tidewater_sql::plan(sql, &source.schema).unwrap().query;
+        let query = tidewater_sql::plan(sql, &source.schema).unwrap().plan;
         let (destination, open) = (OutputDestination::new(None, 2), std::sync::Arc::new(PathOpener));
         let request = tidewater_planner::PlanRequest {
             sql,
-            query: &tidewater_expr::JobQuery::over_table(0, query).to_relation(),
+            query: &query,
             tables: &[source],
             open,
             workers: &workers,

@@ -130,15 +130,15 @@ fn combine_selected(
     mut calls: Vec<PlacedCall>,
 ) -> Result<Aggregation> {
     let input = Vec::from_iter(counts.select.iter().map(|it| it.column.clone()));
-    let mut weights = selection.weight_column(0)..;
+    let mut percentiles = selection.percentiles.iter().enumerate();
     let mut others = selection.weight_column(selection.percentiles.len())..;
     for call in &mut calls {
         let (function, argument) = match call.function {
-            Function::Percentile(percentile) => {
+            Function::Percentile(_) => {
+                let (number, percentile) = percentiles.next().expect("each call has a percentile");
                 let position = selection.value_column(percentile.value);
                 let value = TypedExpr::column(position, &input[position].data_type.0);
-                let weight =
-                    TypedExpr::column(weights.next().expect("the range is open"), &DataType::Float64);
+                let weight = TypedExpr::column(selection.weight_column(number), &DataType::Float64);
                 match percentile.is_continuous {
                     true => (
                         AggregateFunctionRef::SUM,

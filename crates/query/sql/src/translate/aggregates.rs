@@ -181,7 +181,11 @@ fn plain_call(
         *argument = storable(argument)?.map(|typed| match typed.storage {
             DataType::Boolean => typed.cast(to),
             _ if matches!(name, "count" | "approx_count_distinct") => packed_if_interval(typed),
-            _ => to_supported_type(typed, &argument.name),
+            DataType::Interval(_) => not_impl_err!(
+                "{name} of {}, which may have months: add the interval to a date or a timestamp first",
+                argument.name
+            ),
+            _ => Ok(typed),
         })?;
     }
     let storage = Vec::from_iter(arguments.iter().map(|it| it.typed.storage.clone()));

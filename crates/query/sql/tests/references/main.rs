@@ -12,8 +12,9 @@ use std::{env, thread};
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::ipc::reader::FileReader;
 use arrow::util::display::array_value_to_string;
+use tidewater_expr::relation::Relation;
 use tidewater_expr::{AggregateQuery, RowEvaluator};
-use tidewater_sql::{PLANNING_STACK_BYTES, PlanningCatalog, QueryPlan, TableInfo};
+use tidewater_sql::{PLANNING_STACK_BYTES, PlanningCatalog, StatementPlan, TableInfo};
 use tidewater_types::{ByteCount, Failure};
 
 /// Parts of the messages for what an engine answers, and docs/sql.md lists as refused.
@@ -133,8 +134,9 @@ fn plan(expression: &str, zone: &str, table: &RecordBatch) -> Result<AggregateQu
     };
     let catalog =
         PlanningCatalog { tables: vec![table], time_zone: Some(zone.into()), ..PlanningCatalog::default() };
-    let plan = QueryPlan::new(&format!("SELECT max({expression}) FROM cases"), catalog)?;
-    Ok(plan.phases()[0].jobs[0].query.aggregations[0].clone())
+    let plan = StatementPlan::new(&format!("SELECT max({expression}) FROM cases"), catalog)?;
+    let Relation::Aggregate { query, .. } = &plan.plan().nodes[1].relation else { panic!("{}", plan.plan()) };
+    Ok((**query).clone())
 }
 
 fn evaluate(query: &AggregateQuery, case: &RecordBatch) -> Result<String, Failure> {
