@@ -220,8 +220,7 @@ impl Combiner {
         }
         let removed = 1.0 - (table.groups() - kept) as f64 / taken as f64;
         // Many keys that are each a little common overload no reader, and save too little to be worth a table.
-        let has_no_hot_key =
-            || table.largest_count().is_some_and(|rows| (rows as f64) < self.hot_share * taken as f64);
+        let has_no_hot_key = || table.largest_share().is_some_and(|share| share < self.hot_share);
         if removed < self.hot_share || (removed < MIN_SMALL_TABLE_REDUCTION && has_no_hot_key()) {
             state.bypass_rows = BYPASS_ROWS;
         }

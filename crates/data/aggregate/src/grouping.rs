@@ -13,7 +13,7 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Field, Int32Type};
 use tidewater_types::{ByteCount, Failure};
 
-use crate::key::{DictionaryRemap, KeyCodec, KeyDictionary};
+use crate::key::{DictionaryRemap, KeyCodec, KeyDictionary, KeyShape};
 use crate::merge::MergeOp;
 use crate::ordinal::{self, StorageClass};
 use crate::state_layout::StateLayout;
@@ -182,12 +182,10 @@ impl Grouping {
         self.schemas[set].keys
     }
 
-    /// A set's common keys have a first vector below this, and zeros in their others.
-    pub(crate) fn small_codes(&self, set: usize) -> usize {
+    pub(crate) fn key_shape(&self, set: usize) -> KeyShape {
         match self.sets[set][..] {
-            [] => 1,
-            [key] => self.keys[key].small_codes(),
-            _ => 0,
+            [key] => self.keys[key].shape(),
+            ref keys => KeyShape { small_codes: keys.is_empty().into(), has_other_words: false },
         }
     }
 

@@ -216,6 +216,15 @@ fn total_of(counts: &[(&[u8], usize)]) -> usize {
     counts.iter().map(|(_, count)| count).sum()
 }
 
+/// Which values of a key are a single word: their first vector, with zeros in the others.
+#[derive(Clone, Copy)]
+pub struct KeyShape {
+    /// The common values are words below this.
+    pub small_codes: usize,
+    /// Whether most of the other values are single words too.
+    pub has_other_words: bool,
+}
+
 #[derive(Debug)]
 pub struct KeyCodec {
     pub field: Field,
@@ -246,16 +255,17 @@ impl KeyCodec {
         &self.entries
     }
 
-    /// The first vector of a common value is below this, and its other vectors are zero.
-    pub fn small_codes(&self) -> usize {
+    pub fn shape(&self) -> KeyShape {
         /// Small integers are common values of many keys, and gain too little from ranks to get any.
         const SMALL_INTEGERS: usize = 4 << 10;
-        match (&self.ranks, self.class, &self.template) {
-            (Some(ranks), ..) => ranks.count(),
-            (None, StorageClass::Bytes, None) => FIRST_ENTRY as usize + self.entries.len(),
-            (None, StorageClass::Bytes, Some(_)) => 0,
-            (None, ..) => SMALL_INTEGERS,
-        }
+        let (small_codes, has_other_words) = match (&self.ranks, self.class, &self.template) {
+            (Some(ranks), ..) => (ranks.count(), true),
+            (None, StorageClass::Bytes, None) if self.entries.is_empty() => (0, false),
+            (None, StorageClass::Bytes, None) => (FIRST_ENTRY as usize + self.entries.len(), false),
+            (None, StorageClass::Bytes, Some(template)) => (0, template.is_short()),
+            (None, ..) => (SMALL_INTEGERS, true),
+        };
+        KeyShape { small_codes, has_other_words }
     }
 
     pub fn vectors(&self) -> usize {

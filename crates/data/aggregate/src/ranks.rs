@@ -116,8 +116,14 @@ impl Ranks {
     pub fn encode(&self, words: &[i64]) -> Vec<i64> {
         let (base, offsets, slots) = (self.base, &self.offsets[..], &self.slots[..]);
         // The second lookup depends on the first. In loops of their own, many cache misses of each overlap.
-        let ranks =
-            look_up(slots, words, move |word| slot_of(word.wrapping_sub(base), slots.len()), |_, rank| rank);
+        let mut positions = vec![0; words.len()];
+        vectorized!(
+            &mut positions[..],
+            |positions| for (position, word) in positions.iter_mut().zip(words) {
+                *position = slot_of(word.wrapping_sub(base), slots.len()) as u32;
+            }
+        );
+        let ranks = look_up(slots, &positions, |position| position as usize, |_, rank| rank);
         let mut codes = look_up(offsets, &ranks, usize::from, |_, offset| offset);
         let ranks = &ranks[..];
         let least_uncommon = vectorized!(&mut codes[..], |codes| {

@@ -20,8 +20,14 @@ const SLOT_BITS: u32 = 14;
 pub struct Classes<'a> {
     /// For each row, the first row of its class.
     pub first_of: &'a [u16],
+}
+
+impl Classes<'_> {
     /// The first row of each class, in ascending order.
-    pub first_rows: &'a [u32],
+    pub fn first_rows(self) -> Vec<u32> {
+        let rows = self.first_of.iter().zip(0..self.first_of.len() as u16);
+        all_rows_where(&Vec::from_iter(rows.map(|(&first, row)| first == row)), |is_first| is_first)
+    }
 }
 
 pub struct DuplicateFinder {
@@ -33,8 +39,6 @@ pub struct DuplicateFinder {
     values: Vec<u64>,
     hashes: Vec<u64>,
     table: FirstRows,
-    is_first: Vec<bool>,
-    first_rows: Vec<u32>,
 }
 
 impl DuplicateFinder {
@@ -45,8 +49,6 @@ impl DuplicateFinder {
             multiplier: random_seed() | 1,
             values: Vec::new(),
             hashes: Vec::new(),
-            is_first: Vec::new(),
-            first_rows: Vec::new(),
             table: FirstRows {
                 slots,
                 first_of: Vec::new(),
@@ -88,11 +90,7 @@ impl DuplicateFinder {
             self.hashes.iter_mut().zip(values).for_each(|(hash, &value)| *hash = hash.wrapping_add(value));
         }
         // If two keys are equal, then these sums are equal only if the values are too.
-        let first_of = self.table.classify(&self.hashes, &key);
-        self.is_first.clear();
-        self.is_first.extend(first_of.iter().zip(0..first_of.len() as u16).map(|(&first, row)| first == row));
-        self.first_rows = all_rows_where(&self.is_first, |is_first| is_first);
-        Classes { first_of, first_rows: &self.first_rows }
+        Classes { first_of: self.table.classify(&self.hashes, &key) }
     }
 }
 
@@ -230,7 +228,7 @@ mod tests {
             }
             let mut firsts = Vec::from_iter(firsts.into_values());
             firsts.sort_unstable();
-            prop_assert_eq!(found.first_rows, &firsts);
+            prop_assert_eq!(found.first_rows(), firsts);
         }
     }
 }

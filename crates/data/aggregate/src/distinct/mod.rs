@@ -5,52 +5,65 @@
 //! because it will not arrive again. One pass serves every grouping set, and a hot group costs no more than any
 //! other.
 //!
-//! No row is looked up in a table of groups. A common key is still a small code, its rank or its place in a
-//! dictionary, and that is the position of its group in an array of [`accumulators`]. The rows of any other key are
-//! added up for each value, in a part of the array that every batch uses again, and leave as one partial.
+//! No row is looked up in a hash table of groups, and no key is decoded. [`duplicates`] finds the first row with each key
+//! and value, [`placement`] turns each key into a position among the [`accumulators`], and [`update`] adds the rows there.
 
 mod accumulators;
 mod duplicates;
+mod placement;
+mod update;
 
 use std::ops::Range;
 
-use tidewater_record::all_rows_where;
-use tidewater_sys::vectorized;
 use tidewater_types::TaskError;
 
-use self::accumulators::{Accumulators, Addends, MAX_GROUP_ROWS, MAX_SETS};
-use self::duplicates::{Classes, DuplicateFinder};
+use self::accumulators::{Accumulators, Addends, MAX_GROUP_ROWS};
+use self::duplicates::DuplicateFinder;
+use self::placement::{Placement, Region, evict_if};
+use self::update::{LANES, MAX_SETS, STEP_ROWS};
 use crate::merge::MergeOp;
-use crate::{BATCH_BYTES, BATCH_ROWS, BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind};
+use crate::{BatchSink, ColumnVector, ColumnarBatch, Grouping, RecordKind};
 
-/// The group of a row whose key is not a small code, until it has been given one.
-const UNPLACED: u32 = u32::MAX;
+/// The memory for coded and spare groups.
+const UNCACHED_BYTES: usize = 2 << 20;
+const CACHE_BYTES_PER_ROW: u64 = 6;
+const MAX_CACHE_BYTES: u64 = 16 << 20;
+/// Evicted groups are emitted when they reach this many words.
+const EVICTED_WORDS: usize = 4 << 10;
 
 pub struct DistinctCounter<'a> {
     grouping: &'a Grouping,
     duplicates: DuplicateFinder,
-    groups: Accumulators<'a>,
-    /// For each aggregated set, the groups of its small codes. Those of other keys follow the last set's.
-    coded: Vec<Range<u32>>,
+    accumulators: Accumulators<'a>,
+    /// One for each aggregated set.
+    regions: Vec<Region>,
+    /// For each set of a pass, the words of the groups that have left its cache.
+    evicted: [Vec<i64>; MAX_SETS],
     rows_since_flush: usize,
-    /// For each set of a pass, the group of each row.
-    targets: [Vec<u32>; MAX_SETS],
 }
 
 impl<'a> DistinctCounter<'a> {
-    /// More memory than this would not stay in the processor's caches.
-    pub const MAX_MEMORY: usize = 2 << 20;
+    /// How much of the `memory` for a task's groups it should get. The rest is for a combiner of what it emits.
+    pub fn memory_share(grouping: &Grouping, rows: u64, memory: usize) -> usize {
+        let sets = grouping.aggregated_sets();
+        let has_cache = sets.clone().any(|set| grouping.key_shape(set).has_other_words);
+        let needs_combiner = sets
+            .map(|set| grouping.key_shape(set))
+            .any(|shape| shape.small_codes == 0 && !shape.has_other_words);
+        // A cache must be cleared and searched, so it is in proportion to the rows.
+        let cache_bytes =
+            if has_cache { rows.saturating_mul(CACHE_BYTES_PER_ROW).min(MAX_CACHE_BYTES) } else { 0 };
+        (UNCACHED_BYTES + cache_bytes as usize).min(if needs_combiner { memory / 3 } else { memory / 5 * 4 })
+    }
 
     pub fn new(grouping: &'a Grouping, memory: usize) -> Self {
-        let groups =
-            Accumulators::new(grouping.ops(), grouping.measure_vectors(), memory.min(Self::MAX_MEMORY));
         Self {
             grouping,
             duplicates: DuplicateFinder::new(),
-            coded: divide_groups(grouping, groups.capacity()),
-            groups,
+            accumulators: Accumulators::new(grouping.ops(), grouping.measure_vectors(), memory),
+            regions: Vec::new(),
+            evicted: Default::default(),
             rows_since_flush: 0,
-            targets: Default::default(),
         }
     }
 
@@ -59,10 +72,9 @@ impl<'a> DistinctCounter<'a> {
     /// The batch must hold *every* row of each value that it holds, and no NULL value.
     pub fn count(&mut self, column: usize, rows: &ColumnarBatch, emit: BatchSink) -> Result<(), TaskError> {
         let grouping = self.grouping;
+        let kind = |set| grouping.id(RecordKind::Partials { set });
         for set in grouping.aggregated_sets().end..grouping.sets() {
-            if let Some(counts) = grouping.measures_of(column, set, rows) {
-                emit(grouping.id(RecordKind::Partials { set }), counts)?;
-            }
+            grouping.measures_of(column, set, rows).map_or(Ok(()), |counts| emit(kind(set), counts))?;
         }
         let states = grouping.states_to_count(column, rows);
         let addends = Addends::new(grouping.ops(), &states, rows.rows);
@@ -73,51 +85,117 @@ impl<'a> DistinctCounter<'a> {
         let opaque_rows = ColumnVector::rows_with_strings(&states, rows.rows / 2);
 
         for first_set in grouping.aggregated_sets().step_by(MAX_SETS) {
-            let mut end = self.coded.last().map_or(0, |groups| groups.end);
-            let mut placed = Vec::with_capacity(MAX_SETS);
+            let mut end = self.regions.last().map_or(0, |region| region.cached.end);
+            let mut placements = Vec::with_capacity(MAX_SETS);
+            let mut spares = Vec::new();
             for set in grouping.aggregated_sets().skip(first_set).take(MAX_SETS) {
-                let kind = grouping.id(RecordKind::Partials { set });
                 let key = ColumnarBatch { rows: rows.rows, vectors: grouping.key_of(set, &rows.vectors) };
-                let classes @ Classes { first_of, first_rows } = self.duplicates.find(&key.vectors);
+                let classes = self.duplicates.find(&key.vectors);
+                let alone = || each_row_alone(key.clone(), &states, &counted_once, classes.first_of);
                 // Neither is anything gained if most rows would leave as partials of their own.
-                let spare = end..(end + rows.rows as u32 / 3 * 2).min(self.groups.capacity() as u32);
-                let targets = &mut self.targets[placed.len()];
-                let firsts =
-                    opaque_rows.as_ref().and_then(|_| place(&key, classes, &self.coded[set], spare, targets));
-                let Some((firsts, opaque_rows)) = firsts.zip(opaque_rows.as_ref()) else {
-                    emit(kind, each_row_alone(key, &states, &counted_once, first_of))?;
+                let spare = end..(end + rows.rows as u32 / 3 * 2).min(self.accumulators.capacity() as u32);
+                let placement = opaque_rows
+                    .as_ref()
+                    .and_then(|_| Placement::new(&key, classes, &self.regions[set], spare));
+                let Some((placement, opaque_rows)) = placement.zip(opaque_rows.as_ref()) else {
+                    emit(kind(set), alone())?;
                     continue;
                 };
                 if !opaque_rows.is_empty() {
-                    let partials = each_row_alone(key.clone(), &states, &counted_once, first_of);
-                    emit(kind, only_opaque_states(partials, grouping.ops()).take(opaque_rows))?;
+                    emit(kind(set), only_opaque_states(alone(), grouping.ops()).take(opaque_rows))?;
                 }
-                let start = end;
-                end += firsts.len() as u32;
-                self.groups.initialize(end);
-                self.groups.add_values(&addends, first_rows, targets);
-                placed.push((kind, key.take(&firsts), start..end));
+                if !placement.spare_rows.is_empty() {
+                    spares.push((set, end as usize, key.take(&placement.spare_rows)));
+                    end += placement.spare_rows.len() as u32;
+                }
+                placements.push((set, placement));
             }
-            if !placed.is_empty() {
-                self.groups.add_measures(&addends, &self.targets[..placed.len()]);
+            if !placements.is_empty() {
+                self.accumulators.initialize(end);
+                self.add(&addends, rows.rows, &mut placements, emit)?;
             }
-            for (kind, mut partials, groups) in placed.into_iter().filter(|(.., groups)| !groups.is_empty()) {
-                self.groups.take(&Vec::from_iter(groups), &mut partials.vectors);
-                emit(kind, partials)?;
+            for (set, first, mut partials) in spares {
+                let width = self.accumulators.width();
+                let groups = Vec::from_iter(
+                    self.accumulators.words()[first * width..][..partials.rows * width]
+                        .iter_mut()
+                        .map(std::mem::take),
+                );
+                self.accumulators.states_of(&groups, &mut partials.vectors);
+                emit(kind(set), partials)?;
             }
         }
         Ok(())
     }
 
+    /// Adds the rows to their groups in some sets. Each step's groups are fetched while the step before is added.
+    fn add(
+        &mut self,
+        addends: &Addends,
+        rows: usize,
+        placements: &mut [(usize, Placement)],
+        emit: BatchSink,
+    ) -> Result<(), TaskError> {
+        let values = self.accumulators.value_addends(addends);
+        let updates = self.accumulators.measure_updates(addends);
+        let width = self.accumulators.width();
+        let mut starts = [[0; STEP_ROWS]; MAX_SETS];
+        for step in (0..rows).step_by(STEP_ROWS).map(|first| first..rows.min(first + STEP_ROWS)) {
+            for ((set, placement), starts) in placements.iter_mut().zip(&mut starts) {
+                placement.prefetch(step.end + STEP_ROWS, self.accumulators.words(), width);
+                placement.claim_groups(
+                    step.clone(),
+                    &mut self.accumulators,
+                    &mut self.evicted[*set % MAX_SETS],
+                );
+                placement.add_values(step.end, &values, self.accumulators.words(), width);
+                for (start, group) in starts.iter_mut().zip(&placement.groups[step.clone()]) {
+                    *start = group * (width / LANES) as u32;
+                }
+                let is_buffer_needed = step.end == rows && self.regions.len() > MAX_SETS;
+                if is_buffer_needed || self.evicted[*set % MAX_SETS].len() >= EVICTED_WORDS {
+                    self.emit_evicted(*set, emit)?;
+                }
+            }
+            for update in &updates {
+                update.run(
+                    self.accumulators.words().as_chunks_mut().0,
+                    step.clone(),
+                    &starts[..placements.len()],
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn emit_evicted(&mut self, set: usize, emit: BatchSink) -> Result<(), TaskError> {
+        let words = &mut self.evicted[set % MAX_SETS];
+        if words.is_empty() {
+            return Ok(());
+        }
+        let groups = words.chunks_exact(self.accumulators.width());
+        let mut partials = ColumnarBatch {
+            rows: groups.len(),
+            vectors: vec![ColumnVector::ZERO; self.grouping.key_vectors_of(set)],
+        };
+        if let Some(key) = partials.vectors.first_mut() {
+            let at = self.accumulators.key_position();
+            *key = groups.map(|group| group[at]).collect();
+        }
+        self.accumulators.states_of(words, &mut partials.vectors);
+        words.clear();
+        emit(self.grouping.id(RecordKind::Partials { set }), partials)
+    }
+
     fn make_room(&mut self, addends: &Addends, rows: usize, emit: BatchSink) -> Result<(), TaskError> {
-        let must_widen = self.groups.must_widen_for(addends);
+        let must_widen = self.accumulators.must_widen_for(addends);
         if must_widen || self.rows_since_flush + rows > MAX_GROUP_ROWS {
             self.flush(emit)?;
         }
         self.rows_since_flush += rows;
-        self.groups.add_lanes(addends);
+        self.accumulators.add_lanes(addends);
         if must_widen {
-            self.coded = divide_groups(self.grouping, self.groups.capacity());
+            self.regions = Region::of_each_set(self.grouping, self.accumulators.capacity());
         }
         Ok(())
     }
@@ -125,80 +203,28 @@ impl<'a> DistinctCounter<'a> {
     /// Emits the partials that it has kept.
     pub fn flush(&mut self, emit: BatchSink) -> Result<(), TaskError> {
         self.rows_since_flush = 0;
-        let batch_rows = (BATCH_BYTES / (8 * self.grouping.ops().len())).clamp(1, BATCH_ROWS);
-        for (set, coded) in self.coded.iter().enumerate() {
-            for groups in self.groups.used(coded.clone()).chunks(batch_rows) {
-                let mut vectors = vec![ColumnVector::ZERO; self.grouping.key_vectors_of(set)];
-                if let Some(first) = vectors.first_mut() {
-                    *first = groups.iter().map(|group| i64::from(group - coded.start)).collect();
+        let (width, key_at) = (self.accumulators.width(), self.accumulators.key_position());
+        for set in 0..self.regions.len() {
+            let coded = self.regions[set].coded.clone();
+            // The rarest keys come first, because their partials are most like those that were evicted, and fit their layout.
+            for at in (coded.start..self.regions[set].cached.end).rev() {
+                let Some(group) =
+                    self.accumulators.words().get_mut(at as usize * width..(at as usize + 1) * width)
+                else {
+                    continue;
+                };
+                if coded.contains(&at) && group.iter().any(|&word| word != 0) {
+                    group[key_at] = (at - coded.start).into();
                 }
-                self.groups.take(groups, &mut vectors);
-                emit(
-                    self.grouping.id(RecordKind::Partials { set }),
-                    ColumnarBatch { rows: groups.len(), vectors },
-                )?;
+                evict_if(true, group, &mut self.evicted[set % MAX_SETS]);
+                if self.evicted[set % MAX_SETS].len() >= EVICTED_WORDS {
+                    self.emit_evicted(set, emit)?;
+                }
             }
+            self.emit_evicted(set, emit)?;
         }
         Ok(())
     }
-}
-
-/// Gives each set groups for its small codes, or for the commonest of them, and leaves a quarter for other keys.
-fn divide_groups(grouping: &Grouping, capacity: usize) -> Vec<Range<u32>> {
-    let wanted = || grouping.aggregated_sets().map(|set| grouping.small_codes(set));
-    let room = capacity / 4 * 3;
-    let total = wanted().sum::<usize>().max(room).max(1);
-    let next = |end: &mut u32, codes: usize| {
-        let start = *end;
-        *end += (codes * room / total) as u32;
-        Some(start..*end)
-    };
-    wanted().scan(0, next).collect()
-}
-
-/// Finds the group of each row. A key is a small code if its first vector is, and its others are zero. Each class of
-/// the other rows gets the next of the `spare` groups. Returns the first rows of those classes, unless they are too many.
-#[inline(never)]
-fn place(
-    key: &ColumnarBatch,
-    classes: Classes,
-    coded: &Range<u32>,
-    spare: Range<u32>,
-    groups: &mut Vec<u32>,
-) -> Option<Vec<u32>> {
-    let codes = key.vectors.first().unwrap_or(&ColumnVector::ZERO).words(key.rows);
-    let (codes, start, count) = (&codes[..], coded.start, coded.len() as u64);
-    groups.resize(key.rows, 0);
-    let groups = &mut groups[..];
-    let unplaced = vectorized!(groups, |groups| {
-        for (group, &code) in groups.iter_mut().zip(codes) {
-            *group = if (code as u64) < count { start + code as u32 } else { UNPLACED };
-        }
-        for vector in key.vectors.iter().skip(1).filter(|vector| !vector.is_zero()) {
-            if let ColumnVector::Bytes(_) = vector {
-                vector.for_each_string(|row, _| groups[row] = UNPLACED);
-                continue;
-            }
-            for (group, &word) in groups.iter_mut().zip(&vector.words(key.rows)[..]) {
-                *group = if word == 0 { *group } else { UNPLACED };
-            }
-        }
-        all_rows_where(groups, |group| group == UNPLACED)
-    });
-    // Which rows are first is hard to predict, so each is written, and is kept only if it is.
-    let mut firsts = vec![0; unplaced.len() + 1];
-    let mut found = 0;
-    for &row in &unplaced {
-        firsts[found] = row;
-        groups[row as usize] = spare.start + found as u32;
-        found += usize::from(u32::from(classes.first_of[row as usize]) == row);
-    }
-    unplaced
-        .iter()
-        .rev()
-        .for_each(|&row| groups[row as usize] = groups[usize::from(classes.first_of[row as usize])]);
-    firsts.truncate(found);
-    (found <= spare.len()).then_some(firsts)
 }
 
 /// Makes a partial of each row.

@@ -99,9 +99,11 @@ impl GroupTable {
         self.groups.max(self.peak_groups).next_power_of_two().min(self.capacity)
     }
 
-    /// The most input rows that any group stands for, if its groups count their rows.
-    pub fn largest_count(&self) -> Option<i64> {
-        self.counts()?.max()
+    /// The largest group's share of the input rows that all groups stand for, if they count their rows.
+    pub fn largest_share(&self) -> Option<f64> {
+        let (largest, total) =
+            self.counts()?.fold((0, 0), |(largest, total), rows| (rows.max(largest), total + rows));
+        (total > 0).then(|| largest as f64 / total as f64)
     }
 
     /// The number of input rows that each group stands for, if its groups count their rows.

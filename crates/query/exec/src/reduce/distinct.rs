@@ -39,8 +39,12 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let spans = reduce.spans(budget.max_span());
     let mut reader = reduce.read(&spans)?;
     let mut rows = PartitionWriter::temporary(attempt, exchange, 0, Buckets::all(1), budget.rows);
-    let counter_bytes =
-        if budget.rows > 0 { DistinctCounter::MAX_MEMORY.min(budget.combiner / 3) } else { 0 };
+    // The combiner catches only what the counter's caches evict again and again, and the keys that they cannot hold.
+    let counter_bytes = if budget.rows > 0 {
+        DistinctCounter::memory_share(grouping, reduce.input.estimated_rows, budget.combiner)
+    } else {
+        0
+    };
     let output_budget = OperatorBudgets { combiner: budget.combiner - counter_bytes, ..budget };
     let mut reducer = DistinctReducer {
         reduce,
@@ -62,7 +66,7 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
         reducer.count_pairs()?;
     }
     drop(rows);
-    reducer.values.flush(&mut |id, partials| reducer.output.add(grouping.kind(id), &partials))?;
+    reducer.values.flush(&mut |id, partials| reducer.output.partition_writer.push(id, &partials))?;
     reducer.output.finish()
 }
 

@@ -1,0 +1,250 @@
+//! Finds the group of each row among the [`Accumulators`], for one grouping set.
+//!
+//! | Key | Its group | It leaves as a partial |
+//! |---|---|---|
+//! | A small code: a rank, or a place in a dictionary | *Coded*: at that position | When the counter is flushed |
+//! | Any other single word | *Cached*: at the position of its hash | When another key needs the position |
+//! | Several words, or a string | *Spare*: one for each value that it has in the batch | After the batch |
+//!
+//! A cached group stays until the end of a batch that uses it. Another key that needs its position in that batch gets an
+//! *overflow* group instead.
+
+use std::ops::Range;
+
+use arrow::buffer::ScalarBuffer;
+use tidewater_record::all_rows_where;
+use tidewater_sys::{prefetch, vectorized};
+use wide::i64x4;
+
+use super::accumulators::Accumulators;
+use super::duplicates::Classes;
+use super::update::LANES;
+use crate::{ColumnVector, ColumnarBatch, Grouping, random_seed};
+
+/// The group of a row that needs a spare one, until it has been given one.
+const UNPLACED: u32 = u32::MAX;
+const MAX_SPARE_GROUPS: usize = 16 << 10;
+/// A smaller cache would find hardly any key again.
+const MIN_CACHED_GROUPS: usize = 1 << 10;
+const MAX_OVERFLOW_GROUPS: usize = 4 << 10;
+
+/// The groups that belong to one set.
+pub struct Region {
+    pub coded: Range<u32>,
+    /// These follow the coded ones. They end with the overflow groups.
+    pub cached: Range<u32>,
+    /// It is random, so that no input can be chosen to collide.
+    multiplier: u64,
+}
+
+impl Region {
+    /// Divides `capacity` groups among the aggregated sets, and leaves some spare ones at the end.
+    pub fn of_each_set(grouping: &Grouping, capacity: usize) -> Vec<Self> {
+        let shapes = || grouping.aggregated_sets().map(|set| grouping.key_shape(set));
+        let room = capacity - (capacity / 4).min(MAX_SPARE_GROUPS);
+        let codes: usize = shapes().map(|shape| shape.small_codes).sum();
+        let caches = shapes().filter(|shape| shape.has_other_words).count();
+        let cached = Some(room.saturating_sub(codes) / caches.max(1)).filter(|&it| it >= MIN_CACHED_GROUPS);
+        let mut end = 0;
+        let mut next = |groups: usize| {
+            end += groups as u32;
+            end - groups as u32..end
+        };
+        let regions = shapes().map(|shape| Self {
+            // The smallest codes are the commonest.
+            coded: next(shape.small_codes * room / codes.max(room).max(1)),
+            cached: next(cached.filter(|_| shape.has_other_words).unwrap_or(0)),
+            multiplier: random_seed() | 1,
+        });
+        regions.collect()
+    }
+}
+
+/// The groups of a batch's rows.
+pub struct Placement {
+    pub groups: Vec<u32>,
+    /// The first row of each spare group.
+    pub spare_rows: Vec<u32>,
+    keys: ScalarBuffer<i64>,
+    first_cached: u32,
+    /// The overflow groups that this batch has used.
+    overflow: Range<u32>,
+    /// One bit for each cached group, which is set once this batch has used it.
+    claimed: Vec<u64>,
+    first_of: Vec<u16>,
+    /// The first row of each class whose key is cached.
+    cached_rows: RowList,
+    first_rows: RowList,
+    prefetched_rows: usize,
+}
+
+/// Some rows in ascending order, which are visited a step at a time.
+struct RowList {
+    rows: Vec<u32>,
+    visited: usize,
+}
+
+impl RowList {
+    #[inline(always)]
+    fn visit_until(&mut self, end: usize, visit: impl FnMut(usize)) {
+        self.visited += visit_until(&self.rows[self.visited..], end, visit);
+    }
+}
+
+/// Returns how many rows it has visited.
+#[inline(always)]
+fn visit_until(rows: &[u32], end: usize, mut visit: impl FnMut(usize)) -> usize {
+    let mut visited = 0;
+    while let Some(&row) = rows.get(visited).filter(|&&row| (row as usize) < end) {
+        visit(row as usize);
+        visited += 1;
+    }
+    visited
+}
+
+impl Placement {
+    /// Returns `None` if it would take more than the `spare` groups, or might run out of overflow groups.
+    #[inline(never)]
+    pub fn new(key: &ColumnarBatch, classes: Classes, region: &Region, spare: Range<u32>) -> Option<Self> {
+        let keys = key.vectors.first().unwrap_or(&ColumnVector::ZERO).words(key.rows);
+        let (words, multiplier) = (&keys[..], region.multiplier);
+        let (first_coded, codes) = (region.coded.start, region.coded.len() as u64);
+        let overflow_groups = (region.cached.len() / 4).min(MAX_OVERFLOW_GROUPS);
+        let (first_cached, slots) = (region.cached.start, (region.cached.len() - overflow_groups) as u32);
+        let other_vectors = || key.vectors.iter().skip(1).filter(|vector| !vector.is_zero());
+        let mut groups = vec![0; key.rows];
+        let unplaced = vectorized!(&mut groups[..], |groups| {
+            let first_slot = if slots > 0 { first_cached } else { UNPLACED };
+            for (group, &word) in groups.iter_mut().zip(words) {
+                let slot = (((word as u64).wrapping_mul(multiplier) >> 32) * u64::from(slots)) >> 32;
+                *group =
+                    if (word as u64) < codes { first_coded + word as u32 } else { first_slot + slot as u32 };
+            }
+            for vector in other_vectors() {
+                if let ColumnVector::Bytes(_) = vector {
+                    vector.for_each_string(|row, _| groups[row] = UNPLACED);
+                    continue;
+                }
+                for (group, &word) in groups.iter_mut().zip(&vector.words(key.rows)[..]) {
+                    *group = if word == 0 { *group } else { UNPLACED };
+                }
+            }
+            let may_have_unplaced = slots == 0 || other_vectors().next().is_some();
+            all_rows_where(if may_have_unplaced { groups } else { &[] }, |group| group == UNPLACED)
+        });
+        let first_rows = classes.first_rows();
+        let is_cached = |row: u32| groups[row as usize].wrapping_sub(first_cached) < slots;
+        let cached_rows = filter(if slots > 0 { &first_rows } else { &[] }, is_cached);
+        let spare_rows = number_classes(&unplaced, classes.first_of, spare.start, &mut groups);
+        (spare_rows.len() <= spare.len() && cached_rows.len() <= overflow_groups).then(|| Self {
+            groups,
+            spare_rows,
+            keys,
+            first_cached,
+            overflow: first_cached + slots..first_cached + slots,
+            claimed: vec![0; slots.div_ceil(64) as usize],
+            first_of: classes.first_of.to_vec(),
+            cached_rows: RowList { rows: cached_rows, visited: 0 },
+            first_rows: RowList { rows: first_rows, visited: 0 },
+            prefetched_rows: 0,
+        })
+    }
+
+    /// Starts to fetch the groups of the rows up to `end`. A group has `width` of the `words`.
+    #[inline(never)]
+    pub fn prefetch(&mut self, end: usize, words: &[i64], width: usize) {
+        let groups = &self.groups[..];
+        let rest = &self.first_rows.rows[self.prefetched_rows..];
+        self.prefetched_rows += visit_until(rest, end, |row| prefetch(words, groups[row] as usize * width));
+    }
+
+    /// Gives each cached key of a step its group, and appends the groups that must leave to `evicted`.
+    #[inline(never)]
+    pub fn claim_groups(
+        &mut self,
+        step: Range<usize>,
+        accumulators: &mut Accumulators,
+        evicted: &mut Vec<i64>,
+    ) {
+        let (width, key_at) = (accumulators.width(), accumulators.key_position());
+        let (words, groups, keys) = (accumulators.words(), &mut self.groups[..], &self.keys[..]);
+        let (claimed, overflow, first_cached) =
+            (&mut self.claimed[..], &mut self.overflow, self.first_cached);
+        self.cached_rows.visit_until(step.end, |row| {
+            let slot = (groups[row] - first_cached) as usize;
+            let bits = &mut claimed[slot / 64];
+            if *bits >> (slot % 64) & 1 == 1 && words[groups[row] as usize * width + key_at] != keys[row] {
+                groups[row] = overflow.end;
+                overflow.end += 1;
+            }
+            *bits |= 1 << (slot % 64);
+            let group = &mut words[groups[row] as usize * width..][..width];
+            evict_if(group[key_at] != keys[row], group, evicted);
+            group[key_at] = keys[row];
+        });
+        if overflow.start < overflow.end {
+            let first_of = &self.first_of[step.clone()];
+            step.zip(first_of).rev().for_each(|(row, &first)| groups[row] = groups[usize::from(first)]);
+        }
+    }
+
+    /// Adds the DISTINCT values of the rows up to `end`. Each addend comes with its word in a group.
+    #[inline(never)]
+    pub fn add_values(
+        &mut self,
+        end: usize,
+        addends: &[(usize, &ColumnVector)],
+        words: &mut [i64],
+        width: usize,
+    ) {
+        let groups = &self.groups[..];
+        match *addends {
+            [(at, &ColumnVector::Constant(word))] => {
+                self.first_rows.visit_until(end, |row| words[groups[row] as usize * width + at] += word)
+            }
+            _ => self.first_rows.visit_until(end, |row| {
+                addends
+                    .iter()
+                    .for_each(|(at, addend)| words[groups[row] as usize * width + at] += addend.word(row))
+            }),
+        }
+    }
+}
+
+/// Empties a group, and appends it to `evicted` unless it was empty. Both conditions are hard to predict, so there is no
+/// branch.
+#[inline(always)]
+pub fn evict_if(must_leave: bool, group: &mut [i64], evicted: &mut Vec<i64>) {
+    let before = evicted.len();
+    let mask = i64x4::splat(-i64::from(must_leave));
+    let mut union = i64x4::ZERO;
+    for register in group.as_chunks_mut::<LANES>().0 {
+        let words = i64x4::from(*register);
+        union |= words & mask;
+        evicted.extend_from_slice(&words.to_array());
+        *register = (words & !mask).to_array();
+    }
+    let is_used = union.simd_eq(i64x4::ZERO).to_bitmask() != 0b1111;
+    evicted.truncate(before + group.len() * usize::from(is_used));
+}
+
+/// Which rows are kept is hard to predict, so each is written, and is overwritten unless it is.
+#[inline(always)]
+fn filter(rows: &[u32], is_kept: impl Fn(u32) -> bool) -> Vec<u32> {
+    let mut kept = vec![0; rows.len()];
+    let mut count = 0;
+    for &row in rows {
+        kept[count] = row;
+        count += usize::from(is_kept(row));
+    }
+    kept.truncate(count);
+    kept
+}
+
+/// Gives each class of `rows` the next group from `first_group` on, and returns the first row of each.
+fn number_classes(rows: &[u32], first_of: &[u16], first_group: u32, groups: &mut [u32]) -> Vec<u32> {
+    let firsts = filter(rows, |row| u32::from(first_of[row as usize]) == row);
+    firsts.iter().zip(first_group..).for_each(|(&first, group)| groups[first as usize] = group);
+    rows.iter().rev().for_each(|&row| groups[row as usize] = groups[usize::from(first_of[row as usize])]);
+    firsts
+}
