@@ -224,8 +224,7 @@ impl RunStore {
         self: Arc<Self>,
         selection: RunSelection,
     ) -> Result<SelectionStats, ServeError> {
-        on_disk_thread(move || {
-            let runs = self.select(&selection)?;
+        with_indexes(self.select(&selection)?, move |runs| {
             let buckets = if runs.is_empty() { 0..0 } else { selection.buckets };
             let sizes = look_up(&runs, |runs| Run::sizes(runs, &buckets))?;
             let estimate = |total: fn(&Run) -> u64| {
@@ -250,8 +249,7 @@ impl RunStore {
         selection: RunSelection,
         extent: TransferExtent,
     ) -> Result<(TransferHeader, PendingSlices), ServeError> {
-        on_disk_thread(move || {
-            let runs = self.select(&selection)?;
+        with_indexes(self.select(&selection)?, move |runs| {
             let slices = look_up(&runs, |runs| Run::slices(runs, &selection.buckets))?;
             let mut pending =
                 PendingSlices(slices.into_iter().map(|(at, slice)| (runs[at].0, slice)).collect());
@@ -310,6 +308,17 @@ impl RunStore {
             .or_else(|| self.slab.allocate(self.chunk_bytes))
             .unwrap_or_else(|| PageBuffer::new(self.chunk_bytes));
         Ok(Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _permit: permit })
+    }
+}
+
+/// Runs `work`, which queries the indexes of `runs`. Changing threads costs more than that, unless it reads the disk.
+async fn with_indexes<T: Send + 'static>(
+    runs: Vec<(AttemptId, Arc<StoredRun>)>,
+    work: impl FnOnce(Vec<(AttemptId, Arc<StoredRun>)>) -> Result<T, ServeError> + Send + 'static,
+) -> Result<T, ServeError> {
+    match runs.iter().any(|(_, stored)| stored.run.has_index_on_disk()) {
+        true => on_disk_thread(move || work(runs)).await,
+        false => work(runs),
     }
 }
 
