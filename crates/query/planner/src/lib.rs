@@ -84,6 +84,9 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let mut job = StagedJob::new(draft, &mut resources, cluster, &*request.open, overrides)?;
 
     let (strategies, flows) = job.choose_strategies(overrides);
+    if overrides.split_size.is_none() {
+        job.fit_splits_to_spills(&flows, &*request.open)?;
+    }
     let mut shape = job.shape(&flows, overrides);
     for _ in 0..MAX_ENLARGEMENTS {
         let excess = shape.tasks() as f64 / resources.max_tasks() as f64;

@@ -103,6 +103,7 @@ impl<'a> Resources<'a> {
             slots: working.iter().map(tidewater_memory::slots).sum(),
             memory: self.typical.memory,
             run_memory: self.memory_with(self.typical.memory).runs,
+            loan: self.memory_with(self.typical.memory).max_loan(),
             io_limits,
             merge_scale: 1.0,
             shares_one_host: hosts().zip(hosts().skip(1)).all(|(one, next)| one == next),

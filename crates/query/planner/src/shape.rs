@@ -390,6 +390,7 @@ impl<'a> ExchangePlanner<'a> {
             is_reduce_side_merge: false,
             is_splittable: flow.kind.is_splittable(),
         };
+        let buckets_per_range = self.buckets_for_loan(buckets_per_range, ranges);
         let spec = ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets: 1 };
         let considered = Vec::new();
         PlannedExchange {
@@ -496,6 +497,14 @@ impl<'a> ExchangePlanner<'a> {
         let is_one_pass = memory_fills <= 1.0 || packed_read >= MIN_READ_BYTES && block >= MIN_BLOCK_BYTES;
         let buckets = if is_one_pass { memory_fills } else { memory_fills / FILLS_PER_PASS };
         (buckets.ceil().max(1.0) as u32, is_one_pass)
+    }
+
+    /// Makes a range's buckets a little smaller, if a reducer that has a loan can then read two at a time.
+    fn buckets_for_loan(self, buckets: u32, ranges: u32) -> u32 {
+        let reducer = self.flow.reducer.with_longer_spans(self.cluster.loan.as_usize());
+        let fills = ExchangeFlow { reducer, ..self.flow.clone() }.memory_fills();
+        let spans = (fills / TARGET_FILL / f64::from(ranges)).ceil() as u32;
+        if spans < buckets { buckets.max(2 * spans) } else { buckets }
     }
 
     /// The number of sub-buckets into which a merge must sort each of `buckets`, so that the reducer can count
