@@ -19,7 +19,7 @@ use crate::protocol::{
 
 /// A chunk is the largest disk read. It is made as large as possible while there are still enough buffers to
 /// keep the disk busy.
-const MIN_CHUNK_BYTES: usize = 384 << 10;
+const MIN_CHUNK_BYTES: usize = 512 << 10;
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 const TARGET_CHUNK_COUNT: usize = 32;
 
