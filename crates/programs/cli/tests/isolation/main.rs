@@ -116,7 +116,7 @@ fn a_large_request_takes_back_the_memory_that_a_task_borrowed_and_the_task_start
         check_good_query(&cluster);
         descendants(worker.pid.unwrap()).pop()
     });
-    signal(executor, Signal::SIGSTOP);
+    signal(executor, Signal::STOP);
     std::thread::scope(|scope| {
         let query = scope.spawn(|| check_good_query(&cluster));
         eventually("the task to start", || {
