@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use tidewater_aggregate::{Combiner, Grouping, TableSizeHints};
 use tidewater_batch::Workspace;
-use tidewater_memory::TaskBudget;
+use tidewater_memory::{OperatorBudgets, TaskBudget};
 use tidewater_physical_plan::{AggregationPlan, ExchangeContent, ExchangeSpec, PhysicalPlan};
 use tidewater_record::Codebook;
 use tidewater_run::{Buckets, ChecksumSeed, RunBuilder, RunMemory, RunWriter, SpillSink};
 use tidewater_types::{
-    ByteCount, Exchange, Fragment, HashRanges, JobPlan, JobSplits, StageId, StagePlan, StageSink,
-    StageSource, TaskDescription, TaskError,
+    ByteCount, Exchange, Failure, Fragment, HashRanges, JobPlan, JobSplits, StageId, StagePlan, StageSink,
+    StageSource, StoredFile, TaskDescription, TaskError,
 };
 
 use crate::exchange::ExchangeContext;
@@ -83,6 +83,13 @@ impl JobContext {
             broadcasts: RefCell::default(),
             program_text: overhead.program_text(),
         }
+    }
+
+    /// The budget for reading this many columns of a broadcast, which happens before any other operator starts.
+    pub fn broadcast_scan_budget(&self, columns: usize) -> OperatorBudgets {
+        let task = self.physical.budget;
+        let wide_input = TaskBudget::sufficient_input(columns).min(task.max_input() / 2);
+        OperatorBudgets { input: task.dimension_scan().max(wide_input), ..OperatorBudgets::default() }
     }
 
     /// A task's budget, less what the loaded broadcasts take beyond the plan's estimate.
@@ -198,6 +205,13 @@ impl<'a> TaskContext<'a> {
     pub fn output_exchange(&self) -> &'a ExchangeContext {
         let StageSink::Exchange(exchange) = self.edges().sink else { unreachable!("it writes files") };
         &self.job.exchanges[exchange]
+    }
+
+    /// All the files of an earlier stage, which must be among the broadcasts of the task's own.
+    pub fn broadcast_files(&self, writer: usize) -> Result<&'a [StoredFile], Failure> {
+        let position = self.edges().broadcasts.iter().position(|&other| other == writer);
+        let files = position.and_then(|at| self.task.materialized.broadcasts.get(at));
+        Ok(files.ok_or_else(|| Failure::invalid("a stage lacks the edge of a broadcast"))?)
     }
 
     fn edges(&self) -> &StagePlan {

@@ -45,7 +45,7 @@ pub fn run(attempt: &TaskContext, position: usize) -> Result<TaskStats, TaskErro
         _ => None,
     };
     // Loading uses the memory of the buffers, so it comes before they are allocated.
-    let broadcasts = attempt.job.broadcasts.borrow_mut().load(attempt, position, branch)?;
+    let broadcasts = attempt.job.broadcasts.borrow_mut().load(attempt, branch)?;
     let sink_kind = match (&fed, sink) {
         (Some(fed), _) => SinkKind::Aggregation { combines: fed.aggregation.physical.map_combines },
         (None, Some(_)) => SinkKind::Rows,

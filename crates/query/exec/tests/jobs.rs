@@ -104,8 +104,8 @@ fn run(job: &mut LocalJob, schema: &[u8]) -> Vec<Row> {
 /// Compares rows in order if the query has ORDER BY. Returns whether some way of running it spilled.
 #[track_caller]
 fn check(sql: &str, mut expected: Vec<Row>) -> bool {
-    let usual = PlanOverrides { split_size: Some(ByteCount::kib(200)), ..PlanOverrides::default() };
-    let tight = PlanOverrides { task_memory: Some(ByteCount::mib(1)), ..usual };
+    let tight = tight();
+    let usual = PlanOverrides { task_memory: None, ..tight };
     let ways = [
         (usual, None),
         (PlanOverrides { levels: Some(2), ..tight }, None),
@@ -274,6 +274,103 @@ fn an_aggregation_without_keys_has_a_row_even_if_the_one_before_it_has_none() {
         "SELECT count(*), sum(n) FROM (SELECT count(*) AS n FROM facts WHERE v < 0)",
         vec![vec![Some(1), Some(0)]],
     );
+}
+
+fn tight() -> PlanOverrides {
+    let task_memory = Some(ByteCount::mib(1));
+    PlanOverrides { split_size: Some(ByteCount::kib(200)), task_memory, ..PlanOverrides::default() }
+}
+
+fn exchanges_of(sql: &str) -> Vec<String> {
+    let plan = plan(sql, tempfile::tempdir().unwrap().path(), tight());
+    plan.exchanges.into_iter().map(|exchange| exchange.name).collect()
+}
+
+#[test]
+fn a_join_that_is_too_large_to_broadcast_is_shuffled() {
+    let facts = facts();
+    let pair = |row: usize, other: usize| vec![facts[row][0], facts[row % 40_000 + 40_000 * other][0]];
+    let sql = "SELECT a.k, b.k AS other FROM facts a JOIN facts b USING (v)";
+    assert_eq!(exchanges_of(sql), ["join"]);
+    check(sql, (0..facts.len()).flat_map(|row| (0..3).map(move |other| pair(row, other))).collect());
+}
+
+#[test]
+fn a_broadcast_that_does_not_fit_is_spilled() {
+    let sql = "SELECT count(*) FROM dimension d WHERE d.k < 20 AND EXISTS (SELECT 1 FROM facts f WHERE f.v + f.k < d.k)";
+    let least = facts().iter().filter_map(|row| Some(row[0]? + row[1]?)).min();
+    let count = dimension().iter().filter(|row| row[0] < Some(20) && row[0] > least).count();
+    assert!(check(sql, vec![vec![Some(count as i64)]]));
+}
+
+#[test]
+fn every_bit_of_a_value_survives_an_exchange_and_a_shared_stage() {
+    let sql = "WITH typed AS (
+            SELECT v, -0e0 * v AS zero, (v - 20000) * 100000000000000000000000 AS wide, nullif(repeat('x', v % 3), 'x') AS text,
+                   v % 2 = 0 AS is_even, DATE '2027-01-01' + CAST(v AS INT) AS day
+            FROM facts
+        ), numbered AS (SELECT *, row_number() OVER (PARTITION BY v ORDER BY v) AS n FROM typed)
+        SELECT v, length(CAST(zero AS STRING)), CAST(wide / 100000000000000000000000 AS BIGINT), length(text),
+               CAST(is_even AS INT), datediff(day, DATE '2027-01-01')
+        FROM (SELECT * FROM numbered WHERE n = 1 UNION ALL SELECT * FROM numbered WHERE n > 1)";
+    let row = |v: i64| {
+        let text = Some(v % 3).filter(|&length| length != 1);
+        vec![Some(v), Some("-0.0".len() as i64), Some(v - 20_000), text, Some(1 - v % 2), Some(v)]
+    };
+    check(sql, facts().iter().map(|fact| row(fact[1].unwrap())).collect());
+}
+
+#[test]
+fn a_shared_aggregation_is_computed_once() {
+    let sql = "WITH counts AS (SELECT k, count(*) AS n FROM facts GROUP BY k) \
+               SELECT k, n FROM counts WHERE n > (SELECT avg(n) FROM counts)";
+    assert_eq!(exchanges_of(sql), ["group", "group 2"]);
+    let groups = count_groups(facts());
+    let large = groups.iter().filter(|group| group[1].unwrap() * groups.len() as i64 > 120_000);
+    check(sql, large.map(|group| group[..2].to_vec()).collect());
+}
+
+#[test]
+fn a_limit_without_an_order_takes_the_first_rows_of_the_table() {
+    let rows = facts().into_iter().filter(|row| row[0] == Some(7)).skip(20_000).take(9000);
+    check("SELECT * FROM facts WHERE k = 7 LIMIT 9000 OFFSET 20000", rows.collect());
+}
+
+#[test]
+fn windows_over_the_same_partitions_share_an_exchange() {
+    let sql = "SELECT v, sum(n) OVER (PARTITION BY v) FROM \
+               (SELECT v, row_number() OVER (PARTITION BY v ORDER BY k) AS n FROM facts)";
+    assert_eq!(exchanges_of(sql), ["window"]);
+    check(sql, facts().iter().map(|row| vec![row[1], Some(6)]).collect());
+}
+
+/// The most rows that a task of the last stage reads, over the mean.
+fn imbalance_of_sort(sql: &str) -> f64 {
+    let folder = tempfile::tempdir().unwrap();
+    let plan = plan(sql, folder.path(), tight());
+    let tasks = plan.exchanges.last().unwrap().ranges as usize;
+    assert!(tasks >= 3, "{tasks} tasks");
+    let mut job = start(plan, folder.path()).unwrap();
+    job.run().unwrap();
+    let rows = job.stats().iter().rev().take(tasks).map(|stats| stats.received.rows);
+    (rows.clone().max().unwrap() * tasks as u64) as f64 / rows.sum::<u64>() as f64
+}
+
+#[test]
+fn a_sort_divides_rows_with_equal_keys_among_its_tasks() {
+    let sql = "SELECT least(v, 1) AS key, v, k FROM facts ORDER BY key DESC";
+    assert!(imbalance_of_sort(sql) < 1.5);
+    let mut rows = Vec::from_iter(facts().iter().map(|row| vec![row[1].min(Some(1)), row[1], row[0]]));
+    rows.sort_by_key(|row| (std::cmp::Reverse(row[0]), row.clone()));
+    check(sql, rows);
+}
+
+#[test]
+fn a_sort_by_values_that_no_sample_shows_finds_its_bounds_during_the_job() {
+    let sql = "SELECT row_number() OVER (ORDER BY v) AS n, v FROM \
+               (SELECT v FROM facts UNION ALL SELECT v FROM facts UNION ALL SELECT v FROM facts) ORDER BY n DESC";
+    assert!(imbalance_of_sort(sql) < 1.2);
+    check(sql, (1..=360_000).rev().map(|n| vec![Some(n), Some((n - 1) / 9)]).collect());
 }
 
 #[test]

@@ -59,6 +59,8 @@ pub enum Routing {
     Hash(Vec<usize>),
     /// By the row's place in an order. `bounds` has the start of each partition but the first.
     Order { order: Vec<SortColumn>, bounds: Vec<Vec<u8>> },
+    /// The same, with bounds that divide evenly the sample of the rows which this earlier `stage` has saved.
+    SampledOrder { order: Vec<SortColumn>, stage: usize },
 }
 
 impl RowExchange {
@@ -112,6 +114,7 @@ impl RowExchange {
         let partitions = (shape.ranges * self.partitions_per_range) as usize;
         let is_routed = |ExchangeSide { columns, routing }: &ExchangeSide| match routing {
             Routing::Hash(keys) => keys.iter().all(|&key| key < columns.len()),
+            Routing::SampledOrder { order, .. } => order.iter().all(|key| key.column < columns.len()),
             Routing::Order { order, bounds } => {
                 order.iter().all(|key| key.column < columns.len()) && bounds.len() < partitions
             }

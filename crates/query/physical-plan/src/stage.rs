@@ -59,6 +59,8 @@ pub enum Operator {
     /// Takes this many of a task's first rows, and then ends its scan. It adds a column that rises in the order of the
     /// input, by which a later sort finds the first rows of all tasks.
     Head(u64),
+    /// Adds a column with the hash of each row. The rows with the lowest hashes are a sample that is the same in every attempt.
+    Hash,
 }
 
 /// The build side of a join, which every executor loads whole and keeps for its later tasks.
@@ -129,7 +131,7 @@ impl Operator {
             Self::Join(broadcast) => return broadcasts[*broadcast].join.output_columns(),
             Self::Window(spec) => return spec.output_columns(&columns),
             Self::Sort(spec) => columns.truncate(spec.kept_columns),
-            Self::Head(_) => columns
+            Self::Head(_) | Self::Hash => columns
                 .push(ColumnDef { name: "position".into(), data_type: SerializedType(DataType::Int64) }),
         }
         columns
@@ -144,7 +146,7 @@ impl Operator {
             Self::Join(at) => broadcasts.get(*at).is_some_and(|it| have_same_types(it.join.probe(), input)),
             Self::Window(spec) => spec.fits(input),
             Self::Sort(spec) => spec.fits(input),
-            Self::Head(_) => true,
+            Self::Head(_) | Self::Hash => true,
         }
     }
 }

@@ -158,6 +158,7 @@ impl PlanDescription<'_> {
                 |at: Vec<usize>| Vec::from_iter(at.iter().map(|&at| columns[at].name.as_str())).join(", ");
             lines.extend(match operator {
                 Operator::Project { .. } => None,
+                Operator::Hash => Some("It samples the rows, to divide a later sort among its tasks.".into()),
                 Operator::Join(at) => {
                     let BroadcastSize { name, rows, bytes } = &self.job.draft.broadcast_sizes[*at];
                     let (kind, keys) = (join_kind(&broadcasts[*at].join), join_keys(&broadcasts[*at].join));
@@ -194,7 +195,7 @@ impl PlanDescription<'_> {
                     Vec::from_iter(keys.iter().map(|&key| rows.sides[side].columns[key].name.as_str()));
                 format!(" by the hash of {}", names.join(", "))
             }
-            Routing::Order { .. } => " by ranges of its order".into(),
+            Routing::Order { .. } | Routing::SampledOrder { .. } => " by ranges of its order".into(),
         };
         let role = rows.join.as_ref().map_or("", |_| [", as its build side", ", as its probe side"][side]);
         let count = format_count(self.job.draft.exchanges[exchange].sides[side].records);

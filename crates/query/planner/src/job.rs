@@ -6,7 +6,7 @@ use tidewater_datasource::{FileOpener, build_input};
 use tidewater_memory::TaskBudget;
 use tidewater_physical_plan::{
     AggregationPlan, Branch, ExchangeContent, ExchangeKind, Operator, PhysicalPlan, Routing, SinkKind,
-    Source, SourceKind, stage_budget,
+    Source, SourceKind, Stage, stage_budget,
 };
 use tidewater_types::{
     ByteCount, Exchange, Failure, InputSplits, JobInput, StagePlan, StageSink, StageSource,
@@ -96,7 +96,7 @@ impl StagedJob {
                 Source::Values(_) => StageSource::Generated { tasks: branches.len() as u32 },
                 _ => StageSource::Inputs(first_input..job.inputs.len()),
             });
-            let broadcasts = job.materialized_broadcasts(branches);
+            let broadcasts = job.materialized_broadcasts(position);
             job.stages.push(StagePlan { source, broadcasts, sink: job.draft.stages[position].sink });
         }
         Ok(job)
@@ -122,9 +122,17 @@ impl StagedJob {
         branches.iter_mut().try_for_each(|branch| add_input(branch, &mut self.inputs, scans, open, size))
     }
 
-    /// The stages whose files are read by the broadcasts that some branches probe, or by those that these probe in turn.
-    fn materialized_broadcasts(&self, branches: &[Branch]) -> Vec<usize> {
+    /// The stages whose files a stage reads whole: for the broadcasts that it probes, for those that these probe in turn, and
+    /// for the bounds of a sort.
+    fn materialized_broadcasts(&self, stage: usize) -> Vec<usize> {
+        let Stage { branches, side, .. } = &self.physical.stages[stage];
         let mut stages = BTreeSet::new();
+        if let StageSink::Exchange(exchange) = self.draft.stages[stage].sink
+            && let ExchangeContent::Rows(rows) = &self.physical.exchanges[exchange]
+            && let Routing::SampledOrder { stage, .. } = rows.sides[*side].routing
+        {
+            stages.insert(stage);
+        }
         let mut pending = BTreeSet::from_iter(branches.iter().flat_map(Branch::joins));
         while let Some(broadcast) = pending.pop_last() {
             for branch in &self.physical.broadcasts[broadcast].branches {

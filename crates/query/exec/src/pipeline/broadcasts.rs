@@ -10,9 +10,8 @@ use std::sync::Arc;
 use tidewater_batch::Sink;
 use tidewater_expr::relation::batch_of_values;
 use tidewater_join::BuildSide;
-use tidewater_memory::{OperatorBudgets, TaskBudget};
 use tidewater_physical_plan::{Branch, Source};
-use tidewater_types::{Failure, InputSplits, TaskError};
+use tidewater_types::{InputSplits, TaskError};
 
 use super::{Pipeline, compile_join};
 use crate::context::TaskContext;
@@ -34,11 +33,10 @@ pub struct LoadedBroadcast {
 #[derive(Default)]
 pub struct BroadcastCache(LoadedBroadcasts);
 
-/// Loads broadcasts for one task of a stage.
+/// Loads broadcasts for one task.
 #[derive(Clone, Copy)]
 struct Loader<'a> {
     attempt: &'a TaskContext<'a>,
-    stage: usize,
 }
 
 impl LoadedBroadcast {
@@ -59,20 +57,15 @@ impl BroadcastCache {
         }
     }
 
-    /// Returns the broadcasts that a branch of this `stage` probes.
-    pub fn load(
-        &mut self,
-        attempt: &TaskContext,
-        stage: usize,
-        branch: &Branch,
-    ) -> Result<LoadedBroadcasts, TaskError> {
+    /// Returns the broadcasts that a branch probes.
+    pub fn load(&mut self, attempt: &TaskContext, branch: &Branch) -> Result<LoadedBroadcasts, TaskError> {
         let physical = &attempt.job.physical;
         let reserved = physical.broadcast_bytes.as_usize();
         let needed = Vec::from_iter(branch.joins());
         let room = (physical.budget.available.as_usize() + reserved) / 2;
         if !needed.iter().all(|at| self.0.contains_key(at)) {
             self.evict(&needed, room / 8);
-            Loader { attempt, stage }.load_all(branch, &mut self.0, room)?;
+            Loader { attempt }.load_all(branch, &mut self.0, room)?;
         }
         self.evict(&needed, reserved);
         Ok(self.0.clone())
@@ -115,20 +108,16 @@ impl Loader<'_> {
 
     /// Passes all the rows of a branch's source to its pipeline.
     fn read(self, branch: &Branch, pipeline: &mut Pipeline, sink: &mut Sink) -> Result<(), TaskError> {
-        let Self { attempt, stage } = self;
-        let (plan, task) = (&attempt.job.plan, attempt.job.physical.budget);
-        let wide_input = TaskBudget::sufficient_input(branch.columns.len()).min(task.max_input() / 2);
-        let budget = OperatorBudgets { input: task.dimension_scan().max(wide_input), ..Default::default() };
+        let Self { attempt } = self;
+        let budget = attempt.job.broadcast_scan_budget(branch.columns.len());
         match &branch.source {
             Source::Values(rows) => pipeline.push(&batch_of_values(&branch.columns, rows)?, sink),
-            Source::Materialized(writer) => {
-                let position = plan.stages[stage].broadcasts.iter().position(|other| other == writer);
-                let files = position.and_then(|at| attempt.task.materialized.broadcasts.get(at));
-                let files = files.ok_or_else(|| Failure::invalid("a stage lacks the edge of a broadcast"))?;
+            &Source::Materialized(writer) => {
+                let files = attempt.broadcast_files(writer)?;
                 materialized::read(attempt, files, &branch.columns, budget, &mut |it| pipeline.push(it, sink))
             }
             &Source::Table(input) => {
-                let input = &plan.side_inputs[input];
+                let input = &attempt.job.plan.side_inputs[input];
                 let splits = InputSplits::new(input);
                 let scan = TableScan { attempt, branch, aggregation: None, budget };
                 (0..splits.count()).try_for_each(|split| {

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch, new_null_array};
-use tidewater_batch::{Sink, Workspace, batch_of};
+use tidewater_batch::{Rows, Sink, Workspace, batch_of, hash_rows};
 use tidewater_expr::relation::{SortSpec, WindowSpec};
 use tidewater_expr::{ColumnDef, Literal, RowEvaluator, schema_of};
 use tidewater_join::{HashJoin, Prober, Side};
@@ -24,6 +24,7 @@ use crate::context::TaskContext;
 
 /// The position that [`Operator::Head`] adds has the row's number in this many bits, and the task's above them.
 const ROW_NUMBER_BITS: u32 = 40;
+const SAMPLE_SEED: u64 = 0xa409_3822_299f_31d0;
 
 pub struct Pipeline<'a> {
     steps: Vec<Step<'a>>,
@@ -43,6 +44,7 @@ enum State<'a> {
     Window(&'a WindowSpec, Option<Box<Window<'a>>>),
     Sort(&'a SortSpec, Option<Box<Sorter<'a>>>),
     Head { wanted_rows: u64, next_position: i64 },
+    Hash,
 }
 
 pub fn compile_join(plan: &JoinPlan) -> Result<HashJoin, Failure> {
@@ -73,6 +75,7 @@ impl<'a> Pipeline<'a> {
                     workspace = workspace.with_memory(loaded.probe_memory());
                     State::Join { plan, join: compile_join(plan)?, loaded, prober: None }
                 }
+                Operator::Hash => State::Hash,
                 Operator::Window(spec) => State::Window(spec, None),
                 Operator::Sort(spec) => State::Sort(spec, None),
                 &Operator::Head(wanted_rows) => {
@@ -173,6 +176,15 @@ impl Step<'_> {
                 };
                 started(sorter, start)?.push(batch)
             }
+            State::Hash => {
+                let schema = schema_of(&*columns);
+                Rows::for_each_piece(batch, &schema, workspace.batch_limit(), |rows| {
+                    let hashes = hash_rows(&rows, SAMPLE_SEED).into_iter().map(|hash| hash as i64);
+                    let (_, mut arrays, count) = rows.into_batch(&schema).into_parts();
+                    arrays.push(Arc::new(Int64Array::from_iter_values(hashes)));
+                    sink(&batch_of(count, arrays))
+                })
+            }
             State::Head { wanted_rows, next_position } => {
                 let count = (*wanted_rows).min(batch.num_rows() as u64);
                 let mut arrays = batch.slice(0, count as usize).columns().to_vec();
@@ -186,7 +198,7 @@ impl Step<'_> {
 
     fn flush(&mut self, sink: &mut Sink) -> Result<(), TaskError> {
         match &mut self.state {
-            State::Project { .. } | State::Head { .. } => Ok(()),
+            State::Project { .. } | State::Head { .. } | State::Hash => Ok(()),
             State::Join { prober, .. } => prober.take().map_or(Ok(()), |prober| prober.finish(sink)),
             State::Window(_, window) => window.take().map_or(Ok(()), |window| window.finish(sink)),
             State::Sort(spec, sorter) => {

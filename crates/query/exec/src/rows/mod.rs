@@ -6,6 +6,7 @@
 //! Coverage proves that a reduce task has read each producer once, but not that two attempts of a producer wrote the
 //! same rows. So both ends add up the hashes of their records, and the leader compares the sums.
 
+mod bounds;
 mod codec;
 mod reduce;
 mod segments;

@@ -149,6 +149,11 @@ impl<'a> RowWriter<'a> {
         let schema = schema_of(&exchange.sides[side].columns);
         let router = match &exchange.sides[side].routing {
             Routing::Hash(keys) => Router::Hash(keys),
+            Routing::SampledOrder { order, stage } => {
+                let (columns, partitions) =
+                    (&exchange.sides[side].columns, context.shape.ranges * exchange.partitions_per_range);
+                Router::Order(super::bounds::from_sample(attempt, *stage, columns, order, partitions)?)
+            }
             Routing::Order { order, bounds } => {
                 Router::Order(RangeBounds::new(RowOrder::new(&schema, order), bounds))
             }

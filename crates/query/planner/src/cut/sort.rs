@@ -3,7 +3,7 @@
 use tidewater_batch::batch_of;
 use tidewater_expr::relation::{SortColumn, SortSpec, WindowSpec};
 use tidewater_physical_plan::{Branch, ExchangeContent, Operator, Routing, Source};
-use tidewater_types::Failure;
+use tidewater_types::{ByteCount, Failure};
 use tidewater_window::Window;
 
 use super::flow::{Distribution, Flow};
@@ -18,6 +18,12 @@ const MIN_DROPPED_SHARE: f64 = 0.5;
 const TASK_ROWS: f64 = 1e6;
 /// A window is computed for only this many rows of a sample, because some frames take long.
 const MAX_WINDOW_SAMPLE_ROWS: usize = 16 << 10;
+/// The job takes a sample for a sort if the planner's may be unlike the rows, and those would fill a task's memory this
+/// many times. Otherwise the extra stages would cost more than uneven tasks can.
+const MAX_UNDIVIDED_FILLS: f64 = 4.0;
+const MAX_COUNTED_TASK_MEMORY: ByteCount = ByteCount::mib(64);
+const JOB_SAMPLE_ROWS: u32 = 16 << 10;
+const MIN_SAMPLE_ROWS_PER_PARTITION: u32 = 4;
 
 impl Cutter<'_> {
     pub(super) fn window(&mut self, mut flow: Flow, spec: &WindowSpec) -> Result<Flow, Failure> {
@@ -56,7 +62,12 @@ impl Cutter<'_> {
             self.finish_by_partition(&flow);
         }
         flow.set_sample(sample);
-        Ok(Flow { columns: spec.output_columns(&flow.columns), is_exact: false, ..flow })
+        Ok(Flow {
+            columns: spec.output_columns(&flow.columns),
+            is_exact: false,
+            has_rough_values: true,
+            ..flow
+        })
     }
 
     pub(super) fn sort(&mut self, mut flow: Flow, spec: &SortSpec) -> Flow {
@@ -66,17 +77,46 @@ impl Cutter<'_> {
         if counts_rows || flow.distribution == Distribution::OneTask {
             flow = self.sort_in_one_task(flow, spec.clone());
         } else {
-            let keys = SortKeys::of_rows(&flow.sample, &flow.columns, &spec.order);
-            let routing = Routing::Order { order: spec.order.clone(), bounds: Vec::new() };
-            let source = self.exchange("sort", vec![(&mut flow, routing)], None);
-            let exchange = self.job.exchanges.last_mut().expect("it has just been added");
-            exchange.max_partitions = keys.max_ranges();
-            exchange.sort_keys = keys;
-            flow = flow.read_from(source, Distribution::Any);
+            flow = self.divide_order(flow, spec.order.clone());
             flow.push(&Operator::Sort(spec.clone()));
             self.finish_by_partition(&flow);
         }
         Flow { columns, sample, is_exact: flow.is_exact && !counts_rows, ..flow }
+    }
+
+    /// Sends a flow through an exchange whose partitions are consecutive parts of an order.
+    fn divide_order(&mut self, mut flow: Flow, order: Vec<SortColumn>) -> Flow {
+        let size = self.shuffled_size(&flow);
+        let task_memory = self.resources.task_memory(self.request.overrides).min(MAX_COUNTED_TASK_MEMORY);
+        let is_unlike_sample = flow.has_rough_values || flow.sample.ignores_filter;
+        let (routing, keys, max_partitions);
+        if is_unlike_sample && size.records * size.record_bytes > MAX_UNDIVIDED_FILLS * task_memory.0 as f64 {
+            flow = if flow.is_repeatable() { flow } else { self.materialize(flow) };
+            routing = Routing::SampledOrder { order, stage: self.save_sample(flow.clone()) };
+            keys = SortKeys::default();
+            max_partitions = JOB_SAMPLE_ROWS / MIN_SAMPLE_ROWS_PER_PARTITION;
+        } else {
+            keys = SortKeys::of_rows(&flow.sample, &flow.columns, &order);
+            routing = Routing::Order { order, bounds: Vec::new() };
+            max_partitions = keys.max_ranges();
+        }
+        let source = self.exchange("sort", vec![(&mut flow, routing)], None);
+        let exchange = self.job.exchanges.last_mut().expect("it has just been added");
+        exchange.max_partitions = max_partitions;
+        exchange.sort_keys = keys;
+        flow.read_from(source, Distribution::Any)
+    }
+
+    /// Makes the job sample a flow. Returns the stage that saves the sample.
+    fn save_sample(&mut self, mut flow: Flow) -> usize {
+        let columns = flow.columns.clone();
+        let order = vec![SortColumn { column: columns.len(), descending: false, nulls_first: true }];
+        let spec =
+            SortSpec { order, limit: Some(JOB_SAMPLE_ROWS.into()), offset: 0, kept_columns: columns.len() };
+        flow.push(&Operator::Hash);
+        flow.columns = Operator::Hash.output_columns(flow.columns, &[]);
+        let mut sample = Flow { columns, ..self.sort_in_one_task(flow, spec) };
+        self.write_files(&mut sample)
     }
 
     fn sort_in_one_task(&mut self, mut flow: Flow, mut spec: SortSpec) -> Flow {
