@@ -175,6 +175,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
             mode: tidewater_types::SaveMode::Replace,
         },
         work_factor: 1,
+        time_limit_s: None,
         room_for_plans: ByteCount::mib(4),
         peak_disk: ByteCount(100),
         estimates: Default::default(),

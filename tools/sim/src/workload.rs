@@ -197,6 +197,7 @@ pub fn plan(
         estimates: Default::default(),
         destination: OutputDestination::new(save_as, REPLICAS),
         work_factor: random.random_range(1..=3),
+        time_limit_s: None,
         room_for_plans: ByteCount::mib(4),
         peak_disk: if random.random_bool(0.2) {
             ByteCount::mib(6_000 * workers as u64)

@@ -1,6 +1,8 @@
 //! A job's plan, as the scheduler sees it. The plan is fixed before the job starts, and is the same for every
 //! attempt.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -25,8 +27,10 @@ pub struct JobPlan {
     /// The result's Arrow schema, which is stored in its manifest.
     pub result_schema: Bytes,
     pub destination: OutputDestination,
-    /// About how many times the job processes each input row. The job's time limit grows with it.
+    /// About how many times the job processes each input row.
     pub work_factor: u32,
+    /// The job fails if it runs for longer than this. Without it, the leader takes [`JobPlan::default_time_limit`].
+    pub time_limit_s: Option<u32>,
     /// An estimate of the job's peak disk usage, summed over the cluster.
     pub peak_disk: ByteCount,
     /// The most that the other open jobs' plans may take while this job is open. They reduce its tasks' memory.
@@ -187,6 +191,16 @@ impl JobPlan {
 
     pub fn all_inputs_mut(&mut self) -> impl Iterator<Item = &mut JobInput> {
         self.inputs.iter_mut().chain(&mut self.side_inputs)
+    }
+
+    /// Fifteen minutes, plus a second for each MiB that one of this many workers has to process.
+    pub fn default_time_limit(&self, workers: usize) -> Duration {
+        const MIN_SECONDS: u64 = 15 * 60;
+        /// This is about eight years, so no sum of durations can overflow.
+        const MAX_SECONDS: u64 = 1 << 28;
+        let work =
+            (self.input_size().0 / workers.max(1) as u64).saturating_mul(self.work_factor.max(1).into());
+        Duration::from_secs(MIN_SECONDS + (work >> 20).min(MAX_SECONDS))
     }
 
     /// The total size of the inputs that the map tasks read.

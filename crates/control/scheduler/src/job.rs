@@ -8,10 +8,6 @@ use tidewater_types::{ByteCount, JobId, JobInput, JobPlan, JobSplits, Split};
 use crate::graph::TaskGraph;
 use crate::ids::TaskId;
 
-/// A job's timeout is this minimum, plus the time for each worker to process its input at this rate.
-const MIN_JOB_TIMEOUT: Duration = Duration::from_secs(15 * 60);
-const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
-
 #[derive(Debug)]
 pub struct JobInfo {
     pub id: JobId,
@@ -20,15 +16,18 @@ pub struct JobInfo {
     pub input_size: ByteCount,
     pub created: Duration,
     pub timeout: Duration,
+    /// How many times the usual one that timeout is. The timeouts of its attempts grow with it.
+    pub timeout_factor: u32,
 }
 
 impl JobInfo {
     pub fn new(id: JobId, plan: Arc<JobPlan>, workers: usize, now: Duration) -> Self {
         let input_size = plan.input_size();
-        let bytes_per_worker = input_size.0 / workers.max(1) as u64;
-        let work = bytes_per_worker.saturating_mul(plan.work_factor.max(1).into());
-        let timeout = MIN_JOB_TIMEOUT + time_for(work, MIN_BYTES_PER_SECOND);
-        Self { id, splits: JobSplits::new(&plan.inputs), plan, input_size, created: now, timeout }
+        let usual = plan.default_time_limit(workers);
+        let timeout = plan.time_limit_s.map_or(usual, |seconds| Duration::from_secs(seconds.into()));
+        let timeout_factor = (timeout.as_secs() / usual.as_secs()).max(1) as u32;
+        let splits = JobSplits::new(&plan.inputs);
+        Self { id, splits, plan, input_size, created: now, timeout, timeout_factor }
     }
 
     /// Returns about how much a map task reads, and zero for any other.

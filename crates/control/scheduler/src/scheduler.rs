@@ -123,8 +123,7 @@ impl JobScheduler {
         )
     }
 
-    /// Returns the time after which the scheduler fails the job: 15 minutes, plus one second for each MiB of
-    /// input per member and grouping set.
+    /// Returns the time after which the scheduler fails the job.
     pub fn time_bound(&self) -> Duration {
         self.job.timeout
     }

@@ -131,7 +131,8 @@ fn timeout(job: &JobInfo, graph: &TaskGraph, retries: &RetryTracker, task: TaskI
     let factor = if graph[task.stage].is_map() { job.plan.work_factor.max(1) } else { 1 };
     let reading =
         time_for(max_input_bytes(job, graph, task).saturating_mul(factor.into()), MIN_BYTES_PER_SECOND);
-    (MIN_ATTEMPT_TIMEOUT + mean * TIMEOUT_FACTOR + reading) * (1 << retries.timeouts(task).min(8))
+    (MIN_ATTEMPT_TIMEOUT * job.timeout_factor + mean * TIMEOUT_FACTOR + reading)
+        * (1 << retries.timeouts(task).min(8))
 }
 
 fn max_input_bytes(job: &JobInfo, graph: &TaskGraph, task: TaskId) -> u64 {

@@ -35,6 +35,7 @@ pub fn plan(dataset: DatasetSpec, destination: OutputDestination) -> Result<JobP
         physical_plan: format::encode_oldest(&dataset).into(),
         result_schema: tidewater_datasource::encode_schema(&DatasetSpec::schema()),
         work_factor: 0,
+        time_limit_s: None,
         estimates: Default::default(),
         room_for_plans: tidewater_memory::WorkerBudget::CLIENT_FRAMES,
         peak_disk: ByteCount(dataset.rows.saturating_mul(BYTES_PER_SCAN * u64::from(destination.replicas))),

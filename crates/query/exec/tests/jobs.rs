@@ -383,12 +383,14 @@ fn a_plan_whose_inputs_do_not_match_its_scans_is_refused() {
     assert!(outcome.is_err_and(|error| error.to_string().contains("its inputs do not match its scans")));
 }
 
-/// This is bug 151, which is open. A job's time bound allows 1 s for each MiB, multiplied by this factor.
 #[test]
-#[should_panic(expected = "the bound is longer than promised")]
-fn a_join_does_not_lengthen_the_time_bound() {
+fn the_time_limit_grows_with_a_joins_work_and_is_shown() {
     let folder = tempfile::tempdir().unwrap();
-    let sql = "SELECT f.v, count(*) FROM facts f JOIN dimension d ON f.k = d.k GROUP BY f.v";
-    let factor = plan(sql, folder.path(), PlanOverrides::default()).work_factor;
-    assert_eq!(factor, 1, "the bound is longer than promised for one grouping set");
+    let sql = "SELECT count(*) FROM facts a JOIN facts b USING (k)";
+    let planned = plan(sql, folder.path(), PlanOverrides::default());
+    assert!(planned.time_limit_s > Some(30 * 60), "{:?}", planned.time_limit_s);
+    let shown = format!("time limit is {} s", planned.time_limit_s.unwrap());
+    assert!(planned.estimates.explanation.contains(&shown));
+    let overrides = PlanOverrides { time_limit_s: Some(7), ..PlanOverrides::default() };
+    assert_eq!(plan(sql, folder.path(), overrides).time_limit_s, Some(7));
 }

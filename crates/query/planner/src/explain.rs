@@ -70,6 +70,7 @@ impl PlanDescription<'_> {
                 ByteCount(self.estimate.network_bytes),
                 ByteCount(self.estimate.spilled_bytes)
             ),
+            format!("Its time limit is {} s. See --time-limit.", self.plan.time_limit_s.unwrap_or_default()),
         ]
     }
 

@@ -112,6 +112,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
         exchanges,
         result_schema: tidewater_datasource::encode_schema(&request.query.result_schema()),
         work_factor: job.work_factor(),
+        time_limit_s: None,
         physical_plan: job.physical.encode().into(),
         inputs: inputs(&job.inputs),
         side_inputs: inputs(&job.side_inputs),
@@ -120,6 +121,9 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
         estimates: PlanEstimates::default(),
         destination: request.destination.clone(),
     };
+    // Elastic workers may all be lost, and the members must then finish in time alone.
+    let members = request.workers.iter().filter(|worker| !worker.id.is_elastic()).count();
+    plan.time_limit_s = overrides.time_limit_s.or(Some(plan.default_time_limit(members).as_secs() as u32));
     let nodes = StageNode::all(&plan, &JobSplits::new(&plan.inputs))?;
     let explanation = PlanDescription {
         plan: &plan,

@@ -17,6 +17,7 @@ pub struct PlanOverrides {
     pub task_memory: Option<ByteCount>,
     pub split_size: Option<ByteCount>,
     pub compress: Option<bool>,
+    pub time_limit_s: Option<u32>,
     /// Link and disk speeds that replace those that the workers state.
     pub io_limits: IoLimits,
     /// Plans as if the input were this large. Such a plan can be explained, and must not be run.
@@ -35,6 +36,8 @@ impl PlanOverrides {
             format!("--task-memory is too small to work: give at least {}", TaskBudget::MIN)
         } else if self.split_size.is_some_and(|size| size < Self::MIN_SPLIT_SIZE) {
             format!("--split-size must be at least {}", Self::MIN_SPLIT_SIZE)
+        } else if self.time_limit_s == Some(0) {
+            "--time-limit must be at least a second".into()
         } else {
             return Ok(());
         };

@@ -38,6 +38,7 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
         result_schema: Bytes::new(),
         destination: OutputDestination::new(table.map(String::from), 3),
         work_factor: 1,
+        time_limit_s: None,
         room_for_plans: ByteCount::mib(4),
         peak_disk: size,
         estimates: Default::default(),

@@ -54,6 +54,7 @@ pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
         result_schema: Bytes::new(),
         destination: OutputDestination { table: Some("totals".into()), replicas: 3, mode: SaveMode::Replace },
         work_factor: 3,
+        time_limit_s: None,
         room_for_plans: ByteCount::mib(4),
         peak_disk: ByteCount(0),
         estimates: Default::default(),

@@ -292,6 +292,9 @@ pub struct PlanOverrideArgs {
     /// rows are compressed, and blocks are also sorted if a stated link or disk is slow. `true` always does both
     #[arg(long, value_name = "true|false")]
     pub compress: Option<bool>,
+    /// Fail the job if it runs for longer than this. The default grows with the job's work, and EXPLAIN shows it
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub time_limit: Option<Duration>,
 }
 
 /// What the planner should assume about each worker's hardware. Nothing enforces these limits.

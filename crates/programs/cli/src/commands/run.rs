@@ -600,8 +600,15 @@ impl QueryRun<'_> {
     }
 
     fn options(&self) -> JobOptions {
-        let PlanOverrideArgs { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
-            self.args.tuning;
+        let PlanOverrideArgs {
+            fan_in,
+            levels,
+            merge_on_reducers,
+            task_memory,
+            split_size,
+            compress,
+            time_limit,
+        } = self.args.tuning;
         JobOptions {
             destination: OutputDestination::new(self.save.clone(), self.args.replicas.replicas),
             overrides: PlanOverrides {
@@ -611,6 +618,7 @@ impl QueryRun<'_> {
                 task_memory,
                 split_size,
                 compress,
+                time_limit_s: time_limit.map(|time| time.as_secs().try_into().unwrap_or(u32::MAX)),
                 io_limits: self.args.limits.into(),
                 input_size: self.args.input_size,
             },
