@@ -236,7 +236,7 @@ def ancient_disk(nemesis, client):
 
 
 def between_jobs(nemesis, client):
-    """The holders of the result of a percentile's first job are lost before its second, as far as they are a minority."""
+    """The holders of the result of a statement's first job are lost before its second, as far as they are a minority."""
     lab = nemesis.lab
 
     def jobs():
@@ -244,6 +244,8 @@ def between_jobs(nemesis, client):
 
     def lose_holders(fields, sql, *flags, **more):
         known = jobs()
+        # Planning needs this value, so it is a job of its own.
+        sql += " LIMIT (SELECT count(DISTINCT scanned_at) FROM files)"
         words = ["run", sql, "--table", f"files={lab.folder / 'scans'}", *flags]
         call = lab.thread(lambda: client.call({**fields, "needs_no_replica": True}, *words, **more))
         new = until(lambda: jobs().keys() - known.keys(), REJOIN_LIMIT_S, 0)

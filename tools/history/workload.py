@@ -41,7 +41,7 @@ QUERIES = {
 WIDE_SUMS = 900
 WIDE = f"""SELECT {{tag}} AS tag, depot, {", ".join(f"sum(CAST(weight_g AS DOUBLE) + {n}) AS s{n}" for n in range(WIDE_SUMS))}
     FROM {{scans}} WHERE weight_g % 8 = 0 GROUP BY depot"""
-# This has the rows of "entry", and takes two jobs.
+# This has the rows of "entry".
 ENTRY_BY_PERCENTILE = """SELECT {tag} AS tag, CAST(weight_g % 5 AS BIGINT) AS k, count(*) AS n FROM {scans} GROUP BY 2
     HAVING quantile_disc(scanned_at, 0.5) > TIMESTAMP '2020-01-01'"""
 # This has them too. The dimension fits a slot of 128 MiB, and not one of 52 MiB.

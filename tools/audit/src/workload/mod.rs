@@ -23,7 +23,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use serde_json::Value;
 use tidewater_datagen::DatasetSpec;
 
 pub use self::caller::{CALL_TIMEOUT, CallRecorder, ClusterTarget, LEADER_TIMEOUT};
@@ -176,14 +175,6 @@ impl Workload {
                 let mut random = StdRng::seed_from_u64(seed);
                 threads.push(scope.spawn(move || repeat(&mut || hostile::misbehave(self, &mut random))));
             }
-            if self.load.aggregates {
-                let mut list_jobs = || {
-                    thread::sleep(STATUS_INTERVAL);
-                    self.note_intermediate_jobs();
-                    Ok(())
-                };
-                threads.push(scope.spawn(move || repeat(&mut list_jobs)));
-            }
             let mut watch = || self.caller.status().map(|_| thread::sleep(STATUS_INTERVAL));
             threads.push(scope.spawn(move || repeat(&mut watch)));
             let outcome = meanwhile();
@@ -192,15 +183,6 @@ impl Workload {
             outcome
         })?;
         self.read_all()
-    }
-
-    /// A percentile takes two jobs. If its client is killed, the first job's result stays until it expires, and no call
-    /// names that job. A new leader does not list the jobs that ended earlier, so they are noted as they run.
-    fn note_intermediate_jobs(&self) {
-        let listed = self.caller.run_checked(&["job", "list", "--json"]).unwrap_or_default();
-        let jobs: Vec<Value> = serde_json::from_str(&listed).unwrap_or_default();
-        let unnamed = jobs.iter().filter(|job| job["table"].is_null());
-        self.exports.lock().extend(unnamed.filter_map(|job| job["id"].as_str().map(String::from)));
     }
 
     pub fn read_all(&self) -> io::Result<()> {

@@ -382,7 +382,8 @@ impl JobMonitor {
         });
         match (&self.output, self.delivery.format) {
             (Some(_), Some(_)) => {
-                let message = "a query that ends in the client cannot have both --output and --format";
+                let message =
+                    "a tiny query, which runs in the client, cannot have both --output and --format";
                 return Err(Failure::invalid(message).into());
             }
             (Some(output), None) => {

@@ -1,8 +1,8 @@
-//! The memory limit of the part of a query that runs in the client.
+//! Sorts, joins and aggregations that are larger than the memory of both the client and the worker.
 
-use crate::common::{Cluster, Outcome, duckdb};
+use crate::common::{Cluster, Outcome, check_workers, duckdb};
 
-/// Runs a query over about 140 MB of rows, when its operators may reserve 128 MiB.
+/// Runs a query over about 140 MB of rows, with 256 MiB for the planner.
 fn run_in_little_memory(cluster: &Cluster, sql: &str) -> Outcome {
     let input = cluster.path("rows.parquet");
     duckdb(&format!("COPY (SELECT i, hash(i)::VARCHAR AS s FROM range(4500000) AS r(i)) TO '{input}'"));
@@ -30,10 +30,14 @@ fn the_inputs_of_a_sorted_union_share_the_memory() {
 }
 
 #[test]
-fn a_join_that_does_not_fit_is_refused() {
+fn a_join_that_does_not_fit_spills() {
     let cluster = Cluster::start(1);
     let sql = "SELECT a.i, b.s FROM t AS a FULL JOIN t AS b ON a.s = b.s";
-    run_in_little_memory(&cluster, sql).ended_with(3, "raise --planning-memory");
+    run_in_little_memory(&cluster, sql).succeeded();
+    let right =
+        format!("SELECT count(*) FROM '{}/*.parquet' WHERE s = hash(i)::VARCHAR", cluster.path("output"));
+    assert_eq!(duckdb(&right), duckdb("SELECT 4500000"));
+    check_workers(&cluster);
 }
 
 #[test]
@@ -43,7 +47,6 @@ fn exact_averages_that_do_not_fit_spill() {
     duckdb(&format!("COPY (SELECT i FROM range(1000000) AS r(i)) TO '{input}'"));
     let table = format!("--table=t={input}");
     for (name, value) in [("integers", "avg(i)"), ("both", "(avg(i) + sum(i * 1e0)) / 2")] {
-        // The LIMIT leaves the aggregation to the client.
         let sql = format!("SELECT i, {value} AS mean FROM (SELECT i FROM t LIMIT 1000000) GROUP BY i");
         let output = cluster.path(name);
         cluster.run(&["run", &sql, &table, "--output", &output, "--planning-memory=128MiB"]).succeeded();

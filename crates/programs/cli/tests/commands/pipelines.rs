@@ -48,10 +48,9 @@ fn stage<'a>(report: &'a Value, name: &str) -> Option<&'a Value> {
     report["stages"].as_array()?.iter().find(|stage| stage["name"] == name)
 }
 
-/// Submits the pipeline, and returns its id as soon as this stage has started.
-fn submit_until_stage(cluster: &Cluster, name: &str) -> String {
-    let job =
-        cluster.run(&["run", PIPELINE, "--save", "totals", "--detach"]).succeeded().stdout.trim().to_owned();
+/// Submits a query, and returns its id as soon as this stage has started.
+fn submit_until_stage(cluster: &Cluster, sql: &str, name: &str) -> String {
+    let job = cluster.run(&["run", sql, "--save", "totals", "--detach"]).succeeded().stdout.trim().to_owned();
     eventually("the stage to start", || {
         let report = cluster.run_json(&["job", "show", &job]);
         assert!(["queued", "running"].map(Value::from).contains(&report["state"]), "{report}");
@@ -79,7 +78,7 @@ fn a_pipeline_is_exact_whichever_stage_loses_a_worker() {
     let expected = store_tables(&cluster);
     for (name, kills_leader) in [("map", false), ("group", true), ("distinct 2", false)] {
         let victim = cluster.workers().into_iter().find(|worker| worker.leader == kills_leader).unwrap();
-        let job = submit_until_stage(&cluster, name);
+        let job = submit_until_stage(&cluster, PIPELINE, name);
         victim.kill();
         let report = check_result(&cluster, &job, &expected);
         assert!(stage(&report, "group 2").is_some(), "{report}");
@@ -91,11 +90,34 @@ fn a_pipeline_is_exact_whichever_stage_loses_a_worker() {
 }
 
 #[test]
+fn a_graph_of_a_window_a_shared_stage_and_a_shuffle_join_is_exact_whichever_loses_a_worker() {
+    const GRAPH: &str = "
+        SELECT * FROM (
+            WITH firsts AS (SELECT shipment_id, scanned_at, rank() OVER (PARTITION BY shipment_id ORDER BY scanned_at) AS place
+                            FROM scans WHERE shipment_id % 2 = 0)
+            SELECT place AS region, count(*) AS scans, CAST(sum(weight_g) AS BIGINT) AS grams
+            FROM scans JOIN firsts USING (shipment_id, scanned_at)
+            WHERE place < (SELECT max(place) FROM firsts) GROUP BY place
+        ) ORDER BY region";
+    let cluster = slow_cluster();
+    store_tables(&cluster);
+    let expected = duckdb(&format!("WITH scans AS (FROM '{}/*.parquet') {GRAPH}", cluster.path("scans")));
+    for (name, kills_leader) in [("window", false), ("join", true)] {
+        let victim = cluster.workers().into_iter().find(|worker| worker.leader == kills_leader).unwrap();
+        let job = submit_until_stage(&cluster, GRAPH, name);
+        victim.kill();
+        check_result(&cluster, &job, &expected);
+        cluster.up();
+        check_workers(&cluster);
+    }
+}
+
+#[test]
 fn recomputed_tasks_join_the_version_of_a_dimension_that_the_job_began_with() {
     let cluster = slow_cluster();
     let expected = store_tables(&cluster);
     let victim = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
-    let job = submit_until_stage(&cluster, "map");
+    let job = submit_until_stage(&cluster, PIPELINE, "map");
     // This worker's tasks are redone only once it has been silent for a while, and so after both changes.
     victim.signal(Signal::STOP);
     cluster.run(&["table", "drop", "weights"]).succeeded();
@@ -124,16 +146,11 @@ fn join_customers_with(cluster: &Cluster, rows: u64, flags: &[&str]) -> Outcome 
 }
 
 #[test]
-fn a_dimension_fits_within_the_cap_or_is_refused_with_its_size() {
+fn a_dimension_of_any_size_is_joined_within_the_cap() {
     let cluster = Cluster::start(2);
     assert_eq!(join_customers(&cluster, 130_000).succeeded().stdout, "n,names\n260000,130000\n");
+    assert_eq!(join_customers(&cluster, 500_000).succeeded().stdout, "n,names\n1000000,500000\n");
     check_workers(&cluster);
-
-    let refusal =
-        join_customers(&cluster, 500_000).ended_with(2, "a join to customers, which takes about ").stderr;
-    let advised = refusal.split_once("--memory ").unwrap().1.split(',').next().unwrap();
-    let larger = Cluster::with_memory(1, advised);
-    assert_eq!(join_customers(&larger, 500_000).succeeded().stdout, "n,names\n1000000,500000\n");
 }
 
 #[test]
@@ -219,7 +236,7 @@ fn a_statement_that_stops_in_an_earlier_job_reports_the_id_of_its_final_job() {
     let (input, report) = (cluster.path("t.parquet"), cluster.path("report.json"));
     let run = |first: u32| {
         duckdb(&format!("COPY (FROM range({first}, 9) t(n)) TO '{input}'"));
-        let (sql, table) = ("SELECT median(1 // n) FROM t", format!("t={input}"));
+        let (sql, table) = ("SELECT count(*) FROM t LIMIT (SELECT max(1 // n) FROM t)", format!("t={input}"));
         let outcome =
             cluster.run(&["run", sql, "--table", &table, "--request-id", "one", "--report", &report]);
         (outcome, read_json(&report)["id"].clone())

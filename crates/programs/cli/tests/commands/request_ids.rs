@@ -106,23 +106,23 @@ fn a_cluster_table_may_be_replaced_by_the_job_itself_or_dropped_but_not_replaced
 }
 
 #[test]
-fn a_change_that_the_client_would_commit_on_every_retry_is_refused() {
+fn even_a_tiny_change_is_a_job_that_a_retry_does_not_repeat() {
     let cluster = Cluster::start(1);
-    let table = trips(cluster.path(""));
-    let run = |sql: &str, flags: &[&str]| {
-        cluster.run(&[&["run", sql, "--table", &table, "--request-id", "night"], flags].concat())
-    };
-    let ranked = format!("SELECT city, trips, rank() OVER (ORDER BY fares) AS fares FROM ({TOTALS})");
-    cluster.run(&["run", TOTALS, "--table", &table, "--save", "totals"]).succeeded();
-    let refusal = "--request-id cannot keep this statement from changing its table twice";
-    run(&ranked, &["--save", "totals"]).ended_with(2, refusal);
-    run(&format!("CREATE OR REPLACE TABLE totals AS {ranked}"), &[]).ended_with(2, refusal);
-    run(&format!("INSERT INTO totals {ranked}"), &[]).ended_with(2, refusal);
-    run("DROP TABLE totals", &[]).ended_with(2, refusal);
+    cluster.run(&["run", "CREATE TABLE t AS SELECT 1 AS n"]).succeeded();
+    for _ in 0..2 {
+        cluster.run(&["run", "INSERT INTO t VALUES (2)", "--request-id", "night"]).succeeded();
+    }
     assert_eq!(job_count(&cluster), 1);
-    let saved = cluster.run(&["run", "SELECT * FROM totals ORDER BY city", "--format", "csv"]);
-    assert_eq!(saved.succeeded().stdout, TOTALS_CSV);
-    run(&ranked, &[]).succeeded();
+    cluster.run(&["run", "DROP TABLE t", "--request-id", "drop"]).ended_with(2, "DROP TABLE has none");
+    let saved = cluster.run(&["run", "SELECT * FROM t ORDER BY n", "--format", "csv"]);
+    assert_eq!(saved.succeeded().stdout, "n\n1\n2\n");
+}
+
+#[test]
+fn a_job_fails_at_the_time_limit_that_it_was_given() {
+    let cluster = Cluster::with_memory(1, "256MiB");
+    let table = endless(cluster.path(""));
+    cluster.run(&["run", ENDLESS, "--table", &table, "--time-limit", "2s"]).ended_with(1, "its bound of 2 s");
 }
 
 /// Starts a client whose first job does not end, and returns it with that job's id.
@@ -142,9 +142,9 @@ fn a_client_whose_earlier_job_fails_does_not_deny_what_another_attempt_publishes
     let table = endless(cluster.path(""));
     let cancel = |job: &str| cluster.run(&["job", "cancel", job]).succeeded();
     let output = cluster.path("out");
-    // The first has a final job, and an id that job lists cut short. The second ends in the client.
-    let saved = format!("SELECT count(*) AS n FROM t WHERE n > ({ENDLESS})");
-    let ranked = format!("SELECT n, rank() OVER (ORDER BY n) AS place FROM ({ENDLESS}) AS sums(n)");
+    // The value of a LIMIT is a job of its own. The first request has an id that job lists cut short.
+    let saved = format!("SELECT count(*) AS n FROM t LIMIT ({ENDLESS})");
+    let ranked = format!("SELECT n, rank() OVER (ORDER BY n) AS place FROM t LIMIT ({ENDLESS})");
     let long_id = "night".repeat(30);
     let requests = [
         ["run", &saved, "--table", &table, "--request-id", &long_id, "--save", "a"],
@@ -182,8 +182,7 @@ fn a_bad_argument_stays_refused_if_the_output_was_written_before() {
     let cluster = Cluster::start(1);
     let table = trips(cluster.path(""));
     let output = cluster.path("out");
-    let ranked = format!("SELECT city, rank() OVER (ORDER BY fares) AS place FROM ({TOTALS})");
-    let request = ["run", &ranked, "--table", &table, "--request-id", "night", "--output", &output];
+    let request = ["run", "SELECT * FROM t", "--table", &table, "--request-id", "night", "--output", &output];
     cluster.run(&request).succeeded();
     cluster.run(&[&request[..], &["--format", "csv"]].concat()).ended_with(2, "cannot have both");
 }

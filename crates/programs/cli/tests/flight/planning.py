@@ -54,7 +54,7 @@ def failing():
         for sql, words in [
             (CONSTANT, "planning timed out after 10s"),
             (SAMPLED, "planning timed out after 10s"),
-            (SELECTED, "the query timed out after 10s"),
+            (SELECTED, "planning timed out after 10s"),
             ("SELECT misbehave(replace(how, 'loop', 'abort')) FROM outside", "SIGABRT"),
             ("SELECT misbehave('abort')", "SIGABRT"),
             ("SELECT misbehave('panic')", "misbehave() was asked to panic"),

@@ -932,7 +932,7 @@ fn explain_analyze_writes_its_output_wherever_the_statement_ends() {
     for (number, sql) in [TOTALS, ranked, "SELECT * FROM t"].into_iter().enumerate() {
         let output = writer.server.path(&number.to_string());
         let stdout = writer.write(&format!("EXPLAIN ANALYZE {sql}"), &output, "").succeeded().stdout;
-        assert_eq!(stdout.contains("Rows from the client's part: 1,"), sql != TOTALS, "{stdout}");
+        assert_eq!(stdout.contains("Rows computed in the client: 1,"), sql != TOTALS, "{stdout}");
         assert_eq!(writer.totals(&output), ["1,10"]);
     }
 }

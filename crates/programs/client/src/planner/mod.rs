@@ -151,22 +151,21 @@ impl Planner {
 
     async fn run<T: DeserializeOwned>(&self, step: PlannerStep) -> Result<T> {
         let mut state = self.state.lock().await;
-        let work = if matches!(step, PlannerStep::NextRows) { "the query" } else { "planning" };
         // This future owns the process while it works, so that dropping the future kills it.
         let mut process = state.idle.take().map_or_else(|| PlannerProcess::start(self.limits.memory), Ok)?;
         let started = Instant::now();
         let reply = timeout(state.time_left, process.run(step, state.table_files.clone())).await;
         state.time_left = state.time_left.saturating_sub(started.elapsed());
-        let reply = reply.map_err(|_| self.timed_out(work))??;
+        let reply = reply.map_err(|_| self.timed_out())??;
         state.idle = Some(process);
         let outcome: Result<T, Failure> = postcard::from_bytes(&reply)
             .map_err(|error| Failure::internal(format!("the planner's reply cannot be read: {error}")))?;
         Ok(outcome?)
     }
 
-    fn timed_out(&self, work: &str) -> Failure {
+    fn timed_out(&self) -> Failure {
         let message = format!(
-            "{work} timed out after {:?}. Outside the workers, a query lists its input, evaluates its expressions on \
+            "planning timed out after {:?}. Outside the workers, a query lists its input, evaluates its expressions on \
              constants and on a sample, and runs if it is tiny: simplify those, or raise \
              --planning-timeout",
             self.limits.timeout

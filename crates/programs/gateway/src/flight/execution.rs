@@ -160,7 +160,12 @@ pub async fn execute(
             }
             break report.output.rows;
         }
-        query.add_result(client, job.name.id).await?;
+        match query.add_result(client, job.name.id).await {
+            Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
+                cancellable(&mut abandoned, query.restart(client)).await?
+            }
+            outcome => outcome?,
+        }
         *job = JobGuard::new();
     };
     query.close().await;
