@@ -141,6 +141,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | Subject | Decision | Commit |
 |---|---|---|
 | [A graph of stages](stage-graph.md) | An exchange has several producers and one consumer, and shared output is replicated files | |
+| [Cutting a statement into stages](cutting-into-stages.md) | A sample goes through the plan, each row carries its bucket, and a wrong estimate only spills | |
 | [Which excluded worker to readmit](readmitting-workers.md) | The one with the fewest broken links to the usable workers | |
 | [The task graph](task-graph.md) | Every stage has the same structure, and task state stays out of the replicated log | `004f5c2` |
 | [The structure of the scheduler](scheduler-parts.md) | There is one shared core, and each policy owns its state | `e905172` |
@@ -380,7 +381,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 116 | [The retry of a finished write failed](bug-retry-of-a-finished-write.md) |
 | 242 | [Hidden files in an emptied input folder got a retry refused](bug-hidden-files-refused-a-retry.md) |
 | 118 | [A job that succeeded alone failed beside large plans](bug-job-fails-beside-large-plans.md) |
-| 119, 157 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md), of which 157 is partly open |
+| 119, 157 | [A percentile failed if the holders of its first job's result were lost](bug-lost-intermediate-result.md) |
 | 120 | [A reader with a lease failed when the replicas moved](bug-reader-fails-when-replicas-move.md) |
 | 121 | [Valid Iceberg tables were refused](bug-valid-iceberg-tables-refused.md) |
 | 122 | [A broken connection to a Delta log in S3 was not retried, or panicked the planner](bug-broken-connections-to-a-delta-log.md) |
@@ -548,7 +549,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 |  | [Jobs failed while live workers kept losing their runs](bug-workers-that-keep-losing-runs.md) |
 | 149 | [Jobs failed at their time bounds because they shared the slots](bug-shared-slots-and-the-time-bound.md) |
 | 150 | [Links that broke one after another left a job with one worker](bug-intermittent-broken-links.md) |
-| 151 | [A job with joins can outlast the promised time bound](bug-joins-and-the-time-bound.md), which is open |
+| 151 | [A job with joins can outlast the promised time bound](bug-joins-and-the-time-bound.md) |
 | 152 | [A job stalls while the workers restart in turn](bug-workers-that-restart-in-turn.md), which is open |
 | 185 | [A long job fails if links time out faster than exclusions end](bug-intermittent-broken-links.md), which is open |
 | 174 | [A read skipped a living holder that was shown as down](bug-read-skipped-a-living-holder.md) |

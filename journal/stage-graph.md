@@ -55,7 +55,9 @@ The runs vary too much to show a difference of 3%. The answer was checked, and e
 | `ab45ad54` | 9.6, 13.4, 12.2 s | 13.9, 15.2, 16.1 s |
 | `304c91b2` | 12.6, 11.5, 15.1 s | 15.9, 13.6, 17.9 s |
 
-## What is not built on it yet
+## What was not built on it yet
+
+[Cutting a statement into stages](cutting-into-stages.md) has since built all of this but the locality.
 
 The planner still makes only chains, and an executor refuses any other graph for a query. `scans save` is the one job of another shape. Three things wait for the first operator that needs them:
 the shuffle's reader and writer take their buckets from an aggregation, the row counts are checked for the job and not for each exchange, and a scan of materialized output has no locality.
