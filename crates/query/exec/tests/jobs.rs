@@ -119,7 +119,7 @@ fn check(sql: &str, mut expected: Vec<Row>) -> bool {
         let plan = plan(sql, folder.path(), overrides);
         let mut job = start(plan.clone(), folder.path()).unwrap().with_split_tasks(partitioning);
         let mut found = run(&mut job, &plan.result_schema);
-        if !sql.contains("ORDER BY") {
+        if !sql.rsplit(')').next().unwrap().contains("ORDER BY") {
             found.sort();
             expected.sort();
         }
@@ -358,9 +358,10 @@ fn imbalance_of_sort(sql: &str) -> f64 {
 
 #[test]
 fn a_sort_divides_rows_with_equal_keys_among_its_tasks() {
-    let sql = "SELECT least(v, 1) AS key, v, k FROM facts ORDER BY key DESC";
+    let sql = "SELECT least(v, 1) AS key, v, k FROM (SELECT * FROM facts UNION ALL SELECT * FROM facts) ORDER BY key DESC";
     assert!(imbalance_of_sort(sql) < 1.5);
-    let mut rows = Vec::from_iter(facts().iter().map(|row| vec![row[1].min(Some(1)), row[1], row[0]]));
+    let mut rows =
+        Vec::from_iter(facts().iter().chain(&facts()).map(|row| vec![row[1].min(Some(1)), row[1], row[0]]));
     rows.sort_by_key(|row| (std::cmp::Reverse(row[0]), row.clone()));
     check(sql, rows);
 }

@@ -52,7 +52,7 @@ impl Cutter<'_> {
         let is_in_one_task = query.limit().is_some() || query.sets() == [Vec::<usize>::new()];
         Ok(Flow {
             is_exact: false,
-            has_rough_values: true,
+            is_unlike_sample: true,
             unfiltered_rows,
             scanned_bytes: flow.scanned_bytes,
             distribution: if is_in_one_task { Distribution::OneTask } else { Distribution::Any },

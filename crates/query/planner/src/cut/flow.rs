@@ -16,8 +16,8 @@ pub struct Flow {
     pub sample: RowSample,
     /// Whether the sample has all of the rows, with their true values.
     pub is_exact: bool,
-    /// Whether some of its columns were computed from the sample alone, as a sum or a rank is.
-    pub has_rough_values: bool,
+    /// Whether its values may be distributed quite differently from the sample's, as those of a sum or a rank are.
+    pub is_unlike_sample: bool,
     /// How many rows there would be without any filter. A unique key has this many possible values.
     pub unfiltered_rows: f64,
     /// How many rows the sources of the branches produce.
@@ -45,7 +45,7 @@ impl Flow {
             columns: columns.to_vec(),
             name: name.into(),
             is_exact: !sample.is_partial(),
-            has_rough_values: false,
+            is_unlike_sample: false,
             unfiltered_rows: sample.total_rows,
             source_rows: sample.total_rows,
             sample,
@@ -98,7 +98,7 @@ impl Flow {
         self.sample.ignores_filter |= other.sample.ignores_filter;
         Self {
             is_exact: self.is_exact && other.is_exact,
-            has_rough_values: self.has_rough_values || other.has_rough_values,
+            is_unlike_sample: self.is_unlike_sample || other.is_unlike_sample,
             unfiltered_rows: self.unfiltered_rows + other.unfiltered_rows,
             source_rows: self.source_rows + other.source_rows,
             scanned_bytes: self.scanned_bytes + other.scanned_bytes,

@@ -51,7 +51,7 @@ impl Cutter<'_> {
 
         let columns = plan.output_columns();
         let scanned_bytes = left.scanned_bytes + right.scanned_bytes;
-        let has_rough_values = left.has_rough_values || right.has_rough_values;
+        let is_unlike_sample = left.is_unlike_sample || right.is_unlike_sample;
         let flow = match spec.kind {
             JoinType::Inner if plan.builds_left && fits(&left, &right, left_bytes) => {
                 self.broadcast(plan, left, right, left_bytes)
@@ -68,7 +68,7 @@ impl Cutter<'_> {
         let JoinEstimate { sample, is_exact, unfiltered_rows, pairs, .. } = estimate;
         self.job.processed_rows += pairs;
         self.job.has_guess |= sample.ignores_filter;
-        Ok(Flow { columns, sample, is_exact, has_rough_values, unfiltered_rows, scanned_bytes, ..flow })
+        Ok(Flow { columns, sample, is_exact, is_unlike_sample, unfiltered_rows, scanned_bytes, ..flow })
     }
 
     /// Every executor builds a broadcast at the same time, while the work of a shuffle is divided among them.

@@ -23,7 +23,7 @@ use tidewater_physical_plan::{
     AggregationPlan, Branch, Broadcast, ExchangeContent, ExchangeSide, JoinPlan, Operator, Routing,
     RowExchange, Source, Stage,
 };
-use tidewater_types::{ByteCount, Failure, StageSink};
+use tidewater_types::{ByteCount, Failure, InputFormat, StageSink};
 
 use self::flow::{Distribution, Flow};
 use crate::PlanRequest;
@@ -39,6 +39,7 @@ use crate::strategy::RecordFlow;
 const DEFAULT_SAMPLE_ROWS: usize = 32 << 10;
 /// The samples of a plan with many scans are made smaller, so that they have about this many rows in all.
 const MAX_TOTAL_SAMPLE_ROWS: usize = 1 << 20;
+const MAX_SLOTS_FOR_A_SAMPLE: u32 = 8;
 /// Each operator holds a batch, so a longer pipeline is ended in files.
 const MAX_PIPELINE_OPERATORS: usize = 24;
 /// The windows and sorts of one task share its memory.
@@ -212,7 +213,13 @@ impl Cutter<'_> {
         let (sample, estimate) =
             RowSample::scan(&table, columns, &**open, rows.min(self.max_sample_rows), scale)?;
         let flow = Flow::new(Source::Table(self.job.scans.len()), columns, name, sample);
-        let flow = Flow { scanned_bytes: estimate.column_bytes, ..flow };
+        // Text is sampled only at the starts of files, and any table at too few places to divide it among many slots.
+        let is_coarse = table.format != InputFormat::Parquet || self.cluster.slots > MAX_SLOTS_FOR_A_SAMPLE;
+        let flow = Flow {
+            scanned_bytes: estimate.column_bytes,
+            is_unlike_sample: is_coarse && !flow.is_exact,
+            ..flow
+        };
         self.job.scans.push(DraftScan { name: name.into(), read, table, estimate, scale });
         Ok(flow)
     }

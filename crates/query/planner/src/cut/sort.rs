@@ -65,7 +65,7 @@ impl Cutter<'_> {
         Ok(Flow {
             columns: spec.output_columns(&flow.columns),
             is_exact: false,
-            has_rough_values: true,
+            is_unlike_sample: true,
             ..flow
         })
     }
@@ -88,7 +88,7 @@ impl Cutter<'_> {
     fn divide_order(&mut self, mut flow: Flow, order: Vec<SortColumn>) -> Flow {
         let size = self.shuffled_size(&flow);
         let task_memory = self.resources.task_memory(self.request.overrides).min(MAX_COUNTED_TASK_MEMORY);
-        let is_unlike_sample = flow.has_rough_values || flow.sample.ignores_filter;
+        let is_unlike_sample = flow.is_unlike_sample || flow.sample.ignores_filter;
         let (routing, keys, max_partitions);
         if is_unlike_sample && size.records * size.record_bytes > MAX_UNDIVIDED_FILLS * task_memory.0 as f64 {
             flow = if flow.is_repeatable() { flow } else { self.materialize(flow) };
