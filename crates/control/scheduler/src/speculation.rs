@@ -127,8 +127,10 @@ pub fn expected_time(job: &JobInfo, graph: &TaskGraph, task: TaskId) -> Duration
 /// Returns an attempt's timeout, which doubles each time that its task times out.
 fn timeout(job: &JobInfo, graph: &TaskGraph, retries: &RetryTracker, task: TaskId) -> Duration {
     let mean = graph[task.stage].metrics.mean_task_time().unwrap_or_default();
-    // A map task multiplies its rows as the whole job does. The input of any other task has been multiplied already.
-    let factor = if graph[task.stage].is_map() { job.plan.work_factor.max(1) } else { 1 };
+    // A map task or a join multiplies its rows as the whole job does. The input of any other task has been multiplied already.
+    let (stage, node) = (&graph[task.stage], graph[task.stage].node());
+    let may_join = !stage.is_merge() && (node.producers.len() > 1 || !node.broadcasts.is_empty());
+    let factor = if stage.is_map() || may_join { job.plan.work_factor.max(1) } else { 1 };
     let reading =
         time_for(max_input_bytes(job, graph, task).saturating_mul(factor.into()), MIN_BYTES_PER_SECOND);
     (MIN_ATTEMPT_TIMEOUT * job.timeout_factor + mean * TIMEOUT_FACTOR + reading)

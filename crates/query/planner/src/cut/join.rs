@@ -20,6 +20,8 @@ pub(super) const SHUFFLE_COST_ROWS: f64 = 3.0;
 pub(super) const STAGE_COST_ROWS: f64 = 1e6;
 /// Each executor scans a build side itself, unless that reads this many times more rows than it keeps.
 const MAX_SCANNED_PER_KEPT_ROW: f64 = 3.0;
+/// A stage has only a few tasks if its rows derive from scans of at most this size.
+const FEW_TASKS_BYTES: f64 = (256 << 20) as f64;
 
 impl Cutter<'_> {
     /// `outputs` selects among the join's columns.
@@ -87,6 +89,12 @@ impl Cutter<'_> {
         let has_room = build.broadcast_bytes == 0.0
             || probe.broadcast_bytes + 2.0 * build.broadcast_bytes + bytes <= self.max_broadcast_bytes();
         if !(build.is_repeatable() && is_cheap && has_room) {
+            // Every task is told all the files of a broadcast, so they must be few.
+            let has_many_tasks =
+                build.distribution != Distribution::OneTask && build.scanned_bytes > FEW_TASKS_BYTES;
+            if has_many_tasks {
+                self.gather(&mut build, Vec::new());
+            }
             build = self.materialize(build);
         }
         probe.push(&Operator::Join(self.job.broadcasts.len()));

@@ -42,6 +42,9 @@ const MAX_TOTAL_SAMPLE_ROWS: usize = 1 << 20;
 const MAX_SLOTS_FOR_A_SAMPLE: u32 = 8;
 /// Each operator holds a batch, so a longer pipeline is ended in files.
 const MAX_PIPELINE_OPERATORS: usize = 24;
+/// Each task writes files of its own. So a scan of this size that keeps at most this share is gathered before it is written.
+const MIN_GATHERED_SCAN_BYTES: f64 = (1 << 30) as f64;
+const MAX_GATHERED_SHARE: f64 = 0.05;
 /// The windows and sorts of one task share its memory.
 const MAX_BLOCKING_OPERATORS: usize = 3;
 
@@ -285,15 +288,23 @@ impl Cutter<'_> {
     fn write_files(&mut self, flow: &mut Flow) -> usize {
         /// Parquet's encodings and compression make rows about this much smaller.
         const COMPRESSION_RATIO: f64 = 0.4;
-        if group_into_stages(flow.branches.clone()).len() > 1 {
-            let routing = Routing::Hash((0..flow.columns.len()).collect());
-            let source = self.exchange("union", vec![(flow, routing)], None);
-            *flow = flow.clone().read_from(source, Distribution::Any);
+        let is_scan = flow.branches.iter().all(|branch| matches!(branch.source, Source::Table(_)));
+        let has_tiny_files = is_scan
+            && flow.scanned_bytes > MIN_GATHERED_SCAN_BYTES
+            && flow.bytes() < flow.scanned_bytes * MAX_GATHERED_SHARE;
+        if has_tiny_files || group_into_stages(flow.branches.clone()).len() > 1 {
+            self.gather(flow, (0..flow.columns.len()).collect());
         }
         self.end_in(flow, StageSink::Files, 0);
         let stage = self.job.stages.len() - 1;
         self.job.stages[stage].file_bytes = flow.bytes() * COMPRESSION_RATIO;
         stage
+    }
+
+    /// Brings a flow's rows to as many tasks as their size needs, by the hash of some `keys`. Without any, that is one task.
+    fn gather(&mut self, flow: &mut Flow, keys: Vec<usize>) {
+        let source = self.exchange("gather", vec![(flow, Routing::Hash(keys))], None);
+        *flow = flow.clone().read_from(source, Distribution::Any);
     }
 
     /// Computes a flow once, for any number of readers.
