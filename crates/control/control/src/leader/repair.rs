@@ -46,6 +46,8 @@ pub(super) const DISK_RESERVE: ByteCount = ByteCount::mib(16);
 pub(super) struct Repair {
     has_changed: bool,
     received: Vec<(FileId, CatalogVersion)>,
+    /// How many moves the latest pass finished.
+    finished: usize,
     /// When this leader first saw the moves that were planned at each version.
     planned_at: BTreeMap<CatalogVersion, Duration>,
     /// No pass runs until this entry is applied, because it would plan from stale holders and moves.
@@ -77,6 +79,7 @@ impl Repair {
         Self {
             has_changed: true,
             received: Vec::new(),
+            finished: 0,
             planned_at: BTreeMap::new(),
             proposed: CatalogVersion(0),
             lost_at: BTreeMap::new(),
@@ -115,6 +118,12 @@ impl Repair {
         self.received.push((file, planned));
     }
 
+    /// Whether a target may have run out of moves, so that the next pass should not wait. A few members that hold the
+    /// results of thousands of elastic workers have many small files each.
+    pub fn is_behind(&self) -> bool {
+        self.received.len().max(self.finished) >= MAX_MOVES_TO_WORKER
+    }
+
     pub fn run_pass(&mut self, cx: &mut ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) {
         if cx.catalog.version < self.proposed {
             return;
@@ -129,6 +138,7 @@ impl Repair {
         // Moves are finished after planning. Otherwise a move planned from a file's old holders could put two
         // replicas in one failure domain.
         let finished = self.received.len().min(MAX_MOVES_IN_ENTRY * 8);
+        self.finished = finished;
         if finished > 0
             && let Some(version) =
                 cx.propose(&CatalogCommand::FinishMoves(self.received[..finished].to_vec()))
