@@ -495,7 +495,6 @@ impl World {
                 }
             }
             ControlAction::Diverged => unreachable!("no backup is of a cluster of one that has grown since"),
-            ControlAction::CannotGrow => unreachable!("every cluster has at least three members"),
             ControlAction::Unsupported(_) => unreachable!("every build supports the cluster version"),
             ControlAction::JoinRefused(reason) => {
                 self.recorder.count("joins refused", reason);

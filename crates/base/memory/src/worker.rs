@@ -1,7 +1,7 @@
 //! The top-level division of a worker's memory cap.
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, Failure, Member};
+use tidewater_types::{ByteCount, Failure, FailureKind, Member};
 
 /// Returns the number of tasks that a worker runs at once.
 pub fn slots(member: &Member) -> u32 {
@@ -90,6 +90,8 @@ pub struct ConnectionLimits {
 }
 
 impl ConnectionLimits {
+    const LARGEST_FLEET: u64 = 8192;
+
     pub fn for_cap(cap: ByteCount) -> Self {
         const MAX_CONNECTIONS: u64 = 4096;
         let scaled = |at_64_mib: u64| (at_64_mib * (cap.0 >> 20) / 64).min(MAX_CONNECTIONS) as usize;
@@ -97,7 +99,7 @@ impl ConnectionLimits {
             peers: scaled(1280),
             // The connections of lost machines linger.
             elastic_peers: Self::max_elastic_workers(cap) / 4 * 5,
-            peer_data: scaled(1024),
+            peer_data: (16 * (cap.0 >> 20)).min(2 * Self::LARGEST_FLEET) as usize,
             clients: scaled(256),
             client_data: scaled(128),
         }
@@ -105,8 +107,23 @@ impl ConnectionLimits {
 
     /// Returns how many elastic workers a cluster admits if this is the smallest cap of its members.
     pub fn max_elastic_workers(cap: ByteCount) -> usize {
-        const LARGEST_FLEET: u64 = 8192;
-        (32 * (cap.0 >> 20)).min(LARGEST_FLEET) as usize
+        (32 * (cap.0 >> 20)).min(Self::LARGEST_FLEET) as usize
+    }
+
+    /// Refuses a cluster whose leader could not keep a connection to every worker. `cap` is that of the smallest member.
+    pub fn check_cluster_size(cap: ByteCount, members: usize, elastic_workers: usize) -> Result<(), Failure> {
+        /// These are left for workers that are joining.
+        const SPARE_CONNECTIONS: usize = 16;
+        let max_members = Self::for_cap(cap.max(WorkerBudget::MIN_CAP)).peers - SPARE_CONNECTIONS;
+        let max_elastic = Self::max_elastic_workers(cap);
+        if members <= max_members && elastic_workers <= max_elastic {
+            return Ok(());
+        }
+        let message = format!(
+            "a cluster whose smallest member has {cap} can have at most {max_members} members and {max_elastic} elastic \
+             workers. Both limits grow with that --memory, up to 256 MiB"
+        );
+        Err(Failure::new(FailureKind::Refused, message))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -24,9 +24,9 @@ use crate::{
     Backoff, Connection, Credentials, IO_TIMEOUT, NO_WORKER, NetError, NetErrorKind, PeerIdentity, Service,
 };
 
-/// The pool can hold a connection to every worker of the largest cluster. Readers visit their sources in a cycle,
-/// so a smaller pool would evict each connection just before its next use.
-const MAX_POOLED: usize = 1280;
+/// The pool should hold a connection to every source. Readers visit their sources in a cycle, so a smaller pool would
+/// evict each connection just before its next use.
+const MIN_POOL_LIMIT: usize = 1280;
 
 /// This is shorter than the server's idle timeout, so a pooled connection is rarely found closed.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(IDLE_TIMEOUT.as_secs() / 2);
@@ -48,6 +48,7 @@ struct DialerState {
     directory: watch::Sender<Directory>,
     /// Idle connections, with the oldest first.
     pool: Mutex<VecDeque<(Instant, Box<Connection>)>>,
+    pool_limit: AtomicUsize,
     /// The outbound limiter and the inbound limiter.
     rate_limiters: [Option<Arc<RateLimiter>>; 2],
     /// The bytes that data connections have sent and received.
@@ -76,12 +77,18 @@ impl Dialer {
         Self(Arc::new(DialerState {
             directory,
             pool: Mutex::default(),
+            pool_limit: MIN_POOL_LIMIT.into(),
             last_busy: Mutex::default(),
             lookups: OnceLock::new(),
             rate_limiters: [(); 2].map(|()| rate.map(RateLimiter::new)),
             totals: Default::default(),
             credentials,
         }))
+    }
+
+    /// Lets a worker that has the memory for it pool more connections.
+    pub fn raise_pool_limit(&self, connections: usize) {
+        self.0.pool_limit.fetch_max(connections, Ordering::Relaxed);
     }
 
     pub fn credentials(&self) -> Option<&Credentials> {
@@ -198,6 +205,7 @@ impl Dialer {
         Self(Arc::new(DialerState {
             directory: watch::Sender::new(Directory { me: directory.me, addresses, dead: HashSet::new() }),
             pool: Mutex::default(),
+            pool_limit: MIN_POOL_LIMIT.into(),
             last_busy: Mutex::default(),
             lookups: OnceLock::new(),
             rate_limiters: self.0.rate_limiters.clone(),
@@ -234,7 +242,7 @@ impl Dialer {
         if connection.is_clean() {
             connection.set_timeout(IO_TIMEOUT);
             let mut pool = self.0.pool.lock();
-            if pool.len() == MAX_POOLED {
+            if pool.len() >= self.0.pool_limit.load(Ordering::Relaxed) {
                 pool.pop_front();
             }
             pool.push_back((Instant::now(), Box::new(connection)));

@@ -52,7 +52,10 @@ impl ConnectionLimiter {
     pub(crate) fn try_admit(&self) -> Option<ConnectionPermit> {
         let now = Instant::now();
         let mut admitted = self.admitted.lock();
-        admitted.retain(|connection| connection.strong_count() > 0);
+        // The whole fleet connects after an election, so most admissions must not visit every connection.
+        if admitted.len() >= admitted.capacity().min(self.max_connections) {
+            admitted.retain(|connection| connection.strong_count() > 0);
+        }
         if admitted.len() >= self.max_connections && !evict_one(&mut admitted, now) {
             static WARNING: LogThrottle = LogThrottle::new();
             if WARNING.should_log() {

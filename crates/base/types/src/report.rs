@@ -129,7 +129,8 @@ impl RedoneReport {
         self.input_bytes += later.input_bytes;
         self.tasks += later.tasks;
         self.speculative_attempts += later.speculative_attempts;
-        later.lost_workers.retain(|worker| !self.lost_workers.contains(worker));
+        let known = std::collections::BTreeSet::from_iter(&self.lost_workers);
+        later.lost_workers.retain(|worker| !known.contains(worker));
         self.lost_workers.append(&mut later.lost_workers);
         self.lost_at_s.append(&mut later.lost_at_s);
     }

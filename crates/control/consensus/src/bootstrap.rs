@@ -160,8 +160,8 @@ impl Bootstrap {
             {
                 output.events.push_back(ConsensusEvent::Unsupported(cluster_version));
             }
-            MessageBody::CannotGrow { incarnation } if incarnation == self.incarnation() => {
-                output.events.push_back(ConsensusEvent::CannotGrow);
+            MessageBody::CannotGrow { incarnation, reason } if incarnation == self.incarnation() => {
+                output.events.push_back(ConsensusEvent::CannotGrow(reason));
             }
             MessageBody::Peer {
                 to,

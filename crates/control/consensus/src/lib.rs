@@ -127,8 +127,9 @@ pub enum ConsensusEvent {
     /// This worker has led alone from a copy of its log that was made before release 0.2 grew its cluster. The process
     /// must stop at once. The worker can rejoin only with an empty log.
     Diverged,
-    /// The cluster that this worker asked to join has fewer than [`MIN_MEMBERS_TO_RESIZE`] members, and will never admit it.
-    CannotGrow,
+    /// The cluster that this worker asked to join is full, or has fewer than [`MIN_MEMBERS_TO_RESIZE`] members. The text
+    /// says which.
+    CannotGrow(String),
     /// The cluster has this format version, which this build does not support. The process must stop. No entry from
     /// that point of the log on is delivered.
     Unsupported(FormatVersion),

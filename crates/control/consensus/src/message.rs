@@ -62,9 +62,10 @@ pub(crate) enum MessageBody {
         incarnation: IncarnationId,
         cluster_version: FormatVersion,
     },
-    /// Answers a join request that would add a member to a cluster whose size is fixed.
+    /// Answers a join request that would add a member to a cluster that is full, or whose size is fixed.
     CannotGrow {
         incarnation: IncarnationId,
+        reason: String,
     },
 }
 

@@ -222,8 +222,6 @@ pub enum ControlAction {
     Unsupported(FormatVersion),
     /// This worker has led alone from an old copy of its data folder. Its process must quarantine the log and exit.
     Diverged,
-    /// The cluster has one or two members, and will never admit this worker. The process must exit.
-    CannotGrow,
     /// The leader does not admit this worker, for this reason. The process must exit.
     JoinRefused(String),
 }

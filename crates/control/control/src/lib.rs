@@ -38,7 +38,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 use tidewater_consensus::{Consensus, ConsensusConfig, ConsensusEvent, PersistentState};
-use tidewater_memory::WorkerBudget;
+use tidewater_memory::{ConnectionLimits, WorkerBudget};
 use tidewater_types::format::{self, FormatVersion};
 use tidewater_types::{ByteCount, ClusterId, WorkerId};
 
@@ -59,6 +59,7 @@ pub struct ControlPlane {
     cx: ControlContext,
     worker: Worker,
     leader: Option<Leader>,
+    memory_cap: ByteCount,
     next_tick: Duration,
     last_tick_uptime: Duration,
     /// Whether this worker was draining. It is kept after the worker leaves the catalog, to report why it was
@@ -73,6 +74,7 @@ impl ControlPlane {
     /// [`ControlEvent::Resources`].
     pub fn new(config: ConsensusConfig, saved: Option<PersistentState>, now: Duration) -> Self {
         Self {
+            memory_cap: config.me.memory,
             worker: Worker::new(config.seed, tidewater_memory::slots(&config.me)),
             cx: ControlContext::new(config.build, Consensus::new(config, saved, now), now),
             leader: None,
@@ -97,6 +99,11 @@ impl ControlPlane {
     pub fn id(&self) -> Option<WorkerId> {
         let has_joined = self.cx.cluster != ClusterId::default();
         self.cx.consensus.id().or(has_joined.then_some(self.cx.me))
+    }
+
+    /// Returns the size of the cluster if this worker leads it, and otherwise zero.
+    pub fn workers_led(&self) -> usize {
+        self.leader.as_ref().map_or(0, |_| self.cx.worker_count())
     }
 
     /// Tells this program apart from others of the same release. Only workers with equal hashes share a job's tasks.
@@ -134,6 +141,11 @@ impl ControlPlane {
                 cx.reply(call_id, ClientReply::Affiliation(cx.consensus.affiliation()))
             }
             ControlEvent::Request { call_id, request: ClientRequest::Found(request) } => {
+                if let Err(refusal) =
+                    ConnectionLimits::check_cluster_size(self.memory_cap, request.founders.len(), 0)
+                {
+                    return cx.reply(call_id, ClientReply::Refused(refusal));
+                }
                 cx.consensus.found(cx.now, request);
                 cx.reply(call_id, ClientReply::Affiliation(cx.consensus.affiliation()))
             }
@@ -366,7 +378,7 @@ impl ControlPlane {
                 self.set_leader(self.cx.term, None);
                 self.cx.act(ControlAction::Diverged);
             }
-            ConsensusEvent::CannotGrow => cx.act(ControlAction::CannotGrow),
+            ConsensusEvent::CannotGrow(reason) => cx.act(ControlAction::JoinRefused(reason)),
             ConsensusEvent::Unsupported(version) => cx.act(ControlAction::Unsupported(version)),
         }
     }

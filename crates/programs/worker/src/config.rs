@@ -57,11 +57,6 @@ pub enum WorkerError {
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]
     Folder(#[from] DataFolderError),
-    #[error(
-        "this worker cannot join, because a cluster of fewer than three workers keeps its size. Found a cluster of three or \
-         more with `tidewater cluster init`, and copy the tables with `table get` and `table put`"
-    )]
-    CannotGrow,
     #[error("this worker cannot join, because {0}")]
     JoinRefused(String),
     #[error("{}", Build::CURRENT.refusal(*.0))]

@@ -17,6 +17,7 @@ use tidewater_types::{Redirect, ResourceProbe, WorkerId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::coalescing;
 use crate::crash_note::CrashNoteWriter;
 use crate::outbox::Outbox;
 use crate::server::Inbound;
@@ -38,8 +39,6 @@ pub(crate) enum ExitReason {
     Removed(Option<String>),
     /// The worker has led alone from an old copy of its data folder, and has now heard from the real cluster.
     Diverged,
-    /// The cluster is too small ever to admit the worker.
-    CannotGrow,
     /// The leader does not admit the worker, for this reason.
     JoinRefused(String),
     /// The cluster has a format version that this build does not support.
@@ -127,6 +126,7 @@ impl Driver {
                     return exit_reason;
                 }
             }
+            coalescing::set_worker_count(self.control.workers_led());
             let due = self.started + self.control.poll_timeout();
             if due <= Instant::now() {
                 // The connections' tasks must encode this step's replies before the next step builds more.
@@ -210,7 +210,6 @@ impl Driver {
             ControlAction::Membership(membership) => self.update_members(membership),
             ControlAction::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
             ControlAction::Diverged => return Some(ExitReason::Diverged),
-            ControlAction::CannotGrow => return Some(ExitReason::CannotGrow),
             ControlAction::JoinRefused(reason) => return Some(ExitReason::JoinRefused(reason)),
             ControlAction::Unsupported(version) => return Some(ExitReason::Unsupported(version)),
             ControlAction::Stop => return Some(ExitReason::Stopped),

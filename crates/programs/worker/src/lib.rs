@@ -22,6 +22,7 @@
 //! worker saves nothing, because all important state is durable before it is acknowledged. There is therefore one
 //! way to start, whether or not the last process crashed.
 
+mod coalescing;
 mod config;
 mod crash_note;
 mod driver;
@@ -44,7 +45,7 @@ use tidewater_data_folder::{
     DataFolder, DataFolderError, OWNERSHIP_MARKER, RUNS_FOLDER, open_log, quarantine_log,
 };
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
-use tidewater_memory::{DiskReserve, WorkerBudget};
+use tidewater_memory::{ConnectionLimits, DiskReserve, WorkerBudget};
 use tidewater_rpc::{Dialer, MAX_STANDARD_SESSION_BYTES, PeerIdentity, RpcListener};
 use tidewater_storage::{ReplicaEvent, ReplicaStore, ReplicaStoreConfig};
 use tidewater_sys::process;
@@ -107,6 +108,7 @@ pub fn run(config: WorkerConfig) -> Result<(), WorkerError> {
     let control = build_with_blocking_thread(
         runtime::Builder::new_current_thread()
             .event_interval(EVENT_INTERVAL)
+            .on_thread_park(coalescing::delay_next_poll)
             .max_blocking_threads(DNS_THREADS),
     )?;
     process::raise_thread_priority();
@@ -165,6 +167,7 @@ async fn serve(
     let max_sessions = memory.tls_buffers.as_usize() / MAX_STANDARD_SESSION_BYTES;
     let credentials = config.credentials.clone().map(|it| it.with_max_standard_sessions(max_sessions));
     let dialer = Dialer::with_credentials(PeerIdentity::UNKNOWN, config.network_rate, credentials);
+    dialer.raise_pool_limit(ConnectionLimits::for_cap(me.memory).peer_data);
     let (events, received_events) = mpsc::unbounded_channel();
     let unusable = |source| folder.unusable(source);
 
@@ -343,10 +346,6 @@ fn shut_down(exit_reason: ExitReason, config: &WorkerConfig, folder: DataFolder)
         ExitReason::JoinRefused(reason) => {
             let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
             Err(WorkerError::JoinRefused(reason))
-        }
-        ExitReason::CannotGrow => {
-            let _ = clean_up(config, DISCARD_TIMEOUT, || Ok(()));
-            Err(WorkerError::CannotGrow)
         }
         ExitReason::Removed(informant) => {
             tracing::warn!("this worker was removed in its absence, and will join again as a new one");

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use raft::Progress;
 use rand::seq::IteratorRandom;
+use tidewater_memory::ConnectionLimits;
 use tidewater_types::format::{self, FormatVersion};
 use tidewater_types::{Member, WorkerId};
 
@@ -110,11 +111,11 @@ impl PendingChanges {
             return accept_join(cx, id);
         }
         let address = request.member.address.clone();
-        if cx.membership.has_fixed_size()
-            && request.identity.is_none()
+        if request.identity.is_none()
+            && let Some(reason) = lack_of_room(cx, &request, 0)
             && cx.membership.members().all(|member| member.address != address)
         {
-            return cx.send_to(address, MessageBody::CannotGrow { incarnation: request.incarnation });
+            return cx.send_to(address, MessageBody::CannotGrow { incarnation: request.incarnation, reason });
         }
         let token = JoinToken { issuer: cx.incarnation(), last_id: cx.membership.last_id() };
         if is_recent(cx, &request) && self.applicants.len() < MAX_APPLICANTS {
@@ -278,6 +279,7 @@ fn admit_applicants(
     for request in
         applicants.into_values().filter(|request| is_recent(cx, request) && is_supported(cx, request))
     {
+        let is_full = request.identity.is_none() && lack_of_room(cx, &request, records.len()).is_some();
         let record = match request.identity.map(|identity| cx.membership.record(identity.id)) {
             Some(Some(old)) => MemberRecord {
                 member: Member { id: old.member.id, ..request.member },
@@ -297,13 +299,25 @@ fn admit_applicants(
         let displaces_leader = displaces(cx, &record, cx.id());
         let occupant = cx.membership.members().find(|member| member.address == record.member.address);
         // The occupant of the address may have moved since the request arrived.
-        let lacks_room = cx.membership.has_fixed_size() && request.identity.is_none() && occupant.is_none();
+        let lacks_room = is_full && occupant.is_none();
         if !displaces_leader && !lacks_room && cx.membership.record(record.member.id) != Some(&record) {
             remove.extend(occupant.map(|member| member.id).filter(|id| displaces(cx, &record, *id)));
             records.push(record);
         }
     }
     records
+}
+
+/// Returns why the cluster cannot take this further member, beside others that it is `admitting`.
+fn lack_of_room(cx: &RaftContext, request: &JoinRequest, admitting: usize) -> Option<String> {
+    if cx.membership.has_fixed_size() {
+        let reason = "a cluster of fewer than three workers keeps its size. Found a cluster of three or more with \
+                      `tidewater cluster init`, and copy the tables with `table get` and `table put`";
+        return Some(reason.into());
+    }
+    let cap = cx.membership.members().map(|member| member.memory).fold(request.member.memory, Ord::min);
+    let checked = ConnectionLimits::check_cluster_size(cap, cx.membership.len() + admitting + 1, 0);
+    checked.err().map(|refusal| refusal.message)
 }
 
 /// Only a new worker displaces the member at its address. Two members may simply have swapped addresses.

@@ -386,7 +386,7 @@ impl RaftCluster {
             ConsensusEvent::Unsupported(_) => unreachable!("every worker runs the same build"),
             ConsensusEvent::Removed { .. } => machine.removed = true,
             ConsensusEvent::Diverged => machine.has_diverged = true,
-            ConsensusEvent::CannotGrow => machine.was_refused = true,
+            ConsensusEvent::CannotGrow(_) => machine.was_refused = true,
             ConsensusEvent::Joined(_) | ConsensusEvent::Membership(_) => {}
         }
     }

@@ -15,6 +15,8 @@ use crate::message::ElasticMessage;
 /// The leader's silence after which a heartbeat asks for an answer. That is every other heartbeat, busy or idle.
 const BUSY_RENEWAL_INTERVAL: Duration = Duration::from_millis(450);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(800);
+/// An answer costs the leader more than a heartbeat does, so a large fleet asks less often. A new leader waits for that.
+const RENEWAL_INTERVAL_PER_WORKER: Duration = Duration::from_micros(250);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
 /// A leader that has been silent for this long has declared the worker dead, or is dead itself.
 const LEASE_DURATION: Duration = Duration::from_secs(5);
@@ -32,6 +34,7 @@ pub(crate) struct Lease {
     unanswered_since: Option<Duration>,
     next_search_at: Duration,
     searches: usize,
+    elastic_workers: u32,
 }
 
 impl Lease {
@@ -46,11 +49,13 @@ impl Lease {
             expires_at: Duration::ZERO,
             unanswered_since: None,
             next_search_at: Duration::ZERO,
+            elastic_workers: 0,
         }
     }
 
     /// Call this for each message from the leader.
-    pub(super) fn renew(&mut self, now: Duration) {
+    pub(super) fn renew(&mut self, now: Duration, elastic_workers: u32) {
+        self.elastic_workers = elastic_workers;
         self.renewed_at = now;
         self.expires_at = now + LEASE_DURATION;
         self.unanswered_since = None;
@@ -64,6 +69,7 @@ impl Lease {
         is_busy: bool,
     ) -> Option<Box<Member>> {
         let interval = if is_busy { BUSY_RENEWAL_INTERVAL } else { RENEWAL_INTERVAL };
+        let interval = interval + RENEWAL_INTERVAL_PER_WORKER * self.elastic_workers;
         (!is_in_session || now >= self.renewed_at + interval).then(|| {
             self.unanswered_since.get_or_insert(now);
             Box::new(self.me.clone())
@@ -71,7 +77,7 @@ impl Lease {
     }
 
     /// Asks the next member who leads, if that is in doubt.
-    pub(super) fn search(&mut self, cx: &mut ControlContext, elastic_workers: u32) {
+    pub(super) fn search(&mut self, cx: &mut ControlContext) {
         if cx.uptime >= self.expires_at {
             cx.set_leader(cx.term, None);
         }
@@ -79,7 +85,8 @@ impl Lease {
         if (cx.leader.is_some() && !is_overdue) || cx.uptime < self.next_search_at {
             return;
         }
-        let interval = ((cx.uptime - self.renewed_at) / 32).max(SEARCH_INTERVAL_PER_WORKER * elastic_workers);
+        let interval =
+            ((cx.uptime - self.renewed_at) / 32).max(SEARCH_INTERVAL_PER_WORKER * self.elastic_workers);
         self.next_search_at = cx.uptime + interval.clamp(crate::TICK / 2, MAX_SEARCH_INTERVAL);
         self.searches += 1;
         // The seeds still matter once the members are known, because all of those may have been replaced since.

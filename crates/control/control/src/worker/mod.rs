@@ -96,7 +96,7 @@ impl Worker {
             return;
         }
         self.elastic_workers = commands.elastic_workers;
-        self.lease.iter_mut().for_each(|lease| lease.renew(cx.uptime));
+        self.lease.iter_mut().for_each(|lease| lease.renew(cx.uptime, commands.elastic_workers));
         if commands.session_id > self.session_id {
             (self.session_id, self.channel) = (commands.session_id, Channel::new());
             self.crashes.begin_session(&mut self.channel);
@@ -336,7 +336,7 @@ impl Worker {
             (self.votes, self.next_heartbeat) = (true, Duration::ZERO);
         }
         if let Some(lease) = &mut self.lease {
-            lease.search(cx, self.elastic_workers);
+            lease.search(cx);
         }
         // A worker with a stalled disk sends no heartbeats, so that its work is reassigned. Nor does one that
         // restarted with other resources, failure domain or build, until its record is updated: its tasks would be sized,

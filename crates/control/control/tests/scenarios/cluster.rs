@@ -453,9 +453,7 @@ impl TestCluster {
             ControlAction::Removed { drained, .. } => {
                 (machine.removed, machine.control) = (Some(drained), None)
             }
-            ControlAction::Stop | ControlAction::CannotGrow | ControlAction::JoinRefused(_) => {
-                self.crash(index)
-            }
+            ControlAction::Stop | ControlAction::JoinRefused(_) => self.crash(index),
             ControlAction::CancelAttempt { .. }
             | ControlAction::Probe(_)
             | ControlAction::PeersFound(_)

@@ -34,6 +34,7 @@ use tidewater_client::{Client, MIN_MEMBERS_TO_RESIZE};
 use tidewater_data_folder::{
     DEFAULT_RUNTIME_DIR, DataFolderLayout, departure_marker, mark_departure, remove_restart_markers,
 };
+use tidewater_memory::ConnectionLimits;
 use tidewater_sys::available_memory;
 use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind, Member, WorkerId};
 
@@ -183,6 +184,7 @@ impl LocalCluster {
             return Err(Failure::new(FailureKind::Refused, message).into());
         }
         config.memory = size.memory.unwrap_or(config.memory);
+        ConnectionLimits::check_cluster_size(config.memory, wanted_members, wanted_elastic)?;
         config.network_rate = size.network_rate.or(config.network_rate);
         config.cores = size.cores.or(config.cores);
         let mut reused = Vec::new();

@@ -61,11 +61,8 @@ impl ElasticFleet {
         let cap = cx.catalog.members.smallest_cap();
         let limit = ConnectionLimits::max_elastic_workers(cap);
         let count = cx.roster.len();
-        if is_new && count >= limit {
-            return Admission::Refuse(format!(
-                "the cluster has {count} elastic workers, and its limit is {limit}. The limit is 32 for each MiB of the \
-                 smallest --memory of a member, which is {cap}, and at most 8,192"
-            ));
+        if is_new && let Err(refusal) = ConnectionLimits::check_cluster_size(cap, 0, count + 1) {
+            return Admission::Refuse(refusal.message);
         }
         if (is_new && count + self.awaited() >= limit) || count >= limit + limit / 8 {
             return Admission::Defer;
