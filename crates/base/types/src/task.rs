@@ -133,6 +133,15 @@ impl SourceList {
         self.list.is_empty()
     }
 
+    pub fn shares_list_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.list, &other.list)
+    }
+
+    /// Replaces the list, and keeps the position to start at.
+    pub fn set_list_of(&mut self, other: &Self) {
+        self.list = other.list.clone();
+    }
+
     pub fn get(&self, position: usize) -> &RunSource {
         &self.list[self.first.wrapping_add(position) % self.len()]
     }

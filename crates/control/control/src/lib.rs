@@ -29,6 +29,7 @@ mod leader;
 mod message;
 pub mod protocol;
 mod recent_joins;
+mod repeated_sources;
 mod replay;
 mod version;
 mod worker;

@@ -208,6 +208,8 @@ pub(crate) enum WorkerCommand {
     /// Runs a task. The worker's catalog may not have reached the version `accepted` yet.
     Run {
         task: Arc<TaskDescription>,
+        /// See [`crate::repeated_sources`].
+        repeats_sources: bool,
         accepted: CatalogVersion,
         /// Workers keep this for the next leader.
         counts: AttemptCounts,

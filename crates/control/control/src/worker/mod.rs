@@ -30,6 +30,7 @@ use crate::message::{
     CommandBatch, ElasticCommand, HealthReport, Heartbeat, SessionId, SessionMessage, WorkerCommand,
     WorkerEvent, WorkerResources,
 };
+use crate::repeated_sources::RepeatedSources;
 
 /// The heartbeat interval of an idle worker. Six consecutive heartbeats must be lost for it to be declared
 /// dead.
@@ -44,6 +45,7 @@ pub(crate) struct Worker {
     incarnation: u64,
     session_id: SessionId,
     channel: Channel<WorkerEvent>,
+    sources: RepeatedSources,
     next_heartbeat: Duration,
     votes: bool,
     stop: Option<Stop>,
@@ -73,6 +75,7 @@ impl Worker {
             incarnation,
             session_id: SessionId::default(),
             channel: Channel::new(),
+            sources: RepeatedSources::default(),
             next_heartbeat: Duration::ZERO,
             votes: false,
             stop: None,
@@ -114,7 +117,8 @@ impl Worker {
                 WorkerCommand::Liveness { changes } => {
                     changes.iter().for_each(|&(worker, alive)| self.set_alive(cx, worker, alive));
                 }
-                WorkerCommand::Run { task, accepted, counts } => {
+                WorkerCommand::Run { mut task, repeats_sources, accepted, counts } => {
+                    self.sources.restore(&mut Arc::make_mut(&mut task).sources, repeats_sources);
                     self.attempts.enqueue(task, accepted, counts)
                 }
                 WorkerCommand::Cancel(job, attempt) => {

@@ -540,7 +540,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
             && let Some(next) = (0..jobs.len()).min_by_key(|&at| sharing::rank(jobs[at]))
         {
             let job = &mut *jobs[next];
-            let Some(task) = job.schedule.next_task(worker, busy >= slots, cx.uptime) else {
+            let Some(mut task) = job.schedule.next_task(worker, busy >= slots, cx.uptime) else {
                 jobs.swap_remove(next);
                 continue;
             };
@@ -548,10 +548,16 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
             job.attempts += 1;
             job.share.attempt_started(cx.uptime);
             session.attempts.insert((task.job, task.attempt));
+            let repeats_sources = session.sources.omit(&mut task.sources);
             sessions.brief(cx, worker, task.job);
             sessions.send(
                 worker,
-                WorkerCommand::Run { task: Arc::new(task), accepted: job.accepted, counts: job.counts() },
+                WorkerCommand::Run {
+                    task: Arc::new(task),
+                    repeats_sources,
+                    accepted: job.accepted,
+                    counts: job.counts(),
+                },
             );
         }
     }

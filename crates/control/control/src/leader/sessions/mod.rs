@@ -34,6 +34,7 @@ use crate::message::{
     CommandBatch, ElasticCommand, ElasticMessage, HealthReport, Heartbeat, SessionId, SessionMessage,
     ShutdownUrgency, WorkerCommand, WorkerEvent, WorkerResources,
 };
+use crate::repeated_sources::RepeatedSources;
 
 /// When a stage begins, every worker is sent a task at once, and each task may list thousands of runs. No
 /// more tasks are assigned while this many bytes are unacknowledged.
@@ -73,6 +74,7 @@ pub(super) struct Session {
     /// The worker's previous incarnation, whose heartbeats may still arrive.
     previous_incarnation: Option<u64>,
     channel: Channel<WorkerCommand>,
+    pub sources: RepeatedSources,
     /// The memory that the unacknowledged commands take.
     memory_size: usize,
     last_heartbeat_at: Duration,
@@ -291,6 +293,10 @@ impl Sessions {
     }
 
     pub fn job_ended(&mut self, job: JobId) {
+        // The lists of many past jobs must not add up.
+        for session in self.sessions.values_mut().filter(|session| session.attempts.is_empty()) {
+            session.sources = RepeatedSources::default();
+        }
         for worker in self.briefings.job_ended(job) {
             self.send(worker, WorkerCommand::Elastic(ElasticCommand::JobEnded(job)));
         }
@@ -637,6 +643,7 @@ impl Sessions {
             incarnation,
             previous_incarnation,
             channel: Channel::new(),
+            sources: RepeatedSources::default(),
             memory_size: 0,
             last_heartbeat_at: cx.uptime,
             lateness: Lateness::default(),
