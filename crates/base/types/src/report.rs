@@ -125,6 +125,9 @@ pub struct RedoneReport {
 }
 
 impl RedoneReport {
+    /// A report goes into the log, and pushes older ones out, so it must not grow with the fleet's turnover.
+    pub const MAX_LOST_WORKERS: usize = 256;
+
     pub fn add(&mut self, mut later: Self) {
         self.input_bytes += later.input_bytes;
         self.tasks += later.tasks;
@@ -132,6 +135,7 @@ impl RedoneReport {
         let known = std::collections::BTreeSet::from_iter(&self.lost_workers);
         later.lost_workers.retain(|worker| !known.contains(worker));
         self.lost_workers.append(&mut later.lost_workers);
+        self.lost_workers.truncate(Self::MAX_LOST_WORKERS);
         self.lost_at_s.append(&mut later.lost_at_s);
     }
 }

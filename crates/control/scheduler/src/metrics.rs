@@ -197,7 +197,8 @@ impl JobMetrics {
 
     /// A suspected worker counts as lost only if the job has ended without it.
     pub fn redone(&self, workers: &Workers, has_ended: bool) -> RedoneReport {
-        let lost_workers = workers.lost(has_ended).map(ToString::to_string).collect();
+        let lost_workers =
+            workers.lost(has_ended).take(RedoneReport::MAX_LOST_WORKERS).map(ToString::to_string).collect();
         RedoneReport { lost_workers, ..self.redone.clone() }
     }
 
