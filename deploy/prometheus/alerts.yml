@@ -24,7 +24,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the workers are down. At half, the cluster stops."
+          summary: "{{ $value | humanizePercentage }} of the members are down. At half, the cluster stops."
 
       # A job that is queued has no estimate, and is late once its deadline has passed.
       - alert: TidewaterJobLate
@@ -66,7 +66,7 @@ groups:
           summary: "Part of table {{ $labels.table }} has {{ $value }} live replicas."
 
       - alert: TidewaterWorkerDown
-        expr: tidewater_worker_up == 0
+        expr: tidewater_worker_up{role="member"} == 0
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -6,6 +6,7 @@ mod common;
 mod client_memory;
 mod cluster;
 mod crashes;
+mod elastic;
 mod founding;
 mod healing;
 mod identity;

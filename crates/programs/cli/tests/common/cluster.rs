@@ -17,6 +17,9 @@ use super::{
 #[derive(Clone, Debug, serde::Deserialize)]
 pub struct Worker {
     pub id: String,
+    /// Releases before 0.3 give none.
+    #[serde(default)]
+    pub role: String,
     pub state: String,
     pub leader: bool,
     pub address: String,

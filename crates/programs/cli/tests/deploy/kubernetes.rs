@@ -14,13 +14,17 @@ use crate::common::{Outcome, Running, SetOnDrop, Signal, eventually, python, scr
 use crate::{BINARY, ROWS, await_probe, expected_digest, in_repository, own_network, rollup, validate};
 
 const MANIFEST: &str = "deploy/kubernetes/tidewater.yaml";
+const ELASTIC_MANIFEST: &str = "deploy/kubernetes/elastic.yaml";
 /// The gateway's pod number. Each worker's is its ordinal, and a pod's address ends in its number plus one.
 const GATEWAY: usize = 99;
+const ELASTIC: usize = 100;
 
 #[test]
 fn the_manifest_fits_the_schema() {
     let outcome = validate("kubernetes-validate", &["--strict"], MANIFEST);
     assert_eq!(outcome.stdout.matches("passed").count(), 6, "{}", outcome.stdout);
+    let outcome = validate("kubernetes-validate", &["--strict"], ELASTIC_MANIFEST);
+    assert_eq!(outcome.stdout.matches("passed").count(), 2, "{}", outcome.stdout);
 }
 
 fn text(value: &Value) -> &str {
@@ -43,8 +47,11 @@ struct Kubernetes {
 
 impl Kubernetes {
     fn new() -> Self {
-        let script = "import json, sys, yaml; print(json.dumps(list(yaml.safe_load_all(open(sys.argv[1])))))";
-        let objects = python(script, &[in_repository(MANIFEST).to_str().unwrap()]);
+        let script = "import json, sys, yaml; print(json.dumps([it for path in sys.argv[1:] for it in yaml.safe_load_all(open(path))]))";
+        let objects = python(
+            script,
+            &[in_repository(MANIFEST).to_str().unwrap(), in_repository(ELASTIC_MANIFEST).to_str().unwrap()],
+        );
         let this = Self {
             objects: serde_json::from_str(&objects).unwrap(),
             folder: scratch(),
@@ -67,7 +74,12 @@ impl Kubernetes {
     }
 
     fn spec(&self, pod: usize) -> &Value {
-        &self.object(if pod == GATEWAY { "Deployment" } else { "StatefulSet" })["spec"]["template"]["spec"]
+        let owner = match pod {
+            GATEWAY => self.object("Deployment"),
+            ELASTIC => self.objects.iter().rfind(|object| object["kind"] == "Deployment").unwrap(),
+            _ => self.object("StatefulSet"),
+        };
+        &owner["spec"]["template"]["spec"]
     }
 
     fn address(&self, pod: usize) -> String {
@@ -82,8 +94,10 @@ impl Kubernetes {
     fn resolve(&self, pod: usize, given: &str) -> String {
         let set = self.object("StatefulSet");
         let pod_name = |pod| format!("{}-{pod}", text(&set["metadata"]["name"]));
-        let mut resolved =
-            given.replace("$(POD_NAME)", &pod_name(pod)).replace("0.0.0.0", &self.address(pod));
+        let mut resolved = given
+            .replace("$(POD_NAME)", &pod_name(pod))
+            .replace("$(POD_IP)", "0.0.0.0")
+            .replace("0.0.0.0", &self.address(pod));
         for other in 0..self.replicas() {
             let host = format!("{}.{}", pod_name(other), text(&set["spec"]["serviceName"]));
             resolved = resolved.replace(&host, &self.address(other));
@@ -133,6 +147,7 @@ impl Kubernetes {
                 from["fieldRef"]["fieldPath"].as_str().or(from["resourceFieldRef"]["resource"].as_str());
             let value = match field.unwrap() {
                 "metadata.name" | "spec.nodeName" => format!("number-{pod}"),
+                "status.podIP" => self.address(pod),
                 "limits.memory" => (64 << 20).to_string(),
                 "requests.cpu" => "1".into(),
                 other => panic!("no value for {other}"),
@@ -210,4 +225,22 @@ fn a_rolling_restart_under_load_fails_no_job_and_keeps_every_member() {
     pods.iter().for_each(|(_, process)| signal(process.pid(), Signal::KILL));
     logs.extend(pods.into_iter().map(|(_, process)| process.wait().stderr));
     assert_eq!(logs.matches("\"has stopped\"").count(), cluster.replicas(), "each is seen off:\n{logs}");
+}
+
+#[test]
+fn an_elastic_pod_that_starts_before_the_cluster_is_founded_joins_it_and_works() {
+    let cluster = Kubernetes::new();
+    let mut pods: Vec<_> = [ELASTIC, GATEWAY]
+        .into_iter()
+        .chain(0..cluster.replicas())
+        .map(|pod| (pod, cluster.start(pod)))
+        .collect();
+    cluster.exec(&["cluster", "init"]).succeeded();
+    pods.iter_mut().for_each(|(pod, process)| cluster.await_ready(*pod, process));
+    cluster.exec(&["scans", "save", "scans", "--rows", ROWS, "--rows-per-file", "100000"]).succeeded();
+    cluster.exec(&["run", &rollup(), "--save", "totals"]).succeeded();
+    assert_eq!(cluster.exec(&["scans", "digest", "totals"]).succeeded().stdout, expected_digest());
+    let status = cluster.exec(&["cluster", "status", "--json"]).json();
+    let elastic = list(&status["workers"]).last().unwrap();
+    assert_eq!((text(&elastic["role"]), text(&elastic["state"])), ("elastic", "up"));
 }

@@ -62,7 +62,7 @@ promtool("check", "config", "prometheus.yml")
 
 prometheus = start_prometheus()
 try:
-    scrape_until('tidewater_workers{state="up"} 5')
+    scrape_until('tidewater_workers{state="up"} 5', "tidewater_elastic_workers_wanted 0")
     tidewater("run", "SELECT sum(fare) FROM trips", trips(), '--save=a "b"\\\nc')
     tidewater("run", "SELECT sum(1 / (fare - 1)) FROM trips", trips(), code=1)
     job = start_rollup("--deadline=1s")
@@ -80,6 +80,7 @@ try:
     for name in re.findall(r"^# TYPE tidewater_(\w+)", text, re.MULTILINE):
         assert f"`{name}`" in documented, f"docs/monitoring.md lacks {name}"
     eventually("an alert for the late job", lambda: has_alert("TidewaterJobLate", job_id=job))
+    eventually("a call for workers", lambda: re.search(r"^tidewater_elastic_workers_wanted [1-9]", fetch(f"{URL}/metrics")[2], re.M))
 
     victims = kill_workers(2)
     for victim in victims:

@@ -108,6 +108,7 @@ fn worker(worker: &WorkerStatus, view: &ClusterView) -> Value {
     let member = &worker.member;
     json!({
         "id": member.id.to_string(),
+        "role": member.id.role(),
         "address": member.address,
         "failure_domain": member.failure_domain,
         "health": WorkerHealth::of(worker),

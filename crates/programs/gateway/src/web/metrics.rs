@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::AtomicU64;
+use std::time::SystemTime;
 
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -17,9 +18,10 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use tidewater_client::{TableSummary, WorkerLiveness, WorkerStatus};
+use tidewater_client::{TableSummary, WorkerLiveness, WorkerStatus, unix_ms};
 use tidewater_types::{FailureKind, JobReport, JobState};
 
+use super::autoscaling::wanted_elastic_workers;
 use super::view::{ClusterView, JobView, WorkerHealth};
 
 type Labels = Vec<(&'static str, String)>;
@@ -27,7 +29,7 @@ type Labels = Vec<(&'static str, String)>;
 type Metric<T, Value = Option<f64>> = (&'static str, &'static str, fn(&T) -> Value);
 
 const WORKER_METRICS: [Metric<WorkerStatus>; 7] = [
-    ("worker_up", "Whether the worker votes and takes work", |it| {
+    ("worker_up", "Whether the worker takes work, and votes if it is a member", |it| {
         Some((it.state == WorkerLiveness::Up).into())
     }),
     ("worker_attempts", "Attempts that are running or queued on the worker", |it| Some(it.attempts.into())),
@@ -135,12 +137,24 @@ pub fn render(view: &ClusterView, counters: &JobCounters) -> Result<Response, St
 fn register_view(registry: &mut Registry, view: &ClusterView) {
     let term = view.cluster().map(|cluster| (vec![], cluster.term as f64));
     gauge(registry, "leader_term", "The Raft term, which grows with each election", term);
-    let workers = |health| view.workers().iter().filter(|it| WorkerHealth::of(it) == health).count() as f64;
+    for (name, help, is_elastic) in
+        [("workers", "Members by state", false), ("elastic_workers", "Elastic workers by state", true)]
+    {
+        let workers = view.workers().iter().filter(|it| it.member.id.is_elastic() == is_elastic);
+        let count = |health| workers.clone().filter(|it| WorkerHealth::of(it) == health).count() as f64;
+        gauge(
+            registry,
+            name,
+            help,
+            WorkerHealth::ALL.map(|it| (vec![("state", variant_name(it))], count(it))),
+        );
+    }
+    let wanted = [(vec![], wanted_elastic_workers(view, unix_ms(SystemTime::now())))];
     gauge(
         registry,
-        "workers",
-        "Workers by state",
-        WorkerHealth::ALL.map(|it| (vec![("state", variant_name(it))], workers(it))),
+        "elastic_workers_wanted",
+        "How many elastic workers would end the open jobs on time",
+        wanted,
     );
     let jobs = |state| view.open.iter().filter(|job| job.summary.state == state).count() as f64;
     let open = [JobState::Queued, JobState::Running].map(|it| (vec![("state", variant_name(it))], jobs(it)));
@@ -168,7 +182,11 @@ fn register_view(registry: &mut Registry, view: &ClusterView) {
 }
 
 fn worker_labels(worker: &WorkerStatus) -> Labels {
-    vec![("worker", worker.member.id.to_string()), ("address", worker.member.address.clone())]
+    vec![
+        ("worker", worker.member.id.to_string()),
+        ("address", worker.member.address.clone()),
+        ("role", worker.member.id.role().into()),
+    ]
 }
 
 fn gauges<'a, T: 'a>(

@@ -9,6 +9,7 @@
 
 mod api;
 mod auth;
+mod autoscaling;
 mod metrics;
 mod poller;
 mod view;

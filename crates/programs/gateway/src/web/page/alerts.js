@@ -45,10 +45,12 @@ function outage({ workers, error, age_s, now_ms, gatewayIsSilent }) {
   const asOf = age_s == null ? '' : ` The figures below are from ${clock(now_ms - 1000 * age_s, now_ms)}, ${duration(Math.round(age_s))} ago.`;
   const bad = (title, detail) => ({ level: 'bad', title, detail: detail + asOf });
   if (gatewayIsSilent) return bad('The gateway does not answer', 'Jobs do not need it, so the cluster may be well.');
-  const [answering, needed] = [workers.filter(worker => worker.answers).length, Math.floor(workers.length / 2) + 1];
+  const members = workers.filter(isMember);
+  const [answering, needed] = [members.filter(worker => worker.answers).length, Math.floor(members.length / 2) + 1];
+  const noun = members.length < workers.length ? 'member' : 'worker';
   if (workers[0]?.answers == null) return bad('No leader answers', error ? `The gateway says: ${error}.` : 'The gateway is looking for one.');
-  if (answering === 0) return bad('No worker answers', 'The cluster is down, or the gateway is cut off from it.');
-  const tally = `${number(answering)} of ${count(workers.length, 'worker')} ${answering === 1 ? 'answers' : 'answer'}`;
+  if (answering === 0) return bad(`No ${noun} answers`, 'The cluster is down, or the gateway is cut off from it.');
+  const tally = `${number(answering)} of ${count(members.length, noun)} ${answering === 1 ? 'answers' : 'answer'}`;
   if (answering >= needed) {
     return bad('The cluster has no leader', `${tally}, but they have not elected one. They may be cut off from each other, or waiting for more workers after a restart.`);
   }
@@ -111,18 +113,24 @@ function tables({ tables, workers }) {
   ].filter(Boolean);
 }
 
+// Elastic workers are expected to come and go, and have no part in the majority.
+function isMember(worker) {
+  return worker.role !== 'elastic';
+}
+
 function workers({ workers, open }) {
   const group = (test, state, detail) => {
     const ids = workers.filter(test).map(worker => worker.id);
     const title = `${count(ids.length, 'worker')} ${ids.length === 1 ? 'is' : 'are'} ${state}`;
     return ids.length ? [{ level: 'warn', title, detail: `${some(ids)}. ${detail}`, href: `#worker/${ids[0]}` }] : [];
   };
-  const spare = workers.filter(worker => worker.health !== 'down').length - Math.floor(workers.length / 2) - 1;
+  const members = workers.filter(isMember);
+  const spare = members.filter(worker => worker.health !== 'down').length - Math.floor(members.length / 2) - 1;
   const redone = open.some(job => job.lost_workers) ? 'The others are redoing the lost work. ' : '';
   const margin = spare > 0 ? `The majority can spare ${number(spare)} more.` : 'One more, and there is no majority.';
   const excluded = workers.find(worker => worker.excluded);
   return [
-    ...group(worker => worker.health === 'down', 'down', redone + margin),
+    ...group(worker => isMember(worker) && worker.health === 'down', 'down', redone + margin),
     ...group(worker => worker.health === 'silent', 'silent', 'Jobs have begun to do without them.'),
     ...group(worker => worker.excluded, 'excluded', excluded && exclusion(excluded)),
     ...['processor', 'disk', 'link'].flatMap(resource => group(worker => worker.slow?.resource === resource,

@@ -84,13 +84,13 @@ function details(worker, cluster) {
     : worker.health === 'slow' ? `slow ${worker.slow.resource}, ${percent(worker.slow.relative_rate)} of the others’ rate`
     : worker.id === cluster.leader && !cluster.isStale ? `leader, term ${cluster.term}` : worker.health;
   return h('div.details',
-    h('p', h('b', worker.id), h('span.badge', { class: worker.health }, state), h('code', worker.address), h('small', worker.failure_domain)),
+    h('p', h('b', worker.id), h('span.badge', { class: worker.health }, state), h('code', worker.address), h('small', `${worker.role}, ${worker.failure_domain}`)),
     worker.excluded && h('p.reason', exclusion(worker)),
     isMeasured(worker) && worker.health !== 'down' ? facts('gauges', [
       ['Memory', [meter(SCALES.Memory.share(worker)), `${bytes(worker.rss_bytes)} of ${bytes(worker.memory_bytes)}`], `peak ${bytes(worker.peak_rss_bytes)}`],
       ['Disk', [meter(diskUsed(worker)), `${bytes(worker.free_disk_bytes)} free`], `of ${bytes(worker.disk_bytes)}`],
       ['Tasks', [meter(SCALES.Tasks.share(worker)), `${Math.min(worker.attempts, worker.slots)} running`], `in ${count(worker.slots, 'slot')}`],
-    ]) : worker.health === 'down' && facts('advice', [
+    ]) : worker.health === 'down' && worker.role !== 'elastic' && facts('advice', [
       ['If it can come back', 'Start it again', 'It catches up by itself, even from an empty disk.'],
       !cluster.isStale && ['If it is gone for good', h('code', `tidewater cluster remove ${worker.id}`), 'It then no longer counts against the majority.'],
     ]));
