@@ -524,7 +524,8 @@ class Checker:
         for event in self.events["log"]:
             self.judge("11.6", not event["crashes"], f"{event['name']}.log: {event['crashes'][:1]}")
         for event in self.events["leftovers"]:
-            promises = {"open jobs": "B4 4.3", "runs": "4.22", "staging folders": "2.7", "missing files": "2.4"}[event["what"]]
+            promises = {"open jobs": "B4 4.3", "runs": "4.22", "staging folders": "2.7", "missing files": "2.4"}.get(event["what"])
+            promises = promises or event["promises"]
             self.judge(promises, not event["names"], f"at the end there are {event['what']}: {event['names'][:3]}")
 
     def check_scenarios(self):

@@ -18,6 +18,7 @@ import threading
 import time
 from pathlib import Path
 
+import elastic
 import hostile
 import limits
 import mounts
@@ -43,7 +44,7 @@ EPISODES = [
     "bare-restart",
     "bare-reboot",
 ]
-SCRIPTS = scenarios.EPISODES | limits.EPISODES | mounts.EPISODES | hostile.EPISODES | races.EPISODES
+SCRIPTS = scenarios.EPISODES | limits.EPISODES | mounts.EPISODES | hostile.EPISODES | races.EPISODES | elastic.EPISODES
 EPISODES += SCRIPTS
 
 

@@ -230,7 +230,8 @@ class Lab:
         if not status:
             return []
         hosts = [address.split(":")[0] for address in self.cluster.addresses]
-        workers = [{**worker, "n": hosts.index(worker["address"].split(":")[0])} for worker in status["workers"]]
+        members = [worker for worker in status["workers"] if worker.get("role") != "elastic"]
+        workers = [{**worker, "n": hosts.index(worker["address"].split(":")[0])} for worker in members]
         self.leader = next((worker["n"] for worker in workers if worker["leader"]), self.leader)
         self.record(
             "status",
