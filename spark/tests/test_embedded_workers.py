@@ -11,7 +11,7 @@ from pathlib import Path
 import pyspark
 import pytest
 
-from harness import ROLLUP, descendants, eventually, plan_of, rows_of, write_scans
+from harness import ROLLUP, descendants, eventually, plan_of, rows_of, without_plugin, write_scans
 
 PLUGIN = {"spark.plugins": "tidewater.spark.TidewaterPlugin"}
 EXECUTORS = 3
@@ -110,11 +110,26 @@ def test_workers_survive_the_loss_of_processes_and_end_with_spark(start_spark, s
     eventually("even killed executors' folders to be deleted", lambda: not any(map(Path.exists, runtime_folders)))
 
 
-def test_dynamic_allocation_needs_a_standing_cluster(start_spark, scans):
-    settings = PLUGIN | {"spark.dynamicAllocation.enabled": "true"}
-    spark = start_spark("local-cluster[1,1,1024]", settings)
+def test_a_query_gets_executors_from_dynamic_allocation_and_gives_them_back(start_spark, scans):
+    settings = PLUGIN | {
+        "spark.executor.memory": "512m",
+        "spark.dynamicAllocation.enabled": "true",
+        "spark.dynamicAllocation.minExecutors": "1",
+        "spark.dynamicAllocation.executorIdleTimeout": "3s",
+        "spark.dynamicAllocation.shuffleTracking.timeout": "3s",
+        "spark.sql.files.maxPartitionBytes": "8m",
+    }
+    spark = start_spark(f"local-cluster[{EXECUTORS},1,1024]", settings)
     try:
-        plan = plan_of(spark.read.schema("depot string").parquet(scans).groupBy("depot").count())
-        assert "Tidewater" not in plan and "dynamic allocation" in plan and "standing cluster" in plan, plan
+        spark.read.parquet(scans).createTempView("scans")
+        query = "SELECT depot, count(DISTINCT shipment_id), sum(weight_g) FROM scans GROUP BY depot"
+        assert "TidewaterAggregate" in plan_of(spark.sql(query))
+        expected = without_plugin(spark, lambda: rows_of(spark.sql(query)))
+        for _ in range(2):
+            eventually("a majority of the workers to be removed", lambda: len(workers()) == 1)
+            with ThreadPoolExecutor() as threads:
+                rows = threads.submit(lambda: rows_of(spark.sql(query)))
+                eventually("more executors to be started for the query", lambda: len(workers()) > 1)
+                assert rows.result() == expected
     finally:
         spark.stop()

@@ -34,10 +34,7 @@ final class ClusterCoordinator extends DriverPlugin {
   private def start(): Either[String, EmbeddedCluster] = {
     val conf = context.getConf
     if (Settings(conf).cluster.nonEmpty) Left("no workers were started, since spark.tidewater.cluster was set")
-    else if (conf.getBoolean("spark.dynamicAllocation.enabled", defaultValue = false) && !context.isLocal) {
-      log.warn(s"Tidewater starts no workers, because $DynamicAllocation.")
-      Left(DynamicAllocation)
-    } else {
+    else {
       try Right(listeningForExecutors(new EmbeddedCluster(conf)))
       catch {
         case NonFatal(error) =>
@@ -62,8 +59,6 @@ private object ClusterCoordinator {
   val ShouldStartWorker = "startWorker"
 
   private val log = LoggerFactory.getLogger(classOf[ClusterCoordinator])
-  private val DynamicAllocation = "dynamic allocation could remove a majority of the workers beside the executors. " +
-    "Use a standing cluster, and name it in spark.tidewater.cluster"
   private val clusters = TrieMap.empty[SparkContext, Either[String, EmbeddedCluster]]
 
   /** The application's cluster, or the reason that it has none. */

@@ -31,16 +31,16 @@ private final class EmbeddedCluster(conf: SparkConf) {
   binary.run("credentials", "new", credentials.toString)
   private val workerCredentials =
     Seq("ca.pem", "node.pem").map(name => name -> Files.readString(credentials.resolve(name))).toMap
-  private val repairs = Executors.newSingleThreadScheduledExecutor { work =>
-    val thread = new Thread(work, "tidewater-repairs")
-    thread.setDaemon(true)
-    thread
-  }
+  private val repairs = backgroundThread("tidewater-repairs")
+  /** A new generation must not wait for a repair that is still looking for the old one's leader. */
+  private val foundings = backgroundThread("tidewater-foundings")
 
   // This object's lock guards the rest, and is never held while a command runs.
   private val executors = mutable.Set.empty[String]
   /** The address of each executor's worker in this generation, oldest first. */
   private val workers = mutable.LinkedHashMap.empty[String, String]
+  /** The addresses of this generation's lost workers that may still count against its majority. */
+  private val unremoved = mutable.Set.empty[String]
   private var generation = 0
   private var losses = 0
   /** The executors and workers that a query has already waited for. */
@@ -86,7 +86,7 @@ private final class EmbeddedCluster(conf: SparkConf) {
     }
   }
 
-  def stop(): Unit = repairs.shutdownNow()
+  def stop(): Unit = Seq(repairs, foundings).foreach(_.shutdownNow())
 
   private def snapshot = synchronized(Snapshot(generation, losses, executors.size, workers.values.toList))
 
@@ -95,9 +95,11 @@ private final class EmbeddedCluster(conf: SparkConf) {
       state.addresses.toSet.subsetOf(members.filter(_.isUp).map(_.address).toSet)
     }
 
-  private def removeWorker(executorId: String): Unit = if (workers.remove(executorId).nonEmpty) {
+  private def removeWorker(executorId: String): Unit = workers.remove(executorId).foreach { address =>
     losses += 1
-    if (workers.isEmpty) startGeneration(generation) else scheduleRepair(Duration.Zero)
+    unremoved += address
+    // Dynamic allocation removes most executors at once, and the next query should not wait for a timeout to show that.
+    if (workers.size <= unremoved.size) startGeneration(generation) else scheduleRepair(Duration.Zero)
   }
 
   private def startGeneration(after: Int): Unit = synchronized {
@@ -105,6 +107,7 @@ private final class EmbeddedCluster(conf: SparkConf) {
       generation += 1
       losses += 1
       workers.clear()
+      unremoved.clear()
     }
   }
 
@@ -113,7 +116,7 @@ private final class EmbeddedCluster(conf: SparkConf) {
     val found: Runnable = () =>
       if (currentGeneration == first.generation && Try(run(first, FoundingTimeout, "init", "--temporary")).isFailure)
         scheduleFounding(first, PollInterval)
-    Try(repairs.schedule(found, delay.toMillis, TimeUnit.MILLISECONDS))
+    Try(foundings.schedule(found, delay.toMillis, TimeUnit.MILLISECONDS))
   }
 
   private def scheduleRepair(delay: FiniteDuration): Unit =
@@ -129,6 +132,7 @@ private final class EmbeddedCluster(conf: SparkConf) {
       case Success(members) =>
         val registered = snapshot.addresses.toSet
         val lost = members.filterNot(member => registered(member.address))
+        synchronized(if (generation == state.generation) unremoved.filterInPlace(lost.map(_.address).toSet))
         // A worker can be removed only once the leader has declared it dead, so this looks again until none is left.
         lost.filterNot(_.isUp).foreach(member => Try(run(state, MajorityTimeout, "remove", member.id)))
         if (lost.nonEmpty && currentGeneration == state.generation) scheduleRepair(RepairInterval)
@@ -160,4 +164,10 @@ private object EmbeddedCluster {
   private val MajorityTimeout = 15.seconds
   private val PollInterval = 100.millis
   private val RepairInterval = 1.second
+
+  private def backgroundThread(name: String) = Executors.newSingleThreadScheduledExecutor { work =>
+    val thread = new Thread(work, name)
+    thread.setDaemon(true)
+    thread
+  }
 }

@@ -7,22 +7,22 @@ import scala.util.{Failure, Using}
 import org.apache.spark.{FutureAction, SparkContext, TaskContext, TidewaterInternals}
 
 /**
- * A Spark job of one idle task, which stands for a Tidewater job while that runs.
+ * A Spark job of idle tasks, which stands for a Tidewater job while that runs.
  *
  * Spark can only cancel Spark jobs, whether by group, by tag, from its web page or at shutdown. This one belongs to the
- * group of the thread that creates it. Its task ends when a marker file on the driver has changed or is gone.
+ * group of the thread that creates it. Its tasks end when a marker file on the driver has changed or is gone.
  */
-private final class CancellationWatch(context: SparkContext, folder: JobFolder) extends AutoCloseable {
+private final class CancellationWatch(context: SparkContext, folder: JobFolder, tasks: Int) extends AutoCloseable {
   import CancellationWatch._
 
   private val marker = Files.write(folder.local.resolve("state"), Array(Running))
-  private var job = submit(context, folder.urlOf(marker))
+  private var job = submit(context, folder.urlOf(marker), tasks)
 
   /** Throws Spark's own exception if Spark has cancelled the query. */
   def check(): Unit = job.value match {
     // The task has failed too often, as it does when its executors keep dying. That is no reason to stop.
     case Some(Failure(error)) if String.valueOf(error.getMessage).startsWith("Job aborted") =>
-      job = submit(context, folder.urlOf(marker))
+      job = submit(context, folder.urlOf(marker), tasks)
     case Some(Failure(error)) => throw error
     case _ =>
   }
@@ -37,9 +37,10 @@ private object CancellationWatch {
   private val MinPollMs = 20L
   private val MaxPollMs = 1000L
 
-  private def submit(context: SparkContext, marker: String): FutureAction[Unit] = {
+  private def submit(context: SparkContext, marker: String, tasks: Int): FutureAction[Unit] = {
     val task = (_: Iterator[Int]) => awaitEnd(marker)
-    context.submitJob(context.parallelize(Seq(0), 1).setName("Tidewater job"), task, Seq(0), (_, _: Unit) => (), ())
+    val placeholders = context.parallelize(0 until tasks, tasks).setName("Tidewater job")
+    context.submitJob(placeholders, task, 0 until tasks, (_, _: Unit) => (), ())
   }
 
   /** Each pause is a fiftieth of the time so far, so the task holds its core about 2% longer than the job runs. */

@@ -27,10 +27,21 @@ private final class JobRunner(session: SparkSession, sql: String, files: FileLis
   private val messageFile = folder.local.resolve("messages")
 
   /** Returns the result's folder and the job's report. */
-  def run(): (Path, JsonNode) = Using.resource(new CancellationWatch(context, folder)) { watch =>
+  def run(): (Path, JsonNode) = Using.resource(new CancellationWatch(context, folder, idleTasks)) { watch =>
     Files.writeString(query, sql)
     files.writeTo(fileList)
     attempt(1, watch)
+  }
+
+  /**
+   * Dynamic allocation sees only Spark's own tasks. So that it starts and keeps executors for their workers, a job has
+   * an idle task for each core that its input is worth.
+   */
+  private def idleTasks: Int = {
+    val isDynamic = context.getConf.getBoolean("spark.dynamicAllocation.enabled", defaultValue = false)
+    val partitions = files.files.map(_.size).sum / session.sessionState.conf.filesMaxPartitionBytes
+    if (!isDynamic || context.isLocal || settings.cluster.nonEmpty) 1
+    else (partitions / PartitionsPerCore).max(1).min(MaxIdleTasks).toInt
   }
 
   /** A job survives the loss of a worker by itself. It is run again only if the cluster or its result was lost. */
@@ -82,6 +93,9 @@ private final class JobRunner(session: SparkSession, sql: String, files: FileLis
 private object JobRunner {
   private val log = LoggerFactory.getLogger(classOf[JobRunner])
   private val MaxAttempts = 3
+  /** A worker reads about this many times as fast as Spark does. */
+  private val PartitionsPerCore = 8
+  private val MaxIdleTasks = 4096L
   private val PollMs = 50L
   private val CancelTimeoutMs = 10000L
 }
