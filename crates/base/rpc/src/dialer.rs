@@ -194,6 +194,17 @@ impl Dialer {
         }
     }
 
+    /// Marks the elastic workers that are no longer `listed` as dead, and forgets those that were marked already.
+    pub fn retire_elastic_workers_except(&self, listed: &HashSet<WorkerId>) {
+        self.0.directory.send_if_modified(|Directory { addresses, dead, .. }| {
+            let is_gone = |worker: &WorkerId| worker.is_elastic() && !listed.contains(worker);
+            addresses.retain(|worker, _| !(is_gone(worker) && dead.remove(worker)));
+            let known_deaths = dead.len();
+            dead.extend(addresses.keys().copied().filter(is_gone));
+            dead.len() > known_deaths
+        });
+    }
+
     pub fn dead_workers(&self) -> HashSet<WorkerId> {
         self.0.directory.borrow().dead.clone()
     }

@@ -6,7 +6,7 @@ use tidewater_types::{
 
 use crate::catalog::{Catalog, CatalogCommand, listing};
 use crate::crash::CrashNote;
-use crate::message::Envelope;
+use crate::message::{ElasticMessage, Envelope};
 use crate::protocol::{ClientReply, ClientRequest};
 
 #[test]
@@ -29,6 +29,7 @@ fn the_formats_match_the_golden_files() {
         formats.add_bytes("table-listing", &listing::pack(&stored));
         if formats.is_spoken() {
             formats.add::<Envelope>("session-message");
+            formats.add::<ElasticMessage>("elastic-message");
             formats.add::<ClientRequest>("request");
             formats.add::<ClientReply>("reply");
             formats.add::<InputFile>("file-list-entry");

@@ -76,7 +76,7 @@ impl ControlPlane {
     pub fn new(config: ConsensusConfig, saved: Option<PersistentState>, now: Duration) -> Self {
         Self {
             memory_cap: config.me.memory,
-            worker: Worker::new(config.seed, tidewater_memory::slots(&config.me)),
+            worker: Worker::new(config.seed, &config.me),
             cx: ControlContext::new(config.build, Consensus::new(config, saved, now), now),
             leader: None,
             next_tick: now + TICK,

@@ -421,11 +421,13 @@ impl LeaderClient {
         state.members_listed_at = Some(Instant::now());
         let old: HashSet<_> = state.addresses.iter().cloned().collect();
         state.last_error = None;
+        self.dialer.retire_elastic_workers_except(&cluster.workers.iter().map(|it| it.member.id).collect());
         for worker in &cluster.workers {
             let member = &worker.member;
             self.dialer.set_address(member.id, &member.address);
             self.dialer.set_dead(member.id, worker.state == WorkerLiveness::Down);
-            if !old.contains(&member.address) {
+            // Elastic workers are too many and too short-lived to be worth asking who leads.
+            if !member.id.is_elastic() && !old.contains(&member.address) {
                 state.addresses.push(member.address.clone());
             }
         }

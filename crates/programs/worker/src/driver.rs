@@ -232,6 +232,7 @@ impl Driver {
         let earlier_risk = self.membership.as_ref().and_then(|earlier| QuorumRisk::find(earlier.members()));
         if let Some(risk) = QuorumRisk::find(membership.members())
             && Some(&risk) != earlier_risk.as_ref()
+            && !self.dialer.worker_id().is_elastic()
         {
             tracing::warn!("{risk}");
         }

@@ -2,6 +2,7 @@
 
 mod limits;
 mod local_key;
+mod lookups;
 mod secured;
 
 use std::net::SocketAddr;

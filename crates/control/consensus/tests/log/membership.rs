@@ -120,6 +120,16 @@ fn a_cluster_of_one_or_two_admits_nobody() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "in the full tier")]
+fn a_cluster_admits_only_as_many_members_as_its_leader_has_connections_for() {
+    let mut cluster = RaftCluster::bootstrap(1263, 1);
+    let joiners = [cluster.add(), cluster.add(), cluster.add()];
+    cluster.run(ms(5000));
+    assert_eq!(joiners.iter().filter(|&&it| cluster.machines[it].was_refused).count(), 2);
+    assert_eq!(cluster.process(0).membership().len(), 1264);
+}
+
+#[test]
 fn removals_wait_while_they_would_leave_fewer_than_three_voters() {
     let mut cluster = RaftCluster::bootstrap(5, 1);
     let leader = cluster.leader().unwrap();

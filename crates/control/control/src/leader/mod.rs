@@ -292,7 +292,7 @@ impl Leader {
             tracing::info!("synced with the workers, and starts to assign tasks");
             self.sessions.announce_silences(cx, &self.expected);
             self.jobs.end_sync(cx, &self.sessions);
-            self.jobs.review_own_tasks(cx, &self.sessions);
+            self.jobs.review_coordinators(cx, &self.sessions);
             self.jobs.sync_slow_workers(cx, &self.sessions);
             // Start the jobs first, so that waiting clients see their real progress and not that of a new
             // job.
@@ -300,7 +300,7 @@ impl Leader {
             self.jobs.advance(cx, &mut self.sessions);
         }
         if self.sync_deadline.is_none() {
-            self.jobs.review_own_tasks(cx, &self.sessions);
+            self.jobs.review_coordinators(cx, &self.sessions);
             let (waiting, mut handler) = self.clients();
             waiting.serve_turns(cx, &mut handler);
             self.jobs.advance(cx, &mut self.sessions);

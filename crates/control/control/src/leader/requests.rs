@@ -170,7 +170,11 @@ impl RequestHandler<'_> {
             &ClientRequest::Abandon(id) => propose(cx, &CatalogCommand::Abandon(id), None, None),
             &ClientRequest::Drain(worker) if cx.roster.contains_key(&worker) => {
                 self.sessions.send(worker, WorkerCommand::Elastic(ElasticCommand::Drain));
-                RequestAction::Reply(ClientReply::Done)
+                // The command would be lost with this leader, so the client asks again until the worker has it.
+                match self.sessions.is_stopping(worker) {
+                    true => RequestAction::Reply(ClientReply::Done),
+                    false => RequestAction::Busy,
+                }
             }
             &ClientRequest::Remove(worker) if cx.roster.contains_key(&worker) => self.remove(cx, worker)?,
             &ClientRequest::Drain(worker) | &ClientRequest::Remove(worker)

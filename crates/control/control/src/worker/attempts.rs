@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidewater_memory::WorkerBudget;
 use tidewater_types::{
-    AttemptId, JobId, JobPlan, Redirect, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId,
+    AttemptId, JobId, JobPlan, Member, Redirect, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId,
 };
 
 use crate::channel::Channel;
@@ -20,6 +20,8 @@ use crate::protocol::CatalogVersion;
 
 pub(super) struct LocalAttempts {
     slots: usize,
+    /// Jobs are planned to leave fewer on each worker, but the loss of elastic workers may leave a few with all the tasks.
+    max_outputs: usize,
     /// The attempts that wait for a slot, or for the plan of their job. The leader sends one more
     /// attempt than there are slots.
     waiting: VecDeque<WaitingAttempt>,
@@ -64,9 +66,10 @@ struct LocalJob {
 }
 
 impl LocalAttempts {
-    pub fn new(slots: u32) -> Self {
+    pub fn new(me: &Member) -> Self {
         Self {
-            slots: slots as usize,
+            slots: tidewater_memory::slots(me) as usize,
+            max_outputs: WorkerBudget::max_finished_tasks(me.memory, 1) as usize / 4 * 5,
             waiting: VecDeque::new(),
             running: BTreeMap::new(),
             jobs: BTreeMap::new(),
@@ -130,14 +133,20 @@ impl LocalAttempts {
                 .waiting
                 .pop_front_if(|next| cx.known_jobs().has_caught_up_with(next.task.job, next.accepted))
         {
-            match self.plan(cx, task.job, accepted) {
+            let finished = self.jobs.values().map(|job| job.outputs.len()).sum();
+            let plan = match finished < self.max_outputs {
+                true => self.plan(cx, task.job, accepted),
+                false => Err(TaskError::Local(format!(
+                    "it has no memory for the records of more than {finished} finished tasks: add workers"
+                ))),
+            };
+            match plan {
                 Ok(plan) => {
                     let attempt = LocalAttempt { status: AttemptStatus::Active, key: task.key(), accepted };
                     self.running.insert((task.job, task.attempt), attempt);
                     self.jobs
                         .entry(task.job)
                         .and_modify(|job| job.timeline.record_activity(task.stage, cx.age(task.job)));
-                    let finished = self.jobs.values().map(|job| job.outputs.len()).sum();
                     let plans = cx.known_jobs().plan_bytes()
                         + WorkerBudget::replicas_as_plans(replicas)
                         + WorkerBudget::finished_tasks_as_plans(finished);

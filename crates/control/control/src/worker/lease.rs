@@ -29,6 +29,7 @@ pub(crate) struct Lease {
     seeds: Vec<String>,
     /// The only cluster that this process works for: the operator's choice, or else the first that answered.
     cluster: Option<ClusterId>,
+    foreign_cluster: Option<ClusterId>,
     renewed_at: Duration,
     expires_at: Duration,
     unanswered_since: Option<Duration>,
@@ -45,6 +46,7 @@ impl Lease {
             me,
             seeds,
             cluster,
+            foreign_cluster: None,
             renewed_at: Duration::ZERO,
             expires_at: Duration::ZERO,
             unanswered_since: None,
@@ -111,7 +113,13 @@ impl Lease {
         leader: Option<Member>,
     ) -> bool {
         let id = leader.as_ref().map(|leader| leader.id);
-        if *self.cluster.get_or_insert(cluster) != cluster || term < cx.term {
+        let own = *self.cluster.get_or_insert(cluster);
+        if own != cluster && self.foreign_cluster.replace(cluster) != Some(cluster) {
+            tracing::warn!(
+                "a peer belongs to cluster {cluster}, and this process works only for cluster {own}"
+            );
+        }
+        if own != cluster || term < cx.term {
             return false;
         }
         if cx.cluster != cluster {

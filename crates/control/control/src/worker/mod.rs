@@ -70,7 +70,7 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn new(incarnation: u64, slots: u32) -> Self {
+    pub fn new(incarnation: u64, me: &Member) -> Self {
         Self {
             incarnation,
             session_id: SessionId::default(),
@@ -86,7 +86,7 @@ impl Worker {
             plans: PlanTransfers::default(),
             down: BTreeSet::new(),
             silent: BTreeSet::new(),
-            attempts: LocalAttempts::new(slots),
+            attempts: LocalAttempts::new(me),
             crashes: CrashReporter::new(incarnation),
             reconciler: ReplicaReconciler::default(),
             health: HealthReport::default(),
@@ -165,7 +165,7 @@ impl Worker {
                 self.attempts.drop_ended_jobs(cx);
                 self.attempts.files_moved();
                 if !cx.known_jobs().has_caught_up_with(brief.id, brief.accepted) {
-                    self.plans.fetch(cx, &brief);
+                    self.plans.fetch(cx, &brief, &self.down);
                 }
             }
             ElasticCommand::JobUpdate(update) => {
@@ -257,7 +257,10 @@ impl Worker {
 
     pub fn catalog_changed(&mut self, cx: &mut ControlContext, change: &CatalogChange) {
         match change {
-            CatalogChange::JobAccepted(_) => update_queries(cx),
+            CatalogChange::JobAccepted(_) => {
+                self.plans.answer_early_requests(cx);
+                update_queries(cx);
+            }
             CatalogChange::JobEnded(_) => {
                 self.attempts.drop_ended_jobs(cx);
                 update_queries(cx);
@@ -314,7 +317,7 @@ impl Worker {
                 ControlAction::Stop
             });
         }
-        self.plans.tick(cx);
+        self.plans.tick(cx, &self.down);
         if cx.consensus.is_disk_stalled(cx.now) && self.attempts.drop_all_jobs(cx) {
             // A new incarnation tells the leader that this worker has lost its runs.
             (self.incarnation, self.session_id) = (self.incarnation.wrapping_add(1), SessionId::default());

@@ -4,11 +4,11 @@
 //! leader therefore arranges a job's elastic workers in a tree, and each fetches from its parent. The first ones, and
 //! any whose parent is silent, fetch from the members.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use tidewater_types::JobId;
+use tidewater_types::{JobId, WorkerId};
 
 use crate::context::ControlContext;
 use crate::message::{ElasticMessage, JobBrief, PlanPart};
@@ -32,18 +32,18 @@ struct Fetch {
     accepted: CatalogVersion,
     size: usize,
     received: Vec<u8>,
-    parent: Option<String>,
+    source: Option<String>,
     timeouts: usize,
     deadline: Duration,
 }
 
 impl PlanTransfers {
-    pub(super) fn fetch(&mut self, cx: &mut ControlContext, brief: &JobBrief) {
+    pub(super) fn fetch(&mut self, cx: &mut ControlContext, brief: &JobBrief, down: &BTreeSet<WorkerId>) {
         let mut fetch = Fetch {
             accepted: brief.accepted,
             size: brief.plan_bytes,
             received: Vec::new(),
-            parent: brief.plan_source.clone(),
+            source: brief.plan_source.clone().or_else(|| live_member(cx, down, 0)),
             timeouts: 0,
             deadline: cx.uptime,
         };
@@ -51,12 +51,12 @@ impl PlanTransfers {
         self.fetches.insert(brief.id, fetch);
     }
 
-    pub(super) fn tick(&mut self, cx: &mut ControlContext) {
+    pub(super) fn tick(&mut self, cx: &mut ControlContext, down: &BTreeSet<WorkerId>) {
         self.drop_needless_fetches(cx);
         for (&job, fetch) in &mut self.fetches {
             if cx.uptime >= fetch.deadline {
-                fetch.parent = None;
                 fetch.timeouts += 1;
+                fetch.source = live_member(cx, down, fetch.timeouts);
                 fetch.request_chunk(cx, job);
             }
         }
@@ -84,6 +84,11 @@ impl PlanTransfers {
             return fetch.request_chunk(cx, part.job);
         }
         cx.job_copies.set_plan(part.job, mem::take(&mut fetch.received).into_boxed_slice().into());
+        self.answer_early_requests(cx);
+    }
+
+    /// Call this when a plan has arrived.
+    pub(super) fn answer_early_requests(&mut self, cx: &mut ControlContext) {
         for (part, reply_to) in mem::take(&mut self.early_requests).into_iter().rev() {
             self.handle_request(cx, part, reply_to);
         }
@@ -102,13 +107,16 @@ impl Fetch {
 
     fn request_chunk(&mut self, cx: &mut ControlContext, job: JobId) {
         self.deadline = cx.uptime + MIN_CHUNK_TIMEOUT * (1 << self.timeouts.min(MAX_DOUBLINGS));
-        let members = &cx.catalog.members;
-        let turn = (cx.me.0 as usize + self.timeouts) % members.count().max(1);
-        let source = self.parent.as_ref().or_else(|| members.iter().nth(turn).map(|member| &member.address));
-        if let Some(source) = source.cloned() {
+        if let Some(source) = self.source.clone() {
             let request =
                 ElasticMessage::PlanRequest { part: self.next_part(cx, job), reply_to: cx.address.clone() };
             cx.send_outside_session(source, request);
         }
     }
+}
+
+/// Returns the address of the member whose `turn` it is. Each worker begins with another.
+fn live_member(cx: &ControlContext, down: &BTreeSet<WorkerId>, turn: usize) -> Option<String> {
+    let live = Vec::from_iter(cx.catalog.members.iter().filter(|member| !down.contains(&member.id)));
+    Some(live[(cx.me.0 as usize + turn).checked_rem(live.len())?].address.clone())
 }

@@ -28,6 +28,7 @@ pub struct Disk {
     /// The failure domain that the worker is started with, if it is not the usual one.
     pub failure_domain: Option<String>,
     pub source_hash: u64,
+    pub is_elastic: bool,
     /// The worker's memory cap, if it is not 64 MiB.
     pub memory: Option<ByteCount>,
     /// The stored files, each with its owner and whether it is intact.
@@ -61,6 +62,12 @@ pub struct Machine {
     /// When the machine's link will have sent everything that is queued on it.
     link_free_at: Duration,
     due: BTreeMap<(Duration, u64), Pending>,
+}
+
+impl Machine {
+    fn id(&self) -> Option<WorkerId> {
+        self.disk.log.as_ref().map(|log| log.id()).or(self.id.filter(|id| id.is_elastic()))
+    }
 }
 
 enum Pending {
@@ -184,7 +191,11 @@ impl TestCluster {
         config.is_log_current = self.machines[index].disk.is_log_current;
         let Disk { log, build, source_hash, files, .. } = self.machines[index].disk.clone();
         config.build = build.or(self.default_build).unwrap_or(Build::CURRENT);
-        let mut control = ControlPlane::new(config, log, self.now).with_source_hash(source_hash);
+        let control = match self.machines[index].disk.is_elastic {
+            true => ControlPlane::elastic(config, self.now),
+            false => ControlPlane::new(config, log, self.now),
+        };
+        let mut control = control.with_source_hash(source_hash);
         control.handle(
             self.now,
             ControlEvent::Resources(WorkerResources {
@@ -220,11 +231,11 @@ impl TestCluster {
     }
 
     pub fn id(&self, index: usize) -> WorkerId {
-        self.machines[index].disk.log.as_ref().unwrap().id()
+        self.machines[index].id().unwrap()
     }
 
     pub fn index_of(&self, id: WorkerId) -> usize {
-        self.machines.iter().position(|it| it.disk.log.as_ref().is_some_and(|log| log.id() == id)).unwrap()
+        self.machines.iter().position(|it| it.id() == Some(id)).unwrap()
     }
 
     /// Counts the running machines that have an intact replica.
@@ -362,8 +373,11 @@ impl TestCluster {
         let mut files = Vec::new();
         if is_last {
             stats.grouped_rows = if task.ranges.start == 0 { task.coverage.count().into() } else { 0 };
-            let holders: Vec<_> =
-                [self.id(index)].into_iter().chain(task.replica_targets.iter().copied()).collect();
+            let holders: Vec<_> = [self.id(index)]
+                .into_iter()
+                .filter(|id| !id.is_elastic())
+                .chain(task.replica_targets.iter().copied())
+                .collect();
             let id = FileId(self.next_id());
             for &holder in &holders {
                 let peer_index = self.index_of(holder);

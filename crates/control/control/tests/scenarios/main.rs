@@ -3,6 +3,7 @@
 
 mod client;
 mod cluster;
+mod elastic;
 mod full_catalog;
 mod healing;
 mod jobs;

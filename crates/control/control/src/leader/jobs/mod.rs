@@ -4,6 +4,7 @@
 
 mod admission;
 mod completion;
+mod coordinators;
 mod crashes;
 mod crowding;
 mod exclusions;
@@ -21,12 +22,13 @@ use std::time::Duration;
 use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, MIN_WORKERS_FOR_DEDICATED_LEADER,
-    RedoneReport, TaskError, TaskOutput, WorkerId,
+    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, RedoneReport, TaskError, TaskOutput,
+    WorkerId,
 };
 
 use self::admission::Admission;
 use self::completion::WorkerLists;
+use self::coordinators::Coordinators;
 use self::crashes::CrashReports;
 use self::exclusions::Exclusions;
 use self::link_check::LinkCheck;
@@ -52,8 +54,8 @@ pub(super) struct JobManager {
     offers: BTreeSet<WorkerId>,
     queue_has_changed: bool,
     has_synced: bool,
-    /// Whether the cluster was last found large enough for the leader to run no tasks.
-    is_dedicated: Option<bool>,
+    /// The number of workers at the last review, and its outcome.
+    coordinators: Option<(usize, Coordinators)>,
     pub worker_lists: WorkerLists,
     pub exclusions: Exclusions,
     pub crash_reports: CrashReports,
@@ -85,16 +87,18 @@ impl JobManager {
         }
     }
 
-    /// Stops or resumes the leader's own tasks if the cluster has grown or shrunk. It may be the last worker left.
-    pub fn review_own_tasks(&mut self, cx: &ControlContext, sessions: &Sessions) {
-        let is_dedicated = cx.worker_count() >= MIN_WORKERS_FOR_DEDICATED_LEADER;
-        if sessions.get(cx.me).is_some_and(Session::is_active)
-            && self.is_dedicated.replace(is_dedicated) != Some(is_dedicated)
-        {
-            match is_dedicated {
-                true => self.worker_leaving(cx, cx.me),
-                false if takes_no_tasks(cx, sessions, cx.me) => {}
-                false => self.worker_up(cx, sessions, cx.me),
+    /// Stops or resumes the members' tasks if the cluster has grown or shrunk. They may be the last workers left.
+    pub fn review_coordinators(&mut self, cx: &ControlContext, sessions: &Sessions) {
+        if self.coordinators.is_some_and(|(workers, _)| workers == cx.worker_count()) {
+            return;
+        }
+        let present = Coordinators::of(cx);
+        let earlier = self.coordinators.replace((cx.worker_count(), present)).map(|(_, earlier)| earlier);
+        for id in cx.catalog.members.iter().map(|member| member.id).take_while(|_| earlier != Some(present)) {
+            if present.include(cx, id) {
+                self.worker_leaving(cx, id);
+            } else if sessions.get(id).is_some_and(Session::is_active) && !takes_no_tasks(cx, sessions, id) {
+                self.worker_up(cx, sessions, id);
             }
         }
     }
@@ -574,5 +578,5 @@ fn announce_leaving(cx: &ControlContext, schedule: &mut JobScheduler, worker: Wo
 fn takes_no_tasks(cx: &ControlContext, sessions: &Sessions, worker: WorkerId) -> bool {
     cx.catalog.members.is_draining(worker)
         || !sessions.shares_build(worker)
-        || (worker == cx.me && cx.worker_count() >= MIN_WORKERS_FOR_DEDICATED_LEADER)
+        || (!worker.is_elastic() && Coordinators::of(cx).include(cx, worker))
 }
