@@ -265,9 +265,6 @@ impl Leader {
         self.jobs.check_links(cx, &mut self.sessions);
         self.review_slow_workers(cx);
         self.jobs.tick(cx, &self.sessions);
-        if self.repair.is_behind() && cx.uptime < self.next_maintenance {
-            self.repair.run_pass(cx, &self.sessions, self.placement.get(cx));
-        }
         if cx.uptime >= self.next_maintenance {
             self.next_maintenance = cx.uptime + MAINTENANCE_INTERVAL;
             upgrade::follow_most_workers(cx, &self.sessions);
@@ -406,9 +403,7 @@ impl Leader {
 
     /// Handles the end of a worker's session. Jobs lose every attempt and run that the worker had.
     fn handle_session_lost(&mut self, cx: &ControlContext, worker: WorkerId, session: &sessions::Session) {
-        if !worker.is_elastic() {
-            self.repair.worker_lost(cx, worker);
-        }
+        self.repair.worker_lost(cx, worker);
         if session.is_up() {
             self.jobs.worker_lost(cx, worker, session);
         }

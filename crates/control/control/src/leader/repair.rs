@@ -37,6 +37,9 @@ const MOVE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MOVE_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_MOVES_IN_ENTRY: usize = 1024;
 const MAX_MOVES_TO_WORKER: usize = 32;
+/// The limit while a target finishes that many between two passes, and so waits for the leader most of the time. A few
+/// members that hold the results of thousands of elastic workers have very many small files.
+const MAX_MOVES_TO_FAST_WORKER: usize = 256;
 /// A search for a target fails if the pass has already filled the workers that could take the file. It then visits
 /// every worker, so a pass stops after this many failures.
 const MAX_FAILED_SEARCHES: usize = 64;
@@ -46,8 +49,7 @@ pub(super) const DISK_RESERVE: ByteCount = ByteCount::mib(16);
 pub(super) struct Repair {
     has_changed: bool,
     received: Vec<(FileId, CatalogVersion)>,
-    /// How many moves the latest pass finished.
-    finished: usize,
+    max_moves_to_worker: usize,
     /// When this leader first saw the moves that were planned at each version.
     planned_at: BTreeMap<CatalogVersion, Duration>,
     /// No pass runs until this entry is applied, because it would plan from stale holders and moves.
@@ -79,7 +81,7 @@ impl Repair {
         Self {
             has_changed: true,
             received: Vec::new(),
-            finished: 0,
+            max_moves_to_worker: MAX_MOVES_TO_WORKER,
             planned_at: BTreeMap::new(),
             proposed: CatalogVersion(0),
             lost_at: BTreeMap::new(),
@@ -118,12 +120,6 @@ impl Repair {
         self.received.push((file, planned));
     }
 
-    /// Whether a target may have run out of moves, so that the next pass should not wait. A few members that hold the
-    /// results of thousands of elastic workers have many small files each.
-    pub fn is_behind(&self) -> bool {
-        self.received.len().max(self.finished) >= MAX_MOVES_TO_WORKER
-    }
-
     pub fn run_pass(&mut self, cx: &mut ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) {
         if cx.catalog.version < self.proposed {
             return;
@@ -132,13 +128,20 @@ impl Repair {
         let tables = &cx.catalog.tables;
         self.received
             .retain(|&(file, _)| tables.move_of(file).is_some_and(|it| sessions.has_replica(it.to, file)));
+        let mut finished_by = BTreeMap::<WorkerId, usize>::new();
+        for planned in self.received.iter().filter_map(|&(file, _)| tables.move_of(file)) {
+            *finished_by.entry(planned.to).or_default() += 1;
+        }
+        if let Some(most) = finished_by.into_values().max() {
+            self.max_moves_to_worker =
+                if most < MAX_MOVES_TO_WORKER { MAX_MOVES_TO_WORKER } else { MAX_MOVES_TO_FAST_WORKER };
+        }
         if mem::take(&mut self.has_changed) {
             self.propose_moves(cx, sessions, placement);
         }
         // Moves are finished after planning. Otherwise a move planned from a file's old holders could put two
         // replicas in one failure domain.
         let finished = self.received.len().min(MAX_MOVES_IN_ENTRY * 8);
-        self.finished = finished;
         if finished > 0
             && let Some(version) =
                 cx.propose(&CatalogCommand::FinishMoves(self.received[..finished].to_vec()))
@@ -177,7 +180,7 @@ impl Repair {
             self.planned_at
                 .insert(planned.planned, earlier.get(&planned.planned).copied().unwrap_or(cx.uptime));
         }
-        let targets = Targets::of(cx, sessions, &load);
+        let targets = Targets::of(cx, sessions, &load, self.max_moves_to_worker);
         let mut urgent = Vec::new();
         let mut others = Vec::new();
         let mut moves = Vec::new();
@@ -209,7 +212,8 @@ impl Repair {
         for under_replicated in [urgent, others] {
             let mut failures = 0;
             for (at, file, health) in under_replicated {
-                let has_time = |worker| load.get(&worker).is_none_or(|&count| count < MAX_MOVES_TO_WORKER);
+                let has_time =
+                    |worker| load.get(&worker).is_none_or(|&count| count < self.max_moves_to_worker);
                 let target = match health.readable {
                     0 => self.unlisted_holder(file.id),
                     _ => health.choose_target(sessions, placement, file, has_time),
@@ -272,10 +276,15 @@ impl Repair {
 }
 
 impl<'a> Targets<'a> {
-    fn of(cx: &'a ControlContext, sessions: &Sessions, load: &BTreeMap<WorkerId, usize>) -> Self {
+    fn of(
+        cx: &'a ControlContext,
+        sessions: &Sessions,
+        load: &BTreeMap<WorkerId, usize>,
+        max_load: usize,
+    ) -> Self {
         let mut by_domain = BTreeMap::<_, Vec<_>>::new();
         for member in cx.catalog.members.active() {
-            let has_time = load.get(&member.id).is_none_or(|&count| count < MAX_MOVES_TO_WORKER);
+            let has_time = load.get(&member.id).is_none_or(|&count| count < max_load);
             if let Some(session) = sessions.get(member.id).filter(|session| has_time && session.is_active()) {
                 by_domain
                     .entry(&member.failure_domain)
