@@ -41,6 +41,7 @@ impl<'a> BucketWriter<'a> {
         memory: usize,
     ) -> Result<Self, TaskError> {
         let buckets = exchange.buckets(level, ranges);
+        let memory = memory + attempt.services.take_loan();
         Ok(Self {
             attempt,
             partitioner: HashPartitioner::new(buckets.clone(), memory, exchange.output_codebook(level)),
