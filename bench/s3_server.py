@@ -262,6 +262,8 @@ def main() -> None:
     add("--log", type=Path, help="append each request's start, seconds, client port, status, bytes and first line")
     server = Server(parser.parse_args())
     listener = socket.create_server(("127.0.0.1", 0), backlog=4096)
+    # BBR would pace each packet with a timer, which takes more processor time than sending it.
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     print(f"{'https' if server.tls else 'http'}://127.0.0.1:{listener.getsockname()[1]}", flush=True)
     for _ in range(PROCESSES):
         if os.fork() == 0:

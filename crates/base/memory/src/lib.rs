@@ -7,6 +7,7 @@
 //!      └─ slots × task ─┬─ code, the query's overhead, working memory        TaskBudget
 //!                       └─ input, rows, tables, buffers, the result          OperatorBudgets
 //!                            ├─ input: batches, read-ahead, dictionaries     ScanBudget
+//!                            ├─ downloads: connections, their bytes         DownloadBudget
 //!                            └─ result: a row group, the footer              WriterBudget
 //! ```
 //!
@@ -17,6 +18,7 @@
 //! from a client borrows one slot's memory. A task that has run out of memory twice borrows the memory of the other
 //! slots and of the runs. A small worker [lends](WorkerBudget::loan) its idle reserves to its task, until it needs them.
 
+mod download;
 mod pool;
 mod runs;
 mod scan;
@@ -24,6 +26,7 @@ mod task;
 mod worker;
 mod writer;
 
+pub use download::DownloadBudget;
 pub use pool::{MemoryPool, MemoryReservation};
 pub use runs::RunBudget;
 pub use scan::ScanBudget;

@@ -9,6 +9,8 @@ const EXPRESSION_VALUE_BYTES: u64 = 4 << 20;
 const WORKING_BYTES: usize = 4 << 20;
 /// Fetching further ahead than this gains nothing.
 const MAX_FETCH_BYTES: usize = 24 << 20;
+/// This is enough for downloading a gigabyte a second.
+const MAX_DOWNLOAD_BYTES: usize = 96 << 20;
 /// A larger scan budget gains nothing for an input with a usual number of columns.
 const MAX_USUAL_INPUT_BYTES: usize = 96 << 20;
 /// A scan of at most this many columns leaves more memory for the shuffle buffer, whose size sets the block size.
@@ -58,6 +60,8 @@ pub struct OperatorBudgets {
     /// Parquet dictionaries that do not fit in `input`. Spilling a dictionary costs more than a smaller shuffle
     /// buffer.
     pub dictionaries: usize,
+    /// The objects that a scan downloads ahead of its readers, and the connections for that.
+    pub downloads: usize,
     /// The rows of some buckets, in radix partitions that are small enough to aggregate in the processor's cache.
     pub rows: usize,
     /// The hash table in which groups or pairs are finished.
@@ -235,6 +239,21 @@ impl TaskBudget {
         let combiner = combiner.min(MAX_MAP_COMBINER_BYTES);
         let buffer = self.buffer(rest - dictionaries - combiner);
         OperatorBudgets { input, dictionaries, combiner, buffer, ..OperatorBudgets::default() }
+    }
+
+    /// Returns the budgets of a task that scans objects, given how it would `divide` its memory otherwise. Up to half of its
+    /// output's memory goes to the downloads, whose speed is their memory divided by the latency.
+    pub fn with_downloads(self, divide: impl FnOnce(Self) -> OperatorBudgets) -> OperatorBudgets {
+        let map = divide(self);
+        let spare = map.buffer.saturating_sub(self.buffer(map.buffer / 4));
+        let of_buffer = ((map.buffer + map.combiner) / 2).min(spare).min(MAX_DOWNLOAD_BYTES);
+        let of_result = (map.result / 3).min(MAX_DOWNLOAD_BYTES);
+        OperatorBudgets {
+            downloads: of_buffer + of_result,
+            buffer: map.buffer - of_buffer,
+            result: map.result - of_result,
+            ..map
+        }
     }
 
     /// Returns the budgets of a merge task. It writes either mostly rows, which cannot be combined, or mostly pairs

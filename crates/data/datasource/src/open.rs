@@ -8,13 +8,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_fileio::{FileOpener, ReadAt, RemoteFile, ScanMemory};
+use tidewater_fileio::{DownloadSink, FileOpener, ReadAt, RemoteFile};
 use tidewater_s3::{S3Object, S3Url};
 use tidewater_sys::DirectFile;
 use tidewater_types::{Failure, FileLocation, FileStamp, InputFile, TaskError};
 
 use crate::file_stamp::{self, Change, ListingTime};
-use crate::staging::StagedObject;
 
 /// Opens local paths and `s3://` locations, and refuses a file that has changed since it was listed.
 #[derive(Clone, Copy, Debug)]
@@ -25,13 +24,18 @@ impl FileOpener for PathOpener {
         if let FileLocation::Object { url, etag } = &file.location
             && let Some(url) = S3Url::parse(url)?
         {
-            return Ok(Arc::new(ObjectFile(S3Object { url, size: file.size.0, etag: etag.to_string() })));
+            return Ok(Arc::new(ObjectFile(Arc::new(S3Object {
+                url,
+                size: file.size.0,
+                etag: etag.to_string(),
+            }))));
         }
         open_unchanged(file, Path::new(&file.name()))
     }
 }
 
-struct ObjectFile(S3Object);
+#[derive(Clone)]
+struct ObjectFile(Arc<S3Object>);
 
 impl ReadAt for ObjectFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
@@ -40,18 +44,14 @@ impl ReadAt for ObjectFile {
         Ok(filled)
     }
 
-    fn remote(&self) -> Option<&dyn RemoteFile> {
-        Some(self)
+    fn remote(&self) -> Option<Arc<dyn RemoteFile>> {
+        Some(Arc::new(self.clone()))
     }
 }
 
 impl RemoteFile for ObjectFile {
-    fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), TaskError> {
-        Ok(self.0.read(offset, buffer)?)
-    }
-
-    fn stage(&self, ranges: Vec<Range<u64>>, budget: &ScanMemory) -> Result<Arc<dyn ReadAt>, TaskError> {
-        Ok(Arc::new(StagedObject::new(self.0.clone(), ranges, budget)?))
+    fn download(&self, bytes: Range<u64>, sink: Box<dyn DownloadSink>) {
+        self.0.clone().download(bytes, sink, |sink, chunk| sink.receive(chunk), DownloadSink::finish);
     }
 }
 

@@ -1,11 +1,13 @@
 //! Reads a little of each of many files, in the client.
 
-use tidewater_fileio::{FileOpener, OpenFile, ReadPool, Result, ScanMemory};
+use std::collections::VecDeque;
+
+use tidewater_fileio::{FileOpener, OpenFile, ReadPool, Result, ScanMemory, TAIL_BYTES};
 use tidewater_parquet::Footer;
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{Failure, InputFile, TaskError};
 
-use crate::parallel::parallel_map_with;
+use crate::parallel::{THREADS, parallel_map, parallel_map_with};
 
 /// Opens and reads the files concurrently. `judge` sees each file's outcome, and its first error ends the work.
 pub(crate) fn read_each<T, U: Send>(
@@ -20,6 +22,38 @@ pub(crate) fn read_each<T, U: Send>(
             || read(OpenFile::new(file, open, pool)?, budget).map_err(|error| error.in_file(&file.name()));
         judge(retry_local(attempt).map_err(TaskError::into_client_failure))
     })
+}
+
+/// Like [`read_each`], for a `read` that starts with the footer. It has far more requests to S3 in flight than threads.
+pub(crate) fn read_footers<T, U: Send>(
+    files: &[InputFile],
+    open: &dyn FileOpener,
+    read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
+    judge: impl Fn(Result<T, Failure>) -> Result<U, Failure> + Sync,
+) -> Result<Vec<U>, Failure> {
+    const REQUESTS_PER_THREAD: usize = 8;
+    if !files.iter().all(InputFile::is_object_store) {
+        return read_each(files, open, read, judge);
+    }
+    let request = |file: &InputFile| {
+        let mut opened = OpenFile::new(file, open, &ReadPool::default())?;
+        opened.request_remote_tail(TAIL_BYTES);
+        Ok::<_, TaskError>(opened)
+    };
+    let chunks = parallel_map(files.chunks(files.len().div_ceil(THREADS).max(1)), |files| {
+        let budget = ScanMemory::for_sampling();
+        let mut requests = files.iter().map(request);
+        let mut requested = VecDeque::from_iter(requests.by_ref().take(REQUESTS_PER_THREAD - 1));
+        let read_next = |file: &InputFile| {
+            requested.extend(requests.next());
+            let opened = requested.pop_front().expect("there is a request for each file");
+            let outcome =
+                opened.and_then(|opened| read(opened, &budget).map_err(|error| error.in_file(&file.name())));
+            judge(outcome.map_err(TaskError::into_client_failure))
+        };
+        files.iter().map(read_next).collect::<Result<Vec<U>, Failure>>()
+    });
+    Ok(chunks?.into_iter().flatten().collect())
 }
 
 /// Like [`read_each`], but stops at the first file that cannot be read.

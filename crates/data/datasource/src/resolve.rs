@@ -16,7 +16,7 @@ use crate::listing::{self, Listing};
 use crate::merge::{ColumnType, MergedColumn, SchemaMerger, name_matching};
 use crate::open::PathOpener;
 use crate::partition_types::FolderColumn;
-use crate::read_files::{read_each, without_refused_objects};
+use crate::read_files::{read_footers, without_refused_objects};
 use crate::spec::TableSpec;
 use crate::table::{DeferredChecks, InputTable};
 use crate::text::TextInference;
@@ -112,7 +112,7 @@ pub fn columns_of_files(files: &[InputFile]) -> Result<Vec<Field>, Failure> {
     let mut merger = SchemaMerger::new();
     for batch in files.chunks(FILES_PER_BATCH) {
         let read = |file, budget: &ScanMemory| footer_columns(file, &HashSet::new(), budget);
-        for columns in read_each(batch, &PathOpener, read, |it| Ok(it.ok()))?.iter().flatten() {
+        for columns in read_footers(batch, &PathOpener, read, |it| Ok(it.ok()))?.iter().flatten() {
             merger.add("", &columns.types);
             stored_types.add(columns);
         }
@@ -301,7 +301,7 @@ fn merge_footers(
     let mut last_spark_schema = Vec::new();
     for batch in files.chunks(FILES_PER_BATCH) {
         let read = |file, budget: &ScanMemory| footer_columns(file, disputed, budget);
-        let outcomes = read_each(batch, open, read, |it| defer(it, is_partitioned))?;
+        let outcomes = read_footers(batch, open, read, |it| defer(it, is_partitioned))?;
         for (file, outcome) in batch.iter().zip(outcomes) {
             if let Ok(FooterColumns { annotations, .. }) = &outcome {
                 durations.extend(annotations.durations.iter().cloned());

@@ -1,6 +1,5 @@
 //! Reads a split as Arrow batches, one file slice after another.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,24 +7,23 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use tidewater_fileio::{
-    DecodedColumns, FileOpener, OpenFile, PendingTail, PruningFn, ReadPool, Result, RowFilter, ScanMemory,
-    ScanOutput, ScanStats, SliceReader,
+    DecodedColumns, DownloadWindow, FileOpener, OpenFile, PendingTail, PruningFn, ReadPool, Result,
+    RowFilter, ScanMemory, ScanOutput, ScanStats, SliceReader,
 };
-use tidewater_memory::MemoryReservation;
+use tidewater_memory::{DownloadBudget, MemoryReservation};
 use tidewater_parquet::{Footer, ParquetSlice};
 use tidewater_types::{
     Failure, FileSlice, InputFile, InputFormat, JobInput, PartitionColumns, ReadOptions, Split, TaskError,
 };
 
 use crate::deletes::DeleteFilter;
-use crate::parallel::parallel_map;
 use crate::partition_columns;
+use crate::read_ahead::{DownloadMemory, ReadAhead, Slice, UpcomingObjects};
 use crate::stored_list::read_split;
 use crate::table::InputTable;
 use crate::text::TextSlice;
 
-/// A small S3 object takes one request to read, so this many are requested concurrently.
-const CONCURRENT_OBJECT_OPENS: usize = 6;
+const MAX_SLICES_OF_NEXT_SCAN: usize = 32;
 
 /// Reads these columns of a split, within `memory` or 6 MiB, whichever is more.
 ///
@@ -45,7 +43,7 @@ pub fn scan(
     let layout =
         FileLayout { format: input.format, partitions: &input.partition_columns, options: &input.options };
     let slices = SliceSequence::new(layout, slices, columns, ScanMemory::new(memory));
-    SplitScan { slices, open, unread_list, _list_memory: None }
+    SplitScan { slices, open, unread_list, _list_memory: None, download_memory: None }
 }
 
 /// Reads all of a table's columns from one whole file, as [`scan`] does.
@@ -61,6 +59,7 @@ pub struct SplitScan {
     /// A stored list and the split's place in its index, until the first batch is asked for.
     unread_list: Option<(InputFile, Range<u64>)>,
     _list_memory: Option<MemoryReservation>,
+    download_memory: Option<DownloadMemory>,
 }
 
 impl SplitScan {
@@ -75,6 +74,48 @@ impl SplitScan {
     pub fn with_dictionary_memory(mut self, bytes: usize) -> Self {
         self.slices.budget.add_dictionary_memory(bytes, self.slices.logical.fields().len());
         self
+    }
+
+    /// Adds memory for downloading objects ahead of their readers, and continues the downloads of the `earlier` scan.
+    pub fn with_downloads(mut self, bytes: usize, earlier: Option<ReadAhead>) -> Self {
+        let earlier =
+            earlier.filter(|earlier| earlier.memory_bytes() == bytes).unwrap_or_else(|| ReadAhead {
+                objects: UpcomingObjects::default(),
+                window: DownloadWindow::new(DownloadBudget::new(bytes)),
+                memory: DownloadMemory(bytes),
+            });
+        self.slices.objects = earlier.objects;
+        self.slices.budget.downloads = earlier.window;
+        self.download_memory = Some(earlier.memory);
+        self
+    }
+
+    /// Whether the scan has requested all of its objects' bytes, so that it could go on with the next scan's.
+    pub fn wants_next_split(&self) -> bool {
+        let SliceSequence { next_scan, objects, budget, .. } = &self.slices;
+        next_scan.is_empty() && objects.is_all_staged() && budget.downloads.wants_more()
+    }
+
+    /// Names the split of the same input that is expected to be scanned next, for the same columns.
+    pub fn set_next_split(&mut self, input: &JobInput, split: Split) {
+        let slices = split.into_iter().take(MAX_SLICES_OF_NEXT_SCAN);
+        let mut slices = Vec::from_iter(slices.map(|slice| (input.files.get(slice.file), slice.bytes)));
+        if let Some((list, index_bytes)) = slices.first().filter(|_| input.stored_list.is_some())
+            && let Ok(split) =
+                read_split(list, index_bytes.clone(), input.format, &*self.open, &self.slices.budget)
+        {
+            slices = split.slices.iter().take(MAX_SLICES_OF_NEXT_SCAN).cloned().collect();
+        }
+        self.slices.next_scan = slices;
+    }
+
+    /// Frees the scan's memory, except for what it has fetched for the next one.
+    pub fn into_read_ahead(self) -> Option<ReadAhead> {
+        Some(ReadAhead {
+            objects: self.slices.objects,
+            window: self.slices.budget.downloads,
+            memory: self.download_memory?,
+        })
     }
 
     /// Returns far smaller batches, which is slower. It leaves most of the memory for batches unused, and so do the
@@ -98,6 +139,9 @@ impl SplitScan {
     /// Like [`Iterator::next`], but may skip rows that the filter rejects. Some rejected rows are still returned.
     pub fn next_filtered(&mut self, filter: Option<RowFilter>) -> Option<Result<ScanOutput, TaskError>> {
         let next = self.read_stored_list().and_then(|()| self.slices.next_filtered(&*self.open, filter));
+        if matches!(next, Ok(Some(_))) {
+            self.slices.read_ahead(&*self.open);
+        }
         let next = next.map_err(|error| error.in_file(&self.slices.name));
         if next.is_err() {
             (self.slices.current, self.slices.pending) = (None, Vec::new().into_iter());
@@ -139,8 +183,9 @@ pub(crate) struct SliceSequence {
     /// The name of the file that was opened last.
     pub name: String,
     read_pool: ReadPool,
-    /// The next S3 objects, which were opened ahead of time.
-    opened: VecDeque<OpenFile>,
+    objects: UpcomingObjects,
+    /// The slices of the scan that is expected to follow this one.
+    next_scan: Vec<Slice>,
     /// The next file on a disk, whose footer is read while the current one is decoded.
     next_footer: Option<PendingTail>,
     logical: SchemaRef,
@@ -170,7 +215,8 @@ impl SliceSequence {
             current: None,
             name: String::new(),
             read_pool: ReadPool::default(),
-            opened: VecDeque::new(),
+            objects: UpcomingObjects::default(),
+            next_scan: Vec::new(),
             next_footer: None,
             partitions: layout.partitions.clone(),
             options: layout.options.clone(),
@@ -227,7 +273,7 @@ impl SliceSequence {
         let texts = partition_columns::texts(file, &self.logical, &self.partitions)?;
         self.partition_values = partition_columns::parse(&texts, &self.logical)?;
         let deletes = DeleteFilter::load(file, &self.partitions, &self.options, open, &self.budget)?;
-        let mut opened = self.open_file(file, open)?;
+        let mut opened = self.open_file(file, bytes, open)?;
         if self.format != InputFormat::Parquet {
             let in_file = self.columns_in_file();
             let defaults =
@@ -261,9 +307,7 @@ impl SliceSequence {
 
     /// Returns the wanted columns that have no partition value in the current file.
     fn columns_in_file(&self) -> SchemaRef {
-        let fields = self.logical.fields().iter().zip(&self.partition_values);
-        let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
-        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+        without_partition_columns(&self.logical, &self.partition_values)
     }
 
     /// Gives each column that this Parquet file lacks the value of the folder that names it, if one does.
@@ -300,22 +344,50 @@ impl SliceSequence {
         OpenFile::new(file, open, &self.read_pool).ok()?.request_tail(&self.budget).ok()
     }
 
-    fn open_file(&mut self, file: &InputFile, open: &dyn FileOpener) -> Result<OpenFile> {
+    fn open_file(&mut self, file: &InputFile, bytes: &Range<u64>, open: &dyn FileOpener) -> Result<OpenFile> {
         if let Some(pending) = self.next_footer.take() {
             return pending.wait();
         }
-        let read_pool = &self.read_pool;
-        if self.opened.is_empty() && file.is_object_store() {
-            let next = self.pending.as_slice().iter().map(|(file, _)| file);
-            let with_tail = |file| -> Result<OpenFile> {
-                let mut opened = OpenFile::new(file, open, read_pool)?;
-                opened.load_tail(&self.budget)?;
-                Ok(opened)
-            };
-            self.opened =
-                parallel_map([file].into_iter().chain(next).take(CONCURRENT_OBJECT_OPENS), with_tail)?.into();
+        let open = |file: &InputFile| OpenFile::new(file, open, &self.read_pool);
+        if !file.is_object_store() {
+            return Ok(open(file)?);
         }
-        Ok(self.opened.pop_front().map_or_else(|| OpenFile::new(file, open, read_pool), Ok)?)
+        let slice = (file.clone(), bytes.clone());
+        let slices = [&slice].into_iter().chain(self.pending.as_slice()).chain(&self.next_scan);
+        self.objects.prepare(slices, open, &self.budget)?;
+        self.stage_upcoming();
+        Ok(self.objects.advance())
+    }
+
+    /// Keeps the downloads going beyond the current slice.
+    fn read_ahead(&mut self, open: &dyn FileOpener) {
+        let later = self.pending.as_slice().iter().chain(&self.next_scan);
+        self.objects.request_tails(later, |file| OpenFile::new(file, open, &self.read_pool), &self.budget);
+        self.stage_upcoming();
+    }
+
+    fn stage_upcoming(&mut self) {
+        let ranges_of = |(file, bytes): &Slice, opened: &OpenFile| {
+            if self.format != InputFormat::Parquet {
+                return Ok(vec![vec![bytes.clone()]]);
+            }
+            if !file.deletes.is_empty() {
+                // Its deletes may need more columns.
+                return Ok(Vec::new());
+            }
+            let texts = partition_columns::texts(file, &self.logical, &self.partitions)?;
+            let values = partition_columns::parse(&texts, &self.logical)?;
+            let pruning = self.pruning.as_ref().map(|pruning| {
+                |bounds: Vec<Option<ArrayRef>>| {
+                    pruning(&interleave(&values, bounds, |value| Some(value.clone())))
+                }
+            });
+            let columns = without_partition_columns(&self.logical, &values);
+            let pruning = pruning.as_ref().map(|it| it as _);
+            Ok(ParquetSlice::open(opened.clone(), bytes, &columns, &self.options, pruning, &self.budget)?
+                .first_ranges())
+        };
+        self.objects.stage(ranges_of, &self.budget);
     }
 
     fn batch(&mut self, DecodedColumns { rows, arrays }: DecodedColumns) -> Result<RecordBatch, TaskError> {
@@ -332,6 +404,12 @@ impl SliceSequence {
         RecordBatch::try_new_with_options(self.physical.clone(), arrays, &options)
             .map_err(|error| Failure::internal(format!("a scan made a bad batch: {error}")).into())
     }
+}
+
+fn without_partition_columns<T>(columns: &Schema, partition_values: &[Option<T>]) -> SchemaRef {
+    let fields = columns.fields().iter().zip(partition_values);
+    let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 
 /// Calls the reader with the filter restated over the file's own columns, without the partition columns.

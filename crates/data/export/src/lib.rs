@@ -41,6 +41,10 @@ pub const MAX_TASK_BYTES: usize = 256 << 10;
 pub const MAX_OUTCOME_BYTES: usize = 1 << 20;
 /// The size of the reads that copy a file. A read from another machine takes one round trip.
 const COPY_BUFFER_BYTES: u64 = 4 << 20;
+/// What a copy needs besides the parts of its upload: its buffer, the S3 client and the connections.
+const COPY_OVERHEAD_BYTES: u64 = COPY_BUFFER_BYTES + (5 << 20);
+/// The parts that fit in this are sent as fast as a disk can read them.
+const MAX_PART_MEMORY: u64 = 40 << 20;
 
 /// Consecutive files of a result, which become one output file in each partition that they have rows for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,7 +121,8 @@ impl ExportTask {
         ensure_valid(self.files.len() == 1, "a copy has one file")?;
         let size = self.files[0].size.0;
         let source = context.opener.open(&self.files[0])?;
-        let mut writer = stager.create(self.file_name(), self.size())?;
+        let part_memory = context.memory.0.saturating_sub(COPY_OVERHEAD_BYTES).min(MAX_PART_MEMORY);
+        let mut writer = stager.create(self.file_name(), self.size())?.with_memory(part_memory as usize);
         let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&(0..size.min(COPY_BUFFER_BYTES))));
         for start in (0..size).step_by(COPY_BUFFER_BYTES as usize) {
             let filled = source.read(start..size.min(start + COPY_BUFFER_BYTES), &mut buffer)?;

@@ -154,6 +154,14 @@ impl StagingFile {
 }
 
 impl StagedWriter {
+    /// Lets an upload send as many parts at once as fit in this memory.
+    pub fn with_memory(self, bytes: usize) -> Self {
+        match self.sink {
+            Sink::Upload(upload) => Self { sink: Sink::Upload(upload.with_memory(bytes)), ..self },
+            Sink::File(_) => self,
+        }
+    }
+
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), TaskError> {
         self.size += bytes.len() as u64;
         match &mut self.sink {

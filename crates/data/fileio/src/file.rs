@@ -5,8 +5,6 @@ use std::sync::Arc;
 
 use tidewater_types::{InputFile, TaskError};
 
-use crate::memory::ScanMemory;
-
 /// An open file, on this machine or another.
 pub trait ReadAt: Send + Sync {
     /// Reads like [`tidewater_sys::DirectFile::read`]. `buffer` is aligned and at least
@@ -23,20 +21,32 @@ pub trait ReadAt: Send + Sync {
         false
     }
 
+    /// Whether the file fetches bytes ahead of its readers by itself, so that they should ask only for what they need now.
+    fn reads_ahead(&self) -> bool {
+        false
+    }
+
+    /// Tells a file that reads ahead that a reader has moved past these bytes without reading them.
+    fn skip(&self, _bytes: Range<u64>) {}
+
     /// Returns the file's object store side, if each read of it is a request with a high latency.
-    fn remote(&self) -> Option<&dyn RemoteFile> {
+    fn remote(&self) -> Option<Arc<dyn RemoteFile>> {
         None
     }
 }
 
 /// A file in an object store.
-pub trait RemoteFile {
-    /// Fills `buffer` from `offset` with one request, which has its own timeout.
-    fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), TaskError>;
+pub trait RemoteFile: Send + Sync {
+    /// Starts to download these bytes in the background, with one request that has its own timeout.
+    fn download(&self, bytes: Range<u64>, sink: Box<dyn DownloadSink>);
+}
 
-    /// Returns the same file, which downloads these ranges ahead of their readers. A range is listed once for
-    /// each time that it will be read.
-    fn stage(&self, ranges: Vec<Range<u64>>, budget: &ScanMemory) -> Result<Arc<dyn ReadAt>, TaskError>;
+pub trait DownloadSink: Send {
+    /// Takes the next bytes. An error ends the download.
+    fn receive(&mut self, bytes: &[u8]) -> Result<(), TaskError>;
+
+    /// Ends every download. It has succeeded only if exactly the wanted bytes were received.
+    fn finish(self: Box<Self>, outcome: Result<(), TaskError>);
 }
 
 pub trait FileOpener: Send + Sync {

@@ -6,6 +6,7 @@
 //! through [`ReadAt`], so this crate does not know whether a file is local, on another worker or in S3.
 
 mod byte_stream;
+mod download;
 mod error;
 mod file;
 mod io_adapter;
@@ -16,11 +17,12 @@ mod slice;
 mod spillable;
 
 pub use byte_stream::{ByteStream, MAX_LOOKAHEAD, unexpected_eof};
+pub use download::DownloadWindow;
 pub use error::{Result, ScanError, corrupt};
-pub use file::{FileOpener, ReadAt, RemoteFile};
+pub use file::{DownloadSink, FileOpener, ReadAt, RemoteFile};
 pub use io_adapter::IoAdapter;
 pub use memory::{BATCH_ROWS, ScanMemory, SpillableReservation};
-pub use range_reader::{OpenFile, PendingTail, RangeReader};
+pub use range_reader::{OpenFile, PendingTail, RangeReader, TAIL_BYTES};
 pub use read_pool::ReadPool;
 pub use slice::{DecodedColumns, PruningFn, RowFilter, ScanOutput, ScanStats, SliceReader};
 pub use spillable::{GatherRange, SpillableBuffer};

@@ -3,11 +3,11 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_memory::ScanBudget;
-use tidewater_memory::{MemoryPool, MemoryReservation};
+use tidewater_memory::{DownloadBudget, MemoryPool, MemoryReservation, ScanBudget};
 use tidewater_sys::{HUGE_PAGE, PageBuffer, Slab};
 use tidewater_types::ByteCount;
 
+use crate::download::DownloadWindow;
 use crate::error::{Result, ScanError};
 
 /// The number of rows in a batch, unless they are wide. A batch's columns then fit in the L2 cache.
@@ -38,6 +38,7 @@ pub struct ScanMemory {
     slab: Option<(Slab, Arc<MemoryReservation>)>,
     /// Whether the scan reads each slice to its end. A sample stops early, so it reads less ahead.
     pub reads_to_end: bool,
+    pub downloads: DownloadWindow,
 }
 
 impl ScanMemory {
@@ -56,6 +57,8 @@ impl ScanMemory {
             spill_dir: std::env::temp_dir().into(),
             slab: None,
             reads_to_end: true,
+            // The readers of an object leave most of their read-ahead unused.
+            downloads: DownloadWindow::new(DownloadBudget::new(read_ahead / 2)),
         }
     }
 
@@ -72,9 +75,16 @@ impl ScanMemory {
         Self {
             read_ahead: 1 << 20,
             reads_to_end: false,
+            downloads: DownloadWindow::new(DownloadBudget::for_sampling()),
             spillable: MemoryPool::new(3 << 20),
             ..Self::new(32 << 20)
         }
+    }
+
+    /// Makes a sample's limits fit a reader that goes on to the end of a file.
+    pub fn read_to_end(&mut self) {
+        self.reads_to_end = true;
+        self.downloads = DownloadWindow::new(DownloadBudget::new(0));
     }
 
     /// Whether temporary files may use the page cache, which can save writing them to disk.

@@ -10,11 +10,13 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_memory::MemoryReservation;
 use tidewater_sys::{ALIGN, DirectFile, PageBuffer, align_down, align_up};
 use tidewater_types::{InputFile, TaskError};
 
 use crate::byte_stream::{ByteStream, MAX_LOOKAHEAD, unexpected_eof};
+use crate::download::{PendingBytes, StagedFile, request_bytes};
 use crate::error::{Result, corrupt};
 use crate::file::{FileOpener, ReadAt};
 use crate::memory::ScanMemory;
@@ -27,10 +29,12 @@ const MAX_COALESCE_GAP: u64 = 32 << 10;
 /// Bytes that are in the page cache are copied by the decoding thread, and only this many at a time, so that they are
 /// still in its core's cache when it decodes them.
 const CACHED_READ_BYTES: u64 = 128 << 10;
+/// A file that reads ahead by itself is copied in the same way, and needs no larger blocks than this.
+const COPIED_BLOCK_BYTES: usize = 64 << 10;
 /// This is long enough for a read to fail over from one replica of a file to the others.
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// This covers most Parquet footers, and the whole of a tiny file.
-const TAIL_BYTES: u64 = 64 << 10;
+pub const TAIL_BYTES: u64 = 64 << 10;
 /// In the page cache a second read costs little, and copying bytes that are not needed costs more.
 const CACHED_TAIL_BYTES: u64 = 16 << 10;
 /// Space before a block's bytes, into which the unconsumed end of the previous block is copied.
@@ -58,27 +62,54 @@ pub struct OpenFile {
     file: Arc<dyn ReadAt>,
     pool: ReadPool,
     tail: Arc<Vec<u8>>,
+    requested_tail: Option<PendingBytes>,
+    /// Ranges that are already being downloaded, until the first call of [`OpenFile::stage_ranges`] takes them.
+    prefetched: Arc<Mutex<Option<(ReaderRanges, StagedFile)>>>,
 }
+
+type ReaderRanges = Vec<Vec<Range<u64>>>;
 
 impl OpenFile {
     pub fn new(file: &InputFile, open: &dyn FileOpener, pool: &ReadPool) -> Result<Self, TaskError> {
-        Ok(Self { size: file.size.0, file: open.open(file)?, pool: pool.clone(), tail: Arc::default() })
+        Ok(Self {
+            size: file.size.0,
+            file: open.open(file)?,
+            pool: pool.clone(),
+            tail: Arc::default(),
+            requested_tail: None,
+            prefetched: Arc::default(),
+        })
     }
 
     /// Reads the file's last bytes and caches them for all its readers, so that a tiny file is read only once.
     pub fn load_tail(&mut self, budget: &ScanMemory) -> Result<&[u8]> {
-        if self.tail.is_empty() {
-            *self = match self.file.remote() {
-                // S3 requests have their own timeouts, so they need not go through the pool and can run concurrently.
-                Some(object) => {
-                    let mut tail = vec![0; self.size.min(TAIL_BYTES) as usize];
-                    object.read_exact_at(self.size - tail.len() as u64, &mut tail)?;
-                    Self { tail: Arc::new(tail), ..self.clone() }
-                }
-                None => self.request_tail(budget)?.wait()?,
-            };
+        if self.tail.is_empty() && self.requested_tail.is_none() {
+            self.request_remote_tail(TAIL_BYTES);
+        }
+        if let Some(requested) = self.requested_tail.take() {
+            self.tail = requested.wait().clone()?;
+        } else if self.tail.is_empty() {
+            *self = self.request_tail(budget)?.wait()?;
         }
         Ok(&self.tail)
+    }
+
+    /// If the file is an object, starts to download this many of its last bytes for [`OpenFile::load_tail`].
+    pub fn request_remote_tail(&mut self, bytes: u64) {
+        let tail = self.size.saturating_sub(bytes)..self.size;
+        self.requested_tail = self.file.remote().map(|object| request_bytes(&*object, tail));
+    }
+
+    /// Returns the file's last bytes, if they have arrived.
+    pub fn arrived_tail(&self) -> Option<&[u8]> {
+        match &self.requested_tail {
+            Some(requested) => requested.get()?.as_ref().ok().map(|tail| &tail[..]),
+            None => Some(&self.tail[..]).filter(|tail| !tail.is_empty()),
+        }
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.file.remote().is_some()
     }
 
     /// Starts to read the file's last bytes.
@@ -93,21 +124,39 @@ impl OpenFile {
         })
     }
 
-    /// Returns the same file, prepared for readers over these ranges. For an S3 object, the ranges are staged on the
-    /// local disk ahead of the readers.
+    /// Returns the same file, prepared for readers over these ranges. Those of an object are downloaded ahead of them.
     pub fn stage_ranges(
         &self,
         readers: impl IntoIterator<Item = impl IntoIterator<Item = Range<u64>>>,
         budget: &ScanMemory,
     ) -> Result<Self> {
-        let Some(object) = self.file.remote().filter(|_| self.size > self.tail.len() as u64) else {
-            return Ok(self.clone());
-        };
-        let mut wanted = Vec::new();
-        for ranges in readers {
-            wanted.extend(coalesced(ranges)?);
-        }
-        Ok(Self { file: object.stage(wanted, budget)?, ..self.clone() })
+        let Some(object) = self.file.remote() else { return Ok(self.clone()) };
+        let readers = self.without_tail(coalesce_each(readers)?);
+        let prefetched = self.prefetched.lock().take().filter(|(predicted, _)| *predicted == readers);
+        let staged =
+            prefetched.map_or_else(|| StagedFile::new(object, &readers, budget), |(_, staged)| staged);
+        Ok(Self { file: Arc::new(staged), ..self.clone() })
+    }
+
+    /// Starts the downloads for a later call of [`OpenFile::stage_ranges`] with the same ranges.
+    pub fn prefetch_ranges(&mut self, readers: ReaderRanges, budget: &ScanMemory) -> Result<()> {
+        let Some(object) = self.file.remote() else { return Ok(()) };
+        self.load_tail(budget)?;
+        let readers = self.without_tail(coalesce_each(readers)?);
+        let staged = StagedFile::new(object, &readers, budget);
+        *self.prefetched.lock() = Some((readers, staged));
+        Ok(())
+    }
+
+    /// Returns the same file with its tail, for another slice.
+    pub fn without_prefetched_ranges(&self) -> Self {
+        Self { prefetched: Arc::default(), ..self.clone() }
+    }
+
+    fn without_tail(&self, mut readers: ReaderRanges) -> ReaderRanges {
+        let tail_start = self.size - self.tail.len() as u64;
+        readers.iter_mut().for_each(|ranges| ranges.retain(|range| range.start < tail_start));
+        readers
     }
 
     /// Returns a reader that is positioned at the start of this one range.
@@ -127,6 +176,8 @@ impl OpenFile {
         let unrequested = coalesced(ranges)?;
         let longest = unrequested.iter().map(DirectFile::buffer_len_for).max().unwrap_or(ALIGN);
         let block_size = (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, MAX_BLOCK_BYTES);
+        let block_size =
+            if self.file.reads_ahead() { block_size.min(COPIED_BLOCK_BYTES) } else { block_size };
         // A power of two lets the next file's reader reuse the buffers.
         let block_size = block_size.min(longest.next_power_of_two());
         let (sender, receiver) = sync_channel(1);
@@ -134,7 +185,7 @@ impl OpenFile {
         let (second, other) = budget.buffer(HEADROOM + block_size)?;
         let mut reader = RangeReader {
             _reserved: [one, other],
-            second: Some(second),
+            spare: vec![first, second],
             file: self.clone(),
             unrequested,
             block_size,
@@ -146,7 +197,7 @@ impl OpenFile {
             end: 0,
             checksum: None,
         };
-        reader.request(first);
+        reader.read_ahead();
         Ok(reader)
     }
 }
@@ -165,6 +216,16 @@ impl PendingTail {
         self.reader.append_to(&mut tail, (self.bytes.end - self.bytes.start) as usize)?;
         Ok(OpenFile { tail: Arc::new(tail), ..self.reader.file })
     }
+}
+
+pub(crate) fn timed_out() -> TaskError {
+    TaskError::Local(format!("a read of input took over {} s", READ_TIMEOUT.as_secs()))
+}
+
+fn coalesce_each(
+    readers: impl IntoIterator<Item = impl IntoIterator<Item = Range<u64>>>,
+) -> Result<ReaderRanges> {
+    readers.into_iter().map(|ranges| coalesced(ranges).map(Vec::from)).collect()
 }
 
 /// Merges ranges that are separated by small gaps.
@@ -193,8 +254,8 @@ pub struct RangeReader {
     end: u64,
     /// While this is set, every consumed byte is added to it.
     pub checksum: Option<crc32fast::Hasher>,
-    /// The second buffer, until the first is in use.
-    second: Option<PageBuffer>,
+    /// The buffers that are neither being read nor being filled.
+    spare: Vec<PageBuffer>,
     _reserved: [Option<MemoryReservation>; 2],
 }
 
@@ -209,9 +270,12 @@ impl RangeReader {
     pub fn seek(&mut self, bytes: Range<u64>) -> Result<()> {
         (self.position, self.end) = (bytes.start, bytes.end);
         // Earlier bytes that have not been requested yet are never read.
-        while self.unrequested.pop_front_if(|range| range.end <= bytes.start).is_some() {}
-        if let Some(range) = self.unrequested.front_mut() {
-            range.start = range.start.max(bytes.start);
+        while let Some(range) = self.unrequested.pop_front_if(|range| range.end <= bytes.start) {
+            self.file.file.skip(range);
+        }
+        if let Some(range) = self.unrequested.front_mut().filter(|range| range.start < bytes.start) {
+            self.file.file.skip(range.start..bytes.start);
+            range.start = bytes.start;
         }
         while !bytes.is_empty() {
             if let Some(block) = &mut self.block {
@@ -227,8 +291,15 @@ impl RangeReader {
         Ok(())
     }
 
-    fn request(&mut self, mut buffer: PageBuffer) {
+    fn read_ahead(&mut self) {
+        if !self.file.file.reads_ahead() {
+            self.request();
+        }
+    }
+
+    fn request(&mut self) {
         let Some(range) = self.unrequested.front_mut() else { return };
+        let mut buffer = self.spare.pop().expect("two buffers");
         // Requests have equal sizes, because a short last one would be consumed before the next could arrive.
         let room = DirectFile::buffer_len_for(range);
         let size = align_up(room.div_ceil(room.div_ceil(self.block_size)) as u64);
@@ -242,12 +313,12 @@ impl RangeReader {
         }
 
         self.has_pending_read = true;
-        let OpenFile { size, file, pool, tail } = &self.file;
+        let OpenFile { size, file, pool, tail, .. } = &self.file;
         if let Some(start) = bytes.start.checked_sub(size - tail.len() as u64) {
             let unread = HEADROOM..HEADROOM + (bytes.end - bytes.start) as usize;
             buffer[unread.clone()].copy_from_slice(&tail[start as usize..][..unread.len()]);
             let _ = self.sender.send(Ok(ReadBlock { buffer, unread, position: bytes.start }));
-        } else if is_cached {
+        } else if is_cached || file.reads_ahead() {
             let _ = self.sender.send(ReadBlock::read(&**file, bytes, buffer));
         } else {
             // The file is closed if the scan has ended meanwhile, and the send fails if the reader was dropped.
@@ -266,13 +337,14 @@ impl RangeReader {
 
     #[cold]
     fn next_block(&mut self) -> Result<()> {
+        if !self.has_pending_read {
+            self.request();
+        }
         if !std::mem::take(&mut self.has_pending_read) {
             return Err(unexpected_eof());
         }
-        let timed_out =
-            |_| TaskError::Local(format!("a read of input took over {} s", READ_TIMEOUT.as_secs()));
         let timeout = if self.file.file.has_own_timeout() { Duration::MAX } else { READ_TIMEOUT };
-        let mut next = self.receiver.recv_timeout(timeout).map_err(timed_out)??;
+        let mut next = self.receiver.recv_timeout(timeout).map_err(|_| timed_out())??;
         let spare = self.block.take().map(|old| {
             if old.position + old.unread.len() as u64 == next.position {
                 next.unread.start -= old.unread.len();
@@ -282,8 +354,8 @@ impl RangeReader {
             old.buffer
         });
         self.block = Some(next);
-        let spare = spare.or_else(|| self.second.take()).expect("two buffers");
-        self.request(spare);
+        self.spare.extend(spare);
+        self.read_ahead();
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
@@ -18,7 +19,7 @@ use crate::url::S3Url;
 const MAX_CLIENTS: usize = 2;
 /// One thread can decrypt the input of about this many tasks.
 const CORES_PER_THREAD: usize = 4;
-const MAX_THREADS: usize = 8;
+static MAX_THREADS: AtomicUsize = AtomicUsize::new(8);
 /// A machine that has no role never answers, and its user should soon hear that the keys are missing.
 const MAX_CREDENTIAL_RETRIES: usize = 10;
 /// An idle connection keeps its buffers, and the stages after the map stage need that memory.
@@ -51,7 +52,7 @@ impl TransferDirection {
 
 static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = cores.div_ceil(CORES_PER_THREAD).min(MAX_THREADS);
+    let threads = cores.div_ceil(CORES_PER_THREAD).min(MAX_THREADS.load(Relaxed));
     let mut builder = Builder::new_multi_thread();
     builder.thread_name("s3").worker_threads(threads).max_blocking_threads(threads).enable_all().build()
 });
@@ -65,26 +66,35 @@ impl S3Url {
         direction: TransferDirection,
         call: impl AsyncFnOnce(AmazonS3) -> object_store::Result<T>,
     ) -> Result<T> {
-        let unavailable = |detail: String| S3Error::new(S3ErrorKind::Unavailable, self, &detail);
-        let runtime = RUNTIME.as_ref().map_err(|error| unavailable(format!("no thread: {error}")))?;
         let client = self.client(direction)?;
-        let response =
-            runtime.block_on(async { tokio::time::timeout(direction.deadline(), call(client)).await });
-        let response =
-            response.map_err(|_| unavailable(format!("no answer in {:?}", direction.deadline())))?;
+        self.runtime()?.block_on(self.with_deadline(direction, call(client)))
+    }
+
+    pub(crate) async fn with_deadline<T>(
+        &self,
+        direction: TransferDirection,
+        call: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        let deadline = direction.deadline();
+        let late = |_| S3Error::new(S3ErrorKind::Unavailable, self, &format!("no answer in {deadline:?}"));
+        let response = tokio::time::timeout(deadline, call).await.map_err(late)?;
         response.map_err(|error| S3Error::from_store(&error, self))
+    }
+
+    pub(crate) fn runtime(&self) -> Result<&'static Runtime> {
+        let no_thread = |error| S3Error::new(S3ErrorKind::Unavailable, self, &format!("no thread: {error}"));
+        RUNTIME.as_ref().map_err(no_thread)
     }
 
     /// Returns a new client of this bucket, for a library that has a runtime of its own. The requests still run on
     /// ours, because a connection panics if it is dropped outside any runtime, as that library may do after an error.
     pub fn object_store(&self) -> Result<AmazonS3> {
-        let no_thread = |error| S3Error::new(S3ErrorKind::Unavailable, self, &format!("no thread: {error}"));
-        let runtime = RUNTIME.as_ref().map_err(no_thread)?.handle().clone();
+        let runtime = self.runtime()?.handle().clone();
         let client = connect(&self.bucket, TransferDirection::Download, Some(runtime));
         client.map_err(|error| S3Error::new(S3ErrorKind::Rejected, self, &error.to_string()))
     }
 
-    fn client(&self, direction: TransferDirection) -> Result<AmazonS3> {
+    pub(crate) fn client(&self, direction: TransferDirection) -> Result<AmazonS3> {
         let mut clients = CLIENTS.lock();
         if let Some((.., client)) = clients.iter().find(|it| (&it.0, it.1) == (&self.bucket, direction)) {
             return Ok(client.clone());
@@ -95,6 +105,17 @@ impl S3Url {
         clients.push_front((self.bucket.clone(), direction, client.clone()));
         Ok(client)
     }
+}
+
+/// Call this before any request, in a process that runs one task at a time. More threads would only pass each chunk
+/// of a response from one core to another.
+pub fn use_one_thread() {
+    MAX_THREADS.store(1, Relaxed);
+}
+
+/// Frees the buffers of all connections that no request uses. The next request makes a new client.
+pub fn close_idle_connections() {
+    CLIENTS.lock().clear();
 }
 
 /// Whether requests are sent without a signature, as to a public bucket.

@@ -4,13 +4,14 @@
 //! credentials come only from this process's `AWS_*` environment, so a plan can neither carry a secret nor point a
 //! worker at another server. The `object_store` crate signs and retries the requests.
 //!
-//! - Every call blocks, so none may be made on a thread of an asynchronous runtime.
+//! - Every call but [`S3Object::download`] blocks, so none may be made on a thread of an asynchronous runtime.
 //! - Every call has a timeout. It returns its result, or an [`S3Error`] once its retries have run out.
 //! - A read returns bytes of the version that was listed, or fails.
 //! - A process that never uses S3 starts no thread, and loads none of this code's pages.
 
 mod bucket;
 mod error;
+mod hedge;
 mod http;
 mod listing_page;
 mod read;
@@ -20,6 +21,7 @@ mod uploads;
 mod url;
 mod write;
 
+pub use bucket::{close_idle_connections, use_one_thread};
 pub use error::{Result, S3Error, S3ErrorKind};
 pub use read::{FolderListing, ListedObject, S3Object};
 pub use redact::{without_passwords, without_secrets};

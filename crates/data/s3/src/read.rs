@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::bucket::TransferDirection;
 use crate::error::{Result, S3Error, S3ErrorKind};
+use crate::hedge::hedged;
 use crate::listing_page::{LACKS_TOKEN, PageNotes};
 use crate::retry::retry_unavailable;
 use crate::url::S3Url;
@@ -185,15 +186,32 @@ impl From<S3Object> for ListedObject {
 impl S3Object {
     /// Fills `buffer` with the bytes from `offset` on.
     pub fn read(&self, offset: u64, mut buffer: &mut [u8]) -> Result<()> {
-        self.read_streaming(offset..offset + buffer.len() as u64, |chunk| {
+        self.url.runtime()?.block_on(self.stream(offset..offset + buffer.len() as u64, |chunk| {
             buffer.split_off_mut(..chunk.len()).expect("no more than was asked for").copy_from_slice(chunk);
             Ok(())
-        })
+        }))
+    }
+
+    /// Reads in the background. It passes the bytes to `consume` as they arrive, and then the outcome to `finish`.
+    pub fn download<S: Send + 'static, E: From<S3Error> + Send + 'static>(
+        self: Arc<Self>,
+        bytes: Range<u64>,
+        mut sink: S,
+        consume: fn(&mut S, &[u8]) -> Result<(), E>,
+        finish: fn(S, Result<(), E>),
+    ) {
+        match self.url.runtime() {
+            Ok(runtime) => drop(runtime.spawn(async move {
+                let outcome = self.stream(bytes, |chunk| consume(&mut sink, chunk)).await;
+                finish(sink, outcome);
+            })),
+            Err(error) => finish(sink, Err(error.into())),
+        }
     }
 
     /// Passes exactly these bytes to `consume` as they arrive. It takes one request, unless the response is
     /// interrupted.
-    pub fn read_streaming<E: From<S3Error>>(
+    async fn stream<E: From<S3Error>>(
         &self,
         bytes: Range<u64>,
         mut consume: impl FnMut(&[u8]) -> Result<(), E>,
@@ -208,8 +226,9 @@ impl S3Object {
             ..GetOptions::default()
         };
         let fail = |kind, detail| Ok(Err(S3Error::new(kind, &self.url, detail).into()));
-        self.url.call(TransferDirection::Download, async |store| {
-            let response = store.get_opts(&self.url.key, options).await?;
+        let store = self.url.client(TransferDirection::Download)?;
+        let reading = async {
+            let response = hedged(|| store.get_opts(&self.url.key, options.clone())).await?;
             // Not every store honours `If-Match`.
             let etag = response.meta.e_tag.as_deref().map(|etag| etag.trim_matches('"'));
             let has_same_etag = self.etag.is_empty() || etag == Some(self.etag.trim_matches('"'));
@@ -227,6 +246,7 @@ impl S3Object {
                 }
             }
             if left == 0 { Ok(Ok(())) } else { fail(S3ErrorKind::Unavailable, "the answer is too short") }
-        })?
+        };
+        self.url.with_deadline(TransferDirection::Download, reading).await?
     }
 }

@@ -1,8 +1,11 @@
 //! Writing and removing objects. An object appears whole or not at all, however it was sent.
 
+use std::collections::VecDeque;
+
 use object_store::aws::AmazonS3;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use tokio::task::JoinHandle;
 
 use crate::bucket::TransferDirection;
 use crate::error::{Result, S3Error, S3ErrorKind};
@@ -76,6 +79,8 @@ impl S3Url {
             parts: Vec::new(),
             part_bytes: PART_BYTES,
             buffer: Vec::new(),
+            sending: VecDeque::new(),
+            memory: 0,
         })
     }
 
@@ -130,12 +135,21 @@ pub struct MultipartWriter {
     /// Some stores want all parts but the last to have one size.
     part_bytes: usize,
     buffer: Vec<u8>,
+    /// The parts that follow `parts`, while they are being sent.
+    sending: VecDeque<JoinHandle<Result<PartId>>>,
+    memory: usize,
 }
 
 impl MultipartWriter {
     /// Makes the parts large enough for an object of twice this size. Call it before [`Self::append`].
     pub fn expecting(mut self, bytes: u64) -> Self {
         self.part_bytes = part_bytes_for(bytes);
+        self
+    }
+
+    /// Sends as many parts at once as fit in this memory. Without this, they are sent one at a time.
+    pub fn with_memory(mut self, bytes: usize) -> Self {
+        self.memory = bytes;
         self
     }
 
@@ -156,25 +170,40 @@ impl MultipartWriter {
     /// Sends the last part, and returns the upload's id and the ETags of its parts.
     pub fn finish(mut self) -> Result<(String, Vec<String>)> {
         self.send_part()?;
+        self.wait_until_sending(0)?;
         Ok((self.id.take().expect("it is finished once"), std::mem::take(&mut self.parts)))
     }
 
     fn send_part(&mut self) -> Result<()> {
-        if self.parts.len() == MAX_PARTS {
+        let number = self.parts.len() + self.sending.len();
+        if number == MAX_PARTS {
             let detail = format!("it needs over {MAX_PARTS} parts of {} bytes", self.part_bytes);
             return Err(S3Error::new(S3ErrorKind::Rejected, &self.url, &detail));
         }
-        let id = self.id.as_ref().expect("it is not finished");
+        let id = self.id.clone().expect("it is not finished");
+        let url = self.url.clone();
+        let store = url.client(TransferDirection::Upload)?;
         let body = std::mem::take(&mut self.buffer).into();
-        let put = async |store: AmazonS3| store.put_part(&self.url.key, id, self.parts.len(), body).await;
-        let part = self.url.call(TransferDirection::Upload, put)?;
-        self.parts.push(part.content_id);
+        self.sending.push_back(self.url.runtime()?.spawn(async move {
+            url.with_deadline(TransferDirection::Upload, store.put_part(&url.key, &id, number, body)).await
+        }));
+        self.wait_until_sending((self.memory / self.part_bytes).saturating_sub(1))
+    }
+
+    fn wait_until_sending(&mut self, max_parts: usize) -> Result<()> {
+        while self.sending.len() > max_parts {
+            let oldest = self.sending.pop_front().expect("there is one");
+            let part = self.url.runtime()?.block_on(oldest).expect("a panic ends the process")?;
+            self.parts.push(part.content_id);
+        }
         Ok(())
     }
 }
 
 impl Drop for MultipartWriter {
     fn drop(&mut self) {
+        // A part that arrives after the abort might be kept, and billed.
+        while self.wait_until_sending(0).is_err() {}
         if let Some(id) = &self.id {
             self.url.abort_upload(id);
         }

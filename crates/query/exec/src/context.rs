@@ -31,6 +31,8 @@ pub struct JobContext {
     pub aggregations: Vec<AggregationContext>,
     pub exchanges: Vec<Rc<ExchangeContext>>,
     pub broadcasts: RefCell<BroadcastCache>,
+    /// What the last task has downloaded for the next one of its stage.
+    pub read_ahead: RefCell<Option<(StageId, tidewater_datasource::ReadAhead)>>,
     pub program_text: ByteCount,
 }
 
@@ -81,6 +83,7 @@ impl JobContext {
             aggregations,
             exchanges,
             broadcasts: RefCell::default(),
+            read_ahead: RefCell::default(),
             program_text: overhead.program_text(),
         }
     }
@@ -214,7 +217,7 @@ impl<'a> TaskContext<'a> {
         Ok(files.ok_or_else(|| Failure::invalid("a stage lacks the edge of a broadcast"))?)
     }
 
-    fn edges(&self) -> &StagePlan {
+    pub fn edges(&self) -> &StagePlan {
         &self.job.plan.stages[self.job.plan.position_of(self.task.stage)]
     }
 

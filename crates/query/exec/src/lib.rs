@@ -32,6 +32,7 @@ mod local;
 mod mapper;
 mod materialized;
 mod merge;
+mod next_split;
 mod pipeline;
 mod reader;
 mod reduce;
@@ -74,9 +75,10 @@ impl ExecutableJob {
         self.0.program_text
     }
 
-    /// The memory of the broadcasts that are kept for the job's later tasks.
+    /// The memory of the broadcasts and the downloads that are kept for the job's later tasks.
     pub fn cached_bytes(&self) -> usize {
-        self.0.broadcasts.borrow().memory_bytes()
+        let downloads = self.0.read_ahead.borrow().as_ref().map_or(0, |(_, it)| it.memory_bytes());
+        self.0.broadcasts.borrow().memory_bytes() + downloads
     }
 
     /// Runs one attempt on this thread. Its temporary files go in the folder `temp_dir`.
@@ -86,6 +88,7 @@ impl ExecutableJob {
         services: &dyn WorkerServices,
         temp_dir: &Path,
     ) -> Result<TaskStats, TaskError> {
+        self.0.read_ahead.borrow_mut().take_if(|(stage, _)| *stage != task.stage);
         let attempt = TaskContext::new(&self.0, task, services, temp_dir);
         let stats = dispatch(&attempt)?;
         Ok(TaskStats { spilled_bytes: attempt.spilled(), ..stats })

@@ -7,6 +7,7 @@ use tidewater_physical_plan::{Branch, Operator, Source};
 use tidewater_types::{JobInput, Split, TaskError, TaskStats};
 
 use crate::context::TaskContext;
+use crate::next_split::NextSplit;
 use crate::pipeline::Pipeline;
 use crate::stage::Output;
 
@@ -43,6 +44,11 @@ impl TableScan<'_> {
     ) -> Result<(), TaskError> {
         let Source::Table(input) = self.branch.source else { unreachable!("only a table has splits") };
         let mut scan = self.open(&self.attempt.job.plan.inputs[input], split, pipeline);
+        let read_ahead = &self.attempt.job.read_ahead;
+        if self.attempt.job.physical.reads_object_store {
+            scan = scan.with_downloads(self.budget.downloads, read_ahead.take().map(|(_, earlier)| earlier));
+        }
+        let mut next_split = NextSplit::new(self.attempt, input);
         let own_filter = pipeline.first_filter();
         let next_filter = self.aggregation.filter(|_| self.branch.operators.is_empty()).map(|it| it.1);
         let first_filter = own_filter.as_deref().or(next_filter);
@@ -58,6 +64,7 @@ impl TableScan<'_> {
             && let Some(scanned) = scan.next_filtered(filter.filter(|_| kept_nothing))
         {
             self.attempt.report_progress();
+            next_split.offer_to(&mut scan);
             match scanned? {
                 ScanOutput::Rows(batch) => {
                     stats.input_rows += batch.num_rows() as u64;
@@ -70,6 +77,7 @@ impl TableScan<'_> {
         }
         stats.kept_rows = output.kept_rows();
         stats.pruned_row_groups = scan.pruned_row_groups();
+        read_ahead.replace(scan.into_read_ahead().map(|it| (self.attempt.task.stage, it)));
         Ok(())
     }
 

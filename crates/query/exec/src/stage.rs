@@ -153,7 +153,13 @@ fn divide_memory(
     };
     let held = if holders > 0 { budget.available.0 / 3 } else { 0 };
     let rest = budget.limited_to(tidewater_types::ByteCount(budget.available.0 - held));
-    (stage_budget(rest, source, sink), held as usize / holders.max(1))
+    let shares = match input {
+        Input::Split(_) if attempt.job.physical.reads_object_store => {
+            rest.with_downloads(|rest| stage_budget(rest, source, sink))
+        }
+        _ => stage_budget(rest, source, sink),
+    };
+    (shares, held as usize / holders.max(1))
 }
 
 impl Output<'_> {

@@ -422,8 +422,18 @@ fn levels_reason(planned: &PlannedExchange) -> String {
 }
 
 fn memory(shares: OperatorBudgets) -> String {
-    let OperatorBudgets { input, dictionaries, rows, table, overflow, combiner, buffer, result, wide_result } =
-        shares;
+    let OperatorBudgets {
+        input,
+        dictionaries,
+        rows,
+        table,
+        overflow,
+        combiner,
+        buffer,
+        result,
+        wide_result,
+        downloads: _,
+    } = shares;
     let result = result + wide_result;
     let parts = [
         (input, "input"),

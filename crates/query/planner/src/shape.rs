@@ -102,6 +102,12 @@ impl ClusterModel {
         ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(PlanOverrides::MIN_SPLIT_SIZE.0), largest))
     }
 
+    /// A task that its slot did not know of in advance waits for S3 twice, which takes as long as mapping 40 MB.
+    pub fn min_object_split_size(self, input: ByteCount) -> ByteCount {
+        const MIN_SPLITS_PER_SLOT: u64 = 4;
+        ByteCount((input.0 / u64::from(self.slots) / MIN_SPLITS_PER_SLOT).min(128 << 20))
+    }
+
     /// The smallest fan-in with which this many levels reach every worker.
     fn min_fan_in(self, levels: u32) -> u32 {
         (2..)

@@ -237,11 +237,18 @@ fn check_not_table_format(
 pub fn table_format_above(folder: &S3Url) -> Result<Option<(String, &'static str)>, Failure> {
     let location = folder.to_string();
     let bucket = location.strip_suffix(folder.key()).expect("a location ends in its key");
-    for root in folders_of(format!("{}/", folder.key()).trim_start_matches('/')) {
-        let all_children = children_of(folder, root)?.filter(|children| children.is_complete);
-        if let Some(marker) = find_marker(folder, root, all_children.as_ref())? {
-            return Ok(Some((format!("{bucket}{root}").trim_end_matches('/').into(), marker.format)));
-        }
-    }
-    Ok(None)
+    let key = format!("{}/", folder.key());
+    let roots = Vec::from_iter(folders_of(key.trim_start_matches('/')));
+    let tables = parallel_map_with(
+        &roots,
+        || (),
+        |root, ()| {
+            let all_children = children_of(folder, root)?.filter(|children| children.is_complete);
+            let marker = find_marker(folder, root, all_children.as_ref())?;
+            Ok::<_, Failure>(
+                marker.map(|marker| (format!("{bucket}{root}").trim_end_matches('/').into(), marker.format)),
+            )
+        },
+    )?;
+    Ok(tables.into_iter().flatten().next())
 }

@@ -286,7 +286,9 @@ fn find_values(
     };
     let search = |file: OpenFile, budget: &ScanMemory| {
         let mut budget = budget.clone();
-        budget.reads_to_end = max_bytes == u64::MAX;
+        if max_bytes == u64::MAX {
+            budget.read_to_end();
+        }
         let mut rows = open_rows(&file, 0..file.size, columns, format, options, &budget)?;
         let mut found = vec![ColumnEvidence::default(); columns.len()];
         let mut row = 0;

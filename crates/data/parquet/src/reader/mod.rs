@@ -116,6 +116,13 @@ impl ParquetSlice {
         self.row_group..self.row_group + self.chunks.iter().map(ascending).min().unwrap_or(0)
     }
 
+    /// The byte ranges that each column will read first.
+    pub fn first_ranges(&self) -> Vec<Vec<Range<u64>>> {
+        let row_groups = if self.rows_left > 0 { self.next_pass() } else { 0..0 };
+        let ranges = |chunks: &[ColumnChunk]| chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
+        self.chunks.iter().map(|chunks| ranges(&chunks[row_groups.clone()])).collect()
+    }
+
     /// Opens every column at the start of the current row group.
     fn start_pass(&mut self) -> Result<()> {
         // The last pass's memory is released before the next one reserves its own.
@@ -136,8 +143,11 @@ impl ParquetSlice {
             chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>()
         };
         let total = pass.iter().map(|chunks| size(chunks)).sum::<u64>().max(1);
-        let budget =
-            &if needs_little_memory(&pass) { self.budget.with_read_slab(total) } else { self.budget.clone() };
+        let budget = &if needs_little_memory(&pass) && !self.file.is_remote() {
+            self.budget.with_read_slab(total)
+        } else {
+            self.budget.clone()
+        };
         let fields = self.wanted.fields();
         let variable_width =
             fields.iter().filter(|field| field.data_type().primitive_width().is_none()).count();

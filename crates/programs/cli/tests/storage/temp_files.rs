@@ -50,14 +50,17 @@ fn check(server: &Server, table: &str, file: &str, sql: &str, flags: &[&str]) {
 #[test]
 fn in_input_that_is_staged_from_s3() {
     let server = Server::start();
+    // The first batch needs a request for each column, and those do not fit in memory together.
     server.python(
         r#"
 os.mkdir('in')
-rows = duckdb.sql("SELECT hash(i) AS n FROM range(3000000) t(i)").to_arrow_table()
+columns = ', '.join(f'hash(i, {c}) AS n{c}' for c in range(20))
+rows = duckdb.sql(f"SELECT {columns} FROM range(250000) t(i)").to_arrow_table()
 pq.write_table(rows, 'in/0.parquet', compression='none', use_dictionary=False)
 upload('in')"#,
     );
-    check(&server, "s3://lake/in", &server.path("in/0.parquet"), "SELECT sum(n) FROM t", &[]);
+    let sums = Vec::from_iter((0..20).map(|column| format!("sum(n{column})"))).join(", ");
+    check(&server, "s3://lake/in", &server.path("in/0.parquet"), &format!("SELECT {sums} FROM t"), &[]);
 }
 
 #[test]

@@ -20,7 +20,9 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_control::protocol::WorkerLiveness;
 use tidewater_datasource::{AllowedPaths, FileOpener, prefetch_files};
-use tidewater_export::{ExportContext, ExportOutcome, ExportTask, MAX_OUTCOME_BYTES, StagedFile};
+use tidewater_export::{
+    ExportContext, ExportOutcome, ExportTask, MAX_OUTCOME_BYTES, StagedFile, StagingArea,
+};
 use tidewater_rpc::{Dialer, NetError, Service};
 use tidewater_sys::CancellationToken;
 use tidewater_types::{ByteCount, FileLocation, TaskError, WorkerId};
@@ -324,12 +326,17 @@ impl<'a> ExportDispatcher<'a> {
             }
         };
         let _memory = self.local_memory.acquire_many(memory_mib.min(LOCAL_MEMORY_MIB)).await;
+        // A copy to S3 fills its limit with parts. For a copy to a folder, the limit only spaces out the flushes.
+        let limit_mib = match task.staging {
+            StagingArea::S3(_) => memory_mib,
+            StagingArea::Folder(_) => memory_mib.max(REWRITE_MEMORY_MIB),
+        };
         let opener = self.opener.clone();
         run_blocking(move || {
             let context = ExportContext {
                 opener: if task.rewrite.is_some() { prefetch_files(&task.files, opener) } else { opener },
                 allowed: &AllowedPaths::unrestricted(),
-                memory: ByteCount::mib(memory_mib.max(REWRITE_MEMORY_MIB).into()),
+                memory: ByteCount::mib(limit_mib.into()),
                 temp_dir: &temp_dir(),
                 report_progress: &|| if cancel.is_cancelled() { Err(TaskError::Cancelled) } else { Ok(()) },
             };

@@ -52,6 +52,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     tidewater_sys::DiskStats::publish_in(shared.clone());
     let ExecutorSetup { memory, loan, allowed, temp_dir, disk_reserve } =
         child::receive(&mut socket, usize::MAX)?;
+    tidewater_s3::use_one_thread();
     tidewater_sys::reserve_disk(disk_reserve);
     process::configure_allocator(1, memory.retained_heap().as_usize());
 

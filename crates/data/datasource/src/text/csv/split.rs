@@ -19,7 +19,7 @@ pub(in crate::text) fn find_split_points(
     budget: &ScanMemory,
 ) -> Result<Vec<u64>> {
     let mut budget = budget.clone();
-    budget.reads_to_end = true;
+    budget.read_to_end();
     budget.read_ahead = READ_AHEAD_BYTES;
     let mut records =
         RecordReader::at_start(TextStream::open(file, 0..file.size, &budget)?, options, &budget)?;
