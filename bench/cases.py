@@ -10,6 +10,7 @@ from wide import WideScans
 SCAN_ONLY, DUCKDB, DUCKDB_EQUAL, SPARK = "scan-only", "duckdb", "duckdb-equal", "spark"
 CLICKHOUSE = "clickhouse"
 DATAFUSION = "datafusion"
+FOLDER, S3 = "folder", "s3"
 PEERS = (SCAN_ONLY, DUCKDB, DUCKDB_EQUAL, SPARK, CLICKHOUSE, DATAFUSION)
 
 
@@ -25,6 +26,8 @@ class Case:
     memory_mib: int = 64
     # One worker is lost at this fraction of the median time of CLEAN_NIGHT.
     lose_at: float | None = None
+    # The result is exported to a FOLDER or to S3, and not saved as a table. With S3, the input is read from there too.
+    export: str | None = None
 
 
 def workload(name, title, peers=(), **fields):
@@ -50,6 +53,15 @@ CLEAN_NIGHT = Case("clean-night", "The rollup, 15 workers on 8 cores", workers=1
 BAD_NIGHTS = [
     Case(f"lose-at-{at}", f"One of 15 workers lost at {at:.0%}", workers=15, lose_at=at) for at in (0.3, 0.6, 0.9)
 ]
+# Each pair has the same job on local files and in S3.
+STORAGE_PAIRS = [
+    [Case(f"{export}-{name}", f"{title}, to {export}", export=export, **size) for export in (FOLDER, S3)]
+    for name, title, size in [
+        ("small", "8 workers of 64 MiB", {}),
+        ("large", "One worker of 16 GiB", {"workers": 1, "memory_mib": 16 << 10}),
+    ]
+]
+STORAGE = [case for pair in STORAGE_PAIRS for case in pair]
 FEW_GROUPS = workload("few-groups", "Few groups, no distinct", query=queries.FEW_GROUPS, peers=(SCAN_ONLY,))
 WORKLOADS = [
     FEW_GROUPS,
@@ -81,11 +93,12 @@ WIDE = [
 # The cases run in this order. Adjacent cases with the same input share one copy of it.
 CASES = {
     case.name: case
-    for case in [NO_HUB, ROLLUP, TWO_WORKERS, *LARGE, CLEAN_NIGHT, *BAD_NIGHTS, *OUTLIERS, *WORKLOADS, *WIDE]
+    for case in [NO_HUB, ROLLUP, TWO_WORKERS, *LARGE, *STORAGE, CLEAN_NIGHT, *BAD_NIGHTS, *OUTLIERS, *WORKLOADS, *WIDE]
 }
 GROUPS = {
     "main": [NO_HUB, ROLLUP, TWO_WORKERS],
     "large": LARGE,
+    "s3": STORAGE,
     "outlier-pair": OUTLIERS,
     "bad-night": [CLEAN_NIGHT, *BAD_NIGHTS],
     "workloads": WORKLOADS,

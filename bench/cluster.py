@@ -27,7 +27,8 @@ class Loss:
 class Cluster:
     """A local cluster that is stopped when the block ends. Everything that it writes is under `folder`."""
 
-    def __init__(self, binary, folder, workers, memory_mib):
+    def __init__(self, binary, folder, workers, memory_mib, environment=None):
+        self.environment = os.environ | (environment or {})
         self.binary, self.folder, self.size, self.memory_mib = binary, folder, workers, memory_mib
         self.workers, self.cgroups, self.lost = [], [], None
 
@@ -53,7 +54,12 @@ class Cluster:
 
     def call(self, *words):
         done = subprocess.run(
-            self.command(*words), timeout=machine.RUN_TIMEOUT_S, capture_output=True, text=True, check=False
+            self.command(*words),
+            env=self.environment,
+            timeout=machine.RUN_TIMEOUT_S,
+            capture_output=True,
+            text=True,
+            check=False,
         )
         if done.returncode != 0:
             raise RunFailed("failed", done.stderr)
@@ -83,17 +89,19 @@ class Cluster:
         machine.signal_process_tree(victim["pid"], signal.SIGSTOP)
         shutil.rmtree(victim["data_dir"], ignore_errors=True)
 
-    def run(self, query, data, output, loss=None):
-        """Returns the run's measurements, and leaves a copy of the saved result in `output`."""
+    def run(self, query, data, output, loss=None, export=None):
+        """Returns the run's measurements, and leaves a copy of the saved result in `output`, unless it is exported."""
         report = self.folder / "report.json"
-        words = ["run", query.sql, "--table", f"{query.table}={data}", "--save", "result", "--report", report]
+        destination = ["--output", export] if export else ["--save", "result"]
+        words = ["run", query.sql, "--table", f"{query.table}={data}", *destination, "--report", report]
         victim = loss and self.choose_victim(loss)
         cpu_before = self.cpu_seconds()
         with machine.MemorySampler([worker["pid"] for worker in self.workers]) as sampled:
             seconds = self.time_job(words, victim, loss and loss.after_s)
         self.peak_mib()  # A worker that died has no CPU time to read.
         cpu_seconds = self.cpu_seconds() - cpu_before
-        self.call("table", "get", "result", output)
+        if not export:
+            self.call("table", "get", "result", output)
         measured = {"seconds": seconds, "cpu_seconds": cpu_seconds, "peak_mib": max(self.peak_mib(), sampled.peak_mib)}
         if measured["peak_mib"] > self.memory_mib:
             measured["outcome"] = "over-cap"
@@ -106,7 +114,8 @@ class Cluster:
     def time_job(self, words, victim, lose_after_s):
         log = self.folder / "client.log"
         started = time.monotonic()
-        with log.open("w") as stderr, subprocess.Popen(self.command(*words), stderr=stderr) as job:
+        command = self.command(*words)
+        with log.open("w") as stderr, subprocess.Popen(command, env=self.environment, stderr=stderr) as job:
             try:
                 while job.poll() is None:
                     seconds = time.monotonic() - started

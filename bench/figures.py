@@ -94,6 +94,10 @@ class Scores:
             self.figure(rollup, "Shuffle bytes an input row, largest hop", hop, 28, 16),
         ]
 
+    def s3(self) -> list[Figure]:
+        pairs = cases.STORAGE_PAIRS
+        return [self.figure(s3, s3.title, ratio(self.worst(s3), self.median(local)), 1.25) for local, s3 in pairs]
+
     def workloads(self):
         scan_only_ratio = self.against(cases.FEW_GROUPS, cases.SCAN_ONLY)
         return [

@@ -5,6 +5,7 @@ from figures import MIN_BALANCE_MIB, Scores, binaries
 
 SECTIONS = [
     ("The rollup", "", Scores.main),
+    ("From S3 and to S3", "Time against local files and a local output folder.", Scores.s3),
     ("Other workloads", "Time against DuckDB with all the memory it wants.", Scores.workloads),
     ("Wide files from Spark", "Time against DuckDB with all the memory it wants.", Scores.wide),
     (

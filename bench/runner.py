@@ -13,6 +13,7 @@ import answers
 import cases
 import machine
 import peers
+import s3_server
 from cluster import Cluster, Loss
 from results import ENDED_BEFORE_LOSS, Run, RunFailed, median_seconds
 
@@ -89,9 +90,22 @@ class Runner:
                 return peers.run("duckdb", memory_mib=case.workers * case.memory_mib, **job)
             case cases.SPARK:
                 return peers.run("spark", output=output, **place)
+        if case.export == cases.S3:
+            return self.measure_in_s3(case, engine, scratch, output)
         loss = case.lose_at and self.plan_loss(case, engine, repeat)
         with Cluster(self.options.binary[engine], scratch, case.workers, case.memory_mib) as cluster:
-            return cluster.run(case.query, self.data, output, loss)
+            return cluster.run(case.query, self.data, output, loss, case.export and output)
+
+    def measure_in_s3(self, case: cases.Case, engine: str, scratch: Path, output: Path) -> dict:
+        """The store has the cores that the case leaves, if there are any, and keeps its objects in memory."""
+        with contextlib.ExitStack() as stack:
+            store = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+            shutil.copytree(self.data, store / "lake/input")
+            environment = stack.enter_context(s3_server.running(store, cores=machine.CORES[case.cores :]))
+            with Cluster(self.options.binary[engine], scratch, case.workers, case.memory_mib, environment) as cluster:
+                measured = cluster.run(case.query, "s3://lake/input", output, export="s3://lake/output")
+            shutil.move(store / "lake/output", output)
+        return measured
 
     def plan_loss(self, case, engine, repeat):
         """The first repeat loses the leader, and the others a follower."""

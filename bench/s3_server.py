@@ -20,7 +20,7 @@ import sys
 import threading
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
@@ -64,7 +64,7 @@ def error(status: int, code: str) -> Response:
 
 
 def etag(stat: os.stat_result) -> str:
-    return f'"{stat.st_ino:x}{stat.st_mtime_ns:x}"'
+    return f'"{stat.st_size:x}{stat.st_mtime_ns:x}"'
 
 
 class Store:
@@ -239,9 +239,10 @@ def read_request(line: str, stream: BinaryIO) -> Request:
 
 
 @contextlib.contextmanager
-def running(folder: Path, *flags: str) -> Iterator[dict[str, str]]:
+def running(folder: Path, *flags: str, cores: Sequence[int] = ()) -> Iterator[dict[str, str]]:
     """Serves the folder until the block ends, and gives the environment that its clients need."""
-    command = [sys.executable, __file__, str(folder), *flags]
+    pinning = ["taskset", "-c", ",".join(map(str, cores))] if cores else []
+    command = [*pinning, sys.executable, __file__, str(folder), *flags]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as server:
         endpoint = server.stdout.readline().strip() if server.stdout else ""
         if not endpoint:
