@@ -12,8 +12,6 @@ use std::alloc::{GlobalAlloc, Layout, System, handle_alloc_error};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::block_cache;
-
 /// The alignment that `malloc` gives by itself.
 const MALLOC_ALIGN: usize = 16;
 
@@ -37,47 +35,12 @@ fn checked(allocate: impl Fn() -> *mut u8, layout: Layout) -> *mut u8 {
 
 #[cold]
 fn retry(allocate: &dyn Fn() -> *mut u8, layout: Layout) -> *mut u8 {
-    block_cache::empty();
     tidewater_sys::release_retained_pages();
     let pointer = allocate();
     if pointer.is_null() && ABORTS_ON_FAILURE.load(Relaxed) {
         handle_alloc_error(layout);
     }
     pointer
-}
-
-/// # Safety
-///
-/// The size must be above zero, and the alignment at most [`MALLOC_ALIGN`].
-#[inline]
-unsafe fn allocate(layout: Layout, is_zeroed: bool) -> *mut u8 {
-    // SAFETY: a cached block has at least the layout's size, and the cache rounds only small sizes up.
-    unsafe {
-        match block_cache::take(layout.size())
-            .map_err(|size| Layout::from_size_align_unchecked(size, layout.align()))
-        {
-            Ok(block) if is_zeroed => {
-                block.write_bytes(0, layout.size());
-                block
-            }
-            Ok(block) => block,
-            Err(layout) if is_zeroed => System.alloc_zeroed(layout),
-            Err(layout) => System.alloc(layout),
-        }
-    }
-}
-
-/// # Safety
-///
-/// The block must come from [`allocate`], and must no longer be in use.
-#[inline]
-unsafe fn free(block: *mut u8, layout: Layout) {
-    // SAFETY: `System` is the C allocator, which needs no size to free a block.
-    unsafe {
-        if !block_cache::keep(block) {
-            System.dealloc(block, layout);
-        }
-    }
 }
 
 /// The layout of a block that holds an aligned buffer for `layout`, preceded by the buffer's offset in the block.
@@ -112,13 +75,13 @@ unsafe impl GlobalAlloc for ExecutorAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller promises a size above zero, and padding only adds to it.
-        allocate_aligned(layout, |layout| unsafe { allocate(layout, false) })
+        allocate_aligned(layout, |layout| unsafe { System.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as in `alloc`.
-        allocate_aligned(layout, |layout| unsafe { allocate(layout, true) })
+        allocate_aligned(layout, |layout| unsafe { System.alloc_zeroed(layout) })
     }
 
     #[inline]
@@ -143,8 +106,8 @@ unsafe impl GlobalAlloc for ExecutorAllocator {
         // SAFETY: the caller promises that `allocate_aligned` made `buffer` with this layout.
         unsafe {
             match padded(layout).filter(|_| layout.align() > MALLOC_ALIGN) {
-                Some(block) => free(buffer.sub(buffer.cast::<usize>().sub(1).read()), block),
-                None => free(buffer, layout),
+                Some(block) => System.dealloc(buffer.sub(buffer.cast::<usize>().sub(1).read()), block),
+                None => System.dealloc(buffer, layout),
             }
         }
     }

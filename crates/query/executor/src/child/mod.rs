@@ -3,7 +3,6 @@
 //! [`tidewater_sys::child`] describes its connection to the worker.
 
 mod allocator;
-mod block_cache;
 mod channel;
 mod services;
 
@@ -140,7 +139,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                 }
                 services.loan.set(loan.as_usize());
                 services.unmaps_setup_code.set(has_much_code);
-                block_cache::with_block_cache(|| job.run(&task, &services, &temp_dir))
+                job.run(&task, &services, &temp_dir)
             }),
         };
         page_ceilings.insert((task.job, task.stage, limit), page_ceiling());
