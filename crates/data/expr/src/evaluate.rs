@@ -22,6 +22,7 @@ use tidewater_types::{ByteCount, Failure};
 
 use crate::budget::{self, SLICE_BYTES};
 use crate::compile::{compile_as, root_cause};
+use crate::decimal_words::DecimalWords;
 use crate::footprint::Temporaries;
 use crate::query::AggregateQuery;
 use crate::query::{ColumnDef, NamedExpr};
@@ -288,7 +289,7 @@ impl FilterProject {
             // A single slice has been found to fit, so only those that are followed by another are counted.
             let earlier = slices.last().into_iter().flat_map(|(_, arrays)| arrays);
             for (output, array) in self.outputs.outputs.iter().zip(earlier) {
-                let CompiledOutput::Computed(_, column) = output else { continue };
+                let CompiledOutput::Computed(.., column) = output else { continue };
                 bytes += budget::bytes_of(array).unwrap_or(0);
                 if bytes > WHOLE_BYTES {
                     return Err(too_large("one batch", &column.name, WHOLE_BYTES));
@@ -338,7 +339,8 @@ enum CompiledOutput {
     /// A column that an earlier output also passes through. It is shared here, but the consumer copies it, so
     /// it counts against the budget.
     Repeated(usize, ColumnDef),
-    Computed(PhysicalExprRef, ColumnDef),
+    /// The second form is tried first, if there is one.
+    Computed(PhysicalExprRef, Option<DecimalWords>, ColumnDef),
 }
 
 impl Projection {
@@ -368,7 +370,10 @@ impl Projection {
             }
             ScalarExpr::Column(position) => Ok(CompiledOutput::PassThrough(*position)),
             _ => compile_as(&extracted, &operands, &column.data_type.0)
-                .map(|compiled| CompiledOutput::Computed(compiled, column.clone()))
+                .map(|compiled| {
+                    let in_words = DecimalWords::compile(scalar, input, &column.data_type.0);
+                    CompiledOutput::Computed(compiled, in_words, column.clone())
+                })
                 .map_err(|error| Failure::internal(format!("cannot compile {}: {error}", column.name))),
         });
         Ok(Self { outputs: outputs.collect::<Result<_, _>>()?, operands, conditions, temporaries })
@@ -377,7 +382,7 @@ impl Projection {
     /// The outputs are conditions whose reader takes NULL for false.
     fn into_filter(mut self) -> Result<Self, Failure> {
         for output in &mut self.outputs {
-            if let CompiledOutput::Computed(compiled, column) = output {
+            if let CompiledOutput::Computed(compiled, _, column) = output {
                 *compiled = as_filter(compiled.clone())
                     .map_err(|error| Failure::internal(format!("cannot compile {}: {error}", column.name)))?;
             }
@@ -396,9 +401,17 @@ impl Projection {
                     .map_err(|error| EvaluationError::of(&error, column))
             }
             // A failing constant must not fail the query if no row needs it.
-            CompiledOutput::Computed(_, column) if count == 0 => Ok(new_null_array(&column.data_type.0, 0)),
-            CompiledOutput::Computed(compiled, column) => {
+            CompiledOutput::Computed(.., column) if count == 0 => Ok(new_null_array(&column.data_type.0, 0)),
+            CompiledOutput::Computed(compiled, in_words, column) => {
                 let failed = |error| EvaluationError::of(&error, column);
+                if let Some(values) =
+                    in_words.as_ref().and_then(|it| it.evaluate(columns, &column.data_type.0))
+                {
+                    return budget::bytes_of(&values)
+                        .and_then(budget::reserve)
+                        .map(|()| values)
+                        .map_err(failed);
+                }
                 let operands = match &operands {
                     Some(operands) => operands,
                     None => operands.insert(self.convert(count, columns).map_err(failed)?),

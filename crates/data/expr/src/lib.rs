@@ -19,6 +19,7 @@ mod casts;
 pub mod compile;
 mod cursor;
 pub mod date_patterns;
+mod decimal_words;
 mod engine;
 mod evaluate;
 mod fails;
