@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
@@ -332,6 +332,8 @@ pub struct InputEncoder<'a> {
     /// One for each argument and derived column. They are used for the minimum and the maximum of strings.
     argument_remaps: Vec<DictionaryRemap>,
     max_value_bytes: usize,
+    /// For each key and argument, its last dictionary of strings, and whether all of those are short enough.
+    checked: Vec<Option<(Weak<dyn Array>, bool)>>,
 }
 
 /// Input rows as vectors, from which the records of any kind are put together without copying.
@@ -353,7 +355,13 @@ impl<'a> InputEncoder<'a> {
             + grouping.states.ops.iter().filter(|op| op.holds_strings()).count();
         let remaps = codecs.map(|_| DictionaryRemap::default()).collect();
         let argument_remaps = grouping.states.fields().map(|_| DictionaryRemap::default()).collect();
-        Self { grouping, remaps, argument_remaps, max_value_bytes: record_bytes / strings.max(1) }
+        Self {
+            grouping,
+            remaps,
+            argument_remaps,
+            checked: Vec::new(),
+            max_value_bytes: record_bytes / strings.max(1),
+        }
     }
 
     /// How many rows to encode at a time. This allows for every state vector being used, although most stay zero.
@@ -370,8 +378,10 @@ impl<'a> InputEncoder<'a> {
         let grouping = self.grouping;
         let arguments = &grouping.states.with_derived(arguments)?;
         let fields = grouping.keys.iter().map(|codec| &codec.field).chain(grouping.states.fields());
-        for (field, array) in fields.zip(keys.iter().chain(arguments)) {
-            self.check_lengths(field, array)?;
+        for (at, (field, array)) in fields.zip(keys.iter().chain(arguments)).enumerate() {
+            if !self.has_short_dictionary(at, array) {
+                self.check_lengths(field, array)?;
+            }
         }
         let mut encoded =
             EncodedInput { grouping, rows, keys: Vec::new(), measures: Vec::new(), values: Vec::new() };
@@ -389,6 +399,21 @@ impl<'a> InputEncoder<'a> {
             encoded.values.push((vectors, ordinal::nulls(array)));
         }
         Ok(encoded)
+    }
+
+    /// Many consecutive batches share a dictionary, so it is checked once for all of them.
+    fn has_short_dictionary(&mut self, column: usize, array: &dyn Array) -> bool {
+        let values = array.as_any_dictionary_opt().map(|array| array.values());
+        let Some(values) = values.filter(|it| matches!(it.data_type(), DataType::Utf8 | DataType::Binary))
+        else {
+            return false;
+        };
+        self.checked.resize(self.checked.len().max(column + 1), None);
+        let dictionary = Arc::downgrade(values);
+        self.checked[column].take_if(|(last, _)| !last.ptr_eq(&dictionary));
+        let is_short =
+            || ordinal::strings(values).offsets().lengths().fold(0, usize::max) <= self.max_value_bytes;
+        self.checked[column].get_or_insert_with(|| (dictionary, is_short())).1
     }
 
     fn check_lengths(&self, field: &Field, array: &dyn Array) -> Result<(), Failure> {

@@ -9,12 +9,15 @@
 
 use arrow::buffer::ScalarBuffer;
 use serde::{Deserialize, Serialize};
+use tidewater_sys::{prefetch, vectorized};
 
 const MAX_LENGTH: usize = 128;
 /// Enough for a SHA-256 digest.
 const MAX_WORDS: usize = 4;
 /// A position takes the narrowest class that this share of the sample's strings have there.
 const MIN_POSITION_SHARE: f64 = 0.98;
+/// Each segment reads the same strings, so this many are converted at a time, and stay in the first-level cache.
+const STEP_STRINGS: usize = 128;
 /// A one in every byte.
 const ONES: u64 = u64::MAX / 0xff;
 
@@ -160,21 +163,31 @@ impl Template {
     pub fn pack(&self, bytes: &[u8], strings: impl Iterator<Item = (usize, usize)>) -> Packed {
         let (starts, mut mismatches): (Vec<_>, Vec<_>) =
             strings.map(|(start, length)| (start, (length ^ self.length) as u64)).unzip();
-        let mut texts = Vec::with_capacity(starts.len());
-        let mut pack_word = |segments: &Vec<Segment>| {
-            let mut words = vec![0; starts.len()];
-            for segment in segments {
-                texts.clear();
-                texts.extend(starts.iter().map(|start| load(bytes, start + segment.start)));
-                match segment.alphabet {
-                    Alphabet::Decimal => segment.pack::<10, b'a'>(&texts, &mut words, &mut mismatches),
-                    Alphabet::LowerHex => segment.pack::<16, b'a'>(&texts, &mut words, &mut mismatches),
-                    Alphabet::UpperHex => segment.pack::<16, b'A'>(&texts, &mut words, &mut mismatches),
+        let mut words = vec![vec![0; starts.len()]; self.words.len()];
+        let mut texts = [0; STEP_STRINGS];
+        for first in (0..starts.len()).step_by(STEP_STRINGS) {
+            let step = first..starts.len().min(first + STEP_STRINGS);
+            // The strings of a large dictionary are read in no order.
+            for &start in starts[step.end..].iter().take(STEP_STRINGS) {
+                prefetch(bytes, start);
+                prefetch(bytes, start + self.length - 1);
+            }
+            for (segments, words) in self.words.iter().zip(&mut words) {
+                for segment in segments {
+                    let texts = &mut texts[..step.len()];
+                    texts
+                        .iter_mut()
+                        .zip(&starts[first..])
+                        .for_each(|(text, start)| *text = load(bytes, start + segment.start));
+                    let (words, mismatches) = (&mut words[step.clone()], &mut mismatches[step.clone()]);
+                    match segment.alphabet {
+                        Alphabet::Decimal => segment.pack::<10, b'a'>(texts, words, mismatches),
+                        Alphabet::LowerHex => segment.pack::<16, b'a'>(texts, words, mismatches),
+                        Alphabet::UpperHex => segment.pack::<16, b'A'>(texts, words, mismatches),
+                    }
                 }
             }
-            words
-        };
-        let words = self.words.iter().map(&mut pack_word).collect();
+        }
         Packed { words, mismatches }
     }
 
@@ -208,8 +221,8 @@ fn load(bytes: &[u8], start: usize) -> u64 {
     fn padded(rest: &[u8]) -> [u8; 8] {
         std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0))
     }
-    let rest = bytes.get(start..).unwrap_or_default();
-    u64::from_be_bytes(rest.first_chunk().copied().unwrap_or_else(|| padded(rest)))
+    let whole = bytes.get(start..start + 8).and_then(|whole| whole.try_into().ok());
+    u64::from_be_bytes(whole.unwrap_or_else(|| padded(bytes.get(start..).unwrap_or_default())))
 }
 
 impl Segment {
@@ -243,7 +256,7 @@ impl Segment {
         let digit_mask = u64::MAX.unbounded_shr(64 - 8 * self.digits);
         let shift = 64 - 8 * self.length;
         let values = self.values() as i64;
-        for ((text, word), mismatch) in texts.iter().zip(words).zip(mismatches) {
+        vectorized!(words, |words| for ((text, word), mismatch) in texts.iter().zip(words).zip(mismatches) {
             let text = text >> shift;
             let digits = ((text & (0x0f * ONES)) + 9 * (text >> 6 & ONES)) & (0x0f * ONES) & digit_mask;
             let letters = (digits + 6 * ONES) >> 4 & ONES;
@@ -255,7 +268,7 @@ impl Segment {
             let fours = (pairs >> 16 & 0xffff_0000_ffff) * RADIX.pow(2) + (pairs & 0xffff_0000_ffff);
             let number = (fours >> 32) * RADIX.pow(4) + (fours & 0xffff_ffff);
             *word = word.wrapping_mul(values).wrapping_add(number as i64);
-        }
+        })
     }
 
     /// Takes the segment's digits off the end of each word, and writes the segment into each string.

@@ -6,6 +6,7 @@ use tidewater_expr::{EvaluatedRows, RowEvaluator};
 use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{AggregationPlan, DistinctRoute};
 use tidewater_record::all_rows_where;
+use tidewater_sys::vectorized;
 use tidewater_types::TaskError;
 
 use crate::context::{AggregationContext, AggregationTask};
@@ -170,7 +171,7 @@ impl<'a> Mapper<'a> {
                 let values = grouping.routing_vectors(grouping.id(RecordKind::Rows { column }), rows);
                 let mut hashes = Vec::new();
                 hash_vectors(values, rows.rows, physical.sample_seed(), &mut hashes);
-                all_rows_where(&hashes, |hash| hot.contains(hash))
+                hot.rows_among(&mut hashes)
             }
         };
         let Some(nulls) = encoded.nulls(column) else { return [by_pair, Vec::new()] };
@@ -203,21 +204,29 @@ impl HotValues {
     fn new(fingerprints: &[u64]) -> Self {
         let mut filter = Self(vec![0; fingerprints.len() * Self::WORDS_PER_VALUE]);
         for &fingerprint in fingerprints {
-            let (word, bits) = filter.locate(fingerprint);
+            let (word, bits) = Self::locate(fingerprint, filter.0.len());
             filter.0[word] |= bits;
         }
         filter
     }
 
-    #[inline(always)]
-    fn contains(&self, hash: u64) -> bool {
-        let (word, bits) = self.locate(AggregationPlan::fingerprint(hash));
-        self.0[word] & bits == bits
+    /// Lists the rows whose hashes pass the filter. It overwrites the hashes.
+    fn rows_among(&self, hashes: &mut [u64]) -> Vec<u32> {
+        let words = &self.0[..];
+        vectorized!(hashes, |hashes| {
+            let last = words.len().checked_sub(1).expect("at least one value");
+            for hash in &mut *hashes {
+                let (word, bits) = Self::locate(AggregationPlan::fingerprint(*hash), words.len());
+                // The minimum removes the bounds check, which would keep the loop scalar.
+                *hash = bits & !words[word.min(last)];
+            }
+            all_rows_where(hashes, |missing_bits| missing_bits == 0)
+        })
     }
 
     #[inline(always)]
-    fn locate(&self, fingerprint: u64) -> (usize, u64) {
-        let word = ((fingerprint >> 32) * self.0.len() as u64) >> 32;
+    fn locate(fingerprint: u64, words: usize) -> (usize, u64) {
+        let word = ((fingerprint >> 32) * u64::from(words as u32)) >> 32;
         (word as usize, Self::BIT_CHOICES.iter().fold(0, |bits, at| bits | 1 << (fingerprint >> at & 63)))
     }
 }

@@ -14,7 +14,7 @@ mod update;
 
 use std::sync::Arc;
 
-use tidewater_sys::PageBuffer;
+use tidewater_sys::{PageBuffer, prefetch_to_l2};
 
 use crate::merge::MergeOp;
 use crate::{BATCH_BYTES, BATCH_ROWS, ColumnVector, ColumnarBatch, random_seed};
@@ -240,6 +240,8 @@ impl GroupTable {
             offsets.iter().map(bytes_in).sum()
         };
         let mut rows = (BATCH_BYTES / (8 * width.max(1))).clamp(1, BATCH_ROWS).min(self.groups - first);
+        // The columns are read with a stride, which would take the cache misses one at a time.
+        (0..rows * width).step_by(8).for_each(|at| prefetch_to_l2(words, at));
         while rows > 1 && string_bytes(rows) > BATCH_BYTES {
             rows /= 2;
         }

@@ -1,5 +1,7 @@
 //! Finds each record's group, by linear probing with software prefetching.
 
+use std::hint::select_unpredictable;
+
 use arrow::buffer::ScalarBuffer;
 use tidewater_sys::prefetch;
 
@@ -26,6 +28,15 @@ fn home_slot(hash: u64, slots: usize) -> usize {
 #[inline(always)]
 fn tag(hash: u64) -> u32 {
     (hash as u32 | 1) << 24
+}
+
+/// The group in the first or the second slot of a hash that has its tag, or else group zero, which is in the cache.
+#[inline(always)]
+fn likely_group(index: &[u32], hash: u64) -> usize {
+    let home = home_slot(hash, index.len());
+    let [first, second] = [home, (home + 1).min(index.len() - 1)].map(|at| index[at] ^ tag(hash));
+    let group = first.min(second);
+    select_unpredictable(group <= GROUP_MASK, group, 0) as usize
 }
 
 /// A batch's keys. The probe is compiled once for each implementation, so that the usual keys need no inner loop.
@@ -150,12 +161,12 @@ impl GroupTable {
         for (record, (&hash, found)) in hashes.iter().zip(&mut found).enumerate() {
             if is_large && let Some(&far) = hashes.get(record + 2 * PREFETCH_DISTANCE) {
                 prefetch(index, home_slot(far, index.len()));
-                let near = index[home_slot(hashes[record + PREFETCH_DISTANCE], index.len())];
-                prefetch(rows, (near & GROUP_MASK) as usize * width);
-                prefetch(rows, (near & GROUP_MASK) as usize * width + width - 1);
-                let nearest =
-                    || index[home_slot(hashes[record + PREFETCH_DISTANCE / 2], index.len())] & GROUP_MASK;
-                keys.prefetch(|| &rows[nearest() as usize * width..], &self.heap);
+                let near = likely_group(index, hashes[record + PREFETCH_DISTANCE]);
+                prefetch(rows, near * width);
+                prefetch(rows, near * width + width - 1);
+                prefetch(rows, (groups + PREFETCH_DISTANCE) * width);
+                let nearest = || likely_group(index, hashes[record + PREFETCH_DISTANCE / 2]);
+                keys.prefetch(|| &rows[nearest() * width..], &self.heap);
             }
             let mut at = home_slot(hash, index.len());
             *found = loop {
