@@ -4,7 +4,7 @@ use arrow::array::{Array, BinaryArray};
 use arrow::buffer::{Buffer, OffsetBuffer, ScalarBuffer};
 use tidewater_types::TaskError;
 
-use crate::{all_rows_where, rows_where};
+use crate::rows_where;
 
 /// A batch has at most about this many rows, so that its vectors stay in the processor's cache.
 pub const BATCH_ROWS: usize = 2048;
@@ -235,11 +235,11 @@ impl ColumnarBatch {
         }
         let rows = self.rows - removed.len();
         let (holes, beyond) = removed.split_at(removed.partition_point(|&row| (row as usize) < rows));
-        let mut is_filler = vec![true; removed.len()];
-        beyond.iter().for_each(|&row| is_filler[row as usize - rows] = false);
-        let fillers = all_rows_where(&is_filler, |is_filler| is_filler);
-        let moves =
-            || holes.iter().zip(&fillers).map(|(&hole, &filler)| (hole as usize, rows + filler as usize));
+        let mut beyond = beyond.iter().peekable();
+        let fillers = Vec::from_iter(
+            (rows as u32..self.rows as u32).filter(|row| beyond.next_if(|&next| next == row).is_none()),
+        );
+        let moves = || holes.iter().zip(&fillers).map(|(&hole, &filler)| (hole as usize, filler as usize));
         self.map_vectors(rows, |vector| match vector {
             ColumnVector::Constant(_) => vector.clone(),
             ColumnVector::Words(words) => {

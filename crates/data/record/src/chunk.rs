@@ -161,14 +161,13 @@ impl RowChunk {
 
     /// Packs the next variable-width field, whose numbers are `values` minus `base`. Returns the bitwise OR of the
     /// numbers. A row whose number is too wide is left with unspecified bits.
-    pub fn put_classed(&mut self, widths: [u8; CLASSES], values: &[u64], base: u64, pivot: u64) -> u64 {
+    pub fn put_classed(&mut self, widths: [u8; CLASSES], values: &[u64], base: u64) -> u64 {
         vectorized!(self, |chunk| {
             let (class_at, span) = chunk.next_classed(widths);
-            let [a, b, c, last] = widths.map(|width| mask(width.into()));
+            let [a, b, c, _] = widths.map(|width| mask(width.into()));
             let width_of = width_lookup(widths);
             let Self { words, stride, positions, .. } = chunk;
-            let numbers = || values.iter().map(|value| value.wrapping_sub(base));
-            let inputs = || numbers().map(|number| number.wrapping_sub(pivot) & last);
+            let inputs = || values.iter().map(|value| value.wrapping_sub(base));
             let part = |number, position: u64, start: u64| {
                 shift_left(number, position.wrapping_sub(start))
                     | shift_right(number, start.wrapping_sub(position))
@@ -182,6 +181,7 @@ impl RowChunk {
             }
             let start = 64 * span.start as u64;
             let (first, second) = words[span.start * *stride..].split_at_mut(*stride);
+            let mut union = 0;
             for (((first, second), state), number) in
                 first.iter_mut().zip(second).zip(positions).zip(inputs())
             {
@@ -190,13 +190,14 @@ impl RowChunk {
                 *first |= shift_left(number, position.wrapping_sub(start));
                 *second |= part(number, position, start + 64);
                 *state += (class << (POSITION_BITS + class_at)) + width_of(class);
+                union |= number;
             }
-            numbers().fold(0, |union, number| union | number)
+            union
         })
     }
 
     /// Unpacks the next variable-width field, and appends its numbers plus `base` to `values`.
-    pub fn get_classed(&mut self, widths: [u8; CLASSES], base: u64, pivot: u64, values: &mut Vec<u64>) {
+    pub fn get_classed(&mut self, widths: [u8; CLASSES], base: u64, values: &mut Vec<u64>) {
         vectorized!(self, |chunk| {
             let (class_at, span) = chunk.next_classed(widths);
             let width_of = width_lookup(widths);
@@ -222,8 +223,7 @@ impl RowChunk {
                 let bits = shift_right(first[row], position.wrapping_sub(start))
                     | part(second[row], position, start + 64);
                 let number = (values[row] | bits) & !shift_left(u64::MAX, width_of(class));
-                values[row] =
-                    (number.wrapping_add(pivot) & mask(widths[LAST_CLASS].into())).wrapping_add(base);
+                values[row] = number.wrapping_add(base);
                 positions[row] = position + width_of(class);
             }
         })

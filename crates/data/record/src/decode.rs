@@ -207,8 +207,8 @@ impl RowDecoder {
                 chunk.get(at, low_bits.into(), words, word);
                 frame.scale(&mut words[self.rows..]);
             }
-            FieldEncoding::VariableWidth(frame, [a, b, c], pivot) => {
-                chunk.get_classed([a, b, c, frame.width], frame.early_base(), pivot, words);
+            FieldEncoding::VariableWidth(frame, [a, b, c]) => {
+                chunk.get_classed([a, b, c, frame.width], frame.early_base(), words);
                 frame.scale(&mut words[self.rows..]);
             }
             FieldEncoding::Hashed(frame) => append_hashed(chunk, block, at, frame, words, numbers),

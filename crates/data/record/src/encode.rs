@@ -14,14 +14,11 @@ use tidewater_types::TaskError;
 use crate::chunk::RowChunk;
 use crate::fit::{LayoutFitter, MIN_ROWS_FOR_CLASSES, inlier_bounds};
 use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, Window, mask};
-use crate::preset::EXCEPTION_BITS;
 use crate::{Codebook, ColumnVector, ColumnarBatch, Preset, RecordKindId, RowBlock, rows_where};
 
 /// A window should not move for this many rows in each bucket, because each move starts a new block in every
 /// bucket.
 const WINDOW_ROWS_PER_BUCKET: usize = 256;
-/// The rows that miss a window are taken as a share of at least this many.
-const MIN_ROWS_TO_WIDEN: usize = 16 << 10;
 /// An adaptive layout is compared with a fresh one after this many rows. The interval doubles while it stays the
 /// better.
 const REEVALUATION_ROWS: Range<usize> = 2 << 10..64 << 10;
@@ -103,8 +100,6 @@ struct PresetState {
     preset: Arc<Preset>,
     layout: Rc<RowLayout>,
     rows_since_move: usize,
-    /// About how many of those rows were exceptions because they lay outside a window.
-    misses_since_move: usize,
     batches_to_skip: u32,
 }
 
@@ -126,13 +121,7 @@ impl RowEncoder {
         let start = |(_, preset): &(_, Arc<Preset>)| {
             let windows = preset.body.windowed().map(|_| Window::default()).collect();
             let layout = RowLayout::of_preset(preset, all_buckets, windows).into();
-            PresetState {
-                preset: preset.clone(),
-                layout,
-                rows_since_move: 0,
-                misses_since_move: 0,
-                batches_to_skip: 0,
-            }
+            PresetState { preset: preset.clone(), layout, rows_since_move: 0, batches_to_skip: 0 }
         };
         let presets = codebook.presets.iter().map(start).collect();
         Self { codebook, all_buckets, own_buckets, fitted: Vec::new(), presets, scratch: Scratch::default() }
@@ -317,10 +306,6 @@ impl PresetState {
         scratch: &mut Scratch,
     ) -> bool {
         let body = self.preset.body.clone();
-        // Rows that keep arriving late are worth as many more bits of every row as they have cost as exceptions.
-        let spare_bits =
-            self.misses_since_move * EXCEPTION_BITS / self.rows_since_move.max(MIN_ROWS_TO_WIDEN);
-        let layout = self.layout.clone();
         let bounds = body.windowed().map(|(vector, max_width)| {
             let FieldEncoding::Windowed(frame, low_bits) = body.fields[vector].0 else {
                 unreachable!("a windowed vector")
@@ -331,15 +316,9 @@ impl PresetState {
             inlier_bounds(
                 values.iter().map(|value| value.wrapping_sub(base) >> low_bits).collect(),
                 max_width,
-                mask(spare_bits.min(max_width.into())) << layout.window_of(vector).0.width,
             )
         });
-        let has_moved = self.move_windows(bounds, buckets);
-        if !has_moved && body.windowed().any(|(vector, _)| scratch.exception_vectors.contains(&vector)) {
-            self.misses_since_move +=
-                scratch.is_exception.iter().filter(|&&is_exception| is_exception).count();
-        }
-        has_moved
+        self.move_windows(bounds, buckets)
     }
 
     /// Makes each window cover its bounds, if it has any, and says whether any moved.
@@ -357,7 +336,6 @@ impl PresetState {
         if has_moved {
             self.layout = RowLayout::of_preset(&self.preset, self.layout.buckets, windows).into();
             self.rows_since_move = 0;
-            self.misses_since_move = 0;
         }
         has_moved
     }
@@ -520,9 +498,9 @@ impl Scratch {
                 let union = chunk.put(window_at, window.width.into(), values, high);
                 mark_wider(union, window.width, values.iter().copied().map(high), is_exception)
             }
-            FieldEncoding::VariableWidth(frame, [a, b, c], pivot) => {
+            FieldEncoding::VariableWidth(frame, [a, b, c]) => {
                 let (values, base) = frame.numbers(own, numbers);
-                let union = chunk.put_classed([a, b, c, frame.width], values, base, pivot);
+                let union = chunk.put_classed([a, b, c, frame.width], values, base);
                 mark_wider(
                     union,
                     frame.width,

@@ -98,7 +98,7 @@ impl LayoutFitter {
         // The strings outweigh what classes would save, and rows without classes are quicker to find.
         if self.fields.iter().any(|field| matches!(field, FieldEncoding::Length(_))) {
             for field in &mut self.fields {
-                if let FieldEncoding::VariableWidth(frame, ..) = *field {
+                if let FieldEncoding::VariableWidth(frame, _) = *field {
                     *field = FieldEncoding::Fixed(frame);
                 }
             }
@@ -108,8 +108,7 @@ impl LayoutFitter {
     /// About the bits that a row of this batch takes, without strings.
     pub fn row_bits(&self, batch: &ColumnarBatch) -> usize {
         let bits = |(field, vector): (&FieldEncoding, &ColumnVector)| {
-            let (FieldEncoding::VariableWidth(frame, ..), Some(widths)) = (field, field.class_widths())
-            else {
+            let (FieldEncoding::VariableWidth(frame, _), Some(widths)) = (field, field.class_widths()) else {
                 return field.fixed_width() * batch.rows;
             };
             let width =
@@ -154,7 +153,7 @@ impl LayoutFitter {
             let wide = if is_falling { wide } else { FrameOfReference { base: range.min, ..wide } };
             let (widths, bits) = choose_classes(wide.numbers_of(words).into_iter(), words.len(), wide.width);
             if bits + MIN_CLASSES_SAVING_BITS * words.len() <= usize::from(frame.width) * words.len() {
-                return FieldEncoding::VariableWidth(wide, widths, 0);
+                return FieldEncoding::VariableWidth(wide, widths);
             }
         }
         FieldEncoding::Fixed(frame)
@@ -207,14 +206,13 @@ pub fn choose_classes(
     (best.widths, total(best))
 }
 
-/// The least and the greatest of the numbers that fit in `width` bits, without any outliers. A number within
-/// `min_reach` of the bulk is no outlier.
-pub fn inlier_bounds(mut numbers: Vec<u64>, width: u8, min_reach: u64) -> Option<(u64, u64)> {
+/// The least and the greatest of the numbers that fit in `width` bits, without any outliers.
+pub fn inlier_bounds(mut numbers: Vec<u64>, width: u8) -> Option<(u64, u64)> {
     numbers.retain(|&number| number <= mask(width.into()));
     let last = numbers.len().checked_sub(1)?;
     let low = *numbers.select_nth_unstable(last / OUTLIERS_DIVISOR).1;
     let high = *numbers.select_nth_unstable(last - last / OUTLIERS_DIVISOR).1;
-    let reach = (high - low + 1).max(min_reach);
+    let reach = high - low + 1;
     let near =
         numbers.iter().copied().filter(|number| (low.saturating_sub(reach)..=high + reach).contains(number));
     Some((near.clone().min()?, near.max()?))

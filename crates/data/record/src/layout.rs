@@ -131,9 +131,8 @@ pub enum FieldEncoding {
     /// The same as this earlier vector.
     Alias(usize),
     Fixed(FrameOfReference),
-    /// A number's distance above a *pivot*, in the narrowest class that holds it. The few numbers below the pivot,
-    /// such as refunds among charges, wrap around to the last class.
-    VariableWidth(FrameOfReference, ClassWidths, u64),
+    /// A number in the narrowest class that holds it.
+    VariableWidth(FrameOfReference, ClassWidths),
     /// The length of a string, in this many bits.
     Length(u8),
     // Only a preset uses the encodings below.
@@ -150,7 +149,7 @@ impl FieldEncoding {
 
     pub fn class_widths(self) -> Option<[u8; CLASSES]> {
         match self {
-            Self::VariableWidth(frame, [a, b, c], _) => Some([a, b, c, frame.width]),
+            Self::VariableWidth(frame, [a, b, c]) => Some([a, b, c, frame.width]),
             _ => None,
         }
     }
@@ -199,7 +198,7 @@ impl BodyLayout {
             }
             FieldEncoding::Fixed(frame) => frame.is_valid(),
             FieldEncoding::Windowed(frame, low_bits) => frame.is_valid() && low_bits < frame.width,
-            FieldEncoding::VariableWidth(frame, widths, _) => {
+            FieldEncoding::VariableWidth(frame, widths) => {
                 frame.is_valid() && widths.is_sorted() && widths[2] <= frame.width
             }
             FieldEncoding::Length(width) => (1..=MAX_LENGTH_BITS).contains(&width),

@@ -20,13 +20,10 @@ use crate::layout::{
 use crate::{ColumnVector, ColumnarBatch, Permutation, RecordKindId, hash_vectors, rows_where};
 
 const MAX_SAMPLE_ROWS: usize = 8 << 10;
-/// The cost of an exception in bytes and time, expressed in bits. Most are alone in their blocks, with a header and a
-/// layout of their own.
-pub const EXCEPTION_BITS: usize = 3000;
+/// The cost of an exception in bytes and time, expressed in bits.
+const EXCEPTION_BITS: usize = 600;
 /// Frames are tried that leave out these fractions of the sample.
 const TRIM_DIVISORS: [usize; 4] = [usize::MAX, 1024, 256, 64];
-/// A pivot is tried that has this fraction of the sample below it.
-const BELOW_PIVOT_DIVISOR: usize = 64;
 /// There is no preset if over this fraction of the sample has strings.
 const STRING_ROWS_DIVISOR: usize = 32;
 /// This many consecutive rows are used to find a vector's step, and how much it varies locally.
@@ -229,8 +226,6 @@ fn ranges(words: &[i64]) -> Vec<(fit::ValueRange, usize)> {
 fn best_frame(words: &[i64], uses_classes: bool) -> Candidate {
     let rows = words.len();
     let mut candidates = Vec::new();
-    // The most frequent word is often the least, or the least but for a few. With that as the pivot, it takes no bits.
-    let bulk_min = *words.to_vec().select_nth_unstable(rows / BELOW_PIVOT_DIVISOR).1;
     for (range, left_out) in ranges(words) {
         let Some(frame) = range.frame(0, true) else {
             candidates.push(Candidate {
@@ -247,13 +242,14 @@ fn best_frame(words: &[i64], uses_classes: bool) -> Candidate {
             bits: exceptions + rows * usize::from(frame.width),
         });
         if uses_classes && exceptions < rows * 64 {
-            for pivot in frame.numbers_of(&[frame.base, range.min, bulk_min]) {
-                let distances =
-                    numbers.iter().map(|number| number.wrapping_sub(pivot) & mask(frame.width.into()));
-                let (widths, bits) = choose_classes(distances, rows, frame.width);
+            // The most frequent word is often the minimum, and then takes no bits.
+            for frame in [frame, FrameOfReference { base: range.min, ..frame }] {
+                let numbers = frame.numbers_of(words);
+                let exceptions =
+                    EXCEPTION_BITS * numbers.iter().filter(|&&number| width_of(number) > frame.width).count();
+                let (widths, bits) = choose_classes(numbers.into_iter(), rows, frame.width);
                 let bits = bits + exceptions + rows * MIN_CLASSES_SAVING_BITS;
-                candidates
-                    .push(Candidate { field: FieldEncoding::VariableWidth(frame, widths, pivot), bits });
+                candidates.push(Candidate { field: FieldEncoding::VariableWidth(frame, widths), bits });
             }
         }
     }

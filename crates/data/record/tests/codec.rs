@@ -358,30 +358,6 @@ fn outliers_and_strings_cost_only_their_own_rows_whether_or_not_the_sample_has_a
 }
 
 #[test]
-fn refunds_and_late_rows_that_keep_coming_are_not_exceptions() {
-    let batch = |number: i64| {
-        let vector = |word: fn(i64) -> i64| (number * 2000..(number + 1) * 2000).map(word).collect();
-        let vectors = vec![
-            vector(|row| random(row, 0) as i64),
-            ColumnVector::ZERO,
-            vector(|row| {
-                (random(row, 1) >> (44 + random(row, 2) % 20)) as i64 * if row % 200 == 0 { -1 } else { 1 }
-            }),
-            vector(|row| row - if row % 100 == 1 { (random(row, 3) % (1 << 22)) as i64 } else { 0 }),
-            ColumnVector::ZERO,
-        ];
-        ColumnarBatch { rows: 2000, vectors }
-    };
-    let codebook = codebook(&Vec::from_iter((0..8).map(|n| batch(n << 20))), true);
-    let batches = Vec::from_iter((3 << 20..(3 << 20) + 50).map(batch));
-    let mapped = map(&batches, &codebook, 64, 4 << 20);
-    check(&mapped, &codebook, 64, 2048, &batches);
-    assert!(row_bytes(&mapped, &batches) < 12.6, "{}", row_bytes(&mapped, &batches));
-    let decoded_bytes = merge(&mapped, &codebook, 256, 4 << 20).1;
-    assert!(decoded_bytes < 2000, "{decoded_bytes}");
-}
-
-#[test]
 fn a_vector_that_repeats_with_a_short_period_fits_its_preset() {
     let vectors = vec![
         (0..1 << 16).map(|row| random(row, 0) as i64).collect(),
