@@ -55,10 +55,14 @@ def cancelling():
                 client.send_signal(ending)
                 is_cancelled(job)
 
-        # A scan that matches nothing sends nothing, but must still notice that its client has gone.
+        # A scan that matches nothing is a job too.
         with other.cursor() as searching:
-            searching.execute("SELECT n FROM outside WHERE length(repeat(CAST(n AS VARCHAR), 20)) = 0")
-            time.sleep(0.5)
+            query = thread.submit(searching.execute, "SELECT n FROM outside WHERE length(repeat(CAST(n AS VARCHAR), 20)) = 0")
+            job = running_job()
+            searching.adbc_cancel()
+            with raises(dbapi.OperationalError, "CANCELLED"):
+                query.result()
+            is_cancelled(job)
         assert_equal(rows(other, "SELECT 1"), [(1,)])
 
         query = thread.submit(cursor.execute, ENDLESS)

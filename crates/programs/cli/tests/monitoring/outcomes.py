@@ -11,7 +11,8 @@ from fixture import SCRATCH, TOKEN, URL, fetch, kill_workers, trips
 from harness import BINARY, ask, eventually, tidewater
 
 TOTALS = "SELECT city, count(*) AS n FROM trips GROUP BY city"
-FAILS_IN_CLIENT = f"SELECT CAST(lag(city) OVER (ORDER BY n) AS INT) AS n FROM ({TOTALS})"
+# A job computes the limit, and the client then refuses it.
+FAILS_IN_CLIENT = f"{TOTALS} LIMIT (SELECT -count(*) FROM trips)"
 ENDLESS = "SELECT misbehave(max(CASE WHEN fare > 0 THEN 'loop' END)) AS n FROM trips"
 # A client that prints this to a pipe cannot finish until the pipe is read.
 LONG_ROWS = "SELECT repeat(city, 5000) AS text, count(*) AS n FROM trips GROUP BY city"
@@ -33,11 +34,12 @@ def run(sql, *arguments, code=0):
 
 
 def a_failure_in_the_client_raises_an_alert_until_its_output_is_written(page):
-    report = run(FAILS_IN_CLIENT, "--output=out", code=1)
+    # The job succeeds, and its text is then too long for the name of a folder.
+    report = run(LONG_ROWS, "--partition-by=text", "--output=out", code=1)
     assert (report["state"], ask("job", "show", report["id"])["job_state"]) == ("failed", "succeeded"), report
     is_shown_as(report["id"], "failed")
     tidewater("job", "wait", report["id"], code=1)
-    tidewater("job", "wait", report["id"], "--output=out", code=2)
+    tidewater("job", "wait", report["id"], "--partition-by=text", "--output=out", code=1)
     page.wait_for(".banner", f"Writing {SCRATCH}/out failed")
     page.wait_for(".banner", report["error"]["message"])
     metric('jobs_ended_total{outcome="data"} 1')
@@ -47,7 +49,7 @@ def a_failure_in_the_client_raises_an_alert_until_its_output_is_written(page):
     tidewater("cluster", "up")
     is_shown_as(run(TOTALS, "--output=elsewhere")["id"], "succeeded")
     is_shown_as(report["id"], "failed")
-    is_shown_as(run(FAILS_IN_CLIENT, "--output=scratch", "--temporary-output", code=1)["id"], "failed")
+    is_shown_as(run(LONG_ROWS, "--partition-by=text", "--output=scratch", "--temporary-output", code=1)["id"], "failed")
     metric("unwritten_destinations 1")
     run(TOTALS, "--output=./out/")
     page.wait_for(".banner", "All is well")

@@ -696,12 +696,11 @@ fn a_rewrite_that_loses_its_version_to_an_append_fails_for_certain() {
 #[test]
 fn job_wait_cannot_export_a_rewrite_that_has_been_refused() {
     let writer = Writer::new();
-    let cluster = Cluster::start(1);
+    let cluster = writer.server.cluster(1);
     let output = cluster.path("delta");
     writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
     let export = ["--request-id", "night", "--output", &output, "--replace-partitions"];
     writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
-    // Only the client reads `u`, so the workers need no credentials.
     let sql = "SELECT day, sum(n) AS n FROM t WHERE n >= (SELECT n FROM u LIMIT 1) GROUP BY day";
     let run = ["run", sql, "--table", &format!("t={output}"), "--table", "u=s3://lake/one"];
     let start =
@@ -754,7 +753,7 @@ fn a_script_erases_no_commit_to_an_output_that_an_earlier_statement_has_read() {
 #[test]
 fn a_retry_that_is_planned_only_at_its_second_attempt_erases_no_commit() {
     let writer = Writer::new();
-    let cluster = Cluster::start(1);
+    let cluster = writer.server.cluster(1);
     let output = cluster.path("delta");
     writer.write(TOTALS, &output, "--partition-by day --output-format delta").succeeded();
     writer.write(&one_row("1", 1), "s3://lake/one", "").succeeded();
@@ -932,7 +931,7 @@ fn explain_analyze_writes_its_output_wherever_the_statement_ends() {
     for (number, sql) in [TOTALS, ranked, "SELECT * FROM t"].into_iter().enumerate() {
         let output = writer.server.path(&number.to_string());
         let stdout = writer.write(&format!("EXPLAIN ANALYZE {sql}"), &output, "").succeeded().stdout;
-        assert_eq!(stdout.contains("Rows computed in the client: 1,"), sql != TOTALS, "{stdout}");
+        assert_eq!(stdout.contains("Rows computed in the client: 1,"), sql == "SELECT * FROM t", "{stdout}");
         assert_eq!(writer.totals(&output), ["1,10"]);
     }
 }

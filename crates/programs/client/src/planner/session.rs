@@ -214,7 +214,8 @@ impl PlannerSession {
 
     fn supply(&mut self, mut rows: Batches) -> Result<(), Failure> {
         let row = rows.next().ok_or_else(|| Failure::internal("a subquery's value is missing"))??;
-        self.plan.supply(row.column(0))
+        // The statement was valid with a stand-in for the value, so a refusal now is the fault of the data.
+        self.plan.supply(row.column(0)).map_err(|failure| Failure::data(failure.message))
     }
 
     pub fn next_rows(&mut self) -> Result<Option<Bytes>, Failure> {
