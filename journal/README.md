@@ -110,7 +110,8 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Selective filters that statistics cannot prune](late-materialization.md) | Decode the filter's columns first, and skip the other columns' pages | `dd297ae` |
 | [The map stage's waits for the disk](waiting-for-the-disk.md) | Keep four reads in flight for each scan, and read the next footer early | `6b87802` |
 | [Many small files](small-files.md) | Shorten the client's planning, which took as long as the job | `b04cc13` |
-| [Reading S3 in 64 MiB](reading-s3.md) | Download large ranges, and stage them on disk | `5074da3` |
+| [Reading S3 in 64 MiB](reading-s3.md) | Download large ranges, and stage them on disk. **Superseded** by the next | `5074da3` |
+| [Downloading from S3 ahead of the scan](downloading-ahead.md) | One window in memory across files and tasks, which spills what does not fit | |
 | [Splitting one huge CSV file](cutting-csv.md) | The client tracks its quotes from the start. **Partly superseded** by [lossless-csv-types.md](lossless-csv-types.md) | `7a74232` |
 | [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type serves both inference and the scan | `3e759d5` |
 | [Input that cannot be read correctly](refusing-input.md) | Refuse unsupported formats and unknown files before the job starts. **Partly superseded** by [text-formats.md](text-formats.md) and [lake-tables.md](lake-tables.md) | `ec88c97` |
@@ -233,6 +234,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [A benchmark that is fair to other engines](benchmark.md) | Run each engine in its best configuration, and check every answer | `f35a2f7` |
 | [The rollup on separate machines](separate-machines.md) | Runs on 47 to 800 workers, with each target met or missed | `ce4eda1b` |
 | [The nights before 0.2.0](release-nights.md) | The latest runs, against 0.1.0 and the baseline. A late loss still costs too much. Blocks are sorted only where a stated limit is low | `37f4777a` |
+| [A second, realistic kind of scans](realistic-scans.md) | Compute bursts, duplicates and late rows from each row's position | |
 | [Version 0.2.0 on one machine](release-benchmark.md) | Every run against 0.1.0, the baseline and DuckDB. Two targets were met, and four were missed | `7149c409` |
 | [Earlier benchmark results](earlier-benchmarks.md) | The published runs from before the present row format. **Superseded** by [docs/benchmarks.md](../docs/benchmarks.md) | `74383c9` |
 | [Realistic wide workloads](wide-workloads.md) | Add seven queries over 40 columns that Spark writes, and two more engines | `0ce3dde` |
