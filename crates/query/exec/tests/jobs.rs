@@ -255,6 +255,43 @@ fn in_is_null_where_exists_is_false_if_the_subquery_has_a_null() {
     check(&grouped_by("EXISTS (SELECT 1 FROM dimension d WHERE d.k = f.k)"), count_groups(marked(Some(0))));
 }
 
+/// In a split task, the hot key's facts are spread over fragments that all hold its rows of the dimension.
+#[test]
+fn an_outer_build_row_appears_alone_once_and_only_if_no_fragment_has_a_match() {
+    const ON: &str = "f.k = d.k AND (f.v < d.v * 2 OR d.v = 9)";
+    let holds = |fact: &Row, value: Option<i64>| value.is_some_and(|it| fact[1] < Some(it * 2) || it == 9);
+    let mut matched = BTreeSet::new();
+    let mut rows = Vec::new();
+    for (fact, mut values) in facts_with_matches() {
+        values.retain(|&value| holds(&fact, value));
+        matched.extend(values.iter().map(|&value| vec![fact[0], value]));
+        rows.extend(values.is_empty().then(|| vec![None, None, fact[1]]));
+        rows.extend(values.into_iter().map(|value| vec![fact[0], value, fact[1]]));
+    }
+    let alone = Vec::from_iter(dimension().into_iter().filter(|row| !matched.contains(row)));
+    rows.extend(alone.iter().map(|row| vec![row[0], row[1], None]));
+    check(&format!("SELECT d.k, d.v, f.v FROM dimension d FULL JOIN facts f ON {ON}"), rows);
+    check(&format!("SELECT k, v FROM dimension d ANTI JOIN facts f ON {ON}"), alone);
+}
+
+#[test]
+fn the_segments_of_one_large_partition_see_each_other_through_their_carries() {
+    // Each value occurs three times.
+    let rows = (0..120_000).map(|at: i64| {
+        let value = at / 3;
+        vec![
+            Some(value),
+            Some(3 * value + 1),
+            Some(3 * value * (value + 1) / 2),
+            (at >= 4).then_some((at - 4) / 3),
+        ]
+    });
+    check(
+        "SELECT v, rank() OVER w, sum(v) OVER w, lag(v, 4) OVER w FROM facts WINDOW w AS (order by v)",
+        rows.collect(),
+    );
+}
+
 #[test]
 fn an_aggregation_reads_the_complete_groups_of_another() {
     let counts = count_groups(facts()).into_iter().map(|group| vec![group[2], group[0]]);

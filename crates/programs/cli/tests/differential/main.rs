@@ -64,6 +64,11 @@ fn unnested_and_optimized_statements_agree_with_duckdb_or_sqlite() {
 }
 
 #[test]
+fn large_skewed_joins_windows_and_sorts_agree_with_duckdb_while_workers_die() {
+    check_chosen_seeds("operators.py", "30", &[]);
+}
+
+#[test]
 fn the_h2o_queries_agree_with_duckdb() {
     let scratch = common::scratch();
     let mut command = Command::new(common::python_path());
