@@ -58,6 +58,8 @@ const MAX_WAVES: f64 = 6.0;
 /// in parallel.
 const BUFFERS_PER_MERGE: f64 = 1.7;
 const MIN_SOURCES_PER_MERGE: u32 = 4;
+/// This many bytes of packed rows can be joined or sorted within the processor's cache.
+const CACHED_PARTITION_BYTES: f64 = (384 << 10) as f64;
 /// The distinct values of this many bytes of rows can be counted within the processor's cache.
 const SUB_BUCKET_BYTES: f64 = (192 << 10) as f64;
 const SUB_BUCKET_ROWS: f64 = 8192.0;
@@ -502,7 +504,20 @@ impl<'a> ExchangePlanner<'a> {
         let block = runs.bytes / runs.spills() / buckets;
         let is_one_pass = memory_fills <= 1.0 || packed_read >= MIN_READ_BYTES && block >= MIN_BLOCK_BYTES;
         let buckets = if is_one_pass { memory_fills } else { memory_fills / FILLS_PER_PASS };
-        (buckets.ceil().max(1.0) as u32, is_one_pass)
+        (buckets.ceil().max(self.buckets_for_cache(runs, ranges, parts)).max(1.0) as u32, is_one_pass)
+    }
+
+    /// Plain rows are joined or sorted about twice as fast if those that are held fit the processor's cache. So a range has
+    /// as many buckets as that takes, while its blocks, reads and requests stay large enough to cost little.
+    fn buckets_for_cache(self, runs: RunEstimate, ranges: u32, parts: u32) -> f64 {
+        let (ExchangeKind::Rows, [held, ..]) = (self.flow.kind, &self.flow.parts[..]) else { return 1.0 };
+        let wanted = held.records * held.record_bytes / CACHED_PARTITION_BYTES / f64::from(ranges);
+        let ways = f64::from(ranges / parts);
+        let by_blocks = runs.bytes / runs.spills() / ways / (4.0 * MIN_BLOCK_BYTES);
+        let by_reads = self.read_size(runs, ways) / (4.0 * MIN_READ_BYTES);
+        let by_requests =
+            runs.bytes / f64::from(ranges) / f64::from(self.cluster.workers) / REQUEST_COST_BYTES;
+        wanted.min(by_blocks.min(by_reads).min(by_requests) / self.flow.parts.len() as f64).floor()
     }
 
     /// Makes a range's buckets a little smaller, if a reducer that has a loan can then read two at a time.

@@ -18,7 +18,7 @@ use crate::reader::ShuffleReader;
 use crate::services::InputStats;
 
 /// Small partitions are read together up to this size, or up to this fraction of an operator's memory.
-const MAX_SPAN_BYTES: usize = 4 << 20;
+const MAX_SPAN_BYTES: usize = 1 << 20;
 const SPANS_IN_MEMORY: usize = 6;
 
 /// The sides of an exchange. One without a join has only the first.

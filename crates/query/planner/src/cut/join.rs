@@ -13,7 +13,7 @@ use super::{BroadcastSize, Cutter, Demand};
 /// A right side of up to this many rows is read whole, which tells exactly what the join does to the left sample.
 const DIMENSION_SAMPLE_ROWS: usize = 128 << 10;
 /// What a hash table takes for each row, beside the row itself.
-const INDEX_BYTES_PER_ROW: f64 = 12.0;
+const INDEX_BYTES_PER_ROW: f64 = 24.0;
 /// Shuffling a row takes about as long as adding this many rows to a hash table.
 pub(super) const SHUFFLE_COST_ROWS: f64 = 3.0;
 /// Building a table of this many rows takes less time than one more stage.

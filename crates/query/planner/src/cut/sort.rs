@@ -172,7 +172,10 @@ fn has_fixed_order(branch: &Branch) -> bool {
 }
 
 fn window_sample(flow: &Flow, spec: &WindowSpec) -> Result<RowSample, Failure> {
-    let mut window = Window::new(spec, &flow.columns, &workspace())?;
+    // A sample has about one row of a small partition, so its calls would nearly always give NULL or 1.
+    let partition =
+        if flow.sample.is_partial() && spec.top.is_none() { Vec::new() } else { spec.partition.clone() };
+    let mut window = Window::new(&WindowSpec { partition, ..spec.clone() }, &flow.columns, &workspace())?;
     let mut sample = flow.sample.through(MAX_WINDOW_SAMPLE_ROWS, |batch, _| window.push(batch));
     // A sum may overflow on part of a partition and not on the whole, so errors are left to the job.
     _ = window.finish(&mut |batch| {
