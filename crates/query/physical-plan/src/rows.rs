@@ -23,6 +23,9 @@ pub struct RowExchange {
     pub partitioned_operators: usize,
     pub seed: u64,
     pub segments: Option<Segments>,
+    /// The hash of each key that has many of a join's probe rows, and over how many ranges those are spread. Each of these
+    /// ranges gets a copy of its build rows.
+    pub hot_keys: Vec<(u64, u32)>,
 }
 
 /// The hot partitions of the window that reads an exchange. Each is cut into segments of its order, which have a bucket each.
@@ -103,6 +106,11 @@ impl RowExchange {
             !shape.is_splittable || self.is_splittable(),
             "only a task that reads hashed rows can be split",
         )?;
+        let may_spread = |&(_, ways): &(u64, u32)| {
+            (1..=shape.ranges).contains(&ways)
+                && self.join.as_ref().is_some_and(JoinPlan::may_copy_build_rows)
+        };
+        ensure_valid(self.hot_keys.iter().all(may_spread), "a hot key does not fit its join")?;
         let fits = |segments: &Segments| {
             let Segments { window, partitions, per_range } = segments;
             matches!(&self.sides[..], [ExchangeSide { columns, routing: Routing::Hash(keys) }] if window.fits(columns) && *keys == window.partition)

@@ -1,4 +1,4 @@
-//! Finds the partitions of a window that are too large for one task, and cuts them into segments.
+//! Finds the keys that have too many rows for one task, and cuts such partitions of a window into segments.
 //!
 //! The bounds come from the sample. The result is right wherever they lie, and if a hot partition is missed.
 
@@ -36,22 +36,52 @@ struct SampledPartition {
     bounds: SortKeys,
 }
 
-/// The hashes of the hot keys of a sample, from the hottest on.
-pub fn hot_hashes(sample: &RowSample, columns: &[ColumnDef], keys: &[usize], slots: u32) -> Vec<u64> {
-    let mut counts = HashMap::<u64, usize>::new();
+pub struct HotKey {
+    pub hash: u64,
+    /// Its share of all rows.
+    pub share: f64,
+}
+
+/// How many rows of a sample have each hash of some keys.
+pub fn count_keys(
+    sample: &RowSample,
+    columns: &[ColumnDef],
+    keys: &[usize],
+    seed: u64,
+) -> HashMap<u64, usize> {
+    let mut counts = HashMap::new();
     sample.for_each_piece(columns, keys, usize::MAX, |rows| {
-        hash_rows(&rows, 0).into_iter().for_each(|hash| *counts.entry(hash).or_default() += 1);
+        hash_rows(&rows, seed).into_iter().for_each(|hash| *counts.entry(hash).or_default() += 1);
     });
+    counts
+}
+
+/// The hot ones among a sample's counted keys, from the hottest on.
+pub fn hot_keys(sample: &RowSample, counts: HashMap<u64, usize>, slots: u32) -> Vec<HotKey> {
     let min_share = (MIN_SHARE_OF_SLOT / f64::from(slots)).max(MIN_HOT_ROWS / sample.total_rows);
     let min_rows = MIN_SAMPLED_ROWS.max((min_share * sample.rows() as f64) as usize);
     let mut hot = Vec::from_iter(counts.into_iter().filter(|&(_, rows)| rows >= min_rows && slots > 1));
     hot.sort_unstable_by_key(|&(hash, rows)| (std::cmp::Reverse(rows), hash));
-    hot.into_iter().take(MAX_HOT_PARTITIONS).map(|(hash, _)| hash).collect()
+    hot.truncate(MAX_HOT_PARTITIONS);
+    hot.into_iter().map(|(hash, rows)| HotKey { hash, share: rows as f64 / sample.rows() as f64 }).collect()
+}
+
+impl HotKey {
+    /// Over how many of an exchange's ranges it is spread, so that it adds little to each.
+    pub fn ways(&self, ranges: u32) -> u32 {
+        const MAX_SHARE_OF_RANGE: f64 = 0.1;
+        ((self.share * f64::from(ranges) / MAX_SHARE_OF_RANGE).ceil() as u32).clamp(1, ranges)
+    }
 }
 
 impl HotPartitions {
-    /// It is `None` if no partition is `hot`, or if the window cannot be cut.
-    pub fn new(window: &WindowSpec, sample: &RowSample, columns: &[ColumnDef], hot: &[u64]) -> Option<Self> {
+    /// It is `None` if no partition is `hot`, or if the window cannot be cut. The hashes have the seed 0.
+    pub fn new(
+        window: &WindowSpec,
+        sample: &RowSample,
+        columns: &[ColumnDef],
+        hot: &[HotKey],
+    ) -> Option<Self> {
         let segmentation = Segmentation::of(window, &schema_of(columns)).filter(|_| !hot.is_empty())?;
         let key_at = |rows: &Rows, row: usize| {
             let literal = |&at: &usize| {
@@ -64,7 +94,7 @@ impl HotPartitions {
         let mut found = vec![None; hot.len()];
         sample.for_each_piece(columns, &Vec::from_iter(0..columns.len()), usize::MAX, |rows| {
             for (row, hash) in hash_rows(&rows.project(&window.partition), 0).into_iter().enumerate() {
-                let Some(at) = hot.iter().position(|&other| other == hash) else { continue };
+                let Some(at) = hot.iter().position(|key| key.hash == hash) else { continue };
                 let (_, bounds) = found[at].get_or_insert_with(|| (key_at(&rows, row), Vec::new()));
                 bounds.push(segmentation.order.bound_at(&rows, row));
             }

@@ -301,6 +301,9 @@ impl StagedJob {
                     if let Routing::Order { bounds, .. } = &mut rows.sides[0].routing {
                         *bounds = draft.sort_keys.range_bounds(exchange.ranges * rows.partitions_per_range);
                     }
+                    rows.hot_keys =
+                        draft.hot_keys.iter().map(|key| (key.hash, key.ways(exchange.ranges))).collect();
+                    rows.hot_keys.sort_unstable();
                     draft.hot_partitions.iter().for_each(|hot| hot.cut(rows, exchange.ranges));
                     exchange.is_splittable = may_split && rows.is_splittable();
                     *names.entry(draft.name).and_modify(|count| *count += 1).or_insert(1)

@@ -207,6 +207,9 @@ impl<'a> RowWriter<'a> {
         };
         let hashes = hash_rows(&keys, self.exchange.seed);
         let mut partitions = Vec::from_iter(hashes.iter().map(|&hash| self.partitions.bucket_of(hash)));
+        if !self.exchange.hot_keys.is_empty() {
+            self.spread_hot_keys(rows, &hashes, &mut partitions)?;
+        }
         if let Some(segments) = &mut self.segments {
             let ranges = Buckets::all(self.partitions.of / self.exchange.partitions_per_range);
             let skipped = self.exchange.segments_per_range();
@@ -217,6 +220,38 @@ impl<'a> RowWriter<'a> {
             segments.route(rows, &keys, &hashes, &mut partitions)?;
         }
         Ok(partitions)
+    }
+
+    /// Moves each probe row of a hot key to one of that key's ranges, or copies each build row to all the others.
+    fn spread_hot_keys(
+        &mut self,
+        rows: &Rows,
+        hashes: &[u64],
+        partitions: &mut [u32],
+    ) -> Result<(), TaskError> {
+        let RowExchange { hot_keys, partitions_per_range, .. } = self.exchange;
+        let nulls = self.null_keys.among(rows);
+        let ways_of = |(row, hash): (u32, &u64)| {
+            let at = hot_keys.binary_search_by_key(hash, |key| key.0).ok()?;
+            nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row as usize)).then_some((row, hot_keys[at].1))
+        };
+        let (hot, ways): (Vec<u32>, Vec<u32>) = (0..).zip(hashes).filter_map(ways_of).unzip();
+        let count = self.partitions.of;
+        let moved = |home: u32, ranges: u32| (home + ranges * partitions_per_range) % count;
+        if self.side != BUILD {
+            let draws = scattered(&rows.take(&hot), self.output.attempt.task_number(), u32::MAX);
+            for ((row, ways), draw) in hot.into_iter().zip(ways).zip(draws) {
+                partitions[row as usize] = moved(partitions[row as usize], draw % ways);
+            }
+            return Ok(());
+        }
+        (1..ways.iter().copied().fold(1, u32::max)).try_for_each(|ranges| {
+            let copied = Vec::from_iter(
+                hot.iter().zip(&ways).filter(|(_, ways)| ranges < **ways).map(|(&row, _)| row),
+            );
+            let targets = Vec::from_iter(copied.iter().map(|&row| moved(partitions[row as usize], ranges)));
+            self.send(RecordKindId::at(BUILD), &rows.take(&copied), &targets)
+        })
     }
 
     /// Sends each row to its one of `partitions`. With one side, those are the buckets.

@@ -75,6 +75,7 @@ impl Cutter<'_> {
                 max_partitions: u32::MAX,
                 sort_keys: SortKeys::default(),
                 hot_partitions: None,
+                hot_keys: Vec::new(),
             });
         }
         Source::Exchange(self.job.exchanges.len() - 1)

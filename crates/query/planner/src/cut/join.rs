@@ -3,12 +3,13 @@
 //! Either way the join spills what does not fit, so a wrong choice costs only time.
 
 use tidewater_expr::relation::{JoinKey, JoinType, NodeId, Relation};
-use tidewater_physical_plan::{Broadcast, JoinPlan, Operator, Routing};
+use tidewater_physical_plan::{Broadcast, ExchangeContent, JoinPlan, Operator, Routing};
 use tidewater_types::Failure;
 
 use super::flow::{Distribution, Flow};
 use super::join_estimate::JoinEstimate;
 use super::{BroadcastSize, Cutter, Demand};
+use crate::hot_partitions::{count_keys, hot_keys};
 
 /// A right side of up to this many rows is read whole, which tells exactly what the join does to the left sample.
 const DIMENSION_SAMPLE_ROWS: usize = 128 << 10;
@@ -107,6 +108,22 @@ impl Cutter<'_> {
         probe
     }
 
+    /// Takes the build side and the probe side of the latest exchange. The leader splits the task of any other hot key.
+    fn find_hot_keys(&mut self, sides: [&Flow; 2]) {
+        let draft = self.job.exchanges.last_mut().expect("it has just been added");
+        let ExchangeContent::Rows(exchange) = &draft.content else { unreachable!("it feeds a join") };
+        let count = |side: usize| {
+            let Routing::Hash(keys) = &exchange.sides[side].routing else { unreachable!("it feeds a join") };
+            count_keys(&sides[side].sample, &sides[side].columns, keys, exchange.seed)
+        };
+        draft.hot_keys = hot_keys(&sides[1].sample, count(1), self.cluster.slots);
+        if !draft.hot_keys.is_empty() {
+            // A key that repeats in the build side's sample may have too many rows to copy.
+            let build_counts = count(0);
+            draft.hot_keys.retain(|key| build_counts.get(&key.hash).is_none_or(|&rows| rows == 1));
+        }
+    }
+
     fn shuffle(&mut self, join: JoinPlan, mut left: Flow, mut right: Flow) -> Flow {
         let routing =
             |side: fn(&JoinKey) -> usize| Routing::Hash(partition_keys(&join).iter().map(side).collect());
@@ -115,6 +132,9 @@ impl Cutter<'_> {
             sides.reverse();
         }
         let source = self.exchange("join", sides, Some(join.clone()));
+        if join.may_copy_build_rows() {
+            self.find_hot_keys(if join.builds_left { [&left, &right] } else { [&right, &left] });
+        }
         Flow { columns: join.output_columns(), ..left }.read_from(source, Distribution::Any)
     }
 }

@@ -28,7 +28,7 @@ use tidewater_types::{ByteCount, Failure, InputFormat, StageSink};
 use self::flow::{Distribution, Flow};
 use crate::PlanRequest;
 use crate::cost::ClusterModel;
-use crate::hot_partitions::HotPartitions;
+use crate::hot_partitions::{HotKey, HotPartitions};
 use crate::input_sample::{InputEstimate, RowSample, max_row_bytes};
 use crate::range_bounds::SortKeys;
 use crate::resources::Resources;
@@ -96,6 +96,8 @@ pub struct DraftExchange {
     pub max_partitions: u32,
     pub sort_keys: SortKeys,
     pub hot_partitions: Option<HotPartitions>,
+    /// Those of a join's probe side.
+    pub hot_keys: Vec<HotKey>,
 }
 
 pub struct BroadcastSize {
@@ -353,6 +355,7 @@ impl Cutter<'_> {
             partitioned_operators: 0,
             seed,
             segments: None,
+            hot_keys: Vec::new(),
         };
         self.job.exchanges.push(DraftExchange {
             name,
@@ -361,6 +364,7 @@ impl Cutter<'_> {
             max_partitions: if has_key { u32::MAX } else { 1 },
             sort_keys: SortKeys::default(),
             hot_partitions: None,
+            hot_keys: Vec::new(),
         });
         Source::Exchange(position)
     }

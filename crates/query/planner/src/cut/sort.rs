@@ -8,7 +8,7 @@ use tidewater_window::Window;
 
 use super::flow::{Distribution, Flow};
 use super::{Cutter, MAX_BLOCKING_OPERATORS};
-use crate::hot_partitions::{HotPartitions, hot_hashes};
+use crate::hot_partitions::{HotPartitions, count_keys, hot_keys};
 use crate::input_sample::{RowSample, workspace};
 use crate::range_bounds::SortKeys;
 
@@ -42,7 +42,11 @@ impl Cutter<'_> {
         if !(is_together && has_room(&flow)) {
             let task_rows = flow.rows().clamp(1.0, TASK_ROWS);
             let kept_share = kept_of(task_rows) / task_rows;
-            let hot = hot_hashes(&flow.sample, &flow.columns, &spec.partition, self.cluster.slots);
+            let hot = hot_keys(
+                &flow.sample,
+                count_keys(&flow.sample, &flow.columns, &spec.partition, 0),
+                self.cluster.slots,
+            );
             if kept_share <= 1.0 - MIN_DROPPED_SHARE || spec.top.is_some() && !hot.is_empty() {
                 flow.push(&Operator::Window(WindowSpec { calls: Vec::new(), ..spec.clone() }));
                 flow.sample.total_rows *= kept_share;
