@@ -127,7 +127,10 @@ class Fixture:
         if (peak := max(worker["peak_rss_bytes"] for worker in measured["workers"])) > MEMORY_MIB << 20:
             return f"a worker held {peak} bytes"
         self.database.execute(f"CREATE OR REPLACE TABLE expected AS {sql}")
-        sides = ["FROM expected", f"FROM '{output}/*.parquet'"]
+        # DuckDB rounds an average twice, so its last bit can be wrong.
+        described = self.database.execute("DESCRIBE expected").fetchall()
+        columns = ", ".join(name + "::FLOAT" * (kind == "DOUBLE") for name, kind, *_ in described)
+        sides = [f"SELECT {columns} FROM expected", f"SELECT {columns} FROM '{output}/*.parquet'"]
         missing, extra = (self.database.execute(f"{x} EXCEPT ALL {y} LIMIT 3").fetchall() for x, y in [sides, sides[::-1]])
         return f"missing {missing}, extra {extra}" if missing or extra else None
 
