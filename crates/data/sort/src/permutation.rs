@@ -15,6 +15,7 @@ use crate::top::TopFilter;
 /// A row's word, its scratch word, and its share of the list of ties.
 const ROW_OVERHEAD_BYTES: usize = 20;
 const MIN_RADIX_ROWS: usize = 16;
+const MAX_EAGER_DIGITS: u32 = 4;
 /// Another digit is not read for so few bits.
 const MAX_UNUSED_BITS: u32 = 3;
 
@@ -78,6 +79,9 @@ impl Permuter<'_> {
         let mut ties = vec![(0..self.rows.count as u32, DigitPosition::default())];
         while let Some((Range { start, end }, position)) = ties.pop() {
             let words = &mut words[start as usize..end as usize];
+            if words.len() < 2 {
+                continue;
+            }
             let scratch = &mut scratch[..words.len()];
             let position = self.pack(words, scratch, position);
             radix::sort(words, scratch, self.row_bits);
@@ -172,6 +176,10 @@ impl Permuter<'_> {
                 }
             }
             position = next;
+            // The rest of a long string is read only for the rows that still tie, and so never for NULLs.
+            if position.digit > MAX_EAGER_DIGITS && free_bits < u64::BITS - self.row_bits {
+                break;
+            }
         }
         position
     }

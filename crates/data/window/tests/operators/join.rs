@@ -126,3 +126,27 @@ fn agrees_with_nested_loops() {
     });
     assert!(spilled_bytes.get() > 0);
 }
+
+#[test]
+fn a_bloom_filter_keeps_every_row_with_a_match_and_few_others() {
+    for_each_seed(40, |random| {
+        let types = [random_type(random), random_type(random)];
+        let [left, right] = [1000, 200].map(|count| Table::random(random, &types, count, 500));
+        let keys = vec![JoinKey { left: 1, right: 1, null_equals_null: random.random() }];
+        let spec = JoinSpec { kind: JoinType::Semi, keys, condition: None };
+        let join = HashJoin::new(&spec, &left.columns, &right.columns, Side::Right, None).unwrap();
+        let workspace = Workspace::new(0, std::path::Path::new("unused"), || {});
+        let mut builder = join.builder(&workspace).approximate(1000);
+        right.shuffled_batches(random).iter().for_each(|batch| builder.push(batch).unwrap());
+        let mut prober = join.prober(builder.finish().unwrap(), &workspace).unwrap();
+        let mut passed = Table { columns: left.columns.clone(), rows: Vec::new() };
+        let sink: &mut tidewater_batch::Sink = &mut |batch| {
+            passed.rows.extend(rows_of(batch, &left.columns));
+            Ok(())
+        };
+        left.shuffled_batches(random).iter().for_each(|batch| prober.push(batch, sink).unwrap());
+        let expected = reference(&spec, &left, &right).unwrap();
+        assert_same_rows(&reference(&spec, &passed, &right).unwrap(), &expected, &spec);
+        assert!(passed.rows.len() <= expected.len() + 20);
+    });
+}

@@ -1,7 +1,12 @@
 //! The sort and its ranges against a plain sort.
 
+use std::path::Path;
+
+use arrow::datatypes::DataType;
+use datafusion_common::ScalarValue;
 use rand::prelude::*;
-use tidewater_batch::Rows;
+use tidewater_batch::{Rows, Workspace};
+use tidewater_expr::relation::SortColumn;
 use tidewater_expr::schema_of;
 use tidewater_sort::{RangeBounds, RowOrder, Sorter};
 
@@ -61,4 +66,20 @@ fn a_row_is_in_the_range_of_the_last_bound_that_does_not_come_after_it() {
         sorted.sort_by(|(a, _), (b, _)| compare_by(&keys, a, b).then_with(|| compare_whole(a, b)));
         assert!(sorted.is_sorted_by_key(|(_, range)| range));
     });
+}
+
+/// It would not end if every NULL were read once for each few bytes of the string.
+#[test]
+fn one_long_string_among_many_nulls_is_read_once() {
+    let mut rows = vec![vec![ScalarValue::Utf8(None)]; 500_000];
+    rows[0][0] = ScalarValue::Utf8(Some("x".repeat(4 << 20)));
+    let table = Table { columns: vec![column_def(DataType::Utf8)], rows };
+    let workspace = Workspace::new(256 << 20, Path::new("unused"), || {});
+    let key = SortColumn { column: 0, descending: false, nulls_first: false };
+    let mut sorter = Sorter::new(schema_of(&table.columns), &[key], &workspace).unwrap();
+    table
+        .shuffled_batches(&mut StdRng::seed_from_u64(0))
+        .iter()
+        .for_each(|batch| sorter.push(batch).unwrap());
+    assert_eq!(rows_of(&sorter.finish().unwrap().next().unwrap().unwrap(), &table.columns)[0], table.rows[0]);
 }
