@@ -41,7 +41,7 @@ def write_tables(database: duckdb.DuckDBPyConnection, folder: Path, random: Rand
 
 
 def random_join(random: Random) -> str:
-    left, right = random.sample("ab", 2)
+    left, right = random.sample(["a", random.choice(["b", "b", "(SELECT * FROM b WHERE id % 40 < 2)"])], 2)
     on = random.choice(["l.k = r.k", "l.name = r.name", "l.k = r.k AND l.v % 2 IS NOT DISTINCT FROM r.v % 2"])
     on += random.choice(["", "", " AND l.v < r.v"])
     matches = f"FROM {right} r WHERE {on}"
