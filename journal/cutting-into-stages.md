@@ -61,6 +61,11 @@ All were taken on a machine with three times more busy threads than cores, so wa
 | 48 million scans joined to 6 million shipments and grouped, on 6 workers of 64 MiB | It was refused. Now the largest worker's peak is 36 MiB, and the client's 115 MiB |
 | The top 10 of each depot, from the same scans | The largest worker's peak is 21 MiB. The client took 1.8 GiB for such a query, and now takes 98 MiB |
 
+## A wrong guess about partitioned exports
+
+A filter of 2 million scans took 1.1 to 1.3 s of processor time, and 2.9 to 3.1 s with `--partition-by`. The export sorted its rows in Arrow's row format, which looked like the cause.
+With the columnar sorter it took 3.1 s, so that change was removed again. The profile is flat: the export decodes and encodes the whole result a second time. Only partitioning in the job's last stage would save that.
+
 ## What is not built
 
 - The last stage saves three replicas, which are then exported. It could stage its files at the destination.

@@ -157,18 +157,6 @@ impl Exchange {
     /// The leader can make the parts of a reduce-side merge unequal, in steps of this fraction of an equal part.
     pub const BUCKETS_PER_UNEQUAL_PART: u32 = 4;
 
-    /// Returns the number of tasks in a [chain](StagePlan::chain) with these exchanges and this many splits.
-    pub fn count_tasks<'a>(exchanges: impl IntoIterator<Item = &'a Self>, splits: u32) -> u64 {
-        let mut tasks = u64::from(splits);
-        let mut pieces = splits;
-        for exchange in exchanges {
-            tasks += exchange.merges.iter().map(|level| level.task_count(pieces)).sum::<u64>();
-            tasks += u64::from(exchange.ranges);
-            pieces = exchange.ranges;
-        }
-        tasks
-    }
-
     /// Returns the number of buckets in the runs that a merge level reads. A part is normally one bucket. In a
     /// reduce-side merge it is several, if the number of ranges allows that.
     pub fn level_buckets(&self, level: usize) -> u32 {

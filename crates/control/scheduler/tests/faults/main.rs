@@ -308,6 +308,7 @@ fn work_that_does_not_add_up_is_never_committed() {
         assert!(failure.kind == FailureKind::Internal && failure.message.contains(cause), "{failure}");
     };
     check(|output| output.stats.routed_rows += 1, "the rows do not add up");
+    check(|output| output.stats.sent.checksum += 1, "with the checksum");
     check(|output| output.ranges.end += u32::from(output.stage.0 == 1), "was to cover");
     check(|output| output.coverage = tidewater_types::Coverage::one(0), "was to cover");
 }
