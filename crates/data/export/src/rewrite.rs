@@ -3,18 +3,13 @@
 //! As in Spark's `FileFormatWriter`, the rows are first sorted by their partition, so that only one file is open at a
 //! time. Memory therefore does not grow with the number of partitions. The sort is stable.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, ArrayRef, Int64Array, RecordBatch};
+use arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options, partition};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, SchemaRef};
 use arrow::error::ArrowError;
-use tidewater_batch::{Workspace, batch_of};
 use tidewater_datasource::{InputTable, ResultWriter, cast_to_schema, decode_schema, scan_file};
-use tidewater_expr::relation::SortColumn;
-use tidewater_expr::types::logical;
 use tidewater_expr::{decimal_to_float, float_to_decimal};
-use tidewater_sort::Sorter;
+use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, InputFile, InputFormat, TaskError, ensure_valid};
 
 use crate::length::fit_to_length;
@@ -53,18 +48,16 @@ pub(crate) fn run(
         return output.finish();
     }
 
-    let workspace = Workspace::new(memory, context.temp_dir, || _ = (context.report_progress)());
-    let mut sorter = stable_sorter(&schema, keys, &workspace)?;
+    let mut sorter = ExternalSorter::new(None, memory, context.temp_dir, || _ = (context.report_progress)());
     let mut rows = 0;
     for batch in batches {
-        let (_, mut arrays, count) = batch?.into_parts();
-        arrays.push(Arc::new(Int64Array::from_iter_values(rows..rows + count as i64)));
-        sorter.push(&batch_of(count, arrays))?;
-        rows += count as i64;
+        let batch = batch?;
+        sorter.push(&sort_keys(&batch, keys, rows)?, &tidewater_sort::encode(&batch)?)?;
+        rows += batch.num_rows() as u64;
     }
     for sorted in sorter.finish()? {
         (context.report_progress)()?;
-        output.write_sorted(&cast_to_schema(&sorted?, &schema)?)?;
+        output.write_sorted(&tidewater_sort::decode(schema.clone(), &sorted?.1)?)?;
     }
     output.finish()
 }
@@ -79,19 +72,19 @@ fn read(
     scan_file(&table, file.clone(), memory, context.opener.clone()).with_spill_dir(context.temp_dir)
 }
 
-/// A sorter for rows that have their position as one more column, which keeps the order within a partition.
-fn stable_sorter<'a>(
-    schema: &Schema,
-    keys: &[usize],
-    workspace: &Workspace<'a>,
-) -> Result<Sorter<'a>, Failure> {
-    let types = schema.fields().iter().map(|field| field.data_type());
-    let types = types.map(|own| logical(own).filter(|_| !own.is_null()).unwrap_or_else(|| own.clone()));
-    let fields = types.chain([DataType::Int64]).map(|data_type| Field::new("", data_type, true));
-    let order = keys.iter().copied().chain([schema.fields().len()]);
-    let order =
-        Vec::from_iter(order.map(|column| SortColumn { column, descending: false, nulls_first: true }));
-    Ok(Sorter::new(Arc::new(Schema::new(Vec::from_iter(fields))), &order, workspace)?.without_tie_breaker())
+/// Returns each row's partition values followed by its position, which keeps the order within a partition.
+fn sort_keys(batch: &RecordBatch, keys: &[usize], first_row: u64) -> Result<BinaryArray, Failure> {
+    let values = tidewater_sort::encode(&batch.project(keys).map_err(internal)?)?;
+    let bytes = values.value_data().len() + values.len() * size_of::<u64>();
+    let mut sort_keys = BinaryBuilder::with_capacity(values.len(), bytes);
+    let mut key = Vec::new();
+    for (value, position) in values.iter().flatten().zip(first_row..) {
+        key.clear();
+        key.extend_from_slice(value);
+        key.extend_from_slice(&position.to_be_bytes());
+        sort_keys.append_value(&key);
+    }
+    Ok(sort_keys.finish())
 }
 
 fn cast_exactly(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
