@@ -3,8 +3,8 @@
 //! Overload must exclude nobody, so waiting is never evidence, and any success outweighs earlier failures.
 //!
 //! - A worker whose own attempts fail or stall three times in a row gets no tasks. Its runs are still read.
-//! - A failure to reach a peer counts against the link. Once it is confirmed, the end with more broken links is
-//!   excluded, so that the workers that remain can all reach each other. Runs are given up only if they are what
+//! - A failure to reach a peer counts against [the link](crate::broken_links). Once it is repeated, the end with more broken
+//!   links is excluded, so that the workers that remain can all reach each other. Runs are given up only if they are what
 //!   could not be reached. If that leaves fewer than half of the workers, the oldest such exclusions end early.
 //! - A worker that keeps [losing its runs](crate::lost_runs) gets no tasks, and its other runs are recomputed.
 //! - A worker that keeps being lost gets no tasks until it has stayed up for a while. The leader decides that.
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tidewater_types::ExcludedWorkerReport;
 
-use crate::broken_links::LinkTimeouts;
+use crate::broken_links::{BrokenLinks, Culprit};
 use crate::ids::WorkerIdx;
 use crate::lost_runs::{LostRun, LostRuns};
 use crate::workers::{WorkerInfo, WorkerState, Workers};
@@ -23,8 +23,6 @@ const MAX_FAILURES: usize = 3;
 const LINK_FAILURE_WINDOW: Duration = Duration::from_secs(120);
 /// Refused or broken connections count only after this long. If the peer is dead, that is declared sooner.
 const LINK_GRACE_PERIOD: Duration = Duration::from_secs(5);
-/// Excluding a source suspends its readers, which may be about to report other unresponsive peers.
-const LINK_TIMEOUT_BATCHING: Duration = Duration::from_secs(1);
 /// The length of a first exclusion. It doubles each time that the same worker is excluded again.
 const MIN_EXCLUSION: Duration = Duration::from_secs(60);
 /// This exclusion is longer, because finding that the link is still broken costs the whole job another
@@ -65,13 +63,13 @@ impl Evidence {
     }
 }
 
-#[derive(Clone, Debug)]
+/// A connection that was refused or broke, or that delivered something wrong.
+#[derive(Debug)]
 pub struct LinkFailure {
     /// The worker whose attempt failed.
     pub caller: WorkerIdx,
     pub peer: WorkerIdx,
     pub at: Duration,
-    pub is_timeout: bool,
     pub is_lost_run: bool,
     pub error: String,
 }
@@ -86,10 +84,7 @@ pub struct ExclusionTracker {
     lost_runs: LostRuns,
     /// How often each worker has been excluded.
     counts: BTreeMap<WorkerIdx, u32>,
-    /// The timeouts for which workers have been excluded, until their links are seen to work again.
-    unhealed: Vec<(WorkerIdx, LinkFailure)>,
-    /// When one of those links was last seen to work again.
-    last_healed: Option<Duration>,
+    pub broken_links: BrokenLinks,
     current: BTreeMap<WorkerIdx, ExclusionInForce>,
     history: Vec<ExcludedWorkerReport>,
     has_pardoned: bool,
@@ -144,14 +139,7 @@ impl ExclusionTracker {
 
     pub fn record_lost_run(&mut self, holder: WorkerIdx, lost: LostRun) {
         let LostRun { reader: caller, at, .. } = lost;
-        let failure = LinkFailure {
-            caller,
-            peer: holder,
-            at,
-            is_timeout: false,
-            is_lost_run: true,
-            error: lost.error.clone(),
-        };
+        let failure = LinkFailure { caller, peer: holder, at, is_lost_run: true, error: lost.error.clone() };
         self.link_failures.push(failure);
         self.lost_runs.record(holder, lost);
         if self.lost_runs.is_to_blame(holder) {
@@ -206,11 +194,7 @@ impl ExclusionTracker {
         self.consecutive_failures.remove(&worker);
         let has_healed = |it: &LinkFailure| it.caller == worker && it.at <= started && reached(it.peer);
         self.link_failures.retain(|it| !has_healed(it));
-        // Exclusions get longer so that a link that stays broken is tried ever more rarely. This one did not stay so.
-        for (excluded, _) in self.unhealed.extract_if(.., |(_, timeout)| has_healed(timeout)) {
-            self.counts.entry(excluded).and_modify(|count| *count -= 1);
-            self.last_healed = self.last_healed.max(Some(started));
-        }
+        self.broken_links.record_success(worker, started, reached);
     }
 
     /// Returns the exclusion that follows from the oldest confirmed link failure, if there is one.
@@ -228,14 +212,9 @@ impl ExclusionTracker {
         let (failure, worker) = open().find_map(|failure| {
             let ends = [failure.caller, failure.peer];
             let worse_end = ends.into_iter().max_by_key(|end| broken_links[end].len())?;
-            let is_confirmed = match failure.is_timeout {
-                true => now >= failure.at + LINK_TIMEOUT_BATCHING,
-                false => {
-                    now >= failure.at + LINK_GRACE_PERIOD
-                        && open_failures[&worse_end] >= MAX_FAILURES
-                        && has_room_for_exclusion(workers)
-                }
-            };
+            let is_confirmed = now >= failure.at + LINK_GRACE_PERIOD
+                && open_failures[&worse_end] >= MAX_FAILURES
+                && has_room_for_exclusion(workers);
             (is_confirmed && workers.any_usable_besides(worse_end)).then_some((failure, worse_end))
         })?;
         let is_source = open().any(|failure| failure.peer == worker);
@@ -247,8 +226,36 @@ impl ExclusionTracker {
                 "{links} of its links failed, and on {}: {}",
                 workers[failure.caller].id, failure.error
             ),
-            evidence: if failure.is_timeout { Evidence::LinkTimeout } else { Evidence::RepeatedFailures },
+            evidence: Evidence::RepeatedFailures,
         })
+    }
+
+    /// If links have timed out, decides anew which workers to exclude for them. Returns the workers whose exclusions have
+    /// ended, and the exclusions that should be in force.
+    pub fn review_timeouts(
+        &mut self,
+        workers: &Workers,
+        now: Duration,
+    ) -> Option<(Vec<WorkerIdx>, Vec<Exclusion>)> {
+        let is_given_up =
+            |worker| self.current.get(&worker).is_some_and(|it| it.evidence == Evidence::LinkTimeout);
+        let matters = |(caller, peer)| {
+            (is_given_up(caller) || workers[caller].state().keeps_attempts())
+                && (is_given_up(peer) || workers[peer].state().serves_runs())
+        };
+        let culprits = self.broken_links.review(matters, is_given_up, now)?;
+        let blamed = BTreeSet::from_iter(culprits.iter().map(|culprit| culprit.worker));
+        let cleared = self
+            .current
+            .extract_if(.., |worker, it| it.evidence == Evidence::LinkTimeout && !blamed.contains(worker));
+        let cleared = Vec::from_iter(cleared.map(|(worker, _)| worker));
+        let exclusion = |Culprit { worker, links, is_unreachable }| Exclusion {
+            worker,
+            state: if is_unreachable { WorkerState::Unreachable } else { WorkerState::Excluded },
+            reason: format!("{links} of its links failed: one end does not respond to the other"),
+            evidence: Evidence::LinkTimeout,
+        };
+        Some((cleared, culprits.into_iter().map(exclusion).collect()))
     }
 
     /// Puts an exclusion into force. `age` is the time since the scheduler was created, for the report.
@@ -257,14 +264,8 @@ impl ExclusionTracker {
         let (earliest_end, until) = match evidence {
             Evidence::RepeatedLosses { until } => (until, until),
             Evidence::LinkTimeout => {
-                let timeout = self.link_failures.iter().rfind(|it| it.is_timeout && it.has_end(worker));
-                self.unhealed.extend(timeout.map(|timeout| (worker, timeout.clone())));
                 let factor = self.next_factor(worker);
-                // A link cannot be seen to heal while one end is excluded, so long exclusions would cause longer ones.
-                let are_links_healing =
-                    self.last_healed.is_some_and(|at| now < at + MIN_EXCLUSION_AFTER_LINK_TIMEOUT);
-                let shortest = if are_links_healing { MIN_EXCLUSION } else { MIN_EXCLUSION * factor };
-                (now + shortest, now + MIN_EXCLUSION_AFTER_LINK_TIMEOUT * factor)
+                (now + MIN_EXCLUSION * factor, now + MIN_EXCLUSION_AFTER_LINK_TIMEOUT * factor)
             }
             Evidence::RepeatedFailures | Evidence::LostRuns | Evidence::Unsuitable => {
                 let until = now + MIN_EXCLUSION * self.next_factor(worker);
@@ -291,11 +292,11 @@ impl ExclusionTracker {
     /// Lets one exclusion expire early if fewer than half of the workers are usable. Only a minority is faulty at a time, so
     /// some of those that are excluded have recovered, or were the healthy ends of their links. Those have the fewest
     /// broken links to the usable workers.
-    pub fn shorten_if_most_are_excluded(&mut self, workers: &Workers, links: &LinkTimeouts, now: Duration) {
+    pub fn shorten_if_most_are_excluded(&mut self, workers: &Workers, now: Duration) {
         if self.current.is_empty() || 2 * workers.usable().count() >= count_candidates(workers) {
             return;
         }
-        let broken = links.broken_to_usable(workers);
+        let broken = self.broken_links.count_by_worker(|other| workers[other].is_usable());
         let may_end = self.current.iter_mut().filter(|(_, exclusion)| now >= exclusion.earliest_end);
         let best =
             may_end.min_by_key(|(worker, it)| (broken.get(worker).copied().unwrap_or(0), it.earliest_end));
@@ -334,6 +335,7 @@ impl ExclusionTracker {
         self.current.remove(&worker);
         self.consecutive_failures.remove(&worker);
         self.lost_runs.forget_recent(worker);
+        self.broken_links.forget(worker);
         self.link_failures.retain(|failure| !failure.has_end(worker));
     }
 

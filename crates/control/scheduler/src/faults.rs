@@ -13,7 +13,6 @@ use std::time::Duration;
 use tidewater_types::{AttemptId, Failure, FailureKind, TaskError, TaskKey, WorkerId};
 
 use crate::backoff::backoff;
-use crate::broken_links::{self, LinkTimeouts};
 use crate::crashes::{CrashRecord, CrashTracker};
 use crate::exclusion::{Evidence, Exclusion, ExclusionTracker, LinkFailure, has_room_for_exclusion};
 use crate::execution::{Execution, RunningAttempt};
@@ -48,7 +47,6 @@ pub struct FaultTracker {
     retries: RetryTracker,
     exclusions: ExclusionTracker,
     crashes: CrashTracker,
-    link_timeouts: LinkTimeouts,
     run_checks: RunChecks,
     /// For each task, the live workers that could not serve it a run.
     holders_of_lost_inputs: BTreeMap<TaskId, BTreeSet<WorkerIdx>>,
@@ -63,7 +61,6 @@ impl FaultTracker {
             retries: RetryTracker::default(),
             exclusions: ExclusionTracker::default(),
             crashes: CrashTracker::default(),
-            link_timeouts: LinkTimeouts::default(),
             run_checks: RunChecks::default(),
             holders_of_lost_inputs: BTreeMap::new(),
             last_failure: None,
@@ -263,7 +260,7 @@ impl FaultTracker {
     }
 
     pub fn wants_link_check(&self) -> bool {
-        self.link_timeouts.wants_check
+        self.exclusions.broken_links.wants_check
     }
 
     /// Excludes one end of each of these links that the job may still use, if it has asked for the check.
@@ -273,26 +270,25 @@ impl FaultTracker {
         broken: &[(WorkerId, WorkerId)],
         now: Duration,
     ) {
-        if !std::mem::take(&mut self.link_timeouts.wants_check) {
+        if !std::mem::take(&mut self.exclusions.broken_links.wants_check) {
             return;
         }
         let workers = &execution.workers;
-        self.link_timeouts.checked = broken
-            .iter()
-            .filter_map(|&(caller, peer)| workers.find(caller).zip(workers.find(peer)))
-            .collect();
-        let in_use = |id| workers.find(id).filter(|&worker| workers[worker].state().serves_runs());
-        let links = broken.iter().filter_map(|&(caller, peer)| in_use(caller).zip(in_use(peer)));
-        for (worker, count) in broken_links::cover(links) {
-            let reason = format!("{count} of its links failed a check of the links between all workers");
-            let exclusion = Exclusion {
-                worker,
-                state: WorkerState::Unreachable,
-                reason,
-                evidence: Evidence::LinkTimeout,
-            };
-            self.exclude(execution, exclusion, now);
+        let links = broken.iter().filter_map(|&(caller, peer)| workers.find(caller).zip(workers.find(peer)));
+        self.exclusions.broken_links.record_check(links, now);
+        self.avoid_broken_links(execution, now);
+    }
+
+    fn avoid_broken_links(&mut self, execution: &mut Execution, now: Duration) {
+        let Some((cleared, exclusions)) = self.exclusions.review_timeouts(&execution.workers, now) else {
+            return;
+        };
+        for worker in cleared {
+            if !execution.workers.is_suspected(worker) {
+                transitions::reinstate(execution, worker, false, now);
+            }
         }
+        exclusions.into_iter().for_each(|exclusion| self.exclude(execution, exclusion, now));
     }
 
     /// Pins the retries that are due to workers. Tasks beyond the first `open_stages` stages wait.
@@ -303,6 +299,7 @@ impl FaultTracker {
 
     /// Deals with broken links, slow attempts, and workers that keep failing or do not ask for tasks.
     pub fn tick(&mut self, execution: &mut Execution, now: Duration) -> Result<(), Failure> {
+        self.avoid_broken_links(execution, now);
         while let Some(exclusion) = self.exclusions.check_links(&execution.workers, now) {
             self.exclude(execution, exclusion, now);
         }
@@ -410,8 +407,18 @@ impl FaultTracker {
         }
         execution.workers[worker].back_off(now);
         self.retry(execution, task, worker, FailureCause::Unreachable(peer), &error, now)?;
-        let failure = LinkFailure { caller: worker, peer, at: now, is_timeout, is_lost_run: false, error };
-        self.count_link_failure(execution, failure);
+        // A failure to reach a worker that is known to be lost says nothing about the caller.
+        match execution.workers[peer].state().serves_runs() {
+            true if is_timeout => self.exclusions.broken_links.record_timeout((worker, peer), now),
+            true => self.exclusions.record_link_failure(LinkFailure {
+                caller: worker,
+                peer,
+                at: now,
+                is_lost_run: false,
+                error,
+            }),
+            false => {}
+        }
         Ok(())
     }
 
@@ -548,16 +555,6 @@ impl FaultTracker {
         }
     }
 
-    /// A failure to reach a worker that is known to be lost says nothing about the caller.
-    fn count_link_failure(&mut self, execution: &Execution, failure: LinkFailure) {
-        if execution.workers[failure.peer].state().serves_runs() {
-            if failure.is_timeout {
-                self.link_timeouts.record([failure.caller, failure.peer]);
-            }
-            self.exclusions.record_link_failure(failure);
-        }
-    }
-
     /// Excludes a worker, unless it is the last usable one or too many are excluded already.
     fn exclude(&mut self, execution: &mut Execution, exclusion: Exclusion, now: Duration) {
         let Exclusion { worker, state, evidence, .. } = exclusion;
@@ -575,7 +572,7 @@ impl FaultTracker {
 
     /// Uses excluded workers again when their time is up, or when no other worker is left.
     fn end_exclusions(&mut self, execution: &mut Execution, now: Duration) {
-        self.exclusions.shorten_if_most_are_excluded(&execution.workers, &self.link_timeouts, now);
+        self.exclusions.shorten_if_most_are_excluded(&execution.workers, now);
         let is_none_usable = execution.workers.usable().next().is_none();
         let over = self.exclusions.current().filter(|&(_, until, _)| is_none_usable || now >= until);
         for worker in over.map(|(worker, ..)| worker).collect::<Vec<_>>() {

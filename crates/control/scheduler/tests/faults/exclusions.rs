@@ -384,9 +384,7 @@ fn a_long_job_ends_while_the_links_of_a_few_workers_time_out_in_turn() {
     }
 }
 
-/// This is bug 185, which is open.
 #[test]
-#[should_panic(expected = "did not end within its bound")]
 fn a_long_job_ends_while_links_time_out_faster_than_exclusions_end() {
     run_while_links_time_out(4, 20);
 }
