@@ -25,6 +25,8 @@ use crate::{balance, redirects, reduce_side};
 /// A task is queued behind a running one only while each slot has this many more tasks to run. Even a worker
 /// of half the usual speed then finishes both before the other workers run out of tasks.
 const MIN_BACKLOG_TO_QUEUE: f64 = 4.0;
+/// A queued split is read ahead, which is worth a somewhat less even end of the stage.
+const MIN_BACKLOG_TO_QUEUE_SPLIT: f64 = 2.0;
 /// A blocked task has no backoff, and must not use up its retries before the leader has noticed what makes it fail.
 const MAX_FAILURES_WITHOUT_BACKOFF: usize = 3;
 
@@ -129,6 +131,15 @@ impl Dispatcher<'_> {
         if self.has_task_that_needs_a_free_slot() || self.execution.has_waiting_attempt(self.worker) {
             return None;
         }
+        let attempts = &self.execution.attempts;
+        if attempts.tasks_on(self.worker).any(|task| attempts.get(task, self.worker).is_queued) {
+            // One task hides the round trip for all the slots. More are only for reading their input ahead.
+            let open_stages = self.open_stages;
+            let take_split = |stage: usize| {
+                self.execution.graph[stage].is_map().then(|| self.take_map_or_reduce(stage, true))?
+            };
+            return (0..open_stages).find_map(take_split);
+        }
         self.take_local(true)
     }
 
@@ -229,6 +240,9 @@ impl Dispatcher<'_> {
         let membership =
             memberships.max_by(|a, b| backlog(a).total_cmp(&backlog(b)).then(own(a).cmp(&own(b))))?;
         let has_room = match is_queued {
+            true if execution.graph[stage].is_map() => {
+                execution.backlog(self.worker, stage) >= MIN_BACKLOG_TO_QUEUE_SPLIT
+            }
             true => execution.backlog(self.worker, stage) >= MIN_BACKLOG_TO_QUEUE,
             false => !self.has_fair_share(membership),
         };

@@ -157,7 +157,7 @@ impl Attempts {
         id
     }
 
-    /// Removes an attempt. If it had a slot, an attempt that was queued behind it starts now.
+    /// Removes an attempt. If it had a slot, the worker's oldest queued attempt starts now.
     pub(super) fn end(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) -> RunningAttempt {
         let attempt = self.by_task.remove(&(task, worker)).expect("only a running attempt is ended");
         let others = &mut self.by_worker[usize::from(worker)];
@@ -166,6 +166,7 @@ impl Attempts {
             if let Some(next) = self.by_task.get_mut(&(other, worker)).filter(|next| next.is_queued) {
                 next.is_queued = false;
                 next.started = now;
+                break;
             }
         }
         attempt

@@ -152,7 +152,9 @@ impl Execution {
         self.graph[task.stage].groups[attempt.group].attempt_ended();
         if !attempt.is_queued {
             // An attempt that was queued behind it now has a slot.
-            self.attempts.tasks_on(worker).for_each(|other| self.graph.mark_started(other));
+            let with_slots =
+                self.attempts.tasks_on(worker).filter(|&other| !self.attempts.get(other, worker).is_queued);
+            with_slots.for_each(|other| self.graph.mark_started(other));
         }
         attempt
     }

@@ -528,15 +528,15 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         open.map(|(_, job)| job).filter(|job| !job.crowding.is_held()).collect()
     }
 
-    /// Fills a worker's slots. A job that runs alone also queues one extra task there, to hide the round
-    /// trip. With several jobs there is no extra task, because it would delay a small job that needs the next
+    /// Fills a worker's slots. A job that runs alone may also queue a task behind each, to hide the round
+    /// trip. With several jobs it queues none, because it would delay a small job that needs the next
     /// free slot.
     fn fill(&mut self, cx: &ControlContext, sessions: &mut Sessions, worker: WorkerId) {
         let Some(member) = cx.worker(worker).filter(|_| sessions.shares_build(worker)) else {
             return;
         };
         let slots = tidewater_memory::slots(member) as usize;
-        let room = slots + usize::from(self.running.len() == 1);
+        let room = if self.running.len() == 1 { 2 * slots } else { slots };
         let mut jobs = self.jobs_that_may_start_tasks();
         while let Some(session) = sessions.get_mut(worker).filter(|session| session.is_ready())
             && let busy = session.attempts.len() + session.stopping.len()
