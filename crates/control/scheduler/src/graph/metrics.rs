@@ -14,7 +14,7 @@ pub struct StageMetrics {
     /// The tasks that have been started at least once, and those that have been accepted at least once.
     started_tasks: BitSet,
     accepted_tasks: BitSet,
-    /// The number of those accepted tasks, the pieces that they cover, and the size of their runs.
+    /// The number of those accepted tasks, the pieces that they cover (in a merge, once for each range), and the size of their runs.
     accepted: u32,
     pieces: u64,
     run_bytes: u64,
@@ -46,11 +46,11 @@ impl StageMetrics {
         self.redone += u32::from(is_redone);
     }
 
-    pub(super) fn record_acceptance(&mut self, task: u32, pieces: u32, run_bytes: u64) -> bool {
+    pub(super) fn record_acceptance(&mut self, task: u32, pieces: u64, run_bytes: u64) -> bool {
         let is_first = self.accepted_tasks.insert(task);
         if is_first {
             self.accepted += 1;
-            self.pieces += u64::from(pieces);
+            self.pieces += pieces;
             self.run_bytes = self.run_bytes.saturating_add(run_bytes);
         }
         is_first

@@ -322,7 +322,9 @@ impl StageState {
 
     /// Counts a task's first acceptance, and returns whether this was the first.
     pub fn count_acceptance(&mut self, task: u32, run_bytes: u64) -> bool {
-        self.metrics.record_acceptance(task, self.pieces_of(task), run_bytes)
+        // The parts of a merge stage may be unequal.
+        let ranges = if self.is_merge() { self.ranges_of(task).count() } else { 1 };
+        self.metrics.record_acceptance(task, u64::from(self.pieces_of(task)) * u64::from(ranges), run_bytes)
     }
 
     /// Estimates how many tasks the stage will have, including those of the batches that are yet to be created.
@@ -342,7 +344,7 @@ impl StageState {
     /// The share of its tasks' work that has been accepted at least once.
     pub fn fraction_done(&self) -> f64 {
         let all = match self.is_merge() {
-            true => f64::from(self.shape.node.pieces) * f64::from(self.shape.parts),
+            true => f64::from(self.shape.node.pieces) * f64::from(self.shape.ranges),
             false => f64::from(self.tasks().end),
         };
         self.metrics.pieces() as f64 / all
