@@ -170,6 +170,8 @@ pub(crate) struct Heartbeat {
     /// Tells builds of one release apart. Two such builds always have a format version that holds it.
     #[serde(with = "OptionalSince::<11>")]
     pub source_hash: u64,
+    /// The next heartbeat follows within this time.
+    pub interval: Duration,
     /// Whether the worker has recorded its own promotion on its disk, and so could vote if the leader died now.
     pub votes: bool,
     pub stopping: Option<ShutdownUrgency>,
@@ -213,6 +215,8 @@ pub(crate) enum WorkerCommand {
         accepted: CatalogVersion,
         /// Workers keep this for the next leader.
         counts: AttemptCounts,
+        /// How often to send a heartbeat while the worker has a job.
+        heartbeat_interval: Duration,
     },
     Cancel(JobId, AttemptId),
     Redirect(JobId, AttemptId, Redirect),

@@ -35,9 +35,6 @@ use crate::repeated_sources::RepeatedSources;
 /// The heartbeat interval of an idle worker. Six consecutive heartbeats must be lost for it to be declared
 /// dead.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval while the worker has a job. It is short enough that two lost heartbeats do not make it a
-/// suspect.
-const BUSY_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 const URGENT_PAUSE_PERCENT: u8 = 50;
 const MAX_REPORTED_RUNS: usize = 4096;
 
@@ -47,6 +44,8 @@ pub(crate) struct Worker {
     channel: Channel<WorkerEvent>,
     sources: RepeatedSources,
     next_heartbeat: Duration,
+    /// The heartbeat interval while the worker has a job. The leader chooses it.
+    busy_interval: Duration,
     votes: bool,
     stop: Option<Stop>,
     /// Only an elastic worker has one.
@@ -77,6 +76,7 @@ impl Worker {
             channel: Channel::new(),
             sources: RepeatedSources::default(),
             next_heartbeat: Duration::ZERO,
+            busy_interval: HEARTBEAT_INTERVAL,
             votes: false,
             stop: None,
             lease: None,
@@ -117,7 +117,8 @@ impl Worker {
                 WorkerCommand::Liveness { changes } => {
                     changes.iter().for_each(|&(worker, alive)| self.set_alive(cx, worker, alive));
                 }
-                WorkerCommand::Run { mut task, repeats_sources, accepted, counts } => {
+                WorkerCommand::Run { mut task, repeats_sources, accepted, counts, heartbeat_interval } => {
+                    self.busy_interval = heartbeat_interval.min(HEARTBEAT_INTERVAL);
                     self.sources.restore(&mut Arc::make_mut(&mut task).sources, repeats_sources);
                     self.attempts.enqueue(task, accepted, counts)
                 }
@@ -354,8 +355,8 @@ impl Worker {
         let Some(leader) = cx.leader.filter(|_| is_eligible || self.lease.is_some()) else { return };
         let in_session = self.is_in_session(cx);
         while cx.now >= self.next_heartbeat || (in_session && self.channel.has_unsent()) {
-            self.next_heartbeat =
-                cx.now + if self.attempts.has_jobs() { BUSY_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
+            let interval = if self.attempts.has_jobs() { self.busy_interval } else { HEARTBEAT_INTERVAL };
+            self.next_heartbeat = cx.now + interval;
             if in_session && !self.lookups.is_empty() {
                 self.channel.push(WorkerEvent::LookUpPeers(Vec::from_iter(mem::take(&mut self.lookups))));
             }
@@ -366,6 +367,7 @@ impl Worker {
                 incarnation: self.incarnation,
                 build: cx.build,
                 source_hash: cx.source_hash,
+                interval,
                 votes: self.votes,
                 stopping: self.stop.as_mut().map(|stop| stop.report(cx.now)),
                 resources: self.resources,

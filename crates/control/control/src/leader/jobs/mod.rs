@@ -35,7 +35,7 @@ use self::link_check::LinkCheck;
 use self::losses::LossHistory;
 use self::running::{RunningJob, RunningJobs, saves};
 use self::waiters::Waiters;
-use super::sessions::{Session, Sessions};
+use super::sessions::{Session, Sessions, busy_heartbeat_interval};
 
 use crate::catalog::{CatalogCommand, OpenJob, PlanSize};
 use crate::context::ControlContext;
@@ -561,6 +561,7 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
                     repeats_sources,
                     accepted: job.accepted,
                     counts: job.counts(),
+                    heartbeat_interval: busy_heartbeat_interval(cx.worker_count()),
                 },
             );
         }

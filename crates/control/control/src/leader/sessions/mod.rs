@@ -25,7 +25,8 @@ use self::congestion::{Congestion, Lateness};
 use self::elastic::{Admission, ElasticFleet};
 use self::false_deaths::FalseDeaths;
 use self::liveness::Liveness;
-use self::suspicion::{SUSPICION_TIMEOUT, Suspects};
+pub(super) use self::suspicion::busy_heartbeat_interval;
+use self::suspicion::{SUSPICION_TIMEOUT, Silence, Suspects};
 use super::repair::DISK_RESERVE;
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
@@ -78,6 +79,7 @@ pub(super) struct Session {
     /// The memory that the unacknowledged commands take.
     memory_size: usize,
     last_heartbeat_at: Duration,
+    heartbeat_interval: Duration,
     lateness: Lateness,
     phase: SessionPhase,
     /// The latest replica check that the worker has answered, or that began before this session.
@@ -378,6 +380,7 @@ impl Sessions {
                 .map_or(HeartbeatOutcome::Nothing, |session| HeartbeatOutcome::Restarted(Box::new(session)));
         }
         session.last_heartbeat_at = cx.uptime;
+        session.heartbeat_interval = heartbeat.interval.min(SUSPICION_TIMEOUT);
         session.votes = heartbeat.votes;
         session.build = heartbeat.build;
         session.has_other_build = (heartbeat.build, heartbeat.source_hash) != (cx.build, cx.source_hash);
@@ -522,7 +525,11 @@ impl Sessions {
     /// Updates the suspects, and returns those that are no longer silent.
     pub fn review_suspects(&mut self, cx: &ControlContext) -> Vec<WorkerId> {
         let ready = self.sessions.iter().filter(|(_, session)| session.is_ready());
-        let silences = ready.map(|(&worker, session)| (worker, cx.uptime - session.last_heartbeat_at));
+        let silences = ready.map(|(&worker, session)| Silence {
+            worker,
+            lasted: cx.uptime - session.last_heartbeat_at,
+            interval: session.heartbeat_interval,
+        });
         self.suspects.review(silences, self.sessions.len(), cx.uptime)
     }
 
@@ -646,6 +653,7 @@ impl Sessions {
             sources: RepeatedSources::default(),
             memory_size: 0,
             last_heartbeat_at: cx.uptime,
+            heartbeat_interval: SUSPICION_TIMEOUT,
             lateness: Lateness::default(),
             phase: SessionPhase::Opening,
             last_replica_check: self.replica_checks,
