@@ -111,6 +111,7 @@ fn equal_machines_receive_evenly_beside_a_hot_value_and_split_nothing_without_on
 
 /// Returns the time of a night in which `share` of the workers restart in each clean night's time, over that of the clean one.
 fn slowdown_by_steady_losses(night: NightModel, share: f64) -> f64 {
+    let night = NightModel { has_external_input: true, suspected_s: 0.5, ..night };
     let clean_s = night.run(None).seconds;
     let gap_s = clean_s / (share * f64::from(night.workers));
     let loss = |at_s: f64| Loss { at_s, notice_s: None, replaced_s: Some(at_s + 2.0) };

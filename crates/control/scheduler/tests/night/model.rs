@@ -13,8 +13,8 @@ use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Coverage, Exchange, Fragment, JobId, JobPlan, JobReport, Redirect, SourceList,
-    StageKind, TaskDescription, TaskError, TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, Exchange, FileLocation, Fragment, InputFile, JobId, JobPlan, JobReport,
+    Redirect, SourceList, StageKind, TaskDescription, TaskError, TaskStats, WorkerId,
 };
 
 use crate::common::{exchange, member, plan, succeed, table};
@@ -64,6 +64,8 @@ pub struct NightModel {
     /// If above 0, the first exchange is a reduce-side merge with this many source sets.
     pub source_sets: u32,
     pub is_splittable: bool,
+    /// Whether every worker can read the input as cheaply, as from an object store. Otherwise it is a cluster table.
+    pub has_external_input: bool,
     /// If not, every copy of a run fails.
     pub can_copy: bool,
     /// The share of the rows that have one DISTINCT value, which the planner has missed.
@@ -153,6 +155,7 @@ impl NightModel {
             spread: 2.0,
             source_sets: 0,
             is_splittable: false,
+            has_external_input: false,
             can_copy: true,
             hot_share: 0.0,
             costs: Costs { map_row_s: 70e-9, merge_row_s: 25e-9, reduce_row_s: 100e-9, request_s: 200e-6 },
@@ -230,7 +233,11 @@ impl NightModel {
         let members: Vec<_> = (0..self.workers.into()).map(|id| member(id, id, 1)).collect();
         let split_size = ByteCount(ROWS_PER_WORKER * INPUT_BYTES_PER_ROW / u64::from(self.splits));
         let splits_per_file = self.splits / 12;
-        let input = table(&members, (self.workers * 12).into(), splits_per_file.into(), split_size);
+        let mut input = table(&members, (self.workers * 12).into(), splits_per_file.into(), split_size);
+        if self.has_external_input {
+            let location = || FileLocation::Path { path: "scans".into(), modified_ns: 0 };
+            input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
+        }
         let mut pieces = self.workers * self.splits;
         let exchanges = (0..2).map(|at| {
             let is_reduce_side = at == 0 && self.source_sets > 0;
@@ -413,7 +420,7 @@ impl Cluster {
         let (input, split) = (&self.plan.inputs[0], attempt.task.coverage.iter().next().expect("a split"));
         let file = input.files.get(split / self.splits_per_file);
         let holders = || file.holders().iter().map(|id| id.0 as usize);
-        if holders().all(|holder| holder != worker) {
+        if !self.night.has_external_input && holders().all(|holder| holder != worker) {
             let wire_s = input.split_size.0 as f64 * WIRE_BYTE_S;
             attempt
                 .sources
