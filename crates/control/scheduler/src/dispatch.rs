@@ -90,6 +90,10 @@ impl Dispatcher<'_> {
     /// Takes a task that lacks an input. One that has failed on this worker is left for a retry, which chooses its worker.
     fn take_blocked(&self, crashes: &CrashTracker, retries: &RetryTracker) -> Option<TaskId> {
         let Execution { graph, workers, .. } = &*self.execution;
+        // A ready task may need a remote worker, and only an idle one is made that.
+        if self.execution.stale_runs.is_empty() || graph.has_ready_tasks(self.open_stages) {
+            return None;
+        }
         let is_suitable = |&task: &TaskId| {
             let group = graph.group_of(task);
             let is_local = match self.execution.owner_of(task) {

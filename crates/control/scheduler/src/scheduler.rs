@@ -394,9 +394,7 @@ impl JobScheduler {
 
     /// Returns whether any task is waiting only for a slot.
     pub fn has_ready_tasks(&self) -> bool {
-        let graph = &self.execution.graph;
-        let mut groups = graph.stages().iter().take(self.open_stages()).flat_map(|stage| &stage.groups);
-        groups.any(|group| group.ready() > 0) || !graph.fragments().ready().is_empty()
+        self.execution.graph.has_ready_tasks(self.open_stages())
     }
 
     /// Returns the slots of the workers that may take the job's tasks.

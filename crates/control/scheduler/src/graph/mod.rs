@@ -266,6 +266,12 @@ impl TaskGraph {
         }
     }
 
+    /// Returns whether a fragment, or a task of the first `open_stages` stages, waits only for a slot.
+    pub fn has_ready_tasks(&self, open_stages: usize) -> bool {
+        let mut groups = self.stages.iter().take(open_stages).flat_map(|stage| &stage.groups);
+        groups.any(|group| group.ready() > 0) || !self.fragments.ready().is_empty()
+    }
+
     /// Whether a task's run has yet to be read.
     pub fn is_needed(&self, task: TaskId) -> bool {
         let reader = self[task.stage].reader_of(task.index);
