@@ -201,6 +201,13 @@ fn slots_about_to_be_idle(execution: &Execution, task: TaskId, now: Duration) ->
     let graph = &execution.graph;
     let stage = &graph[task.stage];
     let mean = stage.metrics.mean_task_time().filter(|_| execution.workers.has_lost_any())?;
+    let wanted = stage.batches().iter().map(|batch| batch.wanted).sum::<u32>() + stage.expected_tasks()
+        - stage.tasks().end;
+    let slots = execution.usable_slots();
+    // Most of a stage's tasks are ruled out here, without a look at every attempt.
+    if wanted > 3 * slots {
+        return None;
+    }
     let running = execution.attempts.iter().filter(|(other, _, attempt)| {
         other.stage == task.stage && !other.is_fragment() && !attempt.is_queued
     });
@@ -210,10 +217,7 @@ fn slots_about_to_be_idle(execution: &Execution, task: TaskId, now: Duration) ->
         .split_tasks()
         .filter(|&it| it.stage == task.stage && graph.state(it) == TaskState::Split);
     let started = Vec::from_iter(running.chain(split.map(|other| graph.fragments().share_left(other))));
-    let wanted = stage.batches().iter().map(|batch| batch.wanted).sum::<u32>() + stage.expected_tasks()
-        - stage.tasks().end;
     let unstarted = wanted.saturating_sub(started.len() as u32).max(1);
-    let slots = execution.usable_slots();
     let work_left = f64::from(unstarted) + started.iter().sum::<f64>();
     (work_left < MAX_WORK_LEFT_PER_SLOT * f64::from(slots))
         .then(|| (slots / unstarted).max(MIN_FRAGMENTS_FOR_IDLE_SLOTS))

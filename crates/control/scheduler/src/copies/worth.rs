@@ -18,6 +18,8 @@ use crate::execution::Execution;
 const MIN_RISK: f64 = 1.0 / 16.0;
 /// A reduce stage stands still while a lost input is recomputed, which costs each slot about this many of its producer's tasks.
 const STALLED_TASKS_PER_SLOT: f64 = 2.0;
+/// The recomputation also takes slots from its readers, which throws away about this much of a reader's task for each slot.
+const PREEMPTED_TASKS_PER_SLOT: f64 = 0.5;
 /// Losses that are closer than this are recovered from together.
 const MIN_GAP_BETWEEN_LOSSES: Duration = Duration::from_millis(300);
 /// A series of losses is over after this many times its mean gap without one.
@@ -83,10 +85,8 @@ impl StageCosts {
         let mut at_risk: Vec<f64> = Vec::new();
         for (stage, cost) in self.0.iter().enumerate() {
             let scale = f64::from(graph[stage].expected_tasks()) / cost.tasks.max(1.0);
-            let own = match cost.milliseconds > 0.0 {
-                true => cost.milliseconds / milliseconds * bytes,
-                false => cost.read_bytes + cost.run_bytes,
-            };
+            let own =
+                (cost.milliseconds / milliseconds.max(1.0) * bytes).max(cost.read_bytes + cost.run_bytes);
             let work = own * scale + graph[stage].node().producers.iter().map(|&it| at_risk[it]).sum::<f64>();
             // Each loss also takes a worker's runs and its copies, and all of those are copied again.
             let times_copied = 1.0 + 2.0 * f64::from(expected_losses) / execution.workers.all().len() as f64;
@@ -114,8 +114,9 @@ fn share_per_loss(execution: &Execution, stage: usize) -> f64 {
         // A merge goes on without a lost input, and a merged run has only a few readers.
         true => 0.0,
         false => {
-            STALLED_TASKS_PER_SLOT * f64::from(execution.usable_slots())
-                / f64::from(graph[stage].expected_tasks())
+            f64::from(execution.usable_slots())
+                * (STALLED_TASKS_PER_SLOT / f64::from(graph[stage].expected_tasks())
+                    + PREEMPTED_TASKS_PER_SLOT / f64::from(consumer.expected_tasks()))
         }
     };
     (recomputed + stalled.min(1.0)) * (1.0 - consumer.fraction_done())
