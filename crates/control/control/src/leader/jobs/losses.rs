@@ -3,6 +3,8 @@
 //! A worker that returns has the only free slots, so it would be given its own lost work, and would lose it again before
 //! its readers had finished. Jobs therefore exclude such a worker until it has stayed up for a while. The leader keeps the
 //! record, so that each job need not find the worker anew.
+//!
+//! If most workers are lost in turn, none is worse than the others. So a worker is excluded only for its losses beyond the median.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,8 +60,13 @@ impl LossHistory {
     }
 
     /// Makes a job exclude every worker that has not yet stayed up for long enough.
-    pub fn apply(&self, schedule: &mut JobScheduler, now: Duration) {
-        for (&worker, record) in &self.0 {
+    pub fn apply(&self, schedule: &mut JobScheduler, workers: usize, now: Duration) {
+        let mut counts = Vec::from_iter(self.0.values().map(|record| record.losses));
+        counts.sort_unstable_by(|a, b| b.cmp(a));
+        let median = counts.get(workers / 2).copied().unwrap_or(0);
+        for (&worker, record) in
+            self.0.iter().filter(|(_, it)| it.losses >= median + MIN_LOSSES_FOR_EXCLUSION)
+        {
             if let Some(until) = record.excluded_until(now) {
                 schedule.worker_keeps_being_lost(worker, until, now);
             }

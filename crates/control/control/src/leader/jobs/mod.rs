@@ -83,7 +83,7 @@ impl JobManager {
             if is_draining {
                 job.update_schedule(|schedule| schedule.worker_draining(worker, cx.uptime));
             }
-            job.update_schedule(|schedule| self.losses.apply(schedule, cx.uptime));
+            job.update_schedule(|schedule| self.losses.apply(schedule, cx.worker_count(), cx.uptime));
         }
     }
 
@@ -490,7 +490,7 @@ announce_leaving(cx, &mut schedule, worker);
                     self.offers.insert(worker);
                 }
             }
-            self.losses.apply(&mut schedule, cx.uptime);
+            self.losses.apply(&mut schedule, cx.worker_count(), cx.uptime);
             crashes::replay(cx, open, &mut schedule);
 RunningJob::new(cx, sessions, open, schedule, awaited)
         })
