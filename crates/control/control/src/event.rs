@@ -43,7 +43,8 @@ pub enum ControlEvent {
         attempt: AttemptId,
         result: Result<TaskOutput, TaskError>,
     },
-    /// A running attempt has met a [`TaskError::RunLost`], and waits a few seconds for [`ControlAction::Redirect`].
+    /// A running attempt has met a [`TaskError::RunLost`] or a [`TaskError::Peer`], and
+    /// waits a few seconds for [`ControlAction::Redirect`].
     InputLost {
         job: JobId,
         attempt: AttemptId,

@@ -28,7 +28,7 @@ pub struct AttemptHandle {
     /// The queued task of the same job that is likely to run next in this attempt's slot.
     pub successor: Arc<parking_lot::Mutex<Option<Arc<tidewater_types::TaskDescription>>>>,
     pub redirects: RedirectLog,
-    /// Tells the leader of a [`TaskError::RunLost`] while the attempt waits for a redirect. It must not block.
+    /// Tells the leader of a lost run or a broken connection while the attempt waits for a redirect. It must not block.
     pub report_lost_run: Option<Arc<dyn Fn(TaskError) + Send + Sync>>,
 }
 

@@ -3,7 +3,7 @@
 //! One broken connection proves little, so the request is repeated once. If the source has really been lost, the
 //! leader has its runs recomputed, and the reader keeps its progress by waiting for them. So an error ends the
 //! attempt only after the leader has had time to notice a loss, and has not. It cannot notice by itself that a live worker
-//! has lost a run, so the reader tells it.
+//! has lost a run, so the reader tells it. It also tells it of a source that refuses connections, which is then suspected sooner.
 
 use std::time::Duration;
 
@@ -42,7 +42,9 @@ impl RequestRetry {
             _ => return Err(error),
         };
         let seen = self.attempt.redirects.count();
-        if let (TaskError::RunLost { .. }, Some(report)) = (&error, &self.attempt.report_lost_run) {
+        if let (TaskError::RunLost { .. } | TaskError::Peer { .. }, Some(report)) =
+            (&error, &self.attempt.report_lost_run)
+        {
             report(error.clone());
         }
         timeout(grace, self.attempt.redirects.loss_noticed(seen)).await.map_err(|_| error)?;

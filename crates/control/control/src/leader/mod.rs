@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use tidewater_consensus::ReadId;
 
-use tidewater_types::WorkerId;
+use tidewater_types::{TaskError, WorkerId};
 
 use self::healing::Healing;
 use self::jobs::JobManager;
@@ -365,6 +365,9 @@ impl Leader {
                     self.jobs.attempt_ended(cx, worker, job, attempt, result.map(Arc::unwrap_or_clone));
                 }
                 self.jobs.offer(worker);
+            }
+            WorkerEvent::InputLost { error: TaskError::Peer { peer, .. }, .. } => {
+                self.sessions.record_refusal(peer)
             }
             WorkerEvent::InputLost { job, attempt, error } => {
                 self.jobs.input_lost(cx, worker, job, attempt, &error)

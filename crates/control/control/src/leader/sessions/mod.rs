@@ -80,6 +80,8 @@ pub(super) struct Session {
     memory_size: usize,
     last_heartbeat_at: Duration,
     heartbeat_interval: Duration,
+    /// Whether a peer has failed to connect to the worker since its last heartbeat.
+    has_refused: bool,
     lateness: Lateness,
     phase: SessionPhase,
     /// The latest replica check that the worker has answered, or that began before this session.
@@ -380,6 +382,7 @@ impl Sessions {
                 .map_or(HeartbeatOutcome::Nothing, |session| HeartbeatOutcome::Restarted(Box::new(session)));
         }
         session.last_heartbeat_at = cx.uptime;
+        session.has_refused = false;
         session.heartbeat_interval = heartbeat.interval.min(SUSPICION_TIMEOUT);
         session.votes = heartbeat.votes;
         session.build = heartbeat.build;
@@ -522,12 +525,17 @@ impl Sessions {
         Some(session)
     }
 
+    pub fn record_refusal(&mut self, worker: WorkerId) {
+        self.sessions.entry(worker).and_modify(|session| session.has_refused = true);
+    }
+
     /// Updates the suspects, and returns those that are no longer silent.
     pub fn review_suspects(&mut self, cx: &ControlContext) -> Vec<WorkerId> {
         let ready = self.sessions.iter().filter(|(_, session)| session.is_ready());
         let silences = ready.map(|(&worker, session)| Silence {
             worker,
             lasted: cx.uptime - session.last_heartbeat_at,
+            has_refused: session.has_refused,
             interval: session.heartbeat_interval,
         });
         self.suspects.review(silences, self.sessions.len(), cx.uptime)
@@ -654,6 +662,7 @@ impl Sessions {
             memory_size: 0,
             last_heartbeat_at: cx.uptime,
             heartbeat_interval: SUSPICION_TIMEOUT,
+            has_refused: false,
             lateness: Lateness::default(),
             phase: SessionPhase::Opening,
             last_replica_check: self.replica_checks,

@@ -38,6 +38,8 @@ pub(super) struct Silence {
     pub worker: WorkerId,
     pub lasted: Duration,
     pub interval: Duration,
+    /// Whether it has also refused a peer's connections. One late heartbeat is then enough.
+    pub has_refused: bool,
 }
 
 #[derive(Default)]
@@ -72,6 +74,7 @@ impl Suspects {
         let is_patient = now < self.patient_until;
         let timeout = |silence: &Silence| match is_patient {
             true => SUSPICION_TIMEOUT,
+            false if silence.has_refused => silence.interval * 3 / 2,
             false => SUSPICION_TIMEOUT.min(silence.interval * MISSED_HEARTBEATS + DELIVERY_TIME),
         };
         let is_still_silent =
@@ -109,6 +112,7 @@ mod tests {
             worker: WorkerId(id),
             lasted: Duration::from_millis(if id < silent { silent_ms } else { 50 }),
             interval: busy_heartbeat_interval(9),
+            has_refused: false,
         };
         suspects.review((0..9).map(silence), 9, Duration::from_secs(now_s));
         suspects.iter().count()
@@ -120,6 +124,18 @@ mod tests {
         let steps = [(400, 0), (500, 1), (0, 0), (900, 0), (1000, 1), (0, 0), (2000, 0)];
         for (now_s, (silent_ms, suspected)) in (0..).zip(steps) {
             assert_eq!(review(&mut suspects, 1, silent_ms, now_s), suspected, "at {now_s} s");
+        }
+    }
+
+    #[test]
+    fn a_worker_that_refuses_connections_is_suspected_once_a_heartbeat_is_late() {
+        for (silent_ms, suspected) in [(100, 0), (200, 1)] {
+            let mut suspects = Suspects::default();
+            let lasted = Duration::from_millis(silent_ms);
+            let silence =
+                Silence { worker: WorkerId(1), lasted, interval: MIN_BUSY_INTERVAL, has_refused: true };
+            suspects.review([silence].into_iter(), 9, Duration::ZERO);
+            assert_eq!(suspects.iter().count(), suspected);
         }
     }
 
