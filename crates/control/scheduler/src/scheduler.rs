@@ -276,6 +276,15 @@ impl JobScheduler {
         transitions::leave(&mut self.execution, worker, now);
     }
 
+    /// Returns whether the job is only mapping, and has more to map. A silent worker then holds up no other, so acting on an
+    /// early suspicion could only waste work.
+    pub fn can_wait_for_suspects(&self) -> bool {
+        let Execution { graph, attempts, .. } = &self.execution;
+        let needs_no_peer = |stage: usize| graph[stage].is_map() && graph[stage].node().consumer.is_some();
+        (0..graph.stage_count()).all(|stage| needs_no_peer(stage) || !attempts.is_stage_running(stage))
+            && self.has_ready_tasks()
+    }
+
     /// Records that a worker may be dead. Follow this with [`JobScheduler::worker_lost`] or
     /// [`JobScheduler::worker_cleared`]. It is safe to repeat the call.
     pub fn worker_suspected(&mut self, worker: WorkerId, now: Duration) {

@@ -167,8 +167,10 @@ impl JobManager {
             for &worker in &cleared {
                 job.update_schedule(|schedule| schedule.worker_cleared(worker, cx.uptime));
             }
-            for worker in sessions.suspects.iter() {
-                job.schedule.worker_suspected(worker, cx.uptime);
+            for (worker, is_overdue) in sessions.suspects.iter() {
+                if is_overdue || !job.schedule.can_wait_for_suspects() {
+                    job.schedule.worker_suspected(worker, cx.uptime);
+                }
             }
         }
     }

@@ -55,8 +55,9 @@ impl Suspects {
         self.workers.contains_key(&worker)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = WorkerId> {
-        self.workers.keys().copied()
+    /// Returns each suspect, and whether it has been silent for the full timeout.
+    pub fn iter(&self) -> impl Iterator<Item = (WorkerId, bool)> {
+        self.workers.iter().map(|(&worker, &lasted)| (worker, lasted >= SUSPICION_TIMEOUT))
     }
 
     pub(super) fn remove(&mut self, worker: WorkerId) {
