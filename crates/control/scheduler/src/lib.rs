@@ -65,6 +65,7 @@ mod ids;
 mod job;
 mod layout;
 mod lineage;
+mod loss_series;
 mod lost_runs;
 mod materialized;
 mod metrics;

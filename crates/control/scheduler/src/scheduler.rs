@@ -309,7 +309,7 @@ impl JobScheduler {
         let Some(worker) = self.find_if_running(worker) else { return };
         if transitions::mark_dead(&mut self.execution, worker, now) {
             self.adoption.forget_holder(worker);
-            self.copier.worker_lost(&self.execution, worker, now);
+            self.copier.worker_lost(worker);
             self.faults.worker_lost(worker);
             if !self.execution.workers[worker].id.is_elastic() {
                 self.recompute_unreplicated_results(now);

@@ -61,6 +61,7 @@ pub fn mark_dead(execution: &mut Execution, worker: WorkerIdx, now: Duration) ->
         execution.workers.record_disruption();
     } else if execution.has_started {
         execution.workers.record_loss(worker);
+        execution.losses.record(now);
     }
     true
 }

@@ -73,7 +73,7 @@ impl Machine {
 enum Pending {
     ControlEvent(Box<ControlEvent>),
     LogWrite(LogWrite),
-    Attempt(TaskDescription, StageKind, bool),
+    Attempt(TaskDescription, StageKind, Duration),
 }
 
 #[derive(Default)]
@@ -318,8 +318,8 @@ impl TestCluster {
                 *log = Some(PersistentState::after(log.take(), write));
                 ControlEvent::LogWritten
             }
-            Pending::Attempt(task, stage, is_last) => {
-                let result = self.attempt(index, &task, stage, is_last);
+            Pending::Attempt(task, stage, time) => {
+                let result = self.attempt(index, &task, stage, time);
                 self.machines[index].outputs.extend(result.clone().map(|it| ((task.job, task.attempt), it)));
                 ControlEvent::AttemptEnded { job: task.job, attempt: task.attempt, result }
             }
@@ -343,7 +343,7 @@ impl TestCluster {
         index: usize,
         task: &TaskDescription,
         stage: StageKind,
-        is_last: bool,
+        time: Duration,
     ) -> Result<TaskOutput, TaskError> {
         for peer in
             task.sources.iter().map(|source| source.holder).chain(task.replica_targets.iter().copied())
@@ -369,9 +369,10 @@ impl TestCluster {
         }
         let kept_rows = u64::from(stage == StageKind::Map);
         let mut stats = TaskStats { kept_rows, routed_rows: kept_rows, ..TaskStats::default() };
+        stats.milliseconds = time.as_millis() as u32;
         stats.received_bytes = ByteCount::mib(task.sources.len() as u64);
         let mut files = Vec::new();
-        if is_last {
+        if task.consumer.is_none() {
             stats.grouped_rows = if task.ranges.start == 0 { task.coverage.count().into() } else { 0 };
             let holders: Vec<_> = [self.id(index)]
                 .into_iter()
@@ -416,8 +417,7 @@ impl TestCluster {
                     return self.schedule(index, task_time(&plan), Pending::ControlEvent(ended.into()));
                 }
                 let stage = plan.stage(task.stage);
-                let is_last = task.consumer.is_none();
-                self.schedule(index, task_time(&plan), Pending::Attempt(task, stage, is_last));
+                self.schedule(index, task_time(&plan), Pending::Attempt(task, stage, task_time(&plan)));
             }
             ControlAction::Redirect { job, attempt, redirect: tidewater_types::Redirect::Moved(moves) } => {
                 for due in machine.due.values_mut() {

@@ -1,4 +1,4 @@
-//! Giving runs further [holders](crate::holders). A worker pulls each copy in the background, and no task waits for one.
+//! Giving runs further [`holders`]. A worker pulls each copy in the background, and no task waits for one.
 //!
 //! A run is copied to another failure domain for either of two reasons. It is small and would be costly to recompute
 //! ([`worth`]), or its holder is leaving ([`departure`]).
@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewater_types::{AttemptId, TaskStats};
 
 use self::departure::Departure;
-use self::worth::{LossSeries, StageCosts};
+use self::worth::StageCosts;
 use crate::execution::Execution;
 use crate::graph::{InputRun, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
@@ -32,7 +32,6 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Debug, Default)]
 pub struct Copier {
     costs: StageCosts,
-    losses: LossSeries,
     /// For each stage, whether its runs are worth copying.
     is_worthwhile: Vec<bool>,
     /// By holder.
@@ -112,10 +111,7 @@ impl Copier {
     }
 
     /// Forgets the copies that a worker was making. It will not report them, even if it is back by the next review.
-    pub fn worker_lost(&mut self, execution: &Execution, worker: WorkerIdx, now: Duration) {
-        if execution.has_started && !execution.workers[worker].is_leaving() {
-            self.losses.record(now);
-        }
+    pub fn worker_lost(&mut self, worker: WorkerIdx) {
         self.give_up(|transfer| transfer.target == worker);
     }
 
@@ -130,7 +126,7 @@ impl Copier {
     }
 
     fn weigh_stages(&mut self, execution: &Execution, now: Duration) {
-        let is_worthwhile = self.costs.worth_copying(execution, self.losses.expected(now));
+        let is_worthwhile = self.costs.worth_copying(execution, execution.losses.expected(now));
         self.needs_review |= is_worthwhile != self.is_worthwhile;
         self.is_worthwhile = is_worthwhile;
     }

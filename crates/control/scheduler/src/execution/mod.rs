@@ -25,6 +25,7 @@ use crate::action::SchedulerAction;
 use crate::graph::{QueueKind, SplitPlan, TaskGraph, TaskState};
 use crate::holders::SpareHolders;
 use crate::ids::{TaskId, WorkerIdx};
+use crate::loss_series::LossSeries;
 use crate::reduce_side::PartSizer;
 use crate::workers::{WorkerInfo, Workers};
 
@@ -41,6 +42,7 @@ pub struct Execution {
     pub part_sizer: PartSizer,
     pub spare_holders: SpareHolders,
     pub stale_runs: StaleRuns,
+    pub losses: LossSeries,
     /// How often a worker has changed its state.
     pub worker_changes: u64,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
@@ -66,6 +68,7 @@ impl Execution {
             spare_holders: SpareHolders::default(),
             stale_runs: StaleRuns::new(),
             worker_changes: 0,
+            losses: LossSeries::default(),
             batch_inputs: BatchInputsCache::default(),
             actions: VecDeque::new(),
         }
