@@ -457,7 +457,9 @@ impl<'a> ExchangePlanner<'a> {
         let load = self.read(merged, buckets_per_part) + self.reduce(merged, is_one_pass);
         let reducer = Phase { load, tasks: ranges };
         let even_s = producer.seconds(cluster) + reducer.seconds(cluster);
-        let overhead_s = requests * LISTING_S + STAGE_S + even_s * (FIXED_SHARE_SLOWDOWN - 1.0);
+        // A part's only merge cannot begin until all of its input has been produced.
+        let serial_s = if batches > 1.0 { 0.0 } else { cluster.seconds(self.produce(input), slots) };
+        let overhead_s = requests * LISTING_S + STAGE_S + serial_s + even_s * (FIXED_SHARE_SLOWDOWN - 1.0);
         PlannedExchange {
             flow,
             topology: Topology::ReduceSideMerge,
