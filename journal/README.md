@@ -557,7 +557,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 150 | [Links that broke one after another left a job with one worker](bug-intermittent-broken-links.md) |
 | 151 | [A job with joins can outlast the promised time bound](bug-joins-and-the-time-bound.md) |
 | 152 | [A job stalls while the workers restart in turn](bug-workers-that-restart-in-turn.md), which is open |
-| 185 | [A long job fails if links time out faster than exclusions end](bug-intermittent-broken-links.md), which is open |
+| 185 | [A long job fails if links time out faster than exclusions end](bug-intermittent-broken-links.md) |
 | 174 | [A read skipped a living holder that was shown as down](bug-read-skipped-a-living-holder.md) |
 | 231 | [A job fails while the leader alone is cut off from a file's holders](bug-leader-cut-off-from-the-holders.md) |
 | 232 | [A worker deleted a surplus replica that was the last intact one](bug-surplus-replica-was-the-last-intact.md) |

@@ -11,7 +11,7 @@ So `jobs_succeed_while_every_worker_keeps_losing_runs` is deterministic, but abo
 
 **Cause.** A run has one copy, so a job ends only if a stage is made and read between two losses.
 
-**Why it is open.** Like [bug 152](bug-workers-that-restart-in-turn.md), it needs replicas of runs, which is a change to the shuffle's protocol. That has not been tried.
+**Why it is open.** It needs replicas of these runs. [Copies](copying-runs.md) are made only of runs that are small for their cost, and the test still fails with them.
 
 These changes to the scheduler were tried, for a job whose losses are widespread. None was kept. Each row compares the same seeds, with lost runs as the only fault.
 

@@ -24,5 +24,5 @@ For 10 min after any such link has healed, a job that is short of workers may no
 `a_long_job_ends_while_the_links_of_a_few_workers_time_out_in_turn`. The cost is more timeouts if most links stay broken while another keeps healing.
 Doubling for each link instead failed jobs whose links stay broken, which `a_long_job_ends_although_most_links_stay_broken` now checks.
 
-**Still open (bug 185).** Each timeout costs a worker for at least a minute, and its runs. Four workers with a timeout every 20 s cannot end that job,
-which fails at its bound and names the link. The test is `a_long_job_ends_while_links_time_out_faster_than_exclusions_end`, and is expected to fail.
+**So did four workers with a timeout every 20 s (bug 185).** Each timeout cost a worker for at least a minute, and its runs. A link that times out once is now
+[tried again](retrying-links.md). The test is `a_long_job_ends_while_links_time_out_faster_than_exclusions_end`.

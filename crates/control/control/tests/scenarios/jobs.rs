@@ -592,10 +592,20 @@ fn jobs_that_share_the_slots_still_end_within_twice_their_bounds_and_an_hour() {
     }
 }
 
-/// This is bug 152, which is open. The distributed audit allows a call 150 s.
+#[test]
+fn a_job_ends_while_the_workers_restart_in_turn() {
+    check_job_ends_with_a_restart_every(1500);
+}
+
+/// This is bug 152, which is open.
 #[test]
 #[should_panic(expected = "the job has stalled")]
-fn a_job_ends_while_the_workers_restart_in_turn() {
+fn a_job_ends_while_the_whole_fleet_restarts_sooner_than_it_would_end() {
+    check_job_ends_with_a_restart_every(400);
+}
+
+/// The distributed audit allows a call 150 s.
+fn check_job_ends_with_a_restart_every(gap_ms: u32) {
     let mut cluster = TestCluster::new(56);
     let leader = cluster.leader().unwrap();
     let mut plan = plan(56, 3000, None);
@@ -605,8 +615,8 @@ fn a_job_ends_while_the_workers_restart_in_turn() {
     let quiet = cluster.submit(plan.clone());
     assert!(cluster.finish(quiet).seconds < 35.0);
     let job = cluster.submit(plan);
-    for worker in (0..56).filter(|&worker| worker != leader).cycle().take(100) {
-        cluster.run_for(1500 * MS);
+    for worker in (0..56).filter(|&worker| worker != leader).cycle().take(150_000 / gap_ms as usize) {
+        cluster.run_for(gap_ms * MS);
         cluster.restart(worker);
     }
     let state = cluster.report(ClientRequest::Job(job)).state;
