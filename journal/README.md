@@ -163,7 +163,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [A map that ran on few workers](mapping-again.md) | Map some splits again on the workers that have become free. Moving the job during its map lost | |
 | [Copying runs](copying-runs.md) | A run has a set of holders. Small, costly runs get a copy, and a worker that gives notice is emptied the same way | |
 | [Keeping readers at work through a loss](readers-through-a-loss.md) | Merges end without a lost source, and the whole cluster redoes a lost worker's parts. Starting tasks early gained nothing | |
-| [Steady losses](steady-losses.md) | Preempt the cheapest readers, and split tasks that would not end between two losses. Copying the map's runs lost | |
+| [Steady losses](steady-losses.md) | Preempt the cheapest readers. Copying the map's runs lost, and so did splitting tasks to fit between two losses | |
 | [Retrying a link](retrying-links.md) | One timeout excludes nobody, and the excluded workers are a vertex cover of the links that keep failing | |
 
 ## The leader

@@ -6,10 +6,9 @@ Bug 152, found by [the distributed audit](audit-runs.md). It is partly fixed.
 
 **Cause.** A run has one copy, and a task of a shuffle needs the runs of every worker. Each loss is recomputed stage by stage, and the next one comes first.
 
-**Fix.** Small runs [get a copy](copying-runs.md), and a task that would not end between two losses [is split](steady-losses.md). The test still stalled
-with the copies alone.
+**Fix.** Small, costly runs [get a copy](copying-runs.md). The test's workers now report their tasks' times, as real ones do, because the rule needs them.
 
 **Test.** `a_job_ends_while_the_workers_restart_in_turn` in `crates/control/control/tests/scenarios/jobs.rs`.
 
-**Still open.** Faster losses stall a job, because recovery takes the slots of waiting readers. On 20 real workers, a job of 13 s did not end in 55 s with a
+**Still open.** [Faster losses](steady-losses.md) stall a job, because recovery takes the slots of waiting readers. On 20 real workers, a job of 13 s did not end in 55 s with a
 restart every 1.2 s. The test is `a_job_ends_while_the_whole_fleet_restarts_sooner_than_it_would_end`, and is expected to fail.

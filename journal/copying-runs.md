@@ -1,7 +1,7 @@
 # Copying runs, and emptying a worker that has given notice
 
 **The problem.** A run had one holder. A late loss therefore cost the most: the lost worker's share of every stage was recomputed, one stage after another,
-while the cluster waited. On 48 workers, `nightly/bad_night.py` took 24.2 s undisturbed, 31.0 s with a loss at 50%, and 35.2 s with one at 80%. A worker that
+while the cluster waited. On 48 workers, the nightly job took 24.2 s undisturbed, 31.0 s with a loss at 50%, and 35.2 s with one at 80%. A worker that
 got SIGTERM could only wait for its jobs, and lost its runs if the grace ended first.
 
 | Option | Against |

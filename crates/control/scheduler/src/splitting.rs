@@ -1,12 +1,10 @@
 //! Deciding when to split a task, and into how many fragments. Spark's adaptive execution splits skewed
-//! partitions for the same reasons. A task is split in these cases:
+//! partitions for the same reasons. A task is split in three cases:
 //!
 //! - **It is oversize.** Each task is given a limit on its input. It learns its exact size from its sources, and
 //!   reports `InputTooLarge` if that is over the limit. So a job with no skew sends the leader no sizes at all.
 //! - **It would end long after the rest of its stage,** as when a few ranges are recomputed after a late loss, or when it
 //!   belongs to the part of a lost owner.
-//! - **It would not end between two losses.** Each loss stops a whole reduce task, and may take its slot. A fragment is short,
-//!   and reads from only a few workers.
 //! - **It is a merge that has ended without its lost inputs.** What it has read is one fragment, and the rest another.
 //!
 //! A split needs no entry in the replicated log, because nothing outside the task depends on it: the next stage
@@ -55,11 +53,6 @@ const MAX_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 16;
 const MAX_MERGE_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 48;
 /// After a loss, a task is split if each slot has less than this much of a task left to do in the stage.
 const MAX_WORK_LEFT_PER_SLOT: f64 = 0.5;
-/// Once this many more losses are expected, a task is split if it takes more than this share of the time between two.
-const MIN_EXPECTED_LOSSES: u32 = 2;
-const MAX_GAPS_PER_TASK: f64 = 0.5;
-/// This bounds the leader's memory.
-const MAX_TASKS_SPLIT_FOR_LOSSES: usize = 2048;
 const MIN_FRAGMENT_TIME: Duration = Duration::from_millis(100);
 
 /// Returns the input size above which an attempt must report `InputTooLarge`, or `None` if the task cannot be
@@ -167,33 +160,12 @@ fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId, now: Durati
     })?;
     let by_slots = (slots_for_orphan(execution, task).and_then(worthwhile))
         .or_else(|| slots_about_to_be_idle(execution, task, now))
-        .or_else(|| fragments_between_losses(execution, task, now))
         .or_else(|| idle_slots(execution, task).and_then(worthwhile))?;
     // Sending a row can cost as much as reducing it, so a few holders would be as slow as the whole task.
     let by_holders = worthwhile(execution.inputs_of(task).source_count() as u32)?;
     let is_merge = execution.graph[task.stage].is_merge();
     let limit = if is_merge { MAX_MERGE_FRAGMENTS_FOR_IDLE_SLOTS } else { MAX_FRAGMENTS_FOR_IDLE_SLOTS };
     Some(by_size.min(by_slots).min(by_holders).min(limit))
-}
-
-fn fragments_between_losses(execution: &Execution, task: TaskId, now: Duration) -> Option<u32> {
-    let graph = &execution.graph;
-    let gap =
-        execution.losses.mean_gap(now).filter(|_| execution.losses.expected(now) >= MIN_EXPECTED_LOSSES)?;
-    let reads_all_workers = !graph[task.stage].is_merge() && graph.level_before(task.stage).is_none();
-    if !reads_all_workers || graph.fragments().split_tasks().nth(MAX_TASKS_SPLIT_FOR_LOSSES).is_some() {
-        return None;
-    }
-    // Until a task has ended, the stage is taken to be as much work as its producers.
-    let like_producers = || {
-        let work =
-            graph.producers(task.stage).filter_map(|it| Some(it.metrics.mean_task_time()? * it.tasks().end));
-        work.sum::<Duration>() / graph[task.stage].tasks().end
-    };
-    let gaps_per_task =
-        graph[task.stage].metrics.mean_task_time().unwrap_or_else(like_producers).div_duration_f64(gap);
-    (gaps_per_task > MAX_GAPS_PER_TASK)
-        .then(|| MIN_FRAGMENTS_FOR_IDLE_SLOTS.max((gaps_per_task / MAX_GAPS_PER_TASK) as u32))
 }
 
 /// If a task's part has lost its owner, returns the slots that there are for each such task of the stage. Every other

@@ -121,6 +121,12 @@ fn slowdown_by_steady_losses(night: NightModel, share: f64) -> f64 {
 }
 
 #[test]
+fn a_job_keeps_moving_through_steady_losses() {
+    let slowdown = slowdown_by_steady_losses(NightModel::as_planned(20, 0), 0.3);
+    assert!(slowdown < 1.6, "{slowdown}");
+}
+
+#[test]
 #[ignore = "prints a table, and checks nothing"]
 fn table_of_recoveries() {
     println!(
