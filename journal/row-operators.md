@@ -55,7 +55,8 @@ span matters more than any kernel, and the planner now cuts a range into partiti
   and nothing on a join. The operator is only about a quarter of such a job. The rest is the scan, the exchange's encoding, and Parquet.
 - A window's buffer first kept its rows in the heap. It stayed within its budget, but the heap need not give that memory back before the next sort takes pages. Old chunks are now blocks in pages.
 - A NULL borrows the digits of some value, so that it does not widen their range. Beside one string of a megabyte, every NULL was then read 150,000 times. A buffer of one row was read to its end too.
-  A window over 60 such strings took 101 s.
+  A window over 60 such strings took 101 s, and now 28 s, both on an overloaded machine.
+- A Bloom filter in front of every hash table halved the time of hashed lookups in TPC-H. But those were only 1.4% of that benchmark's profile, so it was removed again.
 - The planner took a hash table for 12 bytes a row, and it needs 23. A broadcast that should have been a shuffle then spilled in every executor: 3.9 s of processor time against 2.1.
 - The fuzzer's only different answer was an average. DuckDB's differed in the last bit from its own sum over its own count.
 

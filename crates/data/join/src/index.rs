@@ -4,17 +4,11 @@ use arrow::buffer::NullBuffer;
 use tidewater_batch::{Column, MAX_BATCH_ROWS, NO_ROW, PageVec, Rows, Value, hash_rows, match_values};
 use tidewater_sys::prefetch;
 
-use crate::bloom::BloomFilter;
-use crate::output::select;
-
 /// Partitions use the seeds after it.
 pub const TABLE_SEED: u64 = 0;
 /// An index may be sparser than it must be, as long as it fits the processor's cache.
 const CACHE_BYTES: usize = 1 << 20;
 const PREFETCH_ROWS: usize = 24;
-const FILTER_BYTES_PER_KEY: usize = 2;
-/// A batch goes through the filter if most of this many of its keys are missing.
-const TRIED_KEYS: usize = 64;
 
 pub struct KeyIndex {
     keys: Rows,
@@ -39,8 +33,6 @@ struct Slots {
     words: PageVec<u32>,
     /// Whether the hash identifies the key, so that a lookup touches only its slot.
     is_exact: bool,
-    /// It is a twelfth of the size of the slots, and rules out a missing key without a branch.
-    filter: Option<BloomFilter>,
 }
 
 /// The halves of a hash, and a row.
@@ -110,16 +102,9 @@ impl KeyIndex {
                 rows: PageVec::filled(NO_ROW, range.dense_bytes() / size_of::<u32>()),
             }
         } else {
-            let filter_bytes = Some(count * FILTER_BYTES_PER_KEY).filter(|&bytes| bytes <= spare_bytes);
-            let words = slots.min((max_bytes - filter_bytes.unwrap_or(0)) / size_of::<Slot>())
-                * size_of::<Slot>()
-                / size_of::<u32>();
+            let words = slots.min(max_bytes / size_of::<Slot>()) * size_of::<Slot>() / size_of::<u32>();
             let is_exact = only_number(&keys, skipped.as_ref()).is_some();
-            Heads::Hashed(Slots {
-                words: PageVec::filled(NO_ROW, words),
-                is_exact,
-                filter: filter_bytes.map(BloomFilter::new),
-            })
+            Heads::Hashed(Slots { words: PageVec::filled(NO_ROW, words), is_exact })
         };
         let mut index = Self { keys, heads, next: PageVec::with_len(0), distinct_keys: count };
         for start in (0..index.keys.count).step_by(MAX_BATCH_ROWS).rev() {
@@ -145,10 +130,9 @@ impl KeyIndex {
                     _ => unreachable!("a dense key is a number"),
                 );
             }
-            Heads::Hashed(Slots { words, is_exact, filter }) => {
+            Heads::Hashed(Slots { words, is_exact }) => {
                 let slots = words.as_chunks_mut().0;
                 let hashes = hash_rows(&keys.slice(batch.clone()), TABLE_SEED);
-                filter.iter_mut().for_each(|filter| filter.insert(&hashes));
                 for row in rows {
                     prefetch(slots, home(hashes[(row - start).saturating_sub(PREFETCH_ROWS)], slots));
                     let hash = hashes[row - start];
@@ -221,32 +205,14 @@ impl Slots {
         self.words.as_chunks().0
     }
 
-    /// The first row with each of some hashes, or [`NO_ROW`].
-    fn first_with(&self, hashes: &[u64]) -> Vec<u32> {
+    fn first_rows(&self, keys: &Rows, stored: &Rows) -> Vec<u32> {
         let slots = self.slots();
+        let hashes = hash_rows(keys, TABLE_SEED);
         let by_hash = |(at, &hash): (usize, &u64)| {
             prefetch(slots, home(hashes[(at + PREFETCH_ROWS).min(hashes.len() - 1)], slots));
             slots[find(slots, hash, |_| true)][2]
         };
-        hashes.iter().enumerate().map(by_hash).collect()
-    }
-
-    fn first_rows(&self, keys: &Rows, stored: &Rows) -> Vec<u32> {
-        let slots = self.slots();
-        let hashes = hash_rows(keys, TABLE_SEED);
-        let tried = Vec::from_iter(hashes.iter().step_by(hashes.len() / TRIED_KEYS + 1).copied());
-        let rules_out_most =
-            |filter: &&BloomFilter| 2 * usize::from(filter.test(&tried).iter().sum::<u8>()) < tried.len();
-        let mut rows = match self.filter.as_ref().filter(rules_out_most) {
-            None => self.first_with(&hashes),
-            Some(filter) => {
-                let passed = select(&filter.test(&hashes), 0, |passes| passes != 0);
-                let found = self.first_with(&Vec::from_iter(passed.iter().map(|&at| hashes[at as usize])));
-                let mut rows = vec![NO_ROW; hashes.len()];
-                passed.into_iter().zip(found).for_each(|(at, row)| rows[at as usize] = row);
-                rows
-            }
-        };
+        let mut rows = Vec::from_iter(hashes.iter().enumerate().map(by_hash));
         if !self.is_exact {
             for at in 0..rows.len() {
                 let ahead = |distance: usize| rows.get(at + distance).map_or(0, |&row| row as usize);
