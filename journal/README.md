@@ -46,6 +46,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Compressing packed rows](compression.md) | Each block was sorted and its common keys were coded. **Superseded** by [row-format.md](row-format.md) | `3300562` |
 | [Width classes and ranks](width-classes.md) | Two bits chose the width of each number. **Superseded** by [row-format.md](row-format.md) | `eaf25c0` |
 | [Prefetching during the map stage](prefetching.md) | **Removed.** It lost every comparison on separate machines | `4052cca` |
+| [Counting distinct values while the map runs](counting-in-waves.md) | **Not built.** Compacting each wave alone cannot pay, so a wave must read the state of the one before | |
 
 ## Aggregation
 
@@ -96,7 +97,9 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Thirty-two tasks in one process](many-slots.md) | Reuse the pages of finished tasks. **Partly superseded** by [executor-processes.md](executor-processes.md) and [spare-pages.md](spare-pages.md) | `c671a7a` |
 | [One binary, linked at a fixed address](fixed-address-binary.md) | Linking at a fixed address saves each worker 5 MiB. **Partly superseded** by [position-independence.md](position-independence.md) | `a1a7109` |
 | [Position independence and resident code](position-independence.md) | The fixed address stays in the default build but not in the container image, and only workers under 2 GiB keep unmapping their code | |
-| [Resident code that depended on how the binary was installed](large-folios.md) | Cut the program into mappings of 64 KiB, so that a page fault cannot map a whole folio | |
+| [Resident code that depended on how the binary was installed](large-folios.md) | Cut the program into mappings of 64 KiB, so that a page fault cannot map a whole folio. **Partly superseded** by [single-page-faults.md](single-page-faults.md) | |
+| [Starting an executor cheaply, with less resident code](single-page-faults.md) | Register the program with `userfaultfd`, so that a fault maps one page | `355b0bb` |
+| [Lending a small worker's idle memory](lending-idle-memory.md) | The task borrows the memory for large messages, and is restarted if one arrives | `d88b23f` |
 | [Why a busy leader exceeded its cap](reply-memory.md) | Requests take turns, so that one step builds few large replies | |
 
 ## Reading input

@@ -1,0 +1,78 @@
+# Lending a small worker's idle memory
+
+**The problem.** On eight workers of 64 MiB, the rollup's distinct stage read its runs 35 KiB at a time, while a worker peaked at 48 MiB, and
+at 43 once [only the code that runs was resident](single-page-faults.md). A read's size is a spill times a span, divided by the whole shuffle,
+so it grows with the square of a task's memory.
+
+## The roofline
+
+A small program read and wrote the disk directly, from huge pages. The ranges are of three runs on an otherwise idle VM.
+
+| | GB/s | Core-ns a byte |
+|---|---|---|
+| Reads of 36 KiB | 2.3 to 2.8 | 0.56 to 0.73 |
+| Reads of 72 KiB | 3.5 to 4.2 | 0.30 to 0.35 |
+| Reads of 280 KiB | 4.0 to 5.1 | 0.09 to 0.14 |
+| Writes of 2 MiB | 2.8 to 4.2 | 0.03 to 0.05 |
+| Those reads and writes together | 2.7 to 4.5 | 0.07 to 0.08 |
+
+Reads and writes share the disk's time. The map of 384 million rows moves 18.2 GB, which takes about 5 s, and it took 5.6 to 5.9. So only
+fewer bytes can shorten it much. The distinct stage is limited by the cores, and its small reads cost about 12 ns a row. On a busy VM,
+`fallocate` and writes of 8 MiB changed nothing, and reading into small pages halved the rate.
+
+## The design
+
+A worker with one slot and a small cap lends its task the memory for large frames, all but 1.5 MiB, and the 3 MiB that were set aside for code
+which is no longer resident. That is 9.2 MiB of 64. A distinct task uses it for longer spans and a larger fetch window, and other tasks for
+their run buffer.
+
+| How the memory comes back | Outcome |
+|---|---|
+| Never: enlarge the task's budget | Rejected. A snapshot or a flood of requests would break the cap, and so would a kernel without `userfaultfd` |
+| The frame waits for the task to end | Rejected. The task may be waiting for a message behind that frame |
+| The task shrinks its buffers on request | Rejected. Every operator would need that, and a stuck task would not answer |
+| **The worker kills the executor, and runs the attempt again without a loan** | Chosen. It works whatever the task does, and costs at most one repeat of each attempt |
+
+The worker also measures its own memory before each task, and lends nothing if that has outgrown its budgets. No limit on a query depends on
+the loan.
+
+The memory alone does not make reads larger, because of rounding. A split's run of 37.5 MB takes two spills with a buffer of 25 MB or of 35, and
+two buckets do not quite fit the longer span. So the planner rounds a split to a whole number of spills, and makes buckets a little smaller. It
+does not know whether the workers can lend. If they cannot, this plan makes about 1.8 times as many reads as the old one, by arithmetic, but spills nothing more.
+
+## What each change gained
+
+The rollup on 384 million rows, from a cold disk, on eight cores. There were three alternated runs of each, and every answer was exact. The host's
+speed drifted, so that the same code took 127 to 177 ns of user time a row. The last column divides that out: it is the distinct stage's seconds
+for each 100 ns of user time.
+
+| | Job, seconds | Disk reads | Peak | Distinct, adjusted |
+|---|---|---|---|---|
+| Before | 12.6, 12.9, 12.6 | 343,000 | 43 MiB | 3.78, 4.04, 3.79 |
+| Indexes looked up without changing threads | 13.4, 13.7, 11.5 | 343,000 | 43 MiB | 3.80, 3.73, 3.77 |
+| Also the loan, with its splits and buckets | 13.2, 13.2, 12.0 | 188,000 | 52 MiB | 3.44, 3.60, 3.62 |
+| Also three serving buffers of 680 KiB, not five of 384 | 10.7, 14.3, 11.8 | 188,000 | 52 MiB | 3.28, 3.45, 3.25 |
+| Instead, four of 1 MiB, and longer socket queues | 12.0, 12.2, 12.7 | 188,000 | 53 MiB | 3.41, 3.28, 3.51 |
+
+**The job's times are all within the noise.** Adjusted, the three steps took about 3%, 6% and 6% off the distinct stage. We chose four buffers of
+512 KiB, which we did not time, because a slow reader holds a buffer and three are few. On a busy VM, whose disk is slower, one run each gave
+18.4 s before, 17.7 with the loan and whole spills, and 16.8 with longer spans and the inline lookups too. The kernel's time fell from 69 to 58 ns a row.
+
+We have no such figures for the realistic data. At the size that we had, 48 million rows, its reads are large without a loan.
+
+Keeping the fetch window's pages between tasks removed a third of all page faults (338,000 to 224,000 on 144 million rows), and gained no time:
+5.7 s against 6.0, as medians. It stays because it also counts those pages against a large worker's task after its fetch, which nothing did.
+
+## What failed, or was not worth building
+
+| Attempt | Result |
+|---|---|
+| A thread that writes half of the spill buffer while the task fills the other | The map took 5.9, 6.3 and 6.6 s, against 6.3, 6.3 and 5.6. The task's waits for writes, a fifth of its time, are the disk's queue |
+| 4 MiB more read-ahead for the input | About 4% of the map, adjusted. It would come out of the run buffer |
+| Sorted blocks | The map took 6.6 s in all three runs |
+| A fetch window of 20 MiB, outside the cap | Waits for later spans fell from 0.25 s to 0.02, but the stage only from 2.71 s to 2.62. A waiting task's core serves other workers |
+| Fetching ahead across tasks | Not built. It could remove about as much waiting as that window did |
+| Reading local input ahead across tasks | Not built. Small workers' disks are busy already, and a large worker's tasks waited for input 2 to 8% of the time |
+| Transfers of a half or an eleventh of the window, not a third. 8 MiB for serving | None was faster, and most runs were slower |
+| Not trimming the heap between tasks | Not built. Its page faults are under 1% of the samples |
+| Lending large workers' idle task memory to their runs | Not built. An earlier trial gained 2% on workers of 1,800 MiB, whose tasks had idle memory only because their splits were small |
