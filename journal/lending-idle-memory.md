@@ -38,7 +38,7 @@ the loan.
 
 The memory alone does not make reads larger, because of rounding. A split's run of 37.5 MB takes two spills with a buffer of 25 MB or of 35, and
 two buckets do not quite fit the longer span. So the planner rounds a split to a whole number of spills, and makes buckets a little smaller. It
-does not know whether the workers can lend. If they cannot, this plan makes about 1.8 times as many reads as the old one, by arithmetic, but spills nothing more.
+does so only if most workers report that they can lend, because without a loan this plan makes about 1.8 times as many reads as the old one.
 
 ## What each change gained
 

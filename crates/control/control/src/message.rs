@@ -359,4 +359,6 @@ pub struct WorkerResources {
     pub rss: ByteCount,
     pub peak_rss: ByteCount,
     pub io_limits: IoLimits,
+    /// Whether its kernel lets it lend idle memory to a task.
+    pub can_lend: bool,
 }

@@ -56,6 +56,8 @@ pub struct PlanRequest<'a> {
     pub workers: &'a [Member],
     /// The limits that the operator has stated for a typical worker.
     pub io_limits: IoLimits,
+    /// Whether most workers can lend idle memory to their tasks.
+    pub can_lend: bool,
     /// Whether the workers use TLS.
     pub is_encrypted: bool,
     pub destination: OutputDestination,
@@ -79,7 +81,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let overrides = request.overrides;
     overrides.check()?;
     let mut resources = Resources::new(&request)?;
-    let cluster = resources.cluster(overrides.io_limits.or(request.io_limits));
+    let cluster = resources.cluster(overrides.io_limits.or(request.io_limits), request.can_lend);
     let draft = cut::into_stages(&request, &resources, cluster)?;
     let mut job = StagedJob::new(draft, &mut resources, cluster, &*request.open, overrides)?;
 
