@@ -37,6 +37,9 @@ together stop both.
 | Its resident code | 7.9 MiB | 3.6 MiB |
 | The worker's resident code | 11.0 MiB | 6.0 MiB |
 
+On the 48 slow workers, with a direct exchange and this change alone, a clean night fell from 16.9 s to 14.9. With a worker lost at 80% it fell from
+18.4 s to 16.1. The highest peak fell from 43.8 MiB to 39.0. Each figure is from one run, and every answer was exact.
+
 The memory that this frees is what a small worker now [lends to its task](lending-idle-memory.md).
 
 **The old way remains** for older kernels, and for seccomp profiles that deny `userfaultfd`, as the default ones of containers do. Such a
