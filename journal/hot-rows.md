@@ -61,6 +61,9 @@ to 20 million scans, the job shuffled 13 MiB. The join of all shipments shuffles
 
 With a key of 5%, spreading from the sample showed no gain over splitting.
 
+In `bench/skew.py` with 20 million rows, a quarter of its full size, every answer was exact with and without a lost worker. The busiest worker received 1.01 to 1.14 times the mean.
+With 8 million rows, it received up to 1.51 times the mean.
+
 ## Wrong guesses
 
 - A window whose calls cannot tell peers apart skips the tie-breaker, which saves sorting. But a segment tells its own rows from copies by their place in the order. The property test found

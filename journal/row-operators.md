@@ -58,6 +58,7 @@ span matters more than any kernel, and the planner now cuts a range into partiti
   A window over 60 such strings took 101 s, and now 28 s, both on an overloaded machine.
 - A Bloom filter in front of every hash table halved the time of hashed lookups in TPC-H. But those were only 1.4% of that benchmark's profile, so it was removed again.
 - The planner took a hash table for 12 bytes a row, and it needs 23. A broadcast that should have been a shuffle then spilled in every executor: 3.9 s of processor time against 2.1.
+- It also took a partition for 2.5 times its packed size, which left out the operator's reserves. On workers of 64 MiB, a window then spilled all of its rows a second time. The factor is now 4.
 - The fuzzer's only different answer was an average. DuckDB's differed in the last bit from its own sum over its own count.
 
 ## What is left

@@ -131,7 +131,8 @@ impl HotPartitions {
         });
         let segments = Segments { window: self.window.clone(), partitions: partitions.collect(), per_range };
         if ranges > 1 && !segments.partitions.is_empty() {
-            exchange.partitions_per_range = exchange.partitions_per_range.saturating_sub(per_range).max(1);
+            let others = (1.0 - self.share()) * f64::from(exchange.partitions_per_range);
+            exchange.partitions_per_range = (others.ceil() as u32).max(1);
             exchange.segments = Some(segments);
         }
     }

@@ -102,8 +102,8 @@ impl ExchangeFlow {
 
     /// The reducers' total state, as a multiple of one task's memory.
     pub fn memory_fills(&self) -> f64 {
-        /// A plain row takes about this many times its packed size while it is joined or sorted.
-        const UNPACKED_GROWTH: f64 = 2.5;
+        /// A join or a window needs about this many times the packed size of its rows, or it spills them.
+        const UNPACKED_GROWTH: f64 = 4.0;
         /// With more rows than fit in this, a join or a sort mostly waits for the memory.
         const MAX_PARTITION_BYTES: usize = 32 << 20;
         // Only the first side is held in memory.
