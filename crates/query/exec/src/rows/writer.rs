@@ -41,7 +41,8 @@ impl<'a> BucketWriter<'a> {
         memory: usize,
     ) -> Result<Self, TaskError> {
         let buckets = exchange.buckets(level, ranges);
-        let memory = memory + attempt.services.take_loan();
+        // A buffer's layouts may take another eighth of its size.
+        let memory = memory + attempt.services.take_loan() / 9 * 8;
         Ok(Self {
             attempt,
             partitioner: HashPartitioner::new(buckets.clone(), memory, exchange.output_codebook(level)),
