@@ -50,6 +50,15 @@ It runs 1,500 seeds of mixed clusters, and two of 4,000 workers. In each, up to 
 Reading found two more. A leader of 64 or more workers runs no tasks, so a sole member would have watched its job stall once the others were gone. And a job may have 32,768 tasks
 for each 64 MiB of a bare majority, so a few survivors could have gone over their caps on the records alone. They now refuse further tasks.
 
+## With real processes
+
+These are single runs of the rollup of 24 million rows, on eight cores of a busy machine. The lost workers fell silent. Every answer was exact, and no live worker was declared dead.
+
+| Cluster | Loss | Clean | With the loss | Input read again |
+|---|---|---|---|---|
+| 5 members and 15 elastic workers, with links of 1.5 MB/s | 12 at 75% of the time, replaced at once | 64.3 s | 102.8 s, or 1.6 times | 60% |
+| 5 members and 395 elastic workers, with TLS | The leader and 240 at 40% of the time, not replaced | 12.0 s | 11.5 s. The cores are the limit, so this shows only that it ends | 63% |
+
 ## Spark's dynamic allocation
 
 The plug-in started no workers there, because Spark may remove a majority of the executors. I expected elastic workers to be the answer, with the only member on the driver. But every result would then pass

@@ -11,6 +11,8 @@ The figures in this table are computed for 4,000 workers, and not measured.
 | Accepting a connection | Visited every open one | Only when the list is full |
 | Lost workers in a report | Compared pairwise at every tick, and logged | A set, and at most 256 |
 
+Leaving out a repeated list was measured by itself, with 40 workers and 2,000 runs: a reduce task costs 194 bytes of control traffic, down from 796.
+
 An idle connection must not ask whether its peer is alive, or the square is back: there is one for each pair that has exchanged data.
 
 **What is still quadratic.** A direct exchange has N² pairs, and each reader is told of N sources once. The planner chooses a grid at 4,000 workers, of 64 MiB or of 14 GB, but for the large ones
@@ -30,6 +32,7 @@ I had expected 15 µs for a message, and it took 100. The profile was flat, with
 Five times the first row would be 0.9 cores at 2,000 workers. The last row has the batches that 3 ms would give at 2,000, which suggests 0.49. So from 1,024 workers the delay is
 3 µs for each worker, up to 8 ms. A large fleet also renews its leases less often, which by count removes a sixth of the messages at 2,000. I did not measure that by itself.
 Smaller clusters get no delay, because their short queries would pay it at every step.
+The final code, which has no delay at 400 workers, took 0.086 and 0.148 cores there.
 
 ## Limits
 

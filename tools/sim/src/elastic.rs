@@ -104,12 +104,45 @@ pub async fn inject_faults(sim: Sim, kind: ElasticFaults, until: Duration) {
         if victims.is_empty() {
             continue;
         }
-        sim.world().faults.active += 1;
-        sim.spawn(async move |sim| {
-            faults::silencing(&sim, victims.clone(), None, strike(&sim, kind, &victims)).await;
-            sim.world().faults.active -= 1;
-        });
+        start_fault(&sim, &victims, async move |sim, victims| strike(sim, kind, victims).await);
     }
+}
+
+/// See [`crate::Scenario::has_spot_night`]. It waits for a moment at which the members can spare their leader.
+pub async fn spot_night(sim: Sim) {
+    let holds_runs =
+        |world: &World, at: usize| world.machines[at].process.as_ref().is_some_and(|it| !it.runs.is_empty());
+    let is_due = |world: &World| {
+        world.faults.victims.is_empty() && world.machines.elastic().any(|at| holds_runs(world, at))
+    };
+    sim.until(|world| world.faults.may_end || (is_due(world) && world.machines.leader().is_some())).await;
+    let Some(leader) = sim.with(|world| Some(world.machines.leader().filter(|_| !world.faults.may_end)?.0))
+    else {
+        return;
+    };
+    sim.world().recorder.count("spot nights", leader);
+    *sim.world().faults.victims.entry(leader).or_default() += 1;
+    sim.world().faults.active += 1;
+    start_fault(&sim, &[leader], async |sim, victims| {
+        faults::inject(sim, Fault::PowerLoss, victims).await;
+        faults::end_fault(&mut sim.world(), Fault::PowerLoss, victims);
+    });
+    let fleet = sim.with(|world| Vec::from_iter(world.machines.elastic()));
+    let share = |from: usize, to: usize| &fleet[fleet.len() * from / 100..fleet.len() * to / 100];
+    start_fault(&sim, share(0, 15), async |sim, victims| replace(sim, victims, true).await);
+    start_fault(&sim, share(15, 30), async |sim, victims| replace(sim, victims, false).await);
+    start_fault(&sim, share(30, 40), async |sim, victims| {
+        faults::inject(sim, Fault::Partition, victims).await
+    });
+}
+
+fn start_fault(sim: &Sim, victims: &[usize], fault: impl AsyncFnOnce(&Sim, &[usize]) + 'static) {
+    let victims = victims.to_vec();
+    sim.world().faults.active += 1;
+    sim.spawn(async move |sim| {
+        faults::silencing(&sim, victims.clone(), None, fault(&sim, &victims)).await;
+        sim.world().faults.active -= 1;
+    });
 }
 
 fn choose_victims(world: &mut World) -> Vec<usize> {

@@ -41,10 +41,6 @@ impl Recorder {
         self.trace(format_args!("{what}: {detail}"));
     }
 
-    pub fn add(&mut self, what: &'static str, amount: usize) {
-        *self.counts.entry(what).or_default() += amount as u64;
-    }
-
     pub fn trace(&self, what: impl Display) {
         if self.is_tracing {
             println!("{:9.3} {what}", self.now.as_secs_f64());

@@ -99,9 +99,6 @@ impl World {
             message.encode(FormatVersion::NEWEST).expect("the newest version holds any message").concat(),
         );
         self.recorder.fingerprint(&frame);
-        if self.scenario.elastic > 0 && !self.machines[from].member.id.is_elastic() {
-            self.recorder.add("bytes sent by members", frame.len());
-        }
         if !self.network.is_cut(from, to) {
             self.transmit(from + to, || SimEvent::Frame { to, frame: frame.clone() });
         } else if self.has_bug(InjectedBug::StaleLeaderCommits)

@@ -86,3 +86,17 @@ fn a_job_fails_rather_than_fill_the_last_workers_memory_with_finished_tasks() {
     assert!(report.error.unwrap().message.contains("add workers"));
     assert!(cluster.reserved_for_plans < ByteCount::mib(8));
 }
+
+#[test]
+fn a_worker_is_sent_the_sources_of_a_stage_once() {
+    let [few, many] = [40, 840].map(|ranges| {
+        let mut cluster = mixed_cluster(1, 39);
+        let mut plan = plan(2000, 0, None);
+        plan.exchanges[0].ranges = ranges;
+        let job = cluster.submit(plan);
+        cluster.finish(job);
+        cluster.bytes_sent
+    });
+    let bytes_per_task = (many - few) / 800;
+    assert!(bytes_per_task < 400, "{bytes_per_task}");
+}
