@@ -53,7 +53,9 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | Subject | Decision | Commit |
 |---|---|---|
 | [One representation for every record](records-as-lanes.md) | Records are column vectors (then called lanes) of 64-bit words, and a vector of zeros takes no space. **Partly superseded** by [updating-groups.md](updating-groups.md) and [row-bytes.md](row-bytes.md) | `a53e599` |
-| [Counting and updating groups](updating-groups.md) | Keep vectors of sums and maxima in an exact hash table. Sorting and stamps were prototyped and dropped | `4d219b2` |
+| [Counting and updating groups](updating-groups.md) | Keep vectors of sums and maxima in an exact hash table. Sorting and stamps were prototyped and dropped. **Partly superseded** by [counting-by-rank.md](counting-by-rank.md) | `4d219b2` |
+| [Counting rows by the ranks of their keys](counting-by-rank.md) | A common key stays a rank for the whole job, and a group is found by position. What the realistic scans cost, and why | |
+| [Narrow decimals in 64 bits](decimals-in-words.md) | Prove from a batch's magnitudes that nothing overflows, or else use the general kernels | |
 | [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class. **Partly superseded** by [updating-groups.md](updating-groups.md) | `c240844` |
 | [One file for each aggregate function](aggregate-functions.md) | A function declares its states, and computes only its final value itself | `e566a4d` |
 | [Exact sums of doubles in half the bytes](sums-of-doubles.md) | Store a scaled integer and its exact residual | `cef4383` |
