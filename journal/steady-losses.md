@@ -21,7 +21,7 @@ Only restarts beyond the median now count.
 |---|---|---|---|---|
 | 48, direct exchange | 1.5 s | 18.8 s | 40.2 s | not run |
 | 48, merging on the reducers | 1.5 s | 20.0 s | 53.9 s | not run |
-| 20 | 2.4 s | 12.7 to 14.4 s | 17.9 s | 20.9 s |
-| 20 | 1.2 s | 12.7 to 14.4 s | no end in 55 s | no end in 55 s |
+| 20 | 2.4 s | 12.2 to 14.4 s | 17.9 and 18.0 s | 20.9 s |
+| 20 | 1.2 s | 12.2 to 14.4 s | no end in 55 s | no end in 55 s |
 
 **What is left.** The last row. While readers are killed to make room, little of their work survives at that rate, whatever is copied. Pausing them is the next step.
