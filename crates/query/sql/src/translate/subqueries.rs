@@ -125,6 +125,11 @@ impl Translator<'_> {
             }
             None => {
                 self.unknown_values.push(subquery.clone());
+                if let DataType::Interval(_) = storage {
+                    return not_impl_err!(
+                        "an interval that is not known, since its value decides the type of a sum"
+                    );
+                }
                 value.typed.scalar =
                     self.plan.add_constant(rel, ScalarExpr::Column(stored), &value.name, storage);
             }
