@@ -434,7 +434,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 230 | [Days beside a difference of instants became 24 hours each](bug-days-beside-elapsed-time.md), which is partly open |
 |  | [Computed days became 24 hours each in a sum with months](bug-days-summed-with-months.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
-| 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md), which is partly open |
+| 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
 | 250 | [A condition that was NULL did not guard the next one](bug-null-guarded-nothing.md) |
 | 252 | [The client computed the select list before WHERE](bug-select-list-before-where.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |
