@@ -1,7 +1,7 @@
 //! The leader's session with each worker, and the cluster's single view of which workers are dead.
 //!
 //! Every member either has a session, is still awaited, or is down. Only this module moves a worker between
-//! those states. It broadcasts the changes of one tick in one command. An [elastic](elastic) worker has a session or is
+//! those states. It broadcasts the changes of one tick in one command. An [elastic] worker has a session or is
 //! gone, and the others are not told which.
 
 mod briefings;
