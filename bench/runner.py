@@ -122,6 +122,7 @@ class Runner:
             return
         if self.options.keep_inputs:
             name = f"{type(case.input).__name__}-{zlib.crc32(repr(wanted).encode()):08x}"
+            self.options.keep_inputs.mkdir(parents=True, exist_ok=True)
             self.data = self.options.keep_inputs / name
         else:
             shutil.rmtree(self.data, ignore_errors=True)
