@@ -26,3 +26,5 @@ four that a file can have. From seven workers on, that writes a third more for i
 failure. A second job under a derived id was considered, but every retry, `job wait` and each output's record would have to follow the chain, and a client of
 0.2.0 would not: it would exit with 1 for a request that has published. The leader could recompute the result if it kept the earlier job's plan, which changes the log's format. The expected failure is
 `a_percentile_with_a_request_id_survives_the_loss_of_four_workers_of_nine`.
+
+**In 0.3.0** a percentile is [one job](cutting-into-stages.md), whose lost files are recomputed, so that case holds too. The tests named above were [changed or deleted](replaced-tests.md#one-engine-copies-of-runs-and-elastic-workers).

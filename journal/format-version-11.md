@@ -1,7 +1,7 @@
 # Format version 11
 
 The audit of `bdc434ae` found several bugs whose fixes seemed to need a change to the log or to a message. They were designed together, so that release 0.2.1
-has one new version. [Upgrading a cluster](../docs/upgrading.md#from-020-to-021) says what each does before `cluster finalize`.
+has one new version. The page on upgrading in release 0.2.1 says what each does before `cluster finalize`.
 
 ## What changed
 

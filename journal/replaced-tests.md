@@ -78,3 +78,35 @@ The simulator's new check that a drained machine keeps no file failed at seed 41
 so its drain ended, as the manual says that it does. It kept a file that no table had. Making such a drain wait passed the seed, but failed the older test of that documented behaviour. So the new check was wrong.
 It now spares a machine that the leader holds dead when it leaves. Seeds, faults and limits are the same. A second reader found that the first version took any
 worker's word for that. The condition that no table is left is checked only by the control scenarios. That reader also accepted the new `reduce_side_merges_on_hundreds…` test, as slightly weaker in its uncapped half.
+
+## One engine, copies of runs and elastic workers
+
+A model that wrote none of these changes read every difference in the existing tests and checkers since `c2309001`. It judged them by reading, and did not run them.
+Changes that only follow a new signature, or only add a case or an assertion, are left out.
+
+| Test | Change, and its reason | Verdict |
+|---|---|---|
+| A refused join, in the simulator | It was unreachable. The machine is now marked as gone, because one scenario exceeds the limit on elastic workers | **Weaker:** a wrong refusal passes in every other scenario. It should fail unless the worker is elastic and the scenario has over 2,048 of those |
+| `a_failure_in_the_client_raises_an_alert_until_its_output_is_written` | The client no longer computes windows, so an export fails instead | As strict about alerts. **Weaker:** it was the only test that `job wait --output` refuses a job that is only a step of its statement |
+| The simulator's check that everyone hears of a death | It spares workers that are not members, if elastic workers have faults | As strict in every old scenario |
+| `a_job_ends_while_the_workers_restart_in_turn`, `a_long_job_ends_while_links_time_out_faster_than_exclusions_end` | They were expected to fail, and must now pass with the same faults and limits | Stricter. In the first, a copy takes 1 ms whatever its size |
+| `a_worker_that_a_long_job_needs_goes_when_its_grace_is_over` | Runs now move. The same job must let the worker go in half of its grace, and redo nothing. A new test with long tasks reaches the end of the grace | Stricter for the old job. The new test counts lost workers, and does not limit the tasks that are redone |
+| `ranges_that_are_lost_late_are_redone_by_many_workers` | Its copies fail, so that there is something to redo | As strict about splitting. It no longer describes a default night |
+| The leader's memory, in `scheduler/tests/scale.rs` | Copies are made too, under the same limits | Stricter |
+| The audit's check for leftover files | The results of unnamed jobs are no longer excused | Stricter |
+| The leftovers in `tools/history`, and its list of workers | An episode may name its own promises, and elastic workers are left out of the list | As strict in every old episode |
+| `between-jobs`, the case of bug 119 in `known.py`, that of bug 157 in `output.py`, and two tests of a statement's earlier job | A percentile or a window is one job, so `LIMIT (SELECT …)` makes the earlier one | As strict: the faults and the assertions are the same |
+| The two cases of bug 157 in `known.py` | They kill the holders of a materialized edge, in place of an earlier job's result | Stricter: the loss of four of nine must now be survived |
+| `a_statement_starts_again_if_its_final_job_fails_for_a_lost_result` | Deleted. No job reads an earlier job's result any more | Accepted. The two rows above cover both losses that remain |
+| `a_join_does_not_lengthen_the_time_bound` | It was expected to fail (bug 151). Its successor requires a longer limit, which `EXPLAIN` shows and an option sets | The opposite assertion. **Promise 4.3 was loosened** to what the code did, [on purpose](bug-joins-and-the-time-bound.md) |
+| `a_join_that_does_not_fit_is_refused`, `a_dimension_fits_within_the_cap_or_is_refused_with_its_size` | The same joins must now give the right rows within the cap | Stricter |
+| `a_change_that_the_client_would_commit_on_every_retry_is_refused`, `test_dynamic_allocation_needs_a_standing_cluster` | The refusals were withdrawn. A repeated insert must take effect once, and the query must be right | As strict. Only `INSERT` is repeated, and not a tiny `--save` or `CREATE OR REPLACE` |
+| `in_input_that_is_staged_from_s3` | It has 20 columns, because one column no longer reaches the disk | As strict: it still requires that a bit was flipped |
+| `a_small_worker_and_its_executor_map_their_code_in_pieces_of_32_kib` | It runs with `userfaultfd` denied, and another test covers the new way | As strict |
+| A scan that matches nothing, in `flight/lifetimes.py` | It is a job, so the client cancels it instead of closing its cursor | Stricter: the job must be seen to be cancelled |
+| Two rewrites in `storage/publishing.rs`, one message in `flight/planning.py`, and `a_bad_argument_stays_refused_if_the_output_was_written_before` | The workers get keys for S3, and only a tiny statement runs in the client | As strict |
+| `sql/tests/guards.rs` | Its checks moved to `plans.rs`, but for that of a dropped key check, which no longer exists | As strict |
+| Two unit tests of the client's engine, and one of staged segments | Deleted with their code. Downloads have a property test of their own | Accepted |
+
+Some tests did not change, but show less than they did. `a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs` and the episode `unequal-cores` relied on a join that failed without
+its memory, and such a join now spills. The removal of dead members also shifts the simulator's random numbers, so a seed that was kept for one bug may no longer reach it.
