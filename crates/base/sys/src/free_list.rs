@@ -12,8 +12,8 @@ use std::alloc::{Layout, handle_alloc_error};
 use std::sync::{Mutex, MutexGuard};
 use std::{io, thread};
 
+use crate::ALIGN;
 use crate::mapping::{HUGE_PAGE, Mapping};
-use crate::{ALIGN, shared_charge};
 
 /// This limit keeps the linear search short.
 const MAX_MAPPINGS: usize = 1024;
@@ -32,7 +32,6 @@ fn free_list() -> MutexGuard<'static, FreeList> {
 /// Call it again when the work changes, because it also resets the ceiling. `ceiling` is what [`page_ceiling`] returned
 /// after earlier work of the same kind. Without one, the ceiling is half of `max_bytes`.
 pub fn retain_free_pages(max_bytes: usize, ceiling: Option<usize>) {
-    shared_charge::release();
     let mut list = Vec::with_capacity(MAX_MAPPINGS + 1);
     let mut free_list = free_list();
     list.append(&mut free_list.oldest_first);
@@ -45,7 +44,6 @@ pub fn retain_free_pages(max_bytes: usize, ceiling: Option<usize>) {
 
 /// Returns all retained pages to the kernel.
 pub fn release_retained_pages() {
-    shared_charge::release();
     free_list().evict_down_to(0);
 }
 
@@ -67,7 +65,7 @@ pub fn page_ceiling() -> usize {
 }
 
 pub fn retained_page_bytes() -> usize {
-    shared_charge::retained_bytes() + free_list().retained_bytes
+    free_list().retained_bytes
 }
 
 /// Returns retained pages if there are any that fit, and otherwise new ones. Return them with [`free`].

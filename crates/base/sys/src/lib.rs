@@ -22,7 +22,6 @@ pub mod process;
 mod program_text;
 mod scratch;
 mod shared;
-mod shared_charge;
 mod simd;
 mod uring;
 
@@ -44,6 +43,5 @@ pub use pages::{PageBuffer, Slab, prefetch, prefetch_to_l2};
 pub use private::{make_private_folder, set_private_umask};
 pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
-pub use shared_charge::SharedCharge;
 pub use simd::{force_portable_loops, run_vectorized};
 pub use uring::{DirectRead, check_io_uring, read_batch};

@@ -3,10 +3,7 @@
 use std::hint::black_box;
 use std::thread;
 
-use tidewater_sys::{
-    PageBuffer, SharedCharge, SharedMemory, process, release_retained_pages, retain_free_pages,
-    retained_page_bytes, spawn_thread,
-};
+use tidewater_sys::{PageBuffer, process, retain_free_pages, retained_page_bytes, spawn_thread};
 
 #[global_allocator]
 static ALLOCATOR: tidewater_executor::ExecutorAllocator = tidewater_executor::ExecutorAllocator;
@@ -29,23 +26,6 @@ fn spare_pages_give_way_to_any_allocation_that_needs_their_room() {
         assert_eq!(retained_page_bytes(), LARGE);
         allocate();
         assert_eq!(retained_page_bytes(), 0);
-    }
-
-    // Shared pages keep their contents while they are charged, and between charges until their room is needed.
-    let (shared, _file) = SharedMemory::create(LARGE).unwrap();
-    // SAFETY: this is the only shared memory, and each slice is dropped at once, while there is a charge.
-    unsafe {
-        let charge = SharedCharge::new(&shared, 0..LARGE);
-        shared.slice(0..1)[0] = 7;
-        release_retained_pages();
-        drop(charge);
-        assert_eq!(retained_page_bytes(), LARGE);
-        for expected in [7, 0] {
-            let charge = SharedCharge::new(&shared, 0..LARGE);
-            assert_eq!(shared.slice(0..1)[0], expected);
-            drop(charge);
-            allocations[0]();
-        }
     }
 
     // The retained pages now take all of the limit, and a thread's stacks do not come from the allocator.

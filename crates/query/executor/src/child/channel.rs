@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use parking_lot::{Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
 use tidewater_sys::child;
-use tidewater_sys::{SharedCharge, SharedMemory, SharedSlice};
+use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::TaskError;
 
 use crate::protocol::{Delivery, ExecutorCall, SharedLayout};
@@ -25,13 +25,6 @@ impl WorkerChannel {
 
     pub fn staging_bytes(&self) -> usize {
         self.layout.staging.len()
-    }
-
-    /// Counts the first `bytes` of the area for transfers against the executor's limit.
-    pub fn charge_transfers(&self, bytes: usize) -> SharedCharge {
-        let start = self.layout.transfers.start;
-        // SAFETY: only a fetch reads that area, and it holds a charge for longer than any delivery.
-        unsafe { SharedCharge::new(&self.shared, start..start + bytes) }
     }
 
     /// Locks the socket between two attempts, so that a thread left over from the first cannot make a call while

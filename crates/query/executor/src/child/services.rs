@@ -17,7 +17,7 @@ use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
 use tidewater_exec::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 use tidewater_run::{Buckets, SpillSink, SpillSummary};
 use tidewater_storage::{LocalReplica, ReplicaReader};
-use tidewater_sys::{DirectFile, PageBuffer, SharedCharge, SharedSlice, align_down, process};
+use tidewater_sys::{DirectFile, PageBuffer, SharedSlice, align_down, process};
 use tidewater_types::{FileLocation, InputFile, TaskDescription, TaskError};
 
 use super::channel::WorkerChannel;
@@ -61,7 +61,7 @@ impl WorkerServices for RemoteServices {
     }
 
     fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError> {
-        let reservation = self.channel.charge_transfers(memory);
+        let reservation = PageBuffer::sparse(memory);
         self.channel.call::<()>(&ExecutorCall::StartFetch { spans: spans.to_vec(), memory })?;
         Ok(Box::new(Fetch { channel: &self.channel, delivered: None, _reservation: reservation }))
     }
@@ -104,7 +104,7 @@ impl WorkerServices for RemoteServices {
 struct Fetch<'a> {
     channel: &'a WorkerChannel,
     delivered: Option<SharedSlice>,
-    _reservation: SharedCharge,
+    _reservation: PageBuffer,
 }
 
 impl ShuffleInput for Fetch<'_> {

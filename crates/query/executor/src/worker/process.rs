@@ -138,6 +138,10 @@ impl Executor {
         let is_new_plan = !self.holds(plan);
         let previous = self.latest.replace((Arc::downgrade(plan), task.stage));
         let is_new_stage = previous.as_ref().is_none_or(|&(_, stage)| is_new_plan || stage != task.stage);
+        if is_new_stage && previous.is_some() {
+            // SAFETY: the last attempt's session has ended, and this one's has not started to fetch.
+            unsafe { self.shared.release_from(SharedLayout::new(&self.memory).transfers.start) };
+        }
         if is_new_stage && self.memory.must_unmap_code {
             // The worker would otherwise keep the code of every request and every stage that it has ever handled.
             process::release_program_text();

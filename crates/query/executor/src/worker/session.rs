@@ -157,6 +157,11 @@ impl<'a> AttemptSession<'a> {
             buffer: transfer.data.range(),
             is_last_of_source: transfer.is_last_of_source,
         });
+        if fetcher.is_finished() && self.worker.memory.is_tight() {
+            // The task's limit counts these pages only while it fetches, and a sort goes on to write its result.
+            // SAFETY: no request is in flight, and the executor gave up its last delivery before this call.
+            unsafe { self.shared.release_from(self.layout.transfers.start) };
+        }
         self.fetcher = Some(fetcher);
         Ok(delivery)
     }
