@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::execution::{Execution, MIN_ABSENCE_TIMEOUT, STRAGGLER_FACTOR};
+use crate::execution::{Execution, STRAGGLER_FACTOR};
 use crate::graph::TaskGraph;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::{JobInfo, time_for};
@@ -100,7 +100,7 @@ pub fn stalled_attempts(
 ) -> Vec<(WorkerIdx, Duration)> {
     let is_stalled = |&worker: &WorkerIdx| {
         let attempt = execution.attempts.get(task, worker);
-        !attempt.is_queued && now > attempt.started + elapsed * STRAGGLER_FACTOR + MIN_ABSENCE_TIMEOUT
+        !attempt.is_queued && now > attempt.started + elapsed * STRAGGLER_FACTOR + STRAGGLER_MARGIN
     };
     execution
         .attempts
