@@ -29,6 +29,8 @@ A new holder that restarts forgets what it had left to verify. It has just writt
 |---|---|---|
 | Replacing three members | The replacement was elected, and had never seen itself join | A first list of members counts its learners |
 | Shrinking from 16 to 4 | The second step of four took all three holders of a file. The guard rightly kept them, but real machines would have been gone | Holders that stop together wait until repair has copied the file. One worker that stops copies nothing |
+| Seed 5936 of the simulator | With many dead and a replacement there was no wait at all. A worker was removed 3 s after a reboot, while it held an upload's files | A replaced member always gets 10 s |
+| The simulator's drains | A draining worker that was removed while down took itself for drained, and left with its replicas | It joins again unless its folder is empty |
 | Two tests of `cluster remove` | The cluster was quicker than the operator, who got "no worker" | Removing a former member succeeds |
 
 **Wrong guess.** The failed shrink was first put down to the wait growing again once a removal left few members dead. That can happen, so a deadline now never moves later, but it was not the cause.

@@ -59,8 +59,7 @@ impl Healing {
             let wait = match (position < replacements, are_many) {
                 (false, false) => WAIT,
                 (false, true) => WAIT_IF_MANY_ARE_DEAD,
-                (true, false) => WAIT_IF_REPLACED,
-                (true, true) => Duration::ZERO,
+                (true, _) => WAIT_IF_REPLACED,
             };
             let deadline = self.deadlines.entry(worker).or_insert(Duration::MAX);
             *deadline = (since + wait).min(*deadline);
