@@ -61,7 +61,8 @@ for each 100 ns of user time.
 We have no such figures for the realistic data. At the size that we had, 48 million rows, its reads are large without a loan.
 
 Keeping the fetch window's pages between tasks removed a third of all page faults (338,000 to 224,000 on 144 million rows), and gained no time:
-5.7 s against 6.0, as medians. It stays because it also counts those pages against a large worker's task after its fetch, which nothing did.
+5.7 s against 6.0, as medians. It was kept at first, because it also counted those pages against a large worker's task after its fetch. Then the
+reproduction of bug 171 found them resident while a sort wrote its result, and commit `666a6354` was reverted.
 
 ## What failed, or was not worth building
 

@@ -110,3 +110,13 @@ Changes that only follow a new signature, or only add a case or an assertion, ar
 
 Some tests did not change, but show less than they did. `a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs` and the episode `unequal-cores` relied on a join that failed without
 its memory, and such a join now spills. The removal of dead members also shifts the simulator's random numbers, so a seed that was kept for one bug may no longer reach it.
+
+## After the merge of copies, elastic workers and the one engine
+
+| Test | Why it was wrong | What replaces it |
+|---|---|---|
+| The simulator's bound of 300 s, for `graphs_of_stages_keep_every_promise` and `elastic_workers_come_and_go_and_break_no_promise` | It was set for chains of at most 7 stages on a whole fleet. Seeds 240300 and 240900 draw graphs of up to 44 stages, and seed 220 runs jobs sized for 64 workers on what is left when nothing replaces them. All three finish tasks steadily up to the bound, and in the first two the usable slots are busy over 90% of the time. On 300 of the heaviest seeds, commit `c2309001` had a median of 73 s, a 90th percentile of 145 s and one such failure, seed 241630, outside the test's range. The merged code had 78 s, 134 s and these two | The same bound, extended by 3 s for each stage beyond 7 and each unreplaced worker. The extensions stop at the first 3 s in which no task finishes. No other scenario earns any |
+| `compacting_a_table_keeps_a_confirmed_insert` | It paused the client while rows passed through its temporary folder, and they no longer do | The compaction has a slow filter, and the test requires its job to run before and after the INSERT. The checks of the rows are the same |
+
+Seed 945 reached the same bound for another reason, and that was fixed in the scheduler. A slow owner lost every merge to a speculative attempt, one every 3.4 s, while the others idled. An attempt counted as
+stalled only if it took 5 s more than three times the winner's time, so the owner was never excluded. The margin is now 1 s, as for a straggler. Three stalls in a row are still needed.

@@ -7,7 +7,7 @@ import signal
 import time
 
 from lab import listing
-from workload import DAILY, ENDS_IN_CLIENT, PLANS, QUERIES, REPLACED_UNDER_INSERTS, TABLES, VIEWS, sql_of
+from workload import DAILY, PLANS, QUERIES, REPLACED_UNDER_INSERTS, TABLES, VIEWS, sql_of
 
 
 class Client:
@@ -110,7 +110,7 @@ class Client:
         if self.random.random() < 0.5:
             more = {"folder": self.lab.folder / "out" / str(fields["tag"])}
             words += ["--output", more["folder"], *(["--partition-by", "day"] if fields["query"] in DAILY else [])]
-        if fields["query"] not in ENDS_IN_CLIENT and self.random.random() < 0.15:
+        if self.random.random() < 0.15:
             self.request(fields, words, **more)
         else:
             self.call(fields, "run", *words, **more)

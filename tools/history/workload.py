@@ -49,7 +49,6 @@ DIMENSION_ROWS = 800_000
 ENTRY_BY_JOIN = f"""SELECT {{tag}} AS tag, CAST(weight_g % 5 AS BIGINT) AS k, count(*) AS n FROM {{scans}}
     JOIN dimension ON shipment_id % {DIMENSION_ROWS} = id GROUP BY 2 HAVING max(a) >= min(b) AND max(c) > 0"""
 ENTRIES, DAILY = ["entry", "entry-values"], ["days-all", "days-012", "days-23"]
-ENDS_IN_CLIENT = {"window", "running-min"}
 # For each cluster table, the queries that write it.
 TABLES = {
     "totals": ["rollup", "rollup-even"],

@@ -161,6 +161,8 @@ impl Client {
             if world.scenario.splits_tasks {
                 workload::allow_splitting(&mut world.random, &mut plan);
             }
+            world.deadline_extensions +=
+                plan.stage_kinds().count().saturating_sub(workload::MAX_CHAIN_STAGES) as u32;
             let is_poisoned = world.history.jobs.get(&id).is_some_and(|job| job.is_poisoned);
             if is_poisoned && manifest.is_none() && world.scenario.poison == Some(Poison::AbortEverywhere) {
                 // With far more tasks than workers, the job must not try each of them once before it fails.

@@ -184,6 +184,8 @@ async fn replace(sim: &Sim, victims: &[usize], has_notice: bool) {
     if sim.chance(0.9) {
         sim.sleep_ms(0..10_000).await;
         add_workers(&mut sim.world(), lost);
+    } else {
+        sim.world().deadline_extensions += lost as u32;
     }
 }
 

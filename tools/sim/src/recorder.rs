@@ -14,7 +14,7 @@ pub struct Recorder {
     /// The virtual time that each record gets.
     now: Duration,
     fingerprint: u64,
-    counts: BTreeMap<&'static str, u64>,
+    pub counts: BTreeMap<&'static str, u64>,
     violation: Option<Violation>,
 }
 

@@ -20,6 +20,8 @@ use crate::random_stages::random_stages;
 pub const FILE_SIZE: ByteCount = ByteCount::mib(8);
 pub const SMALL_JOB_DISK: ByteCount = ByteCount::mib(100);
 pub const REPLICAS: u8 = 3;
+/// No plan but a random graph has more stages than this, with its merge levels.
+pub const MAX_CHAIN_STAGES: usize = 7;
 
 /// What a run or a file holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -50,6 +50,8 @@ pub struct World {
     pub calls: BTreeMap<Call, Option<ClientReply>>,
     pub busy_clients: usize,
     pub jobs_have_ended: bool,
+    /// One for each stage beyond those of the longest chain, and for each elastic worker that nothing replaced.
+    pub deadline_extensions: u32,
     /// The operations that processes have requested, and that the executor has yet to start.
     pub operations: Vec<(Pid, Operation)>,
     /// The task that is being polled, and its process.
@@ -73,6 +75,7 @@ impl World {
             calls: BTreeMap::new(),
             busy_clients: 0,
             jobs_have_ended: false,
+            deadline_extensions: 0,
             operations: Vec::new(),
             running: Default::default(),
             recorder: Recorder::new(scenario.trace),
@@ -494,6 +497,9 @@ impl World {
             ControlAction::Diverged => unreachable!("no backup is of a cluster of one that has grown since"),
             ControlAction::Unsupported(_) => unreachable!("every build supports the cluster version"),
             ControlAction::JoinRefused(reason) => {
+                let is_one_too_many =
+                    self.scenario.elastic > 2048 && self.machines[pid.at].member.id.is_elastic();
+                assert!(is_one_too_many, "a join was refused: {reason}");
                 self.recorder.count("joins refused", reason);
                 self.machines[pid.at].is_gone = true;
             }

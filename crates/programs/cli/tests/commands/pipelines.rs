@@ -246,4 +246,10 @@ fn a_statement_that_stops_in_an_earlier_job_reports_the_id_of_its_final_job() {
     let (success, final_id) = run(1);
     success.succeeded();
     assert_eq!(reported_id, final_id);
+    let jobs = cluster.run_json(&["job", "list"]);
+    let mut jobs = jobs.as_array().unwrap().iter();
+    let step = jobs.find(|job| job["id"] != final_id && job["job_state"] == "succeeded").unwrap();
+    cluster
+        .run(&["job", "wait", step["id"].as_str().unwrap(), "--output", &cluster.path("out")])
+        .ended_with(2, "only a step");
 }
