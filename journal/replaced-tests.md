@@ -120,3 +120,11 @@ its memory, and such a join now spills. The removal of dead members also shifts 
 
 Seed 945 reached the same bound for another reason, and that was fixed in the scheduler. A slow owner lost every merge to a speculative attempt, one every 3.4 s, while the others idled. An attempt counted as
 stalled only if it took 5 s more than three times the winner's time, so the owner was never excluded. The margin is now 1 s, as for a straggler. Three stalls in a row are still needed.
+
+A second reader judged both replacements from the code and the old traces, and ran nothing. The old bound was wrong for the three seeds: each had outlived its faults, and was working steadily on its last job.
+The new bound still catches a hang, at most 6 s later, and an endless livelock, because the extensions are finite. **But it is weaker than the table says.** Every scenario with graphs or elastic faults earns extensions,
+including `copies_of_runs_keep_every_promise` and the large fleets, whose bound was not shown to be wrong. There is no cap, so 1,000 unreplaced workers earn 50 min. Any attempt that a member seals counts as progress,
+even a redone one, so a long crawl that ends in time passes. Only the two named tests should earn extensions, and at most 100, which doubles the bound.
+
+The old compaction test was wrong, since it waited for a file that is no longer written. Its replacement is as strict for bug 1: the INSERT ends while the compaction's job runs, so a plain replacement would erase the row,
+and a missed overlap fails the test. It does not cover an INSERT between the opening of the table and the acceptance of the job.
