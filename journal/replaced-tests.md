@@ -86,8 +86,8 @@ Changes that only follow a new signature, or only add a case or an assertion, ar
 
 | Test | Change, and its reason | Verdict |
 |---|---|---|
-| A refused join, in the simulator | It was unreachable. The machine is now marked as gone, because one scenario exceeds the limit on elastic workers | **Weaker:** a wrong refusal passes in every other scenario. It should fail unless the worker is elastic and the scenario has over 2,048 of those |
-| `a_failure_in_the_client_raises_an_alert_until_its_output_is_written` | The client no longer computes windows, so an export fails instead | As strict about alerts. **Weaker:** it was the only test that `job wait --output` refuses a job that is only a step of its statement |
+| A refused join, in the simulator | It was unreachable. The machine is now marked as gone, because one scenario exceeds the limit on elastic workers | It was weaker, since a wrong refusal passed in every other scenario. **Restored:** it fails unless the worker is elastic and the scenario has over 2,048 of those |
+| `a_failure_in_the_client_raises_an_alert_until_its_output_is_written` | The client no longer computes windows, so an export fails instead | As strict about alerts. But it was the only test that `job wait --output` refuses a job that is only a step of its statement. That check is **restored** in `commands/pipelines.rs` |
 | The simulator's check that everyone hears of a death | It spares workers that are not members, if elastic workers have faults | As strict in every old scenario |
 | `a_job_ends_while_the_workers_restart_in_turn`, `a_long_job_ends_while_links_time_out_faster_than_exclusions_end` | They were expected to fail, and must now pass with the same faults and limits | Stricter. In the first, a copy takes 1 ms whatever its size |
 | `a_worker_that_a_long_job_needs_goes_when_its_grace_is_over` | Runs now move. The same job must let the worker go in half of its grace, and redo nothing. A new test with long tasks reaches the end of the grace | Stricter for the old job. The new test counts lost workers, and does not limit the tasks that are redone |
