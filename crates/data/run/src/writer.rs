@@ -43,6 +43,8 @@ struct SpillStaging<'s, S> {
     checksum_seed: ChecksumSeed,
     bytes: PageBuffer,
     filled: usize,
+    /// They are sent when this many are filled.
+    write_bytes: usize,
     /// Bytes of the spill that came before these.
     written: u64,
     /// Where each finished bucket ends, and how many of those the sink has been told of.
@@ -122,14 +124,18 @@ impl<S: SpillSink> RunWriter<S> {
 
         let is_in_memory = self.output.sink.reserve_memory(max_bytes)?;
         let file_offset = (!is_in_memory).then_some(self.output.file_bytes);
-        // The last block before a write starts under `WRITE_BYTES`, and ends with an extent of any size.
-        let room = max_bytes.min(WRITE_BYTES + BLOCK_BYTES + 2 * largest_extent + index_bytes);
+        // Long records make the writes start earlier, so that staging several takes no more memory than staging one.
+        let write_bytes =
+            (WRITE_BYTES + BLOCK_BYTES).saturating_sub(largest_extent).clamp(BLOCK_BYTES, WRITE_BYTES);
+        // The last block before a write starts under `write_bytes`, and ends with an extent of any size.
+        let room = max_bytes.min(write_bytes + BLOCK_BYTES + largest_extent + index_bytes);
         let bytes = PageBuffer::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
         let output = &mut self.output;
         let mut staging = SpillStaging {
             checksum_seed: self.checksum_seed,
             bytes,
             filled: 0,
+            write_bytes,
             written: 0,
             bucket_ends: Vec::new(),
             reported_ends: 0,
@@ -219,7 +225,7 @@ impl<S: SpillSink> SpillStaging<'_, S> {
             self.filled += CHECKSUM_BYTES;
             let block = &mut self.bytes[start..self.filled];
             self.checksum_seed.finish_block(block, first.bucket, first.kind, sorted.is_some());
-            if self.filled >= WRITE_BYTES {
+            if self.filled >= self.write_bytes {
                 self.write(align_down(self.filled as u64) as usize)?;
             }
         }
