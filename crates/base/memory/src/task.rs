@@ -90,6 +90,11 @@ impl OperatorBudgets {
         Self { rows: self.rows + rows, input: self.input + loan - rows, ..self }
     }
 
+    /// Returns the size of a shuffle buffer with borrowed memory. Its layouts may take another eighth of its size.
+    pub fn buffer_with_loan(buffer: usize, loan: usize) -> usize {
+        buffer + loan / 9 * 8
+    }
+
     /// Returns the part of `result` that buffers the written file. The encoder emits a whole row group at once, and a
     /// buffer for most of one lets the task continue meanwhile.
     pub fn result_output_buffer(&self) -> usize {

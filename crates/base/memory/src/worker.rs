@@ -157,7 +157,8 @@ impl WorkerBudget {
     const MAX_TLS_BUFFERS: u64 = 320 << 20;
     /// Enough for the resident code of a worker, and of executors that have evaluated every kind of expression.
     const ALL_CODE_BYTES: u64 = 32 << 20;
-    /// The pages of code that a worker and its executor run during a job, apart from the query's functions.
+    /// The pages of code that a worker and its executor run during a job, apart from the query's functions and
+    /// [`Self::WORKER_CODE_BYTES`].
     const RUNNING_CODE_BYTES: u64 = 6 << 20;
     /// The code that only the worker runs, together with what the kernel maps around it.
     const WORKER_CODE_BYTES: u64 = 3 << 20;
@@ -258,10 +259,10 @@ impl WorkerBudget {
 
     /// Returns the most that a small worker's only task may borrow, in addition to its budget.
     ///
-    /// It is most of the memory for frames, and that of [`Self::reserve_for_worker_code`]. Both can be idle only if just the
-    /// code that runs is resident.
+    /// It is most of the memory for frames, which can be idle only if just the code that runs is resident. Even then,
+    /// that code needs the memory of [`Self::reserve_for_worker_code`].
     pub fn max_loan(&self) -> ByteCount {
-        let reserves = self.frames.0 - Self::UNLENT_FRAMES.0 + Self::WORKER_CODE_BYTES;
+        let reserves = self.frames.0 - Self::UNLENT_FRAMES.0;
         ByteCount(if self.slots == 1 && self.is_tight() { reserves } else { 0 })
     }
 

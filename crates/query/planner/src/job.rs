@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use tidewater_datasource::{FileOpener, build_input};
-use tidewater_memory::TaskBudget;
+use tidewater_memory::{OperatorBudgets, TaskBudget};
 use tidewater_physical_plan::{
     AggregationPlan, Branch, ExchangeContent, ExchangeKind, Operator, PhysicalPlan, Routing, SinkKind,
     Source, SourceKind, Stage, stage_budget,
@@ -165,8 +165,9 @@ impl StagedJob {
             let tasks = f64::from(self.scan_phase(&self.inputs[own.clone()]).tasks);
             let run_bytes =
                 flow.bytes(tasks, flow.producer.combiner as f64) * flow.compression_ratio(tasks) / tasks;
-            let spills =
-                run_bytes / (SPILL_FILL * (flow.producer.buffer as f64 + self.cluster.loan.0 as f64));
+            let buffer =
+                OperatorBudgets::buffer_with_loan(flow.producer.buffer, self.cluster.loan.as_usize());
+            let spills = run_bytes / (SPILL_FILL * buffer as f64);
             for PlannedInput { scan, input } in self.inputs[own].iter_mut().filter(|_| spills > 1.0) {
                 let scan = &self.draft.scans[*scan];
                 let split_size = ByteCount((input.split_size.0 as f64 * spills.round() / spills) as u64);
