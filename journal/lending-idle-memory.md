@@ -22,9 +22,9 @@ fewer bytes can shorten it much. The distinct stage is limited by the cores, and
 
 ## The design
 
-A worker with one slot and a small cap lends its task the memory for large frames, all but 1.5 MiB, and the 3 MiB that were set aside for code
-which is no longer resident. That is 9.2 MiB of 64. A distinct task uses it for longer spans and a larger fetch window, and other tasks for
-their run buffer.
+A worker with one slot and a small cap lends its task the memory for large frames, all but 1.5 MiB. That is 6.2 MiB of 64. A distinct task uses
+it for longer spans and a larger fetch window, and other tasks for their run buffer. The gains below were measured with a loan of 9.2 MiB,
+which was [too much](#two-mistakes-in-the-first-loan).
 
 | How the memory comes back | Outcome |
 |---|---|
@@ -63,6 +63,26 @@ We have no such figures for the realistic data. At the size that we had, 48 mill
 Keeping the fetch window's pages between tasks removed a third of all page faults (338,000 to 224,000 on 144 million rows), and gained no time:
 5.7 s against 6.0, as medians. It was kept at first, because it also counted those pages against a large worker's task after its fetch. Then the
 reproduction of bug 171 found them resident while a sort wrote its result, and commit `666a6354` was reverted.
+
+## Two mistakes in the first loan
+
+**A task grew by more than it had borrowed.** The hostile suite's sorts of 2.6 MiB keys reached the hard limit in their group stage. We suspected
+the limits on program text, the kept fetch pages and the new stages. A trace of the executor's mappings showed that the refused one was 10.5 MiB
+for staging a spill. Staging took room for a whole write and twice the largest extent, or for the whole spill if that was less. Without a loan,
+the run buffer held one row of 5.2 MiB, which hid this. With the loan it held two, so staging doubled too.
+
+A block ends with at most one long extent, and writes now start earlier when extents are long. So staging takes the longest record and 128 KiB,
+or one huge page. With only this change, the two cases passed six times of six.
+
+**The cap could be passed.** The loan included the 3 MiB for the worker's own code, because we took all running code to be 6 MiB. In hostile cases
+it was 6.5 to 8.7 MiB, beside 4.9 to 7.0 MiB of the worker's private memory. With the task's limit of 48.3 MiB, the sum reached 64.7. The highest
+real peak in that suite was 57.3, but one task had mapped 47.9 MiB, and nothing kept it from touching all that. Those 3 MiB are no longer lent, and
+the highest sum in the suite is now 61.5.
+
+We do not know what the smaller loan costs. One rollup with each, on an overloaded machine, took 46 s with the larger and 57 with the smaller, and
+peaked at 54.1 and 49.5 MiB. On an idle machine that job takes 12 s.
+
+The worker measures itself only before each task. If it outgrows its own budgets during one, the loan stays until that task ends.
 
 ## What failed, or was not worth building
 
