@@ -68,9 +68,9 @@ class Client:
         if folder:
             shutil.rmtree(folder, ignore_errors=True)
         if fields.get("table") == "ledger" and "effect" in fields and result["outcome"] == "ok" and "job" in result:
+            machines = [[*map(lab.cluster.data, machine)] for machine in lab.machines] + [[data] for data in lab.spare_folders]
             result["disks"] = sum(
-                any(result["job"] in name for n in machine for name in listing(lab.cluster.data(n) / "files"))
-                for machine in lab.machines
+                any(result["job"] in name for data in folders for name in listing(data / "files")) for folders in machines
             )
         lab.record("call", client=self.name, **fields, **result)
         return result

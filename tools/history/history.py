@@ -23,6 +23,7 @@ import hostile
 import limits
 import mounts
 import races
+import removal
 import scenarios
 from checker import Checker, load
 from client import Client
@@ -45,6 +46,7 @@ EPISODES = [
     "bare-reboot",
 ]
 SCRIPTS = scenarios.EPISODES | limits.EPISODES | mounts.EPISODES | hostile.EPISODES | races.EPISODES | elastic.EPISODES
+SCRIPTS |= removal.EPISODES
 EPISODES += SCRIPTS
 
 
@@ -130,7 +132,8 @@ def record(args):
     elif is_usable:
         finish(lab, nemesis, first, bystanders)
     lab.is_over.set()
-    for name in [f"n{n}" for n in range(args.workers)] + ["gateway"] * bool(lab.gateway):
+    spares = [folder.name for folder in lab.spare_folders]
+    for name in [f"n{n}" for n in range(args.workers)] + spares + ["gateway"] * bool(lab.gateway):
         lines = (args.keep / f"{name}.log").read_text(errors="replace").splitlines()
         lab.look_for_secrets(f"{name}.log", "\n".join(lines))
         lab.record("log", name=name, crashes=[line[:500] for line in lines if re.search(r"panicked|\bcrashed\b", line)][:5])

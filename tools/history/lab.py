@@ -97,6 +97,7 @@ class Lab:
         self.wanted, self.running, self.peaks = set(), {}, [0] * self.size
         # The members that have been drained, by worker, until their processes are stopped.
         self.drained = {}
+        self.spare_folders = []
         self.leader, self.gateway, self.is_over = 0, None, threading.Event()
         for name in ("out", "scratch", "tmp", "markers"):
             (self.folder / name).mkdir()
@@ -229,15 +230,17 @@ class Lab:
         result, status = self.ask("cluster", "status")
         if not status:
             return []
-        hosts = [address.split(":")[0] for address in self.cluster.addresses]
+        numbers = {address.split(":")[0]: n for n, address in enumerate(self.cluster.addresses)}
         members = [worker for worker in status["workers"] if worker.get("role") != "elastic"]
-        workers = [{**worker, "n": hosts.index(worker["address"].split(":")[0])} for worker in members]
-        self.leader = next((worker["n"] for worker in workers if worker["leader"]), self.leader)
+        # The spares of removal.py share the number after the last worker's.
+        workers = [{**worker, "n": numbers.get(worker["address"].split(":")[0], self.size)} for worker in members]
+        leader = next((worker["n"] for worker in workers if worker["leader"]), self.leader)
+        self.leader = leader % self.size
         self.record(
             "status",
             start=result["start"],
             end=result["end"],
-            leader=self.leader,
+            leader=leader,
             term=status["term"],
             states=[[worker["n"], worker["id"], worker["state"], bool(worker["slow"])] for worker in workers],
         )
