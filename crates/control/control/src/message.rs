@@ -249,6 +249,8 @@ pub(crate) enum WorkerCommand {
     /// Answers [`WorkerEvent::LookUpPeers`]. A peer that has no address is dead.
     PeersFound(Arc<[(WorkerId, Option<String>)]>),
     Elastic(ElasticCommand),
+    /// Lists all the files that are being moved to the worker from their last holders, which are stopping.
+    Hurry(Vec<FileId>),
 }
 
 /// Tells an elastic worker what a member would read in its log.

@@ -6,7 +6,7 @@
 //!
 //! Workers that stop together may be all the holders of a file, and may never return. They then wait for repair to copy it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::WorkerId;
 
@@ -14,7 +14,7 @@ use super::jobs::JobManager;
 use super::sessions::Sessions;
 use crate::catalog::TableFile;
 use crate::context::ControlContext;
-use crate::message::ShutdownUrgency;
+use crate::message::{ShutdownUrgency, WorkerCommand};
 
 /// Returns the stopping workers that may be released now. If the leader itself is stopping, it starts a transfer of
 /// leadership instead.
@@ -33,7 +33,11 @@ pub(super) fn releasable(cx: &mut ControlContext, sessions: &Sessions, jobs: &Jo
         return Vec::new();
     }
     let mut last_holders = BTreeSet::new();
-    if cx.consensus.membership().is_majority(|id| sessions.is_active_voter(id)) {
+    let may_stay = |id| {
+        !sessions.liveness.is_reported_dead(id)
+            && sessions.get(id).is_none_or(|it| it.is_active() || !it.is_ready())
+    };
+    if cx.consensus.membership().is_majority(may_stay) {
         let files = cx.catalog.tables.files().filter(|(_, _, file)| is_about_to_vanish(sessions, file));
         last_holders.extend(files.flat_map(|(_, _, file)| file.holders()));
     }
@@ -46,9 +50,28 @@ pub(super) fn releasable(cx: &mut ControlContext, sessions: &Sessions, jobs: &Jo
     stopping.into_iter().filter(may_stop).map(|(worker, _)| worker).collect()
 }
 
-/// Whether a file has replicas, and all of them are on workers that are stopping.
+/// Tells the targets of the files that are about to vanish to fetch them at full speed. Returns whether there is such a file.
+pub(super) fn hurry_repair(cx: &ControlContext, sessions: &mut Sessions) -> bool {
+    if sessions.stopping().all(|(worker, _)| worker.is_elastic()) {
+        return false;
+    }
+    let tables = &cx.catalog.tables;
+    let mut files = tables.files().filter(|(_, _, file)| is_about_to_vanish(sessions, file)).peekable();
+    let has_any = files.peek().is_some();
+    let mut by_target = BTreeMap::<WorkerId, Vec<_>>::new();
+    for (file, planned) in files.filter_map(|(_, _, file)| Some((file.id, tables.move_of(file.id)?))) {
+        by_target.entry(planned.to).or_default().push(file);
+    }
+    by_target.into_iter().for_each(|(target, files)| sessions.send(target, WorkerCommand::Hurry(files)));
+    has_any
+}
+
+/// Whether a stopping worker has a replica of the file, and no holder is known to stay. One that is silent, or has not
+/// reported to this leader, may have left already.
 pub(super) fn is_about_to_vanish(sessions: &Sessions, file: &TableFile) -> bool {
-    let mut holders = file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).peekable();
-    holders.peek().is_some()
-        && holders.all(|holder| sessions.get(holder).is_some_and(|it| it.is_ready() && !it.is_active()))
+    let holders = || {
+        let confirmed = file.holders().filter(|&holder| sessions.has_confirmed_replica(holder, file.id));
+        confirmed.filter_map(|holder| sessions.get(holder))
+    };
+    !holders().any(|it| it.is_active() && !it.is_late()) && holders().any(|it| !it.is_active())
 }

@@ -272,6 +272,9 @@ impl Leader {
             self.sessions.announce_elastic_workers(cx);
             self.leases.expire(cx);
             let placement = self.placement.get(cx);
+            if graceful_shutdown::hurry_repair(cx, &mut self.sessions) {
+                self.repair.mark_dirty();
+            }
             self.healing.run_pass(cx, &self.sessions);
             self.repair.set_given_up(&self.healing.given_up);
             self.repair.run_pass(cx, &self.sessions, placement);

@@ -142,6 +142,7 @@ impl Worker {
                 WorkerCommand::CheckLinks(peers) => cx.act(ControlAction::CheckLinks(peers)),
                 WorkerCommand::Slow(slowness) => self.health.slowness = slowness,
                 WorkerCommand::Probe(probe) => cx.act(ControlAction::Probe(probe)),
+                WorkerCommand::Hurry(files) => self.reconciler.hurry(files),
                 WorkerCommand::CurrentVersion { query_id, version } => {
                     self.reconciler.handle_current_version(query_id, version)
                 }

@@ -40,6 +40,8 @@ pub(crate) struct ReplicaReconciler {
     next_sweep: Duration,
     /// The listed replicas to fetch, and the corrupt surplus ones to rebuild.
     fetches: FileQueue,
+    /// See [`crate::message::WorkerCommand::Hurry`].
+    vanishing: BTreeSet<FileId>,
     /// The files that are being moved here, and whose fetch has succeeded.
     fetched: BTreeSet<FileId>,
     /// The files that came here in place of a dead holder, with that holder, until the others have verified theirs.
@@ -132,6 +134,11 @@ impl ReplicaReconciler {
         {
             self.verified.insert(file);
         }
+        self.has_changed = true;
+    }
+
+    pub(super) fn hurry(&mut self, files: Vec<FileId>) {
+        self.vanishing = BTreeSet::from_iter(files);
         self.has_changed = true;
     }
 
@@ -269,7 +276,8 @@ impl ReplicaReconciler {
             let is_here = self.has(file.id);
             let can_try = sources > 0 || is_here;
             if can_try {
-                self.fetches.push(QueuedFile { id: file.id, at, is_urgent: sources < 2 || is_here }, cx.now);
+                let is_urgent = sources < 2 || is_here || self.vanishing.contains(&file.id);
+                self.fetches.push(QueuedFile { id: file.id, at, is_urgent }, cx.now);
             }
             if !can_try || self.fetches.has_failed(file.id) {
                 push_bounded(&mut unfetchable, file.id);

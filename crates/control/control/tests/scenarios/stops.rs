@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidewater_control::ControlEvent;
-use tidewater_control::protocol::WorkerLiveness;
+use tidewater_control::protocol::{ClientReply, WorkerLiveness};
+use tidewater_types::{ByteCount, FileId, TableManifest};
 
 use crate::client::plan;
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -91,4 +92,62 @@ fn a_worker_that_is_cut_off_does_not_wait_out_its_grace() {
     let index = cluster.follower();
     cluster.machines[index].drops_inbound = true;
     assert!(stop(&mut cluster, &[index]) < 6 * SECOND);
+}
+
+/// Saves files of 64 MiB on the machines at these offsets from the leader's, and returns those machines too.
+fn save_on(cluster: &mut TestCluster, offsets: [usize; 3], files: u32) -> (TableManifest, [usize; 3]) {
+    let leader = cluster.leader().unwrap();
+    let holders = offsets.map(|offset| (leader + offset) % cluster.machines.len());
+    let (id, mut table) = cluster.upload(files);
+    for file in &mut table.files {
+        (file.id, file.size) = (FileId(cluster.next_id()), ByteCount::mib(64));
+        file.holders = holders.iter().map(|&index| cluster.id(index)).collect();
+        holders.iter().for_each(|&index| cluster.store(index, file.id, id));
+    }
+    assert_eq!(cluster.publish(id, "scans", table.clone()), ClientReply::Done);
+    cluster.run_for(2 * SECOND);
+    (table, holders)
+}
+
+fn is_on_running_workers(cluster: &TestCluster, table: &TableManifest) -> bool {
+    let running = || cluster.machines.iter().filter(|it| it.control.is_some());
+    table.files.iter().all(|file| running().any(|it| it.disk.files.contains_key(&file.id)))
+}
+
+#[test]
+fn followers_that_stop_together_in_an_idle_cluster_have_their_files_copied() {
+    let mut cluster = TestCluster::new(7);
+    let (table, holders) = save_on(&mut cluster, [1, 2, 3], 1);
+    assert!(stop(&mut cluster, &holders) < GRACE);
+    assert!(is_on_running_workers(&cluster, &table));
+}
+
+#[test]
+fn a_new_leader_does_not_count_on_holders_that_left_before_it_led() {
+    let mut cluster = TestCluster::new(7);
+    let (table, holders) = save_on(&mut cluster, [1, 2, 0], 1);
+    stop(&mut cluster, &holders[..1]);
+    assert!(stop(&mut cluster, &holders[1..]) < GRACE);
+    assert!(is_on_running_workers(&cluster, &table));
+}
+
+#[test]
+fn a_stopping_holder_does_not_count_on_one_that_has_fallen_silent() {
+    let mut cluster = TestCluster::new(7);
+    let (table, holders) = save_on(&mut cluster, [1, 2, 3], 1);
+    stop(&mut cluster, &holders[2..]);
+    cluster.crash(holders[0]);
+    cluster.run_for(1200 * MS);
+    assert!(stop(&mut cluster, &holders[1..2]) < GRACE);
+    assert!(is_on_running_workers(&cluster, &table));
+}
+
+#[test]
+fn a_running_job_does_not_slow_the_rescue_of_files_whose_holders_all_stop() {
+    let mut cluster = TestCluster::new(7);
+    cluster.submit(plan(10_000, 100, None));
+    let (table, holders) = save_on(&mut cluster, [1, 2, 0], 40);
+    cluster.fetch_delay = 300 * MS;
+    stop(&mut cluster, &holders);
+    assert!(is_on_running_workers(&cluster, &table));
 }

@@ -140,6 +140,10 @@ impl Session {
         self.is_ready() && self.stop.is_none()
     }
 
+    pub fn is_late(&self) -> bool {
+        self.lateness.is_late()
+    }
+
     /// Returns the free space that the worker's store lets replicas take.
     pub fn room_for_replicas(&self) -> ByteCount {
         let reserve = self.disk_reserve.on_disk_of(self.resources.disk_size).max(DISK_RESERVE);
