@@ -290,6 +290,15 @@ impl Cutter<'_> {
     fn write_files(&mut self, flow: &mut Flow) -> usize {
         /// Parquet's encodings and compression make rows about this much smaller.
         const COMPRESSION_RATIO: f64 = 0.4;
+        self.gather_for_files(flow);
+        self.end_in(flow, StageSink::Files, 0);
+        let stage = self.job.stages.len() - 1;
+        self.job.stages[stage].file_bytes = flow.bytes() * COMPRESSION_RATIO;
+        stage
+    }
+
+    /// Gathers a flow whose files would be tiny, or would be written by several stages.
+    fn gather_for_files(&mut self, flow: &mut Flow) {
         let is_scan = flow.branches.iter().all(|branch| matches!(branch.source, Source::Table(_)));
         let has_tiny_files = is_scan
             && flow.scanned_bytes > MIN_GATHERED_SCAN_BYTES
@@ -297,10 +306,6 @@ impl Cutter<'_> {
         if has_tiny_files || group_into_stages(flow.branches.clone()).len() > 1 {
             self.gather(flow, (0..flow.columns.len()).collect());
         }
-        self.end_in(flow, StageSink::Files, 0);
-        let stage = self.job.stages.len() - 1;
-        self.job.stages[stage].file_bytes = flow.bytes() * COMPRESSION_RATIO;
-        stage
     }
 
     /// Brings a flow's rows to as many tasks as their size needs, by the hash of some `keys`. Without any, that is one task.
@@ -315,7 +320,8 @@ impl Cutter<'_> {
             let stage = self.write_files(&mut flow);
             return flow.read_from(Source::Materialized(stage), Distribution::Any);
         }
-        // A Parquet file needs a column to hold rows.
+        // A Parquet file needs a column to hold rows. It is added after any exchange, which has only the flow's columns.
+        self.gather_for_files(&mut flow);
         let value: ArrayRef = Arc::new(BooleanArray::from(vec![true]));
         let scalar = ScalarExpr::Literal(Literal::first_of(&value, &DataType::Boolean).expect("a Boolean"));
         let column = ColumnDef { name: "row".into(), data_type: SerializedType(DataType::Boolean) };
