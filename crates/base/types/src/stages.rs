@@ -100,7 +100,7 @@ impl JobPlan {
         let levels: usize = self.exchanges.iter().map(|exchange| exchange.merges.len()).sum();
         if !(1..=MAX_STAGES).contains(&(self.stages.len() + levels)) {
             return Err(Failure::invalid(format!(
-                "a plan needs a stage, and has at most {MAX_STAGES} stages"
+                "a plan needs a stage, and has at most {MAX_STAGES} stages: save parts of a larger statement as tables"
             )));
         }
         let mut inputs = 0;

@@ -73,6 +73,16 @@ fn an_aggregation_takes_the_clauses_around_it() {
 }
 
 #[test]
+fn a_chain_of_unions_removes_duplicates_once() {
+    check("SELECT k FROM a UNION SELECT k FROM b UNION SELECT k FROM c", "Aggregate(Union(a, b, c))");
+    check(
+        "SELECT k FROM a UNION SELECT k FROM b UNION ALL SELECT k FROM c",
+        "Union(Aggregate(Union(a, b)), c)",
+    );
+    check(&Vec::from_iter((0..300).map(|n| format!("SELECT {n}"))).join(" UNION "), "Aggregate(values)");
+}
+
+#[test]
 fn joins_get_their_keys_and_their_order() {
     check("SELECT a.k FROM c, b, a WHERE a.k = b.k AND a.v = c.k AND c.v = 1", "Inner=(Inner=(a, c?), b)");
     check(

@@ -1,5 +1,5 @@
-//! Computes a column that can fail as late as possible, above the filters and joins that do not read it. A row that those
-//! drop then cannot fail the statement.
+//! Computes a column that can fail as late as possible, above the filters, joins and limits that do not read it. A row that
+//! those drop then cannot fail the statement.
 
 use tidewater_expr::relation::JoinType;
 
@@ -14,6 +14,7 @@ pub fn lift(plan: &Plan, rel: &mut Rel) {
             return *rel = std::mem::take(input).map(std::mem::take(definitions));
         }
         Rel::Filter { input, .. } => vec![&mut **input],
+        Rel::Limit(limit) => vec![&mut limit.input],
         Rel::Join(join) => match join.kind {
             JoinType::Inner => vec![&mut join.left, &mut join.right],
             JoinType::Full => Vec::new(),

@@ -1,7 +1,7 @@
 //! The optimizer. It makes three kinds of pass over a statement and its subplans:
 //!
 //! - `prune` removes the columns that nothing reads, and the operators that only compute those.
-//! - `late_columns` moves the columns that can fail above the joins that do not read them.
+//! - `late_columns` moves the columns that can fail above the joins and limits that do not read them.
 //! - `filters` moves each condition as far down as it may go. On the way, `joins` turns a join into a cheaper kind where a
 //!   condition allows that, `join_order` orders inner joins, `keys` makes keys of equalities that can fail, and
 //!   `windows` finds the windows of which only the first rows are needed.

@@ -164,7 +164,7 @@ impl<'a> Translator<'a> {
             LogicalPlan::Sort(sort) => self.sort(sort),
             LogicalPlan::Limit(limit) => self.limit(limit),
             LogicalPlan::Distinct(Distinct::All(input)) => {
-                self.rows(input).and_then(|rows| self.distinct(rows))
+                self.rows_in_any_number(input).and_then(|rows| self.distinct(rows))
             }
             LogicalPlan::Distinct(Distinct::On(distinct)) => self.distinct_on(distinct),
             LogicalPlan::Union(union) => {

@@ -1,6 +1,7 @@
 //! Translates VALUES, set operations and DISTINCT.
 
 use datafusion_common::{Result, ScalarValue};
+use datafusion_expr::{Distinct, LogicalPlan};
 use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::JoinType;
 
@@ -66,6 +67,21 @@ impl Translator<'_> {
             branches.push((Rel::Values { columns: own.clone(), rows: constant_rows }, own));
         }
         Ok(Rows::unordered(Rel::Union { columns, branches }, values))
+    }
+
+    /// Translates the input of a DISTINCT, whose rows may repeat any number of times. So a chain of unions is one aggregation.
+    pub(super) fn rows_in_any_number(&mut self, plan: &LogicalPlan) -> Result<Rows> {
+        match plan {
+            LogicalPlan::Distinct(Distinct::All(input)) if matches!(**input, LogicalPlan::Union(_)) => {
+                self.rows_in_any_number(input)
+            }
+            LogicalPlan::Union(union) => {
+                let branches = union.inputs.iter().map(|input| self.rows_in_any_number(input));
+                let branches = branches.collect::<Result<_>>()?;
+                self.union(branches)
+            }
+            _ => self.rows(plan),
+        }
     }
 
     /// The left rows are distinct already.

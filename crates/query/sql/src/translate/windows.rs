@@ -20,11 +20,18 @@ use crate::typed::TypedExpr;
 
 impl Translator<'_> {
     pub(super) fn distinct_on(&mut self, distinct: &DistinctOn) -> Result<Rows> {
-        let (Rows { mut rel, .. }, scope) = self.input(&distinct.input)?;
+        let (Rows { mut rel, order: mut inherited, .. }, scope) = self.input(&distinct.input)?;
         let partition = self.partition_keys(&mut rel, &scope, &distinct.on_expr)?;
         let order = self.sort_keys(&mut rel, &scope, distinct.sort_expr.as_deref().unwrap_or_default())?;
+        // The order of a subquery decides among the rows that tie.
+        inherited.retain(|key| order.iter().all(|own| own.column != key.column));
         let spec = WindowSpec {
-            order: order.iter().filter(|key| !partition.contains(&key.column)).copied().collect(),
+            order: order
+                .iter()
+                .chain(&inherited)
+                .filter(|key| !partition.contains(&key.column))
+                .copied()
+                .collect(),
             partition,
             calls: Vec::new(),
             top: Some(PartitionTop { ranking: Ranking::RowNumber, limit: 1 }),
