@@ -288,6 +288,19 @@ impl Rel {
         }
     }
 
+    pub fn scalars_mut(&mut self) -> Vec<&mut ScalarExpr> {
+        match self {
+            Self::Map { definitions, .. } => definitions.iter_mut().map(|it| &mut it.scalar).collect(),
+            Self::Filter { terms, .. } => terms.iter_mut().map(|it| &mut it.scalar).collect(),
+            Self::Join(join) => join.terms.iter_mut().map(|it| &mut it.scalar).collect(),
+            Self::Aggregate(aggregate) => {
+                let arguments = aggregate.calls.iter_mut().flat_map(|call| &mut call.arguments);
+                aggregate.keys.iter_mut().chain(arguments).map(|it| &mut it.scalar).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// The columns that this operator alone reads.
     pub fn reads(&self) -> Columns {
         let mut columns = Columns::from_iter(self.scalars().into_iter().flat_map(scalars::reads));

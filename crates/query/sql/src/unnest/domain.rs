@@ -5,11 +5,12 @@
 //! enclosing query on the domain's columns.
 
 use arrow::datatypes::DataType;
+use datafusion_common::ScalarValue;
 use tidewater_aggregate::AggregateFunctionRef;
-use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::{
     Frame, JoinType, Ranking, SortColumn, WindowCall, WindowFunction, WindowSpec,
 };
+use tidewater_expr::{Operation, ScalarExpr};
 
 use crate::algebra::scalars::{self, NOT_DISTINCT, binary, literal};
 use crate::algebra::{
@@ -18,6 +19,8 @@ use crate::algebra::{
 
 /// Makes a join's right side independent of its left. Returns the terms that match the two.
 pub fn push_into(plan: &mut Plan, join: &mut Join, outer: &Columns, guard: Option<Term>) -> Vec<Term> {
+    let signs = outer.iter().filter_map(|&column| keep_negative_zero(plan, join, column));
+    let outer = &Columns::from_iter(outer.iter().copied().chain(signs));
     let (rows, copied) = plan.duplicate(&mut join.left);
     let guard = guard.map(|guard| Term { scalar: copied.scalar(&guard.scalar), ..guard });
     let mut distinct = Aggregate::new(rows.filter(Vec::from_iter(guard)), Vec::new(), Vec::new());
@@ -25,6 +28,25 @@ pub fn push_into(plan: &mut Plan, join: &mut Join, outer: &Columns, guard: Optio
     let mut domain = Domain { plan, outer, rel: Rel::Aggregate(distinct.into()), columns };
     let inner = domain.push(&mut join.right);
     domain.matching(&Renaming::default(), &inner)
+}
+
+/// The domain takes -0 for 0, but an expression such as `1 / x` can tell them apart. So for a float, this returns one more
+/// outer column that says whether it is -0, and from which the subquery restores that value.
+fn keep_negative_zero(plan: &mut Plan, join: &mut Join, column: ColumnId) -> Option<ColumnId> {
+    let data_type = Some(plan.data_type(column).clone()).filter(DataType::is_floating)?;
+    let float = |value: f64| literal(ScalarValue::from(value).cast_to(&data_type).expect("both are floats"));
+    let value = ScalarExpr::Column(column);
+    let is_zero = binary(ScalarExpr::Apply(Operation::Canonical, vec![value.clone()]), "=", float(0.0));
+    let is_negative = binary(binary(float(1.0), "/", value.clone()), "<", float(0.0));
+    let is_both = scalars::all(vec![is_zero, is_negative]);
+    let sign = plan.define(&mut join.left, is_both, "is -0", DataType::Boolean);
+    let restored = scalars::case(vec![ScalarExpr::Column(sign), float(-0.0), value.clone()]);
+    let mut pending = vec![&mut join.right];
+    while let Some(rel) = pending.pop() {
+        rel.scalars_mut().into_iter().for_each(|it| *it = scalars::substitute(it, &value, &restored));
+        pending.extend(rel.inputs_mut());
+    }
+    Some(sign)
 }
 
 struct Domain<'a> {
