@@ -128,3 +128,5 @@ even a redone one, so a long crawl that ends in time passes. Only the two named 
 
 The old compaction test was wrong, since it waited for a file that is no longer written. Its replacement is as strict for bug 1: the INSERT ends while the compaction's job runs, so a plain replacement would erase the row,
 and a missed overlap fails the test. It does not cover an INSERT between the opening of the table and the acceptance of the job.
+
+That fix is applied: there are at most 100 extensions, and only in those two tests. Seed 945 still fails without the change to the scheduler.
