@@ -41,3 +41,8 @@ Elastic workers have a limiter of their own, so that thousands of them looking f
 predecessor's workers for a few seconds, or newcomers would take them and a live worker would be the one refused.
 
 An elastic worker costs the leader about 9 KB, so 2,048 fit 64 MiB only without a task beside them. Followers get the same connections during an election. So above half of the limit no member runs tasks.
+
+## At full size
+
+`bench/fleet.py` ran once at commit `36714258`, on 24 cores: 2,000 processes of 64 MiB, five of them members, 200 million rows, and 20 workers lost halfway.
+The rollup took 48.3 s and was exact. No live worker was declared dead, and none exceeded its cap. The leader used 0.15 of a core when idle and 0.43 during the job, and peaked at 32 MiB.
