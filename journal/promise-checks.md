@@ -775,3 +775,55 @@ Not run: `upgrade` to the next release, `bare-reboot`, the fuzzers, S3, Spark, P
 | `recover` from one worker of three, whose other two shared a machine, admitted a fourth and saved while it was off | **Code 0 with the old table.** That folder cannot be told from one that 2.2 promises to recover. It takes the loss of two machines. Six other choices of folders were judged rightly |
 | All workers on one kernel, while one is down under a former domain's name, as after an upgrade or a reboot | **A query fails after 60 s,** because its result waits for a second domain. It succeeds once that worker is back. This [has since been fixed](kernel-failure-domains.md) |
 | Another user lists, drops or founds, on new and upgraded local clusters | All refused, and no file could be read |
+
+## 2027-01-08: removed members, copies of runs, joins and elastic workers
+
+The check began on `d5064e0d`, and was repeated on `3df74543`, which has its fixes. All of it ran on eight cores of a busy machine, with the data folders in memory.
+
+### Holders that stopped together lost a confirmed save
+
+Promise 4.20 says that a worker which gets SIGTERM waits until each of its files has a holder that stays. On real workers, three of seven got SIGTERM and never returned, and tables could no longer be read.
+Four rounds with the leader first, under a stream of inserts, had passed. Reading the code suggested the order that failed.
+
+| Gap | Seen | Fix |
+|---|---|---|
+| A new leader counted a holder that had left under the old one as staying, and released the other two | On real workers, in the second round with the leader last | Only a holder that has reported to this leader counts |
+| SIGTERM did not wake repair. In an idle cluster all three waited out their 25 s, and nothing was copied | On real workers, at the first try | The leader wakes repair while a file is about to vanish. They now exit in about 1 s |
+| A holder that had crashed counted as staying until it was declared dead | In a scenario test | One that has been silent for 1 s does not count. A crash within that second is still missed |
+| Beside a job, the copy was throttled to a tenth, because its target saw three live sources | In a scenario test | The leader names those files to the target |
+
+The inserts hid the second gap, because each job that ends wakes repair. So test an idle cluster too. Each gap has a test in `stops.rs` that fails without the fixes, and 21 rounds on real workers then lost nothing.
+
+Two other fixes for the throttle were considered, and not built. Releasing all holders but one would make the fetch urgent, but would give up the replicas that cover a corrupt page. Hurrying every move from a live holder would also hurry rebalancing.
+
+**Not fixed.** Of five members with a table of four replicas, two that died were not removed, because nobody could take their replicas. That loses nothing, but they count against the majority until a worker joins. deploying.md now says so.
+
+### The histories
+
+The episode `removed-and-back` is new. Every run ends with `power-cut`.
+
+| Seed | Commit | Workers | Episodes besides `removed-and-back` | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken |
+|---|---|---|---|---|---|---|---|---|---|
+| 30801 | `d5064e0d` | 5 | None | 5,255 | 1,638 | 1,752 | 22 | 45.1 | 2.1, seven times. See below |
+| 30801 | `d5064e0d` | 5 | None | 4,745 | 1,525 | 1,568 | 18 | 43.7 | Nothing |
+| 30811 | `d5064e0d` | 7 | `storm`, `chaos`, `rolling`, both elastic ones | 7,119 | 2,023 | 2,406 | 94 | 44.5 | Nothing |
+| 30816 | `3df74543` | 5, with TLS | The same, `outage`, `moving-replicas` | 5,325 | 1,705 | 1,676 | 72 | 44.5 | Nothing |
+| 30820 | `3df74543` | 3 | `storm`, `rolling` | 5,681 | 1,791 | 1,775 | 73 | 42.7 | Nothing |
+
+In the first run, the recorder looked for an insert's replicas only in the founders' folders, and not in those of the new episode's replacements. It now looks in both, and the seed was run again.
+`--plant` found all 34 errors in the history of 30816.
+
+### Other trials
+
+| Trial | Result |
+|---|---|
+| Seven members replaced several times over during inserts, beside one elastic worker that knew only the founders | Every confirmed insert was there once, and that worker stayed up |
+| Eight members shrunk to four, a power cut, and all four removed workers back at once | Nothing was lost. `recover` was complete with and without the removed workers' folders |
+| A dead member has the only intact replicas | It stayed, and the tables were whole once it returned |
+| Removed workers have the only intact replicas | The tables were whole 20 s after they rejoined |
+| A worker returns at about the moment of its removal, five times | Nothing was lost |
+| 254 jobs of 21 queries, with skewed FULL, anti and mark joins, hot window partitions, sampled sorts and rollups. In 188, workers or the leader were killed, paused or stopped, or executors killed. Some lost all elastic workers, or had bits flipped in runs that were about to move | All equalled DuckDB's answer, and none hung. The logs and reports show splits at run time, and 92 redirects that readers followed |
+| `cluster up` with 12 elastic workers, all killed with the leader, four times. Then two members removed, `cluster down` and `cluster up` | Exact, and every worker came back |
+| 56 jobs on three workers of 64 MiB, with output and mostly input in S3, beside large plans that recalled the loan at least 26 times | Exact. The sampled peak was 60.5 MiB on `d5064e0d`, and 52.6 MiB in ten jobs with the smaller loan of `3df74543` |
+
+Not run: full, slow or hung disks, the loss of unsynced data, cgroups, upgrades, Spark, Python, faults of S3, the wait of five minutes, removals among shared failure domains, jobs of over 36 million rows, and more than 17 workers.
