@@ -173,6 +173,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Copying runs](copying-runs.md) | A run has a set of holders. Small, costly runs get a copy, and a worker that gives notice is emptied the same way | |
 | [Keeping readers at work through a loss](readers-through-a-loss.md) | Merges end without a lost source, and the whole cluster redoes a lost worker's parts. Starting tasks early gained nothing | |
 | [Steady losses](steady-losses.md) | Preempt the cheapest readers. Copying the map's runs lost, and so did splitting tasks to fit between two losses | |
+| [Clean and bad nights, against 0.2.1](nights-after-copies.md) | A bad night takes 0.47 of the time with the default options, and 0.78 with the same plan. Clean nights miss their target | `36714258`, `da14360d` |
 | [Retrying a link](retrying-links.md) | One timeout excludes nobody, and the excluded workers are a vertex cover of the links that keep failing | |
 
 ## The leader
