@@ -88,7 +88,7 @@ The worker measures itself only before each task. If it outgrows its own budgets
 
 | Attempt | Result |
 |---|---|
-| A thread that writes half of the spill buffer while the task fills the other | The map took 5.9, 6.3 and 6.6 s, against 6.3, 6.3 and 5.6. The task's waits for writes, a fifth of its time, are the disk's queue |
+| A thread that writes half of the spill buffer while the task fills the other (`e4d8b4c1`) | The map took 5.9, 6.3 and 6.6 s, against 6.3, 6.3 and 5.6. The task's waits for writes, a fifth of its time, are the disk's queue |
 | 4 MiB more read-ahead for the input | About 4% of the map, adjusted. It would come out of the run buffer |
 | Sorted blocks | The map took 6.6 s in all three runs |
 | A fetch window of 20 MiB, outside the cap | Waits for later spans fell from 0.25 s to 0.02, but the stage only from 2.71 s to 2.62. A waiting task's core serves other workers |

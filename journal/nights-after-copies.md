@@ -102,3 +102,13 @@ Workers write an export themselves, and pages of tmpfs stay charged to their wri
 
 No run without the wrapper has confirmed this. One is needed, since the new build was killed more often than the old. Until then this case has no valid time for a bad
 night, and does not show that the cap is kept through one. Export to a disk when workers are in cgroups.
+
+## The strict bad night, repeated
+
+This ran the yardstick unchanged, with no export between the nights, on the development machine while it was idle. The candidate is `3df74543`, which has the smaller loan. The kernel killed nothing in any run, which
+fits the guess that the export had caused the kills. Each bad night was exact, and the peak was under 50 MiB. The clean nights' answers were not checked.
+
+| | Clean | One worker of eight lost at 60% |
+|---|---|---|
+| `ab45ad54` | 14.75, 13.64, 16.47 s | 18.21, 16.86, 21.07 s |
+| `3df74543` | 12.81, 13.24, 14.08 s | 15.80, 17.71, 17.09 s |

@@ -23,3 +23,5 @@ The only cross products left are those that the queries ask for.
 
 - The smallest result is not always the best next step. TPC-DS 25 joins its returns to all items first, and then broadcasts their descriptions twice. A join that drops no rows should wait.
 - TPC-H 17 averages every part's quantities, and needs those of a few. A semi join below the aggregation would leave only those.
+
+Commit `3d2d96b3` delays joins that only look rows up, and aggregates only the groups that a join needs. It has not been compiled or measured, and is not applied.

@@ -130,3 +130,5 @@ The old compaction test was wrong, since it waited for a file that is no longer 
 and a missed overlap fails the test. It does not cover an INSERT between the opening of the table and the acceptance of the job.
 
 That fix is applied: there are at most 100 extensions, and only in those two tests. Seed 945 still fails without the change to the scheduler.
+
+The history's recorder now also counts the replicas in the folders of replacement members. A second reader agrees: each such folder is another machine, and the rule of two is unchanged.
