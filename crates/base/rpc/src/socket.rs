@@ -71,7 +71,7 @@ impl Transport {
             socket.set_tcp_user_timeout(Some(CONTROL_USER_TIMEOUT))?;
         }
         socket.set_tcp_notsent_lowat(if service.is_data() {
-            UNSENT_DATA_BYTES
+            tidewater_types::trial("LOWAT", UNSENT_DATA_BYTES as usize) as u32
         } else {
             UNSENT_OTHER_BYTES
         })?;

@@ -66,3 +66,4 @@ pub use task::{
     TaskOutput, TaskStats,
 };
 pub use units::{ByteCount, HashRanges};
+pub fn trial(name: &str, default: usize) -> usize { std::env::var(name).map_or(default, |it| it.parse().unwrap()) }

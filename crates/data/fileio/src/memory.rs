@@ -94,6 +94,7 @@ impl ScanMemory {
         let Some(reserved) = self.all.try_reserve(bytes).filter(|_| bytes > 0) else {
             return self.clone();
         };
+        let bytes = bytes + (tidewater_types::trial("SLAB", 0) << 20);
         Self {
             read_ahead: bytes - bytes / 16,
             slab: Some((Slab::new(bytes), reserved.into())),

@@ -44,7 +44,7 @@ impl ReadPool {
     pub fn submit(&self, read: impl FnOnce() + Send + 'static) -> Result<(), TaskError> {
         let QueueOwner(queue) = &*self.0;
         let mut state = queue.state.lock();
-        if state.waiting.len() >= state.idle_threads && state.threads < MAX_THREADS {
+        if state.waiting.len() >= state.idle_threads && state.threads < tidewater_types::trial("READERS", MAX_THREADS) {
             let queue = queue.clone();
             match spawn_thread(thread::Builder::new().name("read-ahead".into()), move || queue.serve()) {
                 Ok(_) => {

@@ -21,6 +21,7 @@ mod file;
 mod memory;
 mod run;
 mod slice;
+mod write_behind;
 mod writer;
 
 pub use block::{BlockChecker, BlockReader, ChecksumSeed};

@@ -54,6 +54,11 @@ impl Run {
         self.bytes
     }
 
+    /// Whether [`Run::sizes`] and [`Run::slices`] may have to wait for the disk.
+    pub fn has_index_on_disk(&self) -> bool {
+        self.file_spills.iter().any(|spill| spill.index.is_none())
+    }
+
     pub fn sizes(runs: &[&Self], buckets: &Range<u32>) -> Result<RunSizes, RunReadError> {
         let mut sizes = RunSizes { by_bucket: vec![0; buckets.len()], by_run: vec![0; runs.len()] };
         let mut add = |position: usize, bucket: u32, bytes: Range<u64>| {

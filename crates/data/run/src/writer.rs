@@ -34,7 +34,7 @@ struct SpillOutput<S> {
     sink: S,
     path: PathBuf,
     /// The file is created at the first spill that does not fit in memory.
-    file: Option<DirectFile>,
+    file: Option<std::sync::Arc<DirectFile>>,
     file_bytes: u64,
 }
 
@@ -50,6 +50,8 @@ struct SpillStaging<'s, S> {
     reported_ends: usize,
     output: &'s mut SpillOutput<S>,
     is_in_memory: bool,
+    write_bytes: usize,
+    behind: Option<crate::write_behind::WriteBehind>,
 }
 
 impl<S: SpillSink> RunWriter<S> {
@@ -123,8 +125,16 @@ impl<S: SpillSink> RunWriter<S> {
         let is_in_memory = self.output.sink.reserve_memory(max_bytes)?;
         let file_offset = (!is_in_memory).then_some(self.output.file_bytes);
         // The last block before a write starts under `WRITE_BYTES`, and ends with an extent of any size.
-        let room = max_bytes.min(WRITE_BYTES + BLOCK_BYTES + 2 * largest_extent + index_bytes);
-        let bytes = PageBuffer::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
+        let half = if is_in_memory || max_bytes < 4 << 20 { 0 } else { tidewater_types::trial("ASYNC", 0) << 20 };
+        let write_bytes = if is_in_memory { tidewater_types::trial("MEMWRITE", WRITE_BYTES) } else if half > 0 { half - 2 * BLOCK_BYTES } else { WRITE_BYTES };
+        let room = max_bytes.min(write_bytes + BLOCK_BYTES + 2 * largest_extent + index_bytes);
+        let mut behind = None;
+        let bytes = if half >= room {
+            let slab = tidewater_sys::Slab::new(2 * half);
+            self.output.append_to_file(&[]).unwrap();
+            behind = crate::write_behind::WriteBehind::start(self.output.file.clone().unwrap(), slab.allocate(half).unwrap()).ok();
+            slab.allocate(half).unwrap()
+        } else { PageBuffer::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room }) };
         let output = &mut self.output;
         let mut staging = SpillStaging {
             checksum_seed: self.checksum_seed,
@@ -134,7 +144,7 @@ impl<S: SpillSink> RunWriter<S> {
             bucket_ends: Vec::new(),
             reported_ends: 0,
             output,
-            is_in_memory,
+            is_in_memory, write_bytes, behind,
         };
 
         for bucket in buckets {
@@ -174,7 +184,7 @@ impl<S> SpillOutput<S> {
     fn append_to_file(&mut self, pages: &[u8]) -> io::Result<()> {
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(DirectFile::create(&self.path)?),
+            None => self.file.insert(DirectFile::create(&self.path)?.into()),
         };
         file.write_temporary(self.file_bytes, pages)?;
         self.file_bytes += pages.len() as u64;
@@ -219,7 +229,7 @@ impl<S: SpillSink> SpillStaging<'_, S> {
             self.filled += CHECKSUM_BYTES;
             let block = &mut self.bytes[start..self.filled];
             self.checksum_seed.finish_block(block, first.bucket, first.kind, sorted.is_some());
-            if self.filled >= WRITE_BYTES {
+            if self.filled >= self.write_bytes {
                 self.write(align_down(self.filled as u64) as usize)?;
             }
         }
@@ -235,12 +245,24 @@ impl<S: SpillSink> SpillStaging<'_, S> {
         self.add(&self.checksum_seed.checksum(&self.bytes[start..self.filled]));
         let end = align_up(self.filled as u64) as usize;
         self.bytes[self.filled..end].fill(0);
-        self.write(end).map(|()| self.bucket_ends)
+        self.write(end)?;
+        if let Some(it) = &self.behind { it.take_spare().unwrap(); }
+        Ok(self.bucket_ends)
     }
 
     /// Sends the first `bytes`, which must be whole pages, to the sink or the file.
     fn write(&mut self, bytes: usize) -> Result<(), TaskError> {
         debug_assert!(bytes.is_multiple_of(ALIGN));
+        if let Some(behind) = &self.behind {
+            let mut spare = behind.take_spare().unwrap();
+            let rest = bytes.min(self.filled)..self.filled;
+            self.filled = rest.len();
+            spare[..rest.len()].copy_from_slice(&self.bytes[rest]);
+            behind.write(self.output.file_bytes, std::mem::replace(&mut self.bytes, spare), bytes);
+            self.output.file_bytes += bytes as u64;
+            self.written += bytes as u64;
+            return Ok(());
+        }
         let pages = &self.bytes[..bytes];
         if self.is_in_memory {
             let appended =

@@ -125,8 +125,9 @@ impl Drop for Chunk {
 impl RunStore {
     /// Creates a store whose serving buffers take `memory` bytes.
     pub fn new(memory: usize) -> Arc<Self> {
+        let memory = memory + (tidewater_types::trial("SERVING", 0) << 20);
         let chunk_bytes =
-            (memory / TARGET_CHUNK_COUNT / ALIGN * ALIGN).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+            (memory / TARGET_CHUNK_COUNT / ALIGN * ALIGN).clamp(tidewater_types::trial("CHUNK", MIN_CHUNK_BYTES >> 10) << 10, MAX_CHUNK_BYTES);
         let buffer_permits = Arc::new(Semaphore::new((memory / chunk_bytes).max(2)));
         Arc::new(Self {
             runs: Mutex::default(),
@@ -208,8 +209,7 @@ impl RunStore {
         self: Arc<Self>,
         selection: RunSelection,
     ) -> Result<SelectionStats, ServeError> {
-        on_disk_thread(move || {
-            let runs = self.select(&selection)?;
+        with_indexes(self.select(&selection)?, move |runs| {
             let buckets = if runs.is_empty() { 0..0 } else { selection.buckets };
             let sizes = look_up(&runs, |runs| Run::sizes(runs, &buckets))?;
             let estimate = |total: fn(&Run) -> u64| {
@@ -234,8 +234,7 @@ impl RunStore {
         selection: RunSelection,
         extent: TransferExtent,
     ) -> Result<(TransferHeader, PendingSlices), ServeError> {
-        on_disk_thread(move || {
-            let runs = self.select(&selection)?;
+        with_indexes(self.select(&selection)?, move |runs| {
             let slices = look_up(&runs, |runs| Run::slices(runs, &selection.buckets))?;
             let mut pending =
                 PendingSlices(slices.into_iter().map(|(at, slice)| (runs[at].0, slice)).collect());
@@ -290,6 +289,17 @@ impl RunStore {
             Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _permit: permit };
         let front = pending.front(self.chunk_bytes);
         on_disk_thread(move || chunk.fill(&front).map(|()| chunk)).await
+    }
+}
+
+/// Runs `work`, which queries the indexes of `runs`. Changing threads costs more than that, unless it reads the disk.
+async fn with_indexes<T: Send + 'static>(
+    runs: Vec<(AttemptId, Arc<StoredRun>)>,
+    work: impl FnOnce(Vec<(AttemptId, Arc<StoredRun>)>) -> Result<T, ServeError> + Send + 'static,
+) -> Result<T, ServeError> {
+    match runs.iter().any(|(_, stored)| stored.run.has_index_on_disk()) || tidewater_types::trial("INLINE", 1) == 0 {
+        true => on_disk_thread(move || work(runs)).await,
+        false => work(runs),
     }
 }
 

@@ -493,6 +493,7 @@ impl<'a> ExchangePlanner<'a> {
         let block = runs.bytes / runs.spills() / buckets;
         let is_one_pass = memory_fills <= 1.0 || packed_read >= MIN_READ_BYTES && block >= MIN_BLOCK_BYTES;
         let buckets = if is_one_pass { memory_fills } else { memory_fills / FILLS_PER_PASS };
+        if self.flow.kind == ExchangeKind::Distinct { return (tidewater_types::trial("BUCKETS", buckets.ceil().max(1.0) as usize) as u32, is_one_pass); }
         (buckets.ceil().max(1.0) as u32, is_one_pass)
     }
 

@@ -50,7 +50,7 @@ pub struct RequestQueue {
 impl RequestQueue {
     /// Creates a queue for a task that receives into `memory_bytes` of buffers.
     pub fn new(memory_bytes: usize, estimated_run_bytes: f64) -> Self {
-        let max_transfer_bytes = (memory_bytes / MIN_TRANSFERS_IN_MEMORY).clamp(1, MAX_TRANSFER_BYTES) as u64;
+        let max_transfer_bytes = (memory_bytes / tidewater_types::trial("TRANSFERS", MIN_TRANSFERS_IN_MEMORY)).clamp(1, MAX_TRANSFER_BYTES) as u64;
         Self { max_transfer_bytes, estimated_run_bytes, pending: VecDeque::new(), queued_spans: 0 }
     }
 

@@ -1,5 +1,6 @@
 //! The worker's side: it starts executors, runs attempts in them, and keeps the runs that they produce.
 
+mod loan;
 mod memory;
 mod permits;
 mod pool;
@@ -8,6 +9,7 @@ mod session;
 mod slot;
 mod usage;
 
+pub use loan::Lender;
 pub use self::memory::MemoryUsage;
 pub use self::permits::SlotMemory;
 pub use self::pool::{ExecutorPool, ExecutorPoolConfig};
