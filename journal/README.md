@@ -72,6 +72,8 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 |---|---|---|
 | [How much of DataFusion to use](sql-planning.md) | Plan in the client, and evaluate one expression at a time. **Partly superseded** by [whole-statements.md](whole-statements.md) | `26ea282` |
 | [Planning whole statements](whole-statements.md) | DataFusion plans the relations, our rules type the expressions, and the client runs what lies above the jobs, on several threads if that is large | |
+| [From a statement to one relational plan](one-relational-plan.md) | Unnest and optimize in an algebra of our own with column ids, and delete the client's engine | |
+| [Guards, under an optimizer](guards-in-one-rule.md) | A term that can fail never passes its guards. A key that can is NULL where it fails, and is checked | |
 | [Joins, unions and nested aggregations](joins-and-chains.md) | Make the chain of stages longer, let each executor scan and cache a dimension, and refuse one that does not fit | |
 | [The session's time zone](time-zones.md) | Put the zone into the type of each instant | |
 | [INSERT INTO](inserting-rows.md) | Add the files to the table's current version, and check the save's mode at its commit | |
@@ -421,7 +423,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 230 | [Days beside a difference of instants became 24 hours each](bug-days-beside-elapsed-time.md), which is partly open |
 |  | [Computed days became 24 hours each in a sum with months](bug-days-summed-with-months.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
-| 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md), which is partly open |
+| 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
 | 250 | [A condition that was NULL did not guard the next one](bug-null-guarded-nothing.md) |
 | 252 | [The client computed the select list before WHERE](bug-select-list-before-where.md) |
 |  | [A cluster waited for ever after a reboot in which a few workers changed addresses](bug-moved-worker-could-not-recover.md) |

@@ -1,6 +1,6 @@
 # Some guards do not protect a join's key or a subquery
 
-Bug 162, which is what remained of [bug 133](bug-guards-across-joins.md). It is partly fixed. It fails a statement, and never changes an answer.
+Bug 162, which is what remained of [bug 133](bug-guards-across-joins.md). It was fixed in two steps, of which [the second](guards-in-one-rule.md) took the cases that remain below. It fails a statement, and never changes an answer.
 
 **How it showed.** `ON t.depot <= d.depot AND 100 / fare = d.depot` failed for a fare of 0 whose trip passes the first condition with no depot.
 `name = '1' AND name IN (SELECT id ...)` failed for a name that is no number, and `date_trunc` for the year 9999 in a row that matches nothing.
@@ -18,6 +18,6 @@ Bug 162, which is what remained of [bug 133](bug-guards-across-joins.md). It is 
 - A job computes a projection above its LIMIT, such as the casts of an INSERT, for the groups that the limit drops. Leaving it to the client would refuse
   `--request-id` and `--detach` for those statements.
 
-**Test.** `guards` in `crates/programs/cli/tests/slt`. `a_guard_protects_a_sole_key_and_an_implicit_cast` in `tools/reproductions/sql.py` is expected to fail.
+**Test.** `guards` in `crates/programs/cli/tests/slt`. `a_guard_protects_a_sole_key_and_an_implicit_cast` in `tools/reproductions/sql.py`.
 
 **Cost.** The guards of such a string are evaluated twice. Those conditions on nanoseconds cost what [others that can fail](bug-guards-made-a-join-quadratic.md) do.

@@ -14,12 +14,17 @@ use datafusion_expr::{Expr, Operator};
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::{Operation, types};
 
+use crate::algebra::scalars;
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
 use crate::names::display_name;
 use crate::operators::{self, binary, negative};
 use crate::typed::{MAX_NODES, TypedExpr};
 use crate::{functions, insert};
+
+/// These functions read no meaning into a string.
+const TAKE_PLAIN_STRINGS: [&str; 9] =
+    ["coalesce", "nvl", "nullif", "greatest", "least", "concat", "contains", "starts_with", "ends_with"];
 
 /// Lowers one expression.
 pub struct ExprLowerer<'a> {
@@ -108,9 +113,45 @@ impl<'a> ExprLowerer<'a> {
         TypedExpr::case(operands)
     }
 
+    /// Whether an argument comes from constant subqueries, and the call may depend on its being a literal. The statement is
+    /// then planned again with their values. A string may be a unit, a pattern or a zone, and a number may decide a type.
+    fn needs_value(
+        &self,
+        function: &functions::ScalarFunction,
+        arguments: &[TypedExpr],
+        position: usize,
+        result: &TypedExpr,
+    ) -> bool {
+        let TypedExpr { scalar, storage, nominal, .. } = &arguments[position];
+        if !scalars::reads(scalar).is_empty()
+            || scalars::nodes(scalar).all(|node| scalars::as_constant(node).is_none())
+        {
+            return false;
+        }
+        if storage.is_string() {
+            return arguments.len() > 1 && !TAKE_PLAIN_STRINGS.contains(&function.names[0]);
+        }
+        let with_literal = || {
+            let mut arguments = arguments.to_vec();
+            arguments[position] =
+                TypedExpr::constant(ScalarValue::new_one(storage)?)?.with_nominal(nominal.clone());
+            function.lower(arguments, &self.context.now)
+        };
+        storage.is_numeric() && with_literal().is_ok_and(|other| other.storage != result.storage)
+    }
+
     fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<TypedExpr> {
         match functions::ScalarFunction::named(func.name()) {
-            Some(function) => function.lower(self.lower_all(args)?, &self.context.now),
+            Some(function) => {
+                let arguments = self.lower_all(args)?;
+                let result = function.lower(arguments.clone(), &self.context.now)?;
+                match (0..arguments.len())
+                    .any(|position| self.needs_value(function, &arguments, position, &result))
+                {
+                    true => plan_err!("{} needs a constant in place of the subquery", func.name()),
+                    false => Ok(result),
+                }
+            }
             None => not_impl_err!("the function {}", func.name()),
         }
     }

@@ -151,6 +151,13 @@ fn not_in_a_large_table_needs_no_broadcast() {
 }
 
 #[test]
+fn only_the_groups_that_a_join_needs_are_computed() {
+    let sql = "SELECT (SELECT max(v) FROM a WHERE a.k = c.k) FROM c";
+    check(sql, "Left=(c, Aggregate(a))");
+    check(&format!("{sql} WHERE v = 1"), "Left=(c?, Aggregate(Semi=(a, c?)))");
+}
+
+#[test]
 fn a_costly_cte_is_computed_once() {
     check(
         "WITH t AS (SELECT k, sum(v) AS s FROM a GROUP BY k) SELECT * FROM t WHERE k = 1 UNION ALL SELECT * FROM t WHERE k = 2",

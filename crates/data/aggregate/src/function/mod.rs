@@ -11,7 +11,7 @@
 //! - An [`Opaque`](crate::merge::Opaque) state is a byte string of bounded size with its own merge, such as a sketch.
 //!
 //! A state that grows with its group, as an exact median's would, does not belong here: it could not stay within
-//! the memory cap. Percentiles are planned as a grouping by their value instead, in the `sql` crate's `pushdown`.
+//! the memory cap. Percentiles are planned as a grouping by their value instead, in the `sql` crate's `emit`.
 
 mod approx_count_distinct;
 mod arg_extreme;

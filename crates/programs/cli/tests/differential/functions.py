@@ -1,4 +1,4 @@
-"""Runs every aggregate function on the workers, in the client and over windows, and every window function.
+"""Runs every aggregate function over groups and over windows, and every window function.
 
 It runs in a scratch folder, beside a cluster. The values are not sorted, and include NULLs, ties and floats that are not
 finite. The workers' aggregates, which `run.py` checks, are the reference for the client's: a window's frames are listed by a
@@ -81,7 +81,7 @@ def bound(offset, side):
 
 
 def check_groups(calls):
-    """A LIMIT below an aggregation leaves it to the client. DataFusion has other code for one with no keys."""
+    """Above a LIMIT, an aggregation reads an exchange of rows instead of a scan."""
     wrong = []
     for clauses in ["GROUP BY part ORDER BY part", "WHERE part = 1", "WHERE part = 4", "WHERE id < 0"]:
         select = f"SELECT {', '.join(calls)} FROM"

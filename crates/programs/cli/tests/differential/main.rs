@@ -33,7 +33,7 @@ fn windows_joins_unions_and_subqueries_agree_with_duckdb() {
 }
 
 #[test]
-fn every_aggregate_and_window_function_is_right_in_the_client() {
+fn every_aggregate_and_window_function_is_right_over_windows() {
     let cluster = common::Cluster::start(1);
     common::Running::start(&mut cluster.python("differential", "import functions")).wait().succeeded();
 }

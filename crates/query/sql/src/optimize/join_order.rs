@@ -10,12 +10,15 @@ use tidewater_expr::relation::JoinType;
 use super::conditions::{implied, normalized, transferred};
 use super::estimate::{Estimate, selectivity};
 use super::filters::Pushdown;
-use super::keys;
+use super::{keys, needed_groups};
 use crate::algebra::scalars::{self, EQUALS};
 use crate::algebra::{Columns, Join, Rel, Term};
 
 /// With more parts than this, only the joins to the first are considered, which keeps the search quadratic.
 const MAX_SEARCHED_PARTS: usize = 32;
+
+/// A join to an unfiltered smaller table drops no rows, and makes them wider. It waits unless all others are this much larger.
+const LOOKUP_PENALTY: f64 = 100.0;
 
 /// Returns the optimized form of an inner join with a filter of `above` over it.
 pub fn push(pushdown: &mut Pushdown, join: Rel, above: Vec<Term>) -> Rel {
@@ -45,7 +48,7 @@ pub fn push(pushdown: &mut Pushdown, join: Rel, above: Vec<Term>) -> Rel {
         graph.domains.push(estimate.domain);
         parts.push(Part { columns: rel.columns(), rel, estimate });
     }
-    let mut joined = graph.join_all(parts);
+    let mut joined = graph.join_all(pushdown, parts);
     match &mut joined {
         Rel::Join(join) if graph.inputs.len() > 1 => join.terms.extend(can_fail),
         _ => return joined.filter(can_fail),
@@ -107,6 +110,7 @@ struct Part {
 struct Rank {
     has_no_key: bool,
     has_no_condition: bool,
+    cost: f64,
     rows: f64,
 }
 
@@ -158,7 +162,7 @@ impl Graph {
         }
     }
 
-    fn join_all(&mut self, mut parts: Vec<Part>) -> Rel {
+    fn join_all(&mut self, pushdown: &mut Pushdown, mut parts: Vec<Part>) -> Rel {
         while parts.len() > 1 {
             let firsts = if parts.len() > MAX_SEARCHED_PARTS { 1 } else { parts.len() };
             let pairs = (0..firsts).flat_map(|one| (one + 1..parts.len()).map(move |other| (one, other)));
@@ -169,7 +173,7 @@ impl Graph {
             if sides[0].estimate.rows <= sides[1].estimate.rows {
                 sides.reverse();
             }
-            parts.insert(one, self.join(sides, rank.rows));
+            parts.insert(one, self.join(pushdown, sides, rank.rows));
         }
         parts.remove(0).rel
     }
@@ -197,16 +201,23 @@ impl Graph {
             }
         }
         let rows = left.estimate.matches(right.estimate, &domains) * fraction.unwrap_or(1.0);
+        let looks_up =
+            |table: Estimate, other: Estimate| table.rows >= table.domain && table.domain <= other.domain;
+        let is_lookup = fraction.is_none()
+            && (looks_up(left.estimate, right.estimate) || looks_up(right.estimate, left.estimate));
         Rank {
+            cost: if is_lookup { rows * LOOKUP_PENALTY } else { rows },
             has_no_key: domains.is_empty(),
             has_no_condition: domains.is_empty() && fraction.is_none(),
             rows: rows.max(1.0),
         }
     }
 
-    fn join(&mut self, [left, right]: [Part; 2], rows: f64) -> Part {
+    fn join(&mut self, pushdown: &mut Pushdown, [mut left, mut right]: [Part; 2], rows: f64) -> Part {
         let mut terms = Vec::from_iter(self.keys(&left, &right).map(|(one, other, _)| one.equals(other)));
         terms.extend(self.conditions.extract_if(.., |term| reads_only(term, [&left, &right])));
+        needed_groups::restrict(pushdown, &mut left.rel, &mut right.rel, &terms);
+        needed_groups::restrict(pushdown, &mut right.rel, &mut left.rel, &terms);
         Part {
             columns: &left.columns | &right.columns,
             estimate: Estimate { rows, domain: left.estimate.domain.max(right.estimate.domain) },

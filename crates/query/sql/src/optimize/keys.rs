@@ -1,7 +1,7 @@
 //! Lets an equality that can fail be the key of a join.
 //!
-//! A key is computed for each row before any pair exists. If each of its guards reads only one side, the key is computed
-//! behind those of its own side. Otherwise it is NULL where it fails, and a *check* joins the rows for which that happens,
+//! A key is computed for each row before any pair exists. If its guards read only its own side, the key is computed
+//! behind them. Otherwise it is NULL where it fails, and a *check* joins the rows for which that happens,
 //! normally none, to the other side. The check fails the statement if such a pair passes the guards.
 
 use std::collections::BTreeSet;
@@ -43,17 +43,19 @@ impl Keys<'_> {
                 && self.inputs_of(left).is_disjoint(&self.inputs_of(right))
             {
                 let is_guarded_by_pairs = !self.linked_inputs(left).is_disjoint(&self.linked_inputs(right));
-                let [left, right] = [left, right].map(|key| match self.plan.can_fail(key) {
-                    false => key.clone(),
-                    true if is_guarded_by_pairs => {
-                        let has_failed = scalars::fails(scalars::is_null(key.clone()));
-                        if symbol != EQUALS || !self.can_only_overflow(key) {
-                            checks.push(self.check(key, &has_failed, &term.text));
+                let sides = [(left, self.has_filter(right)), (right, self.has_filter(left))];
+                let [left, right] =
+                    sides.map(|(key, is_guarded_by_other_side)| match self.plan.can_fail(key) {
+                        false => key.clone(),
+                        true if is_guarded_by_pairs || is_guarded_by_other_side => {
+                            let has_failed = scalars::fails(scalars::is_null(key.clone()));
+                            if symbol != EQUALS || !self.can_only_overflow(key) {
+                                checks.push(self.check(key, &has_failed, &term));
+                            }
+                            scalars::case(vec![scalars::not(has_failed), key.clone()])
                         }
-                        scalars::case(vec![scalars::not(has_failed), key.clone()])
-                    }
-                    true => self.compute_behind_guards(key, &term.text),
-                });
+                        true => self.compute_behind_guards(key, &term.text),
+                    });
                 term = Term::total(scalars::binary(left, symbol, right), &term.text);
             }
             self.guards.push(term);
@@ -74,6 +76,15 @@ impl Keys<'_> {
             linked.extend(more);
         }
         linked
+    }
+
+    /// Whether a guard reads just one of a key's inputs. It may leave the other side of the join no row to pair with.
+    fn has_filter(&self, key: &ScalarExpr) -> bool {
+        let own = self.inputs_of(key);
+        self.guards
+            .iter()
+            .map(|guard| self.inputs_of(&guard.scalar))
+            .any(|it| it.len() == 1 && it.is_subset(&own))
     }
 
     /// An integer that does not fit its type equals no key of the other side, so NULL gives the exact answer.
@@ -107,8 +118,9 @@ impl Keys<'_> {
     }
 
     /// Returns a term that is true, unless computing it fails the statement.
-    fn check(&mut self, key: &ScalarExpr, has_failed: &ScalarExpr, text: &str) -> Term {
-        let linked = self.linked_inputs(key);
+    fn check(&mut self, key: &ScalarExpr, has_failed: &ScalarExpr, equality: &Term) -> Term {
+        let linked = self.linked_inputs(&equality.scalar);
+        let text = &equality.text;
         let mut terms = self.guards.clone();
         terms.retain(|guard| self.inputs_of(&guard.scalar).is_subset(&linked));
         terms.push(Term::total(has_failed.clone(), format!("{text} fails")));

@@ -1,6 +1,7 @@
-//! The optimizer. It makes two kinds of pass over a statement and its subplans, each from the result downwards:
+//! The optimizer. It makes three kinds of pass over a statement and its subplans:
 //!
 //! - `prune` removes the columns that nothing reads, and the operators that only compute those.
+//! - `late_columns` moves the columns that can fail above the joins that do not read them.
 //! - `filters` moves each condition as far down as it may go. On the way, `joins` turns a join into a cheaper kind where a
 //!   condition allows that, `join_order` orders inner joins, `keys` makes keys of equalities that can fail, and
 //!   `windows` finds the windows of which only the first rows are needed.
@@ -13,6 +14,8 @@ mod filters;
 mod join_order;
 mod joins;
 mod keys;
+mod late_columns;
+mod needed_groups;
 mod prune;
 mod windows;
 
@@ -22,6 +25,12 @@ use crate::algebra::{Columns, Plan, Rel};
 /// `needed` are the columns of `root` that the statement returns or sorts by.
 pub fn optimize(plan: &mut Plan, estimator: &Estimator, root: &mut Rel, needed: &Columns) {
     prune::statement(plan, root, needed);
+    late_columns::lift(plan, root);
+    for subplan in plan.subplans_below(root) {
+        let mut rel = std::mem::take(&mut plan.subplans[subplan]);
+        late_columns::lift(plan, &mut rel);
+        plan.subplans[subplan] = rel;
+    }
     filters::push_down(plan, estimator, root);
     prune::statement(plan, root, needed);
 }

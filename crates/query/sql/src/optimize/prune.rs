@@ -57,6 +57,10 @@ fn prune(rel: &mut Rel, mut needed: Columns, of_subplans: &mut HashMap<SubplanId
             keep(columns, &is_kept);
             branches.iter_mut().for_each(|(_, columns)| keep(columns, &is_kept));
         }
+        Rel::Limit(limit) if limit.limit == Some(0) => {
+            *rel =
+                Rel::Values { columns: Vec::from_iter(&limit.input.columns() & &needed), rows: Vec::new() };
+        }
         Rel::Filter { .. } | Rel::Limit(_) => {}
     }
     if is_idle {

@@ -276,8 +276,8 @@ fn grouping(params: &AggregateFunctionParams, written_keys: &[&Expr], keys: &[Va
     })
 }
 
-/// An aggregation takes no intervals, so it groups and counts their bytes. Equal lengths first get one form.
-fn packed_if_interval(value: TypedExpr) -> Result<TypedExpr> {
+/// Neither an aggregation nor a job's result can have intervals, so they get their bytes. Equal lengths first get one form.
+pub(super) fn packed_if_interval(value: TypedExpr) -> Result<TypedExpr> {
     match value.storage {
         DataType::Interval(_) => normalized(value)?.through(kernels::PACK_INTERVAL),
         _ => Ok(value),

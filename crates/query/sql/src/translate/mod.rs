@@ -36,6 +36,8 @@ pub struct Translator<'a> {
     known_values: &'a dyn Fn(&Subquery) -> Option<Option<ScalarValue>>,
     /// The other constant subqueries, each after those within it.
     pub unknown_values: Vec<Subquery>,
+    /// Whether the statement only selects one constant subquery, whose value planning needs.
+    is_prerequisite: bool,
     /// The scopes of the enclosing queries, with the innermost last.
     outer: Vec<Scope>,
     /// The CTEs that are used more than once, by their ids. The rows are there from the first use on.
@@ -120,14 +122,16 @@ impl<'a> Translator<'a> {
             plan: Plan::default(),
             known_values,
             unknown_values: Vec::new(),
+            is_prerequisite: false,
             outer: Vec::new(),
             repeated: HashMap::new(),
             lowered_nodes: 0,
         }
     }
 
-    /// With `names`, the columns get those, and the types that users see.
+    /// With `names`, the columns get those, and the types that users see. Only a prerequisite has none.
     pub fn statement(&mut self, plan: &LogicalPlan, names: Option<&[String]>) -> Result<Output> {
+        self.is_prerequisite = names.is_none();
         self.repeated = repeated_aliases(plan)?.map(|alias| (alias, None)).collect();
         let Rows { rel, values, order } = self.rows(plan)?;
         let mut definitions = Vec::new();
@@ -135,7 +139,7 @@ impl<'a> Translator<'a> {
             let name = names.map_or(&value.name, |names| &names[position]);
             let typed = match names {
                 Some(_) => to_supported_type(coerce::as_duration(readable(value)?)?, name)?,
-                None => expressions::storable(value)?.typed,
+                None => aggregates::packed_if_interval(expressions::storable(value)?.typed)?,
             };
             definitions
                 .push(Definition { column: self.plan.add_column(name, typed.storage), scalar: typed.scalar });

@@ -11,8 +11,8 @@ use datafusion_common::{Result, ScalarValue, not_impl_err};
 use datafusion_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion_expr::{Distinct, Expr, LogicalPlan, Operator, Subquery};
 use tidewater_aggregate::AggregateFunctionRef;
-use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::JoinType;
+use tidewater_expr::{ScalarExpr, kernels};
 
 use super::expressions::{readable, storable};
 use super::guards::{GuardFinder, takes_null_for_false};
@@ -119,12 +119,23 @@ impl Translator<'_> {
         match (self.known_values)(subquery) {
             _ if nominal.is_null() => {}
             Some(known) => {
-                let known =
-                    known.map_or_else(|| ScalarValue::try_from(&storage), |it| it.cast_to(&storage))?;
-                value.typed = TypedExpr::constant(known)?.with_nominal(nominal);
+                let known = match known {
+                    Some(packed @ ScalarValue::Binary(_)) if storage != DataType::Binary => {
+                        TypedExpr::constant(packed)?.through(kernels::UNPACK_INTERVAL)?
+                    }
+                    Some(known) => TypedExpr::constant(known.cast_to(&storage)?)?,
+                    None => TypedExpr::null(&storage)?,
+                };
+                value.typed = known.with_nominal(nominal);
             }
             None => {
                 self.unknown_values.push(subquery.clone());
+                let is_result = self.is_prerequisite && self.outer.is_empty();
+                if matches!(storage, DataType::Interval(_)) && !is_result {
+                    return not_impl_err!(
+                        "an interval that is not known, since its value decides the type of a sum"
+                    );
+                }
                 value.typed.scalar =
                     self.plan.add_constant(rel, ScalarExpr::Column(stored), &value.name, storage);
             }
