@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
-use datafusion::functions_window::all_default_window_functions;
 use datafusion_common::config::ConfigOptions;
 use datafusion_common::{
     DFSchema, Result, ScalarValue, TableReference, internal_err, not_impl_err, plan_datafusion_err,
@@ -20,6 +19,7 @@ use datafusion_expr::{
 use datafusion_functions::core::planner::CoreFunctionPlanner;
 use datafusion_functions::datetime::planner::DatetimeFunctionPlanner;
 use datafusion_functions::unicode::planner::UnicodeFunctionPlanner;
+use datafusion_functions_window::all_default_window_functions;
 use datafusion_sql::planner::{NullOrdering, ParserOptions, PlannerContext, SqlToRel};
 use datafusion_sql::sqlparser::ast;
 use tidewater_aggregate::AggregateFunctionRef;
