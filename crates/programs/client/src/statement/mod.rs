@@ -1,0 +1,282 @@
+//! Takes a SQL statement through its steps.
+//!
+//! A [`CheckedQuery`] is parsed first, and is then *bound*: its tables are opened, and it is planned against their
+//! columns. From then on, [`CheckedQuery::advance`] returns one [`QueryStep`] after another. The caller runs each job,
+//! because it knows how to show progress and when to cancel. Nearly every statement is one job. A tiny one has none, and the
+//! planner process computes its rows. An earlier job is needed only for a subquery whose value planning needs, as in a LIMIT.
+//!
+//! Each cluster table is opened once, so all of a statement's jobs see the same version of it.
+
+mod fingerprints;
+mod local_result;
+mod planning_target;
+mod steps;
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use tidewater_datasource::{decode_schema, encode_schema};
+use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
+use tidewater_types::{Failure, FileId, OutputDestination, SaveMode};
+
+pub use self::local_result::LocalResult;
+pub use self::planning_target::PlanningTarget;
+pub use self::steps::QueryStep;
+use crate::fingerprint::resolved;
+use crate::options::JobOptions;
+use crate::planner::{BindRequest, BoundStatement, StoredTable, TableSource};
+use crate::provenance::PathInput;
+use crate::table_names::find_path;
+use crate::target::TargetTable;
+use crate::written_types::would_flatten;
+use crate::{Client, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
+
+/// A statement that has been checked as far as it can be without a cluster.
+pub struct CheckedQuery {
+    sql: String,
+    environment: QueryEnvironment,
+    summary: StatementSummary,
+    /// One entry for each of the summary's tables.
+    tables: Vec<QueryTable>,
+    bound: Option<BoundStatement>,
+    target: Option<TargetTable>,
+    /// The files of its intermediate jobs' results.
+    result_files: Vec<FileId>,
+    restarts: u32,
+    needs_job: bool,
+    /// What the earlier statements of its script have read.
+    earlier_inputs: Vec<PathInput>,
+    planner: Planner,
+}
+
+enum QueryTable {
+    Path(String),
+    /// It is `None` until the statement is bound. All spellings of a table's name share one snapshot.
+    Cluster(Option<Arc<TableSnapshot>>),
+}
+
+impl CheckedQuery {
+    /// Parses a statement, and binds it if that needs no cluster.
+    pub async fn check(sql: String, environment: QueryEnvironment, planner: Planner) -> Result<Self> {
+        let mut query = Self::parse(sql, environment, planner).await?;
+        if query.cluster_table().is_none()
+            && matches!(query.kind(), StatementKind::Query | StatementKind::Describe)
+        {
+            query.bind_to(Vec::new()).await?;
+        }
+        Ok(query)
+    }
+
+    async fn parse(sql: String, environment: QueryEnvironment, planner: Planner) -> Result<Self> {
+        let summary = planner.summarize(&sql).await?;
+        let table = |name: &String| {
+            Ok(find_path(&environment.paths, name)?
+                .map_or(QueryTable::Cluster(None), |path| QueryTable::Path(path.into())))
+        };
+        let tables = summary.tables.iter().map(table).collect::<Result<_>>()?;
+        Ok(Self {
+            sql,
+            environment,
+            summary,
+            tables,
+            bound: None,
+            target: None,
+            result_files: Vec::new(),
+            restarts: 0,
+            needs_job: false,
+            earlier_inputs: Vec::new(),
+            planner,
+        })
+    }
+
+    pub fn kind(&self) -> &StatementKind {
+        &self.summary.kind
+    }
+
+    pub fn explain_mode(&self) -> ExplainMode {
+        self.summary.explain
+    }
+
+    /// Whether it reads or changes any table.
+    pub fn has_tables(&self) -> bool {
+        !self.tables.is_empty() || self.kind().target().is_some()
+    }
+
+    /// The table that its own text tells it to fill, spelled as in the catalog once it has been bound.
+    pub fn written_table(&self) -> Option<&str> {
+        let named =
+            self.kind().target().filter(|_| !matches!(self.kind(), StatementKind::DropTable { .. }))?;
+        Some(self.target.as_ref().map_or(named, |target| &target.name))
+    }
+
+    /// The first table that it reads and that was not given by a path.
+    pub fn cluster_table(&self) -> Option<&str> {
+        self.sources().find(|(_, path)| path.is_none()).map(|(name, _)| name)
+    }
+
+    /// The name of each table that it reads, with its path if it has one.
+    fn sources(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
+        self.summary.tables.iter().zip(&self.tables).map(|(name, table)| match table {
+            QueryTable::Path(path) => (name.as_str(), Some(path.as_str())),
+            QueryTable::Cluster(_) => (name.as_str(), None),
+        })
+    }
+
+    /// Opens the statement's cluster tables and plans it, unless that has been done.
+    pub async fn bind(&mut self, client: Option<&Client>) -> Result<()> {
+        if self.bound.is_some() {
+            return Ok(());
+        }
+        if let Some(name) = self.summary.kind.target() {
+            self.target = Some(TargetTable::find(name, &self.environment.paths, client).await?);
+        }
+        let mut listing = Vec::from_iter(self.environment.paths.iter().map(|(name, _)| name.clone()));
+        if let Some(client) = client {
+            self.planner.read_stored_files_with(client.file_opener()).await;
+            if self.summary.kind == StatementKind::ShowTables {
+                listing.extend(client.tables().await?.into_iter().map(|table| table.name));
+            }
+        }
+        let mut opened = HashMap::new();
+        for (name, table) in self.summary.tables.iter().zip(&mut self.tables) {
+            if let QueryTable::Cluster(snapshot) = table {
+                let client = client.ok_or_else(|| crate::no_table(name))?;
+                let latest = TableSnapshot::open_for_sql(client, name).await?;
+                let own_name = latest.name.clone();
+                if opened.contains_key(&own_name) {
+                    latest.close().await;
+                } else {
+                    opened.insert(own_name.clone(), Arc::new(latest));
+                }
+                *snapshot = opened.get(&own_name).cloned();
+            }
+        }
+        // An insert goes only to the version whose columns it is planned for.
+        if let StatementKind::Insert { name, .. } = &self.summary.kind
+            && let Some(target) = &mut self.target
+        {
+            let position = self.summary.tables.iter().position(|table| table == name);
+            target.version =
+                position.and_then(|position| self.tables[position].snapshot()).map(|it| it.version);
+        }
+        listing.sort();
+        listing.dedup();
+        self.bind_to(listing).await
+    }
+
+    async fn bind_to(&mut self, listing: Vec<String>) -> Result<()> {
+        let source = |table: &QueryTable| match table {
+            QueryTable::Path(path) => TableSource::Path(path.clone()),
+            QueryTable::Cluster(snapshot) => {
+                TableSource::Stored(snapshot.as_deref().expect("it was opened").into())
+            }
+        };
+        let tables = self.summary.tables.iter().cloned().zip(self.tables.iter().map(source)).collect();
+        let request = BindRequest {
+            sql: self.sql.clone(),
+            tables,
+            allowed: self.environment.allowed.clone(),
+            time_zone: self.environment.time_zone.clone(),
+            listing,
+        };
+        self.bound = Some(self.planner.bind(request).await?);
+        Ok(())
+    }
+
+    fn bound(&self) -> &BoundStatement {
+        self.bound.as_ref().expect("the statement has been bound")
+    }
+
+    /// Like the methods below, this needs the statement to be bound.
+    pub fn result_schema(&self) -> Result<SchemaRef> {
+        Ok(decode_schema(&self.bound().result_schema)?)
+    }
+
+    /// Refuses a result whose columns would have another shape once they are written. An INSERT takes that of its table.
+    pub fn check_writable(&self) -> Result<()> {
+        match (&self.bound().flattened_field, self.kind()) {
+            (None, _) | (_, StatementKind::Insert { .. }) => Ok(()),
+            (Some(field), _) => Err(would_flatten(field).into()),
+        }
+    }
+
+    /// Where its rows go: to the table that it names, or else where the options say.
+    pub fn destination(&self, options: &JobOptions) -> OutputDestination {
+        let mut destination = options.destination.clone();
+        if let Some(target) = &self.target {
+            destination.table = Some(target.name.clone());
+            destination.mode = target.save_mode(self.kind());
+        }
+        // Two spellings of a name open the table twice, and the earlier state is the one that must still hold.
+        let snapshots = self.tables.iter().filter_map(QueryTable::snapshot);
+        let read = snapshots.filter(|it| it.name == destination.table).map(TableSnapshot::state).min();
+        if let (SaveMode::Replace, Some(read)) = (destination.mode, read) {
+            destination.mode = SaveMode::ReplaceUnchanged(read);
+        }
+        destination
+    }
+
+    /// Whether this is a CREATE TABLE IF NOT EXISTS that has failed only because another client was faster. It has
+    /// then done what it was asked to.
+    pub fn was_created_meanwhile(&self, failure: &Failure) -> bool {
+        self.target.as_ref().is_some_and(|target| target.was_created_meanwhile(self.kind(), failure))
+    }
+
+    /// Counts these as its input too, since they may have reached it through a table of the cluster.
+    pub fn set_earlier_inputs(&mut self, inputs: Vec<PathInput>) {
+        self.earlier_inputs = inputs;
+    }
+
+    /// The tables that it reads by their paths, after the earlier inputs.
+    pub fn path_inputs(&self) -> Vec<PathInput> {
+        let own = self.bound().path_inputs.iter().filter(|input| !self.earlier_inputs.contains(input));
+        Vec::from_iter(self.earlier_inputs.iter().chain(own).cloned())
+    }
+
+    /// Whether one of the earlier inputs may have had files in `output`.
+    pub async fn follows_reader_of(&self, output: &Path) -> Result<bool> {
+        let (inputs, output) = (self.earlier_inputs.clone(), output.to_string_lossy().into_owned());
+        run_blocking(move || {
+            let output = resolved(&output);
+            Ok(inputs.iter().any(|input| input.overlaps(&output)))
+        })
+        .await
+    }
+
+    /// Makes even a tiny statement a job, which the cluster finishes without its client and recognizes in a retry.
+    pub fn require_job(&mut self) {
+        self.needs_job = !matches!(self.kind(), StatementKind::DropTable { .. });
+    }
+
+    /// Whether its rows come from a job, and not from the planner process.
+    pub fn has_jobs(&self) -> bool {
+        self.needs_job || !self.bound().is_tiny
+    }
+
+    /// Releases the tables. Otherwise they stay until their leases expire.
+    pub async fn close(mut self) {
+        futures::future::join_all(self.take_snapshots().into_iter().map(TableSnapshot::close)).await;
+    }
+
+    fn take_snapshots(&mut self) -> Vec<TableSnapshot> {
+        let tables = self.tables.iter_mut().filter_map(|table| match table {
+            QueryTable::Cluster(snapshot) => snapshot.take().and_then(Arc::into_inner),
+            QueryTable::Path(_) => None,
+        });
+        tables.collect()
+    }
+}
+
+impl QueryTable {
+    fn snapshot(&self) -> Option<&TableSnapshot> {
+        if let Self::Cluster(snapshot) = self { snapshot.as_deref() } else { None }
+    }
+}
+
+impl From<&TableSnapshot> for StoredTable {
+    fn from(snapshot: &TableSnapshot) -> Self {
+        Self { files: snapshot.source().files, schema: encode_schema(&snapshot.schema()) }
+    }
+}

@@ -1,0 +1,38 @@
+//! What the planner is told of the cluster.
+
+use tidewater_control::protocol::{CatalogVersion, WorkerLiveness};
+use tidewater_types::{Failure, FailureKind, IoLimits, Member};
+
+use crate::{Client, Result};
+
+/// The workers that a statement is planned for.
+#[derive(Default)]
+pub struct PlanningTarget {
+    pub workers: Vec<Member>,
+    pub io_limits: IoLimits,
+    pub can_lend: bool,
+    pub is_encrypted: bool,
+    /// The catalog's version when the workers were listed.
+    pub as_of: CatalogVersion,
+}
+
+impl PlanningTarget {
+    /// Describes the workers that are up now.
+    pub async fn of(client: &Client) -> Result<Self> {
+        let cluster = client.cluster().await?;
+        // To a leader that was only just elected, healthy workers still appear to be joining.
+        let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerLiveness::Down && !w.draining);
+        let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
+        // Slow workers get no tasks while there are others, so the plan has no part for them.
+        let mut usable = if fast.is_empty() { slow } else { fast };
+        usable.sort_by_key(|worker| worker.member.id != cluster.leader);
+        let io_limits = IoLimits::median(&usable.iter().map(|worker| worker.io_limits).collect::<Vec<_>>());
+        let can_lend = 2 * usable.iter().filter(|worker| worker.can_lend).count() > usable.len();
+        let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
+        if workers.is_empty() {
+            return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
+        }
+        let is_encrypted = client.leader.dialer.credentials().is_some_and(|it| it.encrypts());
+        Ok(Self { workers, io_limits, can_lend, is_encrypted, as_of: cluster.as_of })
+    }
+}

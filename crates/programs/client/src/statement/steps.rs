@@ -1,0 +1,173 @@
+//! Takes a bound statement from one job to the next.
+
+use tidewater_control::protocol::ReadTarget;
+use tidewater_datasource::decode_schema;
+use tidewater_sql::ExplainMode;
+use tidewater_types::{Failure, JobId, JobInput, OutputDestination, QuorumRisk, TableManifest, TaskError};
+
+use super::{CheckedQuery, LocalResult, PlanningTarget, QueryTable};
+use crate::planner::{Explanation, JobRequest, PlannerProgress};
+use crate::provenance::with_inputs;
+use crate::upload::upload_rows;
+use crate::{Client, JobOptions, PreparedJob, Result, TableSnapshot};
+
+/// How often a statement starts again because the holders of an intermediate result were lost.
+const MAX_RESTARTS: u32 = 2;
+
+pub enum QueryStep {
+    /// The caller runs this job, and passes its id to [`CheckedQuery::add_result`].
+    IntermediateJob(PreparedJob),
+    /// The result of this job is the statement's.
+    FinalJob(PreparedJob),
+    Rows(LocalResult),
+    /// The planner process computed the statement's rows, and they have been saved.
+    Saved {
+        rows: u64,
+        manifest: TableManifest,
+        risk: Option<QuorumRisk>,
+    },
+    /// The statement needed no rows, as DROP TABLE does not. The text says what happened.
+    Done(String),
+}
+
+impl CheckedQuery {
+    /// Plans the job for workers that need not exist, and describes it.
+    pub async fn explain(&self, target: PlanningTarget, options: &JobOptions) -> Result<Explanation> {
+        self.guard(self.planner.explain(self.request(target, options)?)).await
+    }
+
+    /// Starts a statement that has no jobs.
+    pub async fn start_without_cluster(&self, options: &JobOptions) -> Result<LocalResult> {
+        match self.planner.advance(self.request(PlanningTarget::default(), options)?).await? {
+            PlannerProgress::Rows { schema } => self.local_result(&schema),
+            PlannerProgress::Job { .. } => Err(Failure::internal("the statement needs a cluster").into()),
+        }
+    }
+
+    /// Runs a statement up to its next step. A job is planned for the workers that are up now, from a sample of
+    /// its input. The statement must stay open until its last step, and until any rows have been read.
+    pub async fn advance(&mut self, client: &Client, options: &JobOptions) -> Result<QueryStep> {
+        self.bind(Some(client)).await?;
+        if let Some(target) = &self.target
+            && let Some(outcome) = target.apply_without_rows(self.kind(), client).await?
+        {
+            return Ok(QueryStep::Done(outcome));
+        }
+        if self.destination(options).table.is_some() {
+            self.check_writable()?;
+        }
+        let target = if self.has_jobs() { PlanningTarget::of(client).await? } else { Default::default() };
+        let as_of = target.as_of;
+        let progress = self.guard(self.planner.advance(self.request(target, options)?)).await?;
+        Ok(match progress {
+            PlannerProgress::Rows { schema } => {
+                match (self.local_result(&schema)?, self.destination(options)) {
+                    (rows, OutputDestination { table: None, .. }) => QueryStep::Rows(rows),
+                    (rows, destination) => {
+                        let declared = &self.summary.declared_timestamps;
+                        let (manifest, risk) =
+                            upload_rows(client, destination, rows.schema.clone(), declared, rows.batches())
+                                .await?;
+                        QueryStep::Saved { rows: manifest.rows(), manifest, risk }
+                    }
+                }
+            }
+            PlannerProgress::Job { planned, is_final } => {
+                let snapshot = |table: usize| self.tables[table].snapshot();
+                let (mut plan, tables) = (planned.plan, planned.tables);
+                if is_final {
+                    plan.result_schema = with_inputs(plan.result_schema, &self.path_inputs());
+                }
+                // The leader takes a version without files as a request to list them, so an empty input names none.
+                let read = |(input, &table): (&JobInput, &usize)| {
+                    snapshot(table).filter(|_| !input.files.is_empty()).map(|it| it.version)
+                };
+                let mut reads = Vec::from_iter(plan.all_inputs().zip(&tables).map(read));
+                // The leader must still know that the job reads such a table, so its version follows the inputs'.
+                for version in tables.iter().filter_map(|&table| snapshot(table)).map(|it| Some(it.version)) {
+                    if !reads.contains(&version) {
+                        reads.push(version);
+                    }
+                }
+                // The leader can list a cluster table's files itself, which keeps the plan small. But it would
+                // include those of later inserts, and the jobs of one statement must all read the same rows.
+                if !self.bound().has_prerequisite {
+                    let stored = plan.all_inputs_mut().zip(&reads).filter(|(_, version)| version.is_some());
+                    stored.for_each(|(input, _)| input.files = Default::default());
+                }
+                let job = PreparedJob {
+                    plan,
+                    min_disk: planned.min_disk,
+                    reads,
+                    fingerprint: self.fingerprint(options),
+                    as_of,
+                    statement: None,
+                    snapshots: if is_final { self.take_snapshots() } else { Vec::new() },
+                };
+                if is_final { QueryStep::FinalJob(job) } else { QueryStep::IntermediateJob(job) }
+            }
+        })
+    }
+
+    /// Gives a statement the result of its intermediate job, which has succeeded.
+    pub async fn add_result(&mut self, client: &Client, job: JobId) -> Result<()> {
+        let result = TableSnapshot::open(client, ReadTarget::Result(job)).await?;
+        self.result_files.extend(result.manifest().files.iter().map(|file| file.id));
+        // From here on the lease keeps the files, so they go soon even if this client dies.
+        client.release(job).await;
+        self.planner.read_stored_files_with(client.file_opener()).await;
+        let outcome = result.lease.guard(self.planner.add_result((&result).into())).await;
+        result.close().await;
+        outcome
+    }
+
+    /// Whether [`Self::restart`] may get past the failure: an intermediate result was lost, or an input file was touched,
+    /// as by `chmod`. A failure has no field for its file, but names it.
+    pub fn can_restart_after(&self, failure: &Failure) -> bool {
+        let unreadable = |&file| TaskError::FileUnreadable { file, detail: String::new() }.to_string();
+        self.restarts < MAX_RESTARTS
+            && (tidewater_datasource::is_touched_file(failure)
+                || self.result_files.iter().map(unreadable).any(|text| failure.message.contains(&text)))
+    }
+
+    /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed. The caller
+    /// must know that the statement has published nothing, and never will.
+    pub async fn restart(&mut self, client: &Client) -> Result<()> {
+        let parsed = Self::parse(self.sql.clone(), self.environment.clone(), self.planner.renewed()).await?;
+        let restarts = self.restarts + 1;
+        let earlier_inputs = std::mem::take(&mut self.earlier_inputs);
+        std::mem::replace(self, Self { restarts, earlier_inputs, needs_job: self.needs_job, ..parsed })
+            .close()
+            .await;
+        self.bind(Some(client)).await
+    }
+
+    fn local_result(&self, schema: &[u8]) -> Result<LocalResult> {
+        let schema = decode_schema(schema)?;
+        Ok(LocalResult { schema, planner: self.planner.clone() })
+    }
+
+    fn request(&self, target: PlanningTarget, options: &JobOptions) -> Result<JobRequest> {
+        if options.overrides.input_size.is_some() && self.summary.explain != ExplainMode::Plan {
+            return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
+        }
+        let PlanningTarget { workers, io_limits, can_lend, is_encrypted, .. } = target;
+        Ok(JobRequest {
+            workers,
+            io_limits,
+            can_lend,
+            is_encrypted,
+            destination: self.destination(options),
+            overrides: options.overrides,
+            needs_job: self.needs_job || options.overrides.input_size.is_some(),
+        })
+    }
+
+    /// Gives up on work that reads from the cluster once no majority answers.
+    async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        match self.tables.iter().filter_map(QueryTable::snapshot).next() {
+            Some(snapshot) => snapshot.lease.guard(work).await,
+            None => work.await,
+        }
+    }
+}
