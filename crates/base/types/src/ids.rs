@@ -115,7 +115,7 @@ hex_id!(
 
 /// A stage's position among [`crate::StageNode::all`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct StageId(pub u8);
+pub struct StageId(pub u16);
 
 /// Identifies one attempt of a task, and also the run that the attempt produces.
 ///

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Failure, JobPlan, JobSplits, StageId, ensure_valid};
 
 /// The most stages of a job, including its merge levels. Each has a [`StageId`].
-const MAX_STAGES: usize = 255;
+const MAX_STAGES: usize = 4096;
 
 /// One stage of a plan. Stages refer to each other by their positions in [`JobPlan::stages`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

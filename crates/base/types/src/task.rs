@@ -107,9 +107,28 @@ impl TaskDescription {
 /// tasks of one part of a level share a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TaskKey {
+    #[serde(with = "stored_stage")]
     pub stage: StageId,
     /// The split of a map task, and the first range of any other.
     pub position: u32,
+}
+
+/// Logs and crash notes before format 12 have one byte for a stage.
+mod stored_stage {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+
+    use crate::{StageId, format};
+
+    pub fn serialize<S: Serializer>(stage: &StageId, serializer: S) -> Result<S::Ok, S::Error> {
+        if format::has(12) {
+            return stage.serialize(serializer);
+        }
+        u8::try_from(stage.0).map_err(ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<StageId, D::Error> {
+        if format::has(12) { StageId::deserialize(from) } else { Ok(StageId(u8::deserialize(from)?.into())) }
+    }
 }
 
 /// A task's sources, in the order in which to fetch them. The tasks of a batch share one list, and each starts at a

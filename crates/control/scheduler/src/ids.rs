@@ -29,7 +29,7 @@ impl TaskId {
 /// A worker's position in one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct GroupMembership {
-    pub stage: u8,
+    pub stage: u16,
     pub group: u32,
     pub member: u32,
 }

@@ -35,7 +35,7 @@ pub struct GridLayout {
     map_groups: BTreeMap<(usize, Vec<WorkerIdx>), u32>,
     max_map_groups: usize,
     /// Each file with a stage that scans it and its span of splits there, sorted. It is built when a file first moves, which is rare.
-    spans: Vec<(FileId, u8, u32)>,
+    spans: Vec<(FileId, u16, u32)>,
     /// The files that moved before the groups were formed, with their new holders.
     early_moves: BTreeMap<FileId, Vec<WorkerId>>,
 }
@@ -171,12 +171,12 @@ fn spans_of<'a>(
     starts.map(move |(split, file)| (split - splits.start, file)).chain(whole)
 }
 
-fn stored_spans(job: &JobInfo, graph: &TaskGraph) -> Vec<(FileId, u8, u32)> {
+fn stored_spans(job: &JobInfo, graph: &TaskGraph) -> Vec<(FileId, u16, u32)> {
     let mut spans = Vec::new();
     for (number, stage) in graph.stages().iter().enumerate() {
         for (span, (_, file)) in (0..).zip(spans_of(job, stage.node())) {
             if let Some(FileLocation::Stored { id, .. }) = file.map(|file| file.location) {
-                spans.push((id, number as u8, span));
+                spans.push((id, number as u16, span));
             }
         }
     }
@@ -291,5 +291,5 @@ fn join_group(execution: &mut Execution, index: WorkerIdx, stage: usize, group: 
         return;
     }
     let member = execution.graph[stage].groups[group].add_member(index, worker.usable_slots());
-    worker.add_membership(GroupMembership { stage: stage as u8, group: group as u32, member });
+    worker.add_membership(GroupMembership { stage: stage as u16, group: group as u32, member });
 }

@@ -584,10 +584,10 @@ impl JobScheduler {
             materialized: self.result.input_of(node, task.index),
             consumer: node
                 .consumer
-                .map(|stage| RunConsumer { stage: StageId(stage as u8), first_piece: node.first_piece }),
+                .map(|stage| RunConsumer { stage: StageId(stage as u16), first_piece: node.first_piece }),
             job: self.job.id,
             attempt: execution.start_attempt(task, worker, replicas.clone(), is_queued, now),
-            stage: StageId(task.stage as u8),
+            stage: StageId(task.stage as u16),
             ranges: execution.graph[task.stage].ranges_of(task.index),
             fragment: execution.graph.fragments().describe(task),
             coverage: inputs.coverage.clone(),

@@ -28,7 +28,7 @@ struct Writer {
 }
 
 impl Writer {
-    fn new(folder: &Path, memory: &RunMemory, stage: u8, run: u32) -> Self {
+    fn new(folder: &Path, memory: &RunMemory, stage: u16, run: u32) -> Self {
         let checksum_seed = ChecksumSeed::new(JOB, AttemptId { term: 1, serial: run });
         let path = folder.join(format!("{stage}-{run}.run"));
         let builder = RunBuilder::new(path, checksum_seed, Buckets::all(BUCKETS), memory.clone());
@@ -61,7 +61,7 @@ impl Writer {
     }
 }
 
-fn write(folder: &Path, memory: &RunMemory, stage: u8, runs: Range<u32>) -> Vec<(u32, Run)> {
+fn write(folder: &Path, memory: &RunMemory, stage: u16, runs: Range<u32>) -> Vec<(u32, Run)> {
     runs.map(|run| (run, Writer::new(folder, memory, stage, run).finish().unwrap())).collect()
 }
 
@@ -181,7 +181,7 @@ fn writing_reading_and_reclaiming_can_happen_at_once() {
                 for round in 0..16 {
                     let first = thread * 1000 + round * 6;
                     let _reclaimed = memory.reclaim((round as usize % 4) << 19).unwrap();
-                    runs.extend(write(folder, memory, thread as u8 % 2, first..first + 6));
+                    runs.extend(write(folder, memory, thread as u16 % 2, first..first + 6));
                     check(&runs, round * 4..round * 4 + 4);
                 }
                 check(&runs, 0..BUCKETS);

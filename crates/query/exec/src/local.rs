@@ -87,7 +87,7 @@ impl LocalJob {
     /// Returns the files of the result, in order.
     pub fn run(&mut self) -> Result<Vec<InputFile>, TaskError> {
         let mut outputs: Vec<StageOutput> = Vec::new();
-        for (id, node) in (0..=u8::MAX).zip(self.stages.clone()) {
+        for (id, node) in (0..).zip(self.stages.clone()) {
             let mut sent = RowTally::default();
             let mut sources = Vec::new();
             for &producer in &node.producers {

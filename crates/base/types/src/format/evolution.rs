@@ -22,7 +22,7 @@ pub fn with_version<T>(version: FormatVersion, run: impl FnOnce() -> T) -> T {
     result
 }
 
-fn has(version: u8) -> bool {
+pub(crate) fn has(version: u8) -> bool {
     VERSION.get() >= FormatVersion(version)
 }
 

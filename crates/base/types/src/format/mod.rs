@@ -19,6 +19,7 @@ mod version;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::evolution::has;
 pub use self::evolution::{OptionalSince, Since, with_version};
 pub use self::untrusted::decode_untrusted;
 pub use self::version::{Build, FormatVersion, Release, VersionRange};

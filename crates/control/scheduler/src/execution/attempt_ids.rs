@@ -18,7 +18,7 @@ pub struct AttemptIds {
     term: u32,
     next_free: u32,
     /// By worker and stage: the unused part of its latest block, and that block's length.
-    blocks: BTreeMap<(WorkerIdx, u8), (Range<u32>, u32)>,
+    blocks: BTreeMap<(WorkerIdx, u16), (Range<u32>, u32)>,
 }
 
 impl AttemptIds {
@@ -27,7 +27,7 @@ impl AttemptIds {
     }
 
     pub fn next(&mut self, worker: WorkerIdx, stage: usize) -> AttemptId {
-        let (unused, length) = self.blocks.entry((worker, stage as u8)).or_default();
+        let (unused, length) = self.blocks.entry((worker, stage as u16)).or_default();
         if Range::is_empty(unused) {
             *length = (2 * *length).max(FIRST_BLOCK_LENGTH);
             let end = self.next_free.checked_add(*length).expect("a job has far fewer attempts than this");

@@ -29,14 +29,14 @@ pub struct FragmentTable {
 /// A [`TaskId`] in half the space, for the long lists of runs that split tasks read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct InputRun {
-    stage: u8,
+    stage: u16,
     index: u32,
     fragment: u16,
 }
 
 impl InputRun {
     pub fn of(TaskId { stage, index, fragment }: TaskId) -> Self {
-        Self { index, fragment, stage: stage as u8 }
+        Self { index, fragment, stage: stage as u16 }
     }
 
     pub fn task(&self) -> TaskId {

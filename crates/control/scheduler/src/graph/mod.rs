@@ -334,7 +334,7 @@ impl TaskGraph {
     pub fn key_of(&self, task: TaskId) -> TaskKey {
         let stage = &self[task.stage];
         let position = if stage.is_map() { task.index } else { stage.ranges_of(task.index).start };
-        TaskKey { stage: StageId(task.stage as u8), position }
+        TaskKey { stage: StageId(task.stage as u16), position }
     }
 
     /// Returns the tasks that have this key. Outside merge stages there is exactly one, and its index is the

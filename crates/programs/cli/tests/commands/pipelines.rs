@@ -253,3 +253,15 @@ fn a_statement_that_stops_in_an_earlier_job_reports_the_id_of_its_final_job() {
         .run(&["job", "wait", step["id"].as_str().unwrap(), "--output", &cluster.path("out")])
         .ended_with(2, "only a step");
 }
+
+#[test]
+fn a_statement_may_have_hundreds_of_stages() {
+    let cluster = Cluster::with_options(&["--workers", "3", "--memory", "256MiB"], Vec::new());
+    let path = cluster.path("t.parquet");
+    duckdb(&format!("COPY (SELECT i FROM range(1000) AS r(i)) TO '{path}'"));
+    let counts = Vec::from_iter((0..300).map(|n| format!("(SELECT count(*) FROM t WHERE i < {n}) AS c{n}")));
+    let sql = format!("SELECT {}", counts.join(", "));
+    let printed = cluster.run(&["run", &sql, "--table", &format!("t={path}"), "--format", "csv"]).succeeded();
+    let expected = Vec::from_iter((0..300).map(|n| n.to_string())).join(",");
+    assert_eq!(printed.stdout.lines().nth(1), Some(&*expected));
+}
