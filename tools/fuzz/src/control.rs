@@ -173,6 +173,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
             table: Some("totals".into()),
             replicas: 3,
             mode: tidewater_types::SaveMode::Replace,
+            removed_files: Default::default(),
         },
         work_factor: 1,
         time_limit_s: None,

@@ -47,7 +47,9 @@ pub use io_limits::IoLimits;
 pub use job_splits::JobSplits;
 pub use load::{LoadMetric, Resource, ResourceProbe, Slowdown, Utilization, WorkerLoad};
 pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
-pub use plan::{Exchange, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, TableState};
+pub use plan::{
+    Exchange, FilePositions, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, TableState,
+};
 pub use quorum::QuorumRisk;
 pub use read_options::{
     AllowedColumns, ColumnMapping, CsvOptions, Notation, ReadOptions, RowPolicy, ValueOptions,

@@ -67,12 +67,15 @@ pub struct OutputDestination {
     /// The number of replicas of each file. A cluster with fewer failure domains stores one replica in each.
     pub replicas: u8,
     pub mode: SaveMode,
+    /// What a [`SaveMode::Swap`] removes.
+    #[serde(with = "crate::format::Since::<12>")]
+    pub removed_files: FilePositions,
 }
 
 impl OutputDestination {
     /// A destination that replaces any table of that name.
     pub fn new(table: Option<String>, replicas: u8) -> Self {
-        Self { table, replicas, mode: SaveMode::Replace }
+        Self { table, replicas, mode: SaveMode::Replace, removed_files: FilePositions::default() }
     }
 }
 
@@ -90,6 +93,37 @@ pub enum SaveMode {
     /// read, because it would otherwise undo a change that has been confirmed.
     #[serde(serialize_with = "crate::format::Since::<11>::variant")]
     ReplaceUnchanged(TableState),
+    /// The files take the place of some of the table's, in a new version. The save fails unless the table has had only
+    /// inserts since it was read, whose files are kept.
+    #[serde(serialize_with = "crate::format::Since::<12>::variant")]
+    Swap(TableState),
+}
+
+/// Some of a cluster table's files, as a bit for each position in its manifest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FilePositions(Vec<u8>);
+
+impl FilePositions {
+    pub fn contains(&self, position: u32) -> bool {
+        self.0.get(position as usize / 8).is_some_and(|byte| byte & 1 << (position % 8) != 0)
+    }
+
+    /// Whether it has no room and no bit for a position beyond this many files.
+    pub fn is_within(&self, files: u32) -> bool {
+        self.0.len() <= files.div_ceil(8) as usize
+            && !(files..files.saturating_add(8)).any(|position| self.contains(position))
+    }
+}
+
+impl FromIterator<u32> for FilePositions {
+    fn from_iter<I: IntoIterator<Item = u32>>(positions: I) -> Self {
+        let mut bytes = Vec::new();
+        for position in positions {
+            bytes.resize(bytes.len().max(position as usize / 8 + 1), 0);
+            bytes[position as usize / 8] |= 1 << (position % 8);
+        }
+        Self(bytes)
+    }
 }
 
 /// Identifies the rows of a cluster table. An insert keeps the table's version, and adds files.

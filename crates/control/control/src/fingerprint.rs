@@ -103,6 +103,21 @@ impl RequestFingerprint {
         )))
     }
 
+    /// Returns a retry as it would be if its destination had had no swaps since the `first` try read it.
+    pub(crate) fn before_swaps(
+        mut self,
+        first: &Self,
+        origin: impl Fn(CatalogVersion) -> CatalogVersion,
+    ) -> Self {
+        if let Some(InputDetails { destination: Some(now), .. }) = &mut self.details
+            && let Some(InputDetails { destination: Some(read), .. }) = first.details
+            && (origin(*now)..=*now).contains(&read)
+        {
+            *now = read;
+        }
+        self
+    }
+
     fn input_change_to(&self, retry: &Self, result: Option<CatalogVersion>) -> Option<&'static str> {
         let was_read = |input| !matches!(input, InputFingerprint::Absent | InputFingerprint::Unreadable);
         // One empty table makes all of `input` absent, although the others were read.

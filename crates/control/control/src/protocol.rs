@@ -304,6 +304,17 @@ pub fn table_exists(name: &str) -> Failure {
     Failure::invalid(format!("the table \"{name}\" exists already"))
 }
 
+const CONFLICT: &str = "by another statement meanwhile, so this one changed nothing";
+
+/// The failure of a change to a table that another has overtaken. It may be run again.
+pub fn change_conflict(name: &str) -> Failure {
+    Failure::data(format!("the table \"{name}\" was changed {CONFLICT}"))
+}
+
+pub fn is_change_conflict(failure: &Failure) -> bool {
+    failure.message.ends_with(CONFLICT)
+}
+
 /// Returns as much of a job's SQL or of its request id as job lists show.
 pub fn listed(text: &str) -> String {
     const MAX_LISTED_BYTES: usize = 120;

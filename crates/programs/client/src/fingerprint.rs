@@ -260,11 +260,7 @@ fn the_formats_match_the_golden_files() {
                 .into_iter(),
         );
         let options = JobOptions {
-            destination: tidewater_types::OutputDestination {
-                table: Some("totals".into()),
-                replicas: 3,
-                mode: Default::default(),
-            },
+            destination: tidewater_types::OutputDestination::new(Some("totals".into()), 3),
             overrides: PlanOverrides { fan_in: Some(4), ..PlanOverrides::default() },
         };
         let request = fingerprint("SELECT 1", &["/scans"], input, &options);

@@ -106,7 +106,7 @@ async fn upload_declared(
     declared: &[Option<DeclaredTimestamp>],
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
-    let OutputDestination { table, replicas, mode } = destination;
+    let OutputDestination { table, replicas, mode, .. } = destination;
     let path = path.to_owned();
     let (input, schema, copies_files, char_columns) = run_blocking(move || {
         let mut table =

@@ -76,7 +76,7 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
         workers: &Vec::from_iter((1..=WORKERS).map(member)),
         io_limits: Default::default(),
         is_encrypted: false,
-        destination: OutputDestination { table: None, replicas: 1, mode: Default::default() },
+        destination: OutputDestination::new(None, 1),
         overrides,
     };
     tidewater_planner::plan(request).unwrap().plan

@@ -12,6 +12,7 @@ mod members;
 mod old_plan;
 mod past_writes;
 mod statements;
+mod swaps;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,8 +24,8 @@ use tidewater_consensus::Membership;
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{FormatVersion, Since};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, JobReport,
-    OutputDestination, SaveMode, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, FilePositions, InputFile, JobId, JobPlan,
+    JobReport, OutputDestination, SaveMode, WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
@@ -138,12 +139,12 @@ impl Catalog {
             }
             CatalogCommand::Purge(versions) => {
                 let unpinned = versions.into_iter().filter(|&version| !self.jobs.pins(version));
-                unpinned.for_each(|version| self.tables.forget(version));
+                self.tables.purge(unpinned.collect());
                 Ok(())
             }
             CatalogCommand::PlanMoves(moves) => {
                 let possible = moves.into_iter().filter(|planned| self.members.get(planned.to).is_some());
-                possible.for_each(|planned| self.tables.plan_move(ReplicaMove { planned: at, ..planned }));
+                possible.for_each(|planned| self.tables.plan_move(planned, at));
                 Ok(())
             }
             CatalogCommand::FinishMoves(moves) => {
@@ -169,7 +170,7 @@ impl Catalog {
     /// Returns the version that a job made, and how many of its files are the job's own. Inserts add theirs at
     /// the end. It is `None` if the catalog can no longer tell them apart.
     pub fn result_of(&self, job: JobId) -> Option<(CatalogVersion, usize)> {
-        let version = self.tables.made_by(job)?;
+        let version = self.tables.made_by(job).filter(|&version| !self.tables.is_swapped(version))?;
         let table = self.tables.get(version)?;
         if table.status == TableStatus::Unnamed || table.files.is_empty() {
             return Some((version, table.files.len()));
@@ -187,8 +188,8 @@ impl Catalog {
     pub fn moved_input(&self, job: JobId, plan: &JobPlan) -> BTreeMap<FileId, Vec<WorkerId>> {
         let mut versions = BTreeSet::<CatalogVersion>::new();
         versions.extend(self.jobs.open(job).into_iter().flat_map(|open| open.job.reads.iter().flatten()));
-        let tables = versions.into_iter().filter_map(|version| self.tables.get(version));
-        let mut files: Vec<&TableFile> = tables.flat_map(|table| &table.files).collect();
+        let mut files =
+            Vec::from_iter(versions.into_iter().flat_map(|version| self.tables.files_of(version)));
         if files.is_empty() {
             return BTreeMap::new();
         }
@@ -279,9 +280,8 @@ impl Catalog {
         };
         let mut listed = ByteCount(0);
         for (input, read) in plan.all_inputs_mut().zip(reads) {
-            let table = read.and_then(|version| self.tables.get(version));
-            if let Some(table) = table.filter(|_| input.files.is_empty()) {
-                input.files = table.files.iter().map(input_file).collect();
+            if let Some(version) = read.filter(|_| input.files.is_empty()) {
+                input.files = self.tables.files_of(version).into_iter().map(input_file).collect();
             }
             listed += input.files.packed_size();
             self.check_plan_size(listed)?;
@@ -306,7 +306,10 @@ impl Catalog {
     pub fn check_retry(&self, id: JobId, fingerprint: Option<&RequestFingerprint>) -> Result<bool, Failure> {
         match (self.jobs.fingerprint(id), fingerprint) {
             (Some(first), Some(retry)) => {
-                first.check_retry(retry, id, self.tables.made_by(id), self.jobs.outcome(id)).map(|()| true)
+                // Like an insert, a swap leaves it the same table to whoever saves to it.
+                let origin = |version| self.tables.origin_of(version);
+                let retry = retry.before_swaps(&first, origin);
+                first.check_retry(&retry, id, self.tables.made_by(id), self.jobs.outcome(id)).map(|()| true)
             }
             (None, None) => Ok(self.jobs.knows(id)),
             _ if self.jobs.knows(id) => {
@@ -345,6 +348,7 @@ impl Catalog {
         }
         self.check_plan(&job.plan)?;
         self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
+        self.check_only_swap(&job.destination)?;
         let id = job.id;
         let statement = job.metadata.statement.take();
         self.jobs.accept(job, self.version)?;
@@ -353,6 +357,17 @@ impl Catalog {
         }
         changes.push(CatalogChange::JobAccepted(id));
         Ok(())
+    }
+
+    /// Of two swaps of one table only the first could commit. The second is refused at once, which leaves its request id unused.
+    fn check_only_swap(&self, new: &OutputDestination) -> Result<(), Failure> {
+        let is_swap = |it: &OutputDestination| matches!(it.mode, SaveMode::Swap(_)) && it.table == new.table;
+        match &new.table {
+            Some(name) if is_swap(new) && self.jobs.all_open().any(|open| is_swap(&open.job.destination)) => {
+                Err(crate::protocol::change_conflict(name))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the table whose rows a command may change.
@@ -371,9 +386,14 @@ impl Catalog {
         let mut result =
             ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
         if let (Some(OpenJob { job, .. }), Some((schema, files))) = (self.jobs.open(id), &result)
-            && let OutputDestination { table, mode, .. } = &job.destination
-            && let Err(conflict) =
-                self.check_commit(table.as_deref(), *mode, schema, files.as_deref().unwrap_or_default())
+            && let OutputDestination { table, mode, removed_files, .. } = &job.destination
+            && let Err(conflict) = self.check_commit(
+                table.as_deref(),
+                *mode,
+                removed_files,
+                schema,
+                files.as_deref().unwrap_or_default(),
+            )
         {
             ending.fail(Failure::data(conflict.message));
             result = None;
@@ -387,7 +407,8 @@ impl Catalog {
             job.destination.table.iter().for_each(|table| self.statements.table_written(table));
             let files = files.expect("the staged chunks of an open job are never abandoned");
             let table = TableVersion::new(id, job.destination.replicas, schema, &files, &self.members);
-            self.tables.publish(self.version, job.destination.table, job.destination.mode, table);
+            let OutputDestination { table: name, mode, removed_files, .. } = job.destination;
+            self.tables.publish(self.version, name, mode, removed_files, table);
         }
         changes.push(CatalogChange::JobEnded(id));
     }
@@ -413,13 +434,14 @@ impl Catalog {
         if name.is_some() {
             self.members.check_replicas(listing::unpack(&files))?;
         }
-        self.check_commit(name.as_deref(), mode, &schema, &files)?;
+        self.check_commit(name.as_deref(), mode, &FilePositions::default(), &schema, &files)?;
         self.jobs.end_upload(id, Ok(()));
         name.iter().for_each(|table| self.statements.table_written(table));
         self.tables.publish(
             self.version,
             name,
             mode,
+            FilePositions::default(),
             TableVersion::new(id, replicas, schema, &files, &self.members),
         );
         Ok(())
@@ -430,12 +452,13 @@ impl Catalog {
         &self,
         name: Option<&str>,
         mode: SaveMode,
+        removed: &FilePositions,
         schema: &[u8],
         files: &[u8],
     ) -> Result<(), Failure> {
         self.tables.check_save(name, mode)?;
         if self.members.cluster_version() >= FormatVersion::V11 {
-            self.tables.check_length(name, mode, schema, listing::unpack(files))?;
+            self.tables.check_length(name, mode, removed, schema, listing::unpack(files))?;
         }
         Ok(())
     }

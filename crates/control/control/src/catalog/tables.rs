@@ -3,21 +3,23 @@
 //! One log entry publishes a whole version, and after that the holders of its files may change. An insert
 //! adds files to its end, also in one entry, so the files that a reader was given stay where they are. A version
 //! that is replaced, dropped or released is *retired*. New readers cannot find it by name, but its files stay
-//! until the leader, which tracks the readers' leases, purges it.
+//! until the leader, which tracks the readers' leases, purges it. DELETE and the like [swap](super::swaps) some files.
 
 use std::borrow::Borrow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_types::format::Since;
 use tidewater_types::{
-    ByteCount, Failure, FileId, JobId, OutputReport, SaveMode, StoredFile, TableManifest, TableState,
-    WorkerId,
+    ByteCount, Failure, FileId, FilePositions, JobId, OutputReport, SaveMode, StoredFile, TableManifest,
+    TableState, WorkerId,
 };
 
 use super::listing::{self, MAX_REPLICAS};
+use super::swaps::{Swap, Swaps};
 use super::{Members, refusal};
-use crate::protocol::{CatalogVersion, table_exists};
+use crate::protocol::{CatalogVersion, change_conflict, table_exists};
 
 /// The limit on a table's encoded schema and list of files, which must fit in the reply that opens it. The rest of a
 /// message is left for the plan of a job that reads it. This is part of format version 11.
@@ -42,6 +44,8 @@ pub(crate) struct Tables {
     names: BTreeMap<String, CatalogVersion>,
     versions: BTreeMap<CatalogVersion, TableVersion>,
     moves: BTreeMap<FileId, ReplicaMove>,
+    #[serde(with = "Since::<12>")]
+    swaps: Swaps,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -204,6 +208,26 @@ impl Tables {
         })
     }
 
+    /// Returns the files that a reader of this version was given, whichever versions have them now.
+    pub fn files_of(&self, version: CatalogVersion) -> Vec<&TableFile> {
+        self.swaps.files_of(version, |version| self.get(version).map_or(&[], |table| &table.files))
+    }
+
+    /// Returns the versions that must stay for as long as one that `is_needed` does.
+    pub fn heirs(&self, is_needed: impl Fn(CatalogVersion) -> bool) -> BTreeSet<CatalogVersion> {
+        self.swaps.heirs(is_needed)
+    }
+
+    /// Returns the version with which this one's table was created. Only swaps lie between them.
+    pub fn origin_of(&self, version: CatalogVersion) -> CatalogVersion {
+        self.swaps.origin_of(version)
+    }
+
+    /// Whether a swap has made or retired this version.
+    pub fn is_swapped(&self, version: CatalogVersion) -> bool {
+        self.origin_of(version) != self.swaps.latest_of(version)
+    }
+
     pub fn file(&self, at: FileRef) -> Option<&TableFile> {
         self.get(at.version)?.files.get(at.position as usize)
     }
@@ -248,7 +272,7 @@ impl Tables {
         let with_files =
             self.footprint(files).as_usize() - self.footprint_of(TableStatus::Retired).as_usize();
         let bytes = match (mode, self.named(name).and_then(|version| self.get(version))) {
-            (SaveMode::Append { .. }, _) => with_files,
+            (SaveMode::Append { .. } | SaveMode::Swap(_), _) => with_files,
             (_, Some(replaced)) => with_files + VERSION_BYTES + schema.len() - replaced.footprint(),
             (_, None) => with_files + VERSION_BYTES + schema.len() + NAME_BYTES + name.len(),
         };
@@ -273,9 +297,18 @@ impl Tables {
         let Some(name) = name else { return Ok(()) };
         match (mode, self.named(name)) {
             (SaveMode::Create, Some(_)) => Err(table_exists(name)),
-            (SaveMode::Append { version }, current) if current != Some(CatalogVersion(version)) => Err(
-                Failure::invalid(format!("the table \"{name}\" was dropped or replaced during the insert")),
-            ),
+            (SaveMode::Swap(read), _)
+                if self.state_of(name).is_none_or(|it| it.version != read.version || it < read) =>
+            {
+                Err(change_conflict(name))
+            }
+            (SaveMode::Append { version }, current)
+                if current != Some(self.swaps.latest_of(CatalogVersion(version))) =>
+            {
+                Err(Failure::invalid(format!(
+                    "the table \"{name}\" was dropped or replaced during the insert"
+                )))
+            }
             (SaveMode::ReplaceUnchanged(read), _) => read.check_unchanged(name, self.state_of(name)),
             _ => Ok(()),
         }
@@ -286,15 +319,17 @@ impl Tables {
         &self,
         name: Option<&str>,
         mode: SaveMode,
+        removed: &FilePositions,
         schema: &[u8],
         files: impl Iterator<Item = impl Borrow<StoredFile>>,
     ) -> Result<(), Failure> {
         let Some(name) = name else { return Ok(()) };
         let appended_to = match mode {
-            SaveMode::Append { version } => self.get(CatalogVersion(version)),
+            SaveMode::Append { .. } | SaveMode::Swap(_) => self.named(name).and_then(|it| self.get(it)),
             _ => None,
         };
-        let kept = appended_to.into_iter().flat_map(|table| &table.files);
+        let kept = appended_to.into_iter().flat_map(|table| (0..).zip(&table.files));
+        let kept = kept.filter(|&(position, _)| !removed.contains(position)).map(|(_, file)| file);
         let kept_bytes: usize = kept.map(|file| listed_bytes(file.size, file.rows)).sum();
         let added_bytes: usize = files.map(|file| listed_bytes(file.borrow().size, file.borrow().rows)).sum();
         let schema_bytes = appended_to.map_or(schema.len(), |table| table.schema.len());
@@ -314,19 +349,52 @@ impl Tables {
         version: CatalogVersion,
         name: Option<String>,
         mode: SaveMode,
+        removed: FilePositions,
         mut table: TableVersion,
     ) {
         if let (Some(_), SaveMode::Append { version }) = (&name, mode) {
-            let target = self.versions.get_mut(&CatalogVersion(version)).expect("a named version exists");
+            let version = self.swaps.latest_of(CatalogVersion(version));
+            let target = self.versions.get_mut(&version).expect("a named version exists");
             target.files = std::mem::take(&mut target.files).into_iter().chain(table.files).collect();
             return;
         }
         if let Some(name) = name {
+            if let SaveMode::Swap(read) = mode {
+                self.inherit_files(CatalogVersion(read.version), removed, version, &mut table);
+            }
             self.drop_name(&name);
             self.names.insert(name, version);
             table.status = TableStatus::Named;
         }
         self.versions.insert(version, table);
+    }
+
+    /// Moves the files of the `old` version that are not `removed` to the start of the new one.
+    fn inherit_files(
+        &mut self,
+        old: CatalogVersion,
+        removed: FilePositions,
+        into: CatalogVersion,
+        new: &mut TableVersion,
+    ) {
+        let table = self.versions.get_mut(&old).expect("a named version exists");
+        let files = table.files.len() as u32;
+        let mut left = Vec::new();
+        let mut kept = Vec::new();
+        for (position, file) in (0..).zip(std::mem::take(&mut table.files)) {
+            let (version, list) =
+                if removed.contains(position) { (old, &mut left) } else { (into, &mut kept) };
+            if let Some(planned) = self.moves.get_mut(&file.id) {
+                planned.file = FileRef { version, position: list.len() as u32 };
+            }
+            list.push(file);
+        }
+        table.files = left.into();
+        kept.extend(std::mem::take(&mut new.files).into_iter().filter(|file| file.rows > 0));
+        new.files = kept.into();
+        new.schema = Bytes::copy_from_slice(&table.schema);
+        new.replicas = table.replicas;
+        self.swaps.record(old, Swap { into, files, removed });
     }
 
     /// Returns whether a table had this name.
@@ -343,17 +411,25 @@ impl Tables {
         }
     }
 
-    pub(super) fn forget(&mut self, version: CatalogVersion) {
+    pub(super) fn purge(&mut self, versions: BTreeSet<CatalogVersion>) {
+        let heirs = self.heirs(|version| !versions.contains(&version));
+        versions.difference(&heirs).for_each(|&version| self.forget(version));
+    }
+
+    fn forget(&mut self, version: CatalogVersion) {
         if self.get(version).is_some_and(|table| table.status == TableStatus::Retired) {
             self.versions.remove(&version);
+            self.swaps.forget(version);
             self.moves.retain(|_, planned| planned.file.version != version);
         }
     }
 
-    /// Records a move, which replaces any earlier move of the same file.
-    pub(super) fn plan_move(&mut self, planned: ReplicaMove) {
-        if let Some(file) = self.file(planned.file) {
-            self.moves.insert(file.id, planned);
+    /// Records a move, which replaces any earlier move of the same file. It is ignored if a swap has changed the
+    /// positions of the files since the leader `planned` it.
+    pub(super) fn plan_move(&mut self, proposed: ReplicaMove, at: CatalogVersion) {
+        let is_stale = self.swaps.retired_at(proposed.file.version).is_some_and(|it| it > proposed.planned);
+        if let Some(file) = self.file(proposed.file).filter(|_| !is_stale) {
+            self.moves.insert(file.id, ReplicaMove { planned: at, ..proposed });
         }
     }
 

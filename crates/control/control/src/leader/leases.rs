@@ -108,7 +108,8 @@ impl Leases {
         let jobs = &cx.catalog.jobs;
         self.noticed
             .retain(|&version, (was, _)| tables.get(version).is_some_and(|table| table.status == *was));
-        self.forgetting.retain(|&version| tables.get(version).is_some() && !jobs.pins(version));
+        let heirs = tables.heirs(|version| jobs.pins(version));
+        self.forgetting.retain(|&it| tables.get(it).is_some() && !jobs.pins(it) && !heirs.contains(&it));
         let mut commands = Vec::new();
         let mut forget = Vec::new();
         for (version, table) in tables.iter().rev().filter(|(_, table)| table.status != TableStatus::Named) {
@@ -121,6 +122,8 @@ impl Leases {
                 forget.push(version);
             }
         }
+        let heirs = tables.heirs(|version| !forget.contains(&version));
+        forget.retain(|version| !heirs.contains(version));
         if !forget.is_empty() {
             self.forgetting.extend(&forget);
             commands.push(CatalogCommand::Purge(forget));
@@ -133,8 +136,9 @@ impl Leases {
     /// Returns the footprint of the retired versions that nobody is known to need, and that will soon be purged.
     pub fn purgeable_footprint(&self, cx: &ControlContext) -> ByteCount {
         let retired = cx.catalog.tables.iter().filter(|(_, table)| table.status == TableStatus::Retired);
-        let unused =
-            retired.filter(|&(version, _)| !self.has_reader(version) && !cx.catalog.jobs.pins(version));
+        let is_used = |version| self.has_reader(version) || cx.catalog.jobs.pins(version);
+        let heirs = cx.catalog.tables.heirs(is_used);
+        let unused = retired.filter(|&(version, _)| !is_used(version) && !heirs.contains(&version));
         ByteCount(unused.map(|(_, table)| table.footprint() as u64).sum())
     }
 

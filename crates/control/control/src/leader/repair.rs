@@ -158,6 +158,7 @@ impl Repair {
             moves = self.rebalancer.plan(cx, sessions, placement);
         }
         if !moves.is_empty() {
+            moves.iter_mut().for_each(|it| it.planned = cx.catalog.version);
             tracing::info!(files = moves.len(), "planning replica moves");
             self.proposed = cx.propose(&CatalogCommand::PlanMoves(moves)).unwrap_or(self.proposed);
         }

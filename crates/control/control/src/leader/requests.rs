@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tidewater_consensus::ReadId;
 use tidewater_scheduler::JobScheduler;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, JobPlan, MAX_FILE_SIZE, StoredFile,
-    TableManifest, WorkerId, ensure_valid,
+    ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, JobPlan, MAX_FILE_SIZE, SaveMode,
+    StoredFile, TableManifest, WorkerId, ensure_valid,
 };
 
 use super::jobs::JobManager;
@@ -478,6 +478,14 @@ fn check_submission(
     let catalog = &cx.catalog;
     plan.destination.table.as_deref().map(|name| check_save(catalog, name)).transpose()?;
     check_replicas(plan.destination.replicas)?;
+    let swapped_files = match plan.destination.mode {
+        SaveMode::Swap(read) => catalog.tables.files_of(CatalogVersion(read.version)).len() as u32,
+        _ => 0,
+    };
+    ensure_valid(
+        plan.destination.removed_files.is_within(swapped_files),
+        "its table lacks a file to remove",
+    )?;
     plan.all_inputs().try_for_each(JobInput::check)?;
     // An input may pin its table and its stored list of files, and the job may pin the table that it replaces.
     ensure_valid(reads.len() <= 2 * plan.all_inputs().count() + 1, "it reads too many tables")?;

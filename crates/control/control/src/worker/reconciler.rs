@@ -188,10 +188,12 @@ impl ReplicaReconciler {
         self.collect_garbage(cx, events);
     }
 
-    /// Starts the next fetch and the next verification. The catalog may have changed since they were queued.
+    /// Starts the next fetch and the next verification. The catalog may have changed since they were queued, and a swap
+    /// may have put another file in their place.
     pub(super) fn start_next(&mut self, cx: &mut ControlContext, down: &BTreeSet<WorkerId>) {
         while let Some(QueuedFile { id, at, .. }) = self.fetches.pop(cx) {
-            let Some(file) = cx.catalog.tables.file(at).filter(|_| self.needs_fetch(cx, id)) else {
+            let Some(file) = cx.catalog.tables.file(at).filter(|it| it.id == id && self.needs_fetch(cx, id))
+            else {
                 continue;
             };
             let mut stored = file.stored();
@@ -206,6 +208,7 @@ impl ReplicaReconciler {
         }
         while let Some(QueuedFile { id, at, .. }) = self.verifications.pop(cx) {
             if let Some((table, file)) = cx.catalog.tables.get(at.version).zip(cx.catalog.tables.file(at))
+                && file.id == id
                 && (self.replaced.contains_key(&id)
                     || !is_listed(cx, file) && has_enough_holders(cx, table, file, down))
             {

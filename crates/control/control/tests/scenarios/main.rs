@@ -15,5 +15,6 @@ mod request_ids;
 mod results;
 mod statements;
 mod stops;
+mod swaps;
 mod tables;
 mod upgrades;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{
     ByteCount, Exchange, FileId, FileLocation, InputFile, InputFormat, JobInput, JobPlan, Member, MergeLevel,
-    OutputDestination, SaveMode, StagePlan, StoredFile, TaskDescription, TaskOutput, TaskStats, WorkerId,
+    OutputDestination, StagePlan, StoredFile, TaskDescription, TaskOutput, TaskStats, WorkerId,
 };
 
 pub fn member(id: u64, label: u64, slots: u32) -> Member {
@@ -52,7 +52,7 @@ pub fn plan(input: JobInput, exchanges: Vec<Exchange>) -> JobPlan {
         extension: None,
         physical_plan: Bytes::new(),
         result_schema: Bytes::new(),
-        destination: OutputDestination { table: Some("totals".into()), replicas: 3, mode: SaveMode::Replace },
+        destination: OutputDestination::new(Some("totals".into()), 3),
         work_factor: 3,
         time_limit_s: None,
         room_for_plans: ByteCount::mib(4),

@@ -1,0 +1,104 @@
+//! Tests of jobs that replace some of a table's files.
+
+use tidewater_control::protocol::{
+    ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, is_change_conflict,
+};
+use tidewater_types::{FileId, SaveMode, TableManifest, TableState};
+
+use crate::client::{READER, plan};
+use crate::cluster::{SECOND, TestCluster};
+
+fn swap(cluster: &mut TestCluster, task_ms: u32, removed: &[u32]) -> JobSubmission {
+    let (version, table) = cluster.open("t").unwrap();
+    let mut plan = plan(1, task_ms, Some("t"));
+    plan.destination.mode =
+        SaveMode::Swap(TableState { version: version.0, files: table.files.len() as u32 });
+    plan.destination.removed_files = removed.iter().copied().collect();
+    cluster.submission(plan)
+}
+
+#[track_caller]
+fn run(cluster: &mut TestCluster, job: JobSubmission) {
+    assert_eq!(cluster.request(ClientRequest::Submit(job.clone())), ClientReply::Done);
+    cluster.finish(job.id);
+}
+
+fn ids(table: &TableManifest) -> Vec<FileId> {
+    table.files.iter().map(|file| file.id).collect()
+}
+
+#[test]
+fn a_reader_keeps_its_files_through_swaps_and_a_drop() {
+    let mut cluster = TestCluster::new(3);
+    let first = cluster.put("t", 5);
+    let (version, _) = cluster.open("t").unwrap();
+    for removed in [&[1][..], &[0, 2]] {
+        let job = swap(&mut cluster, 10, removed);
+        run(&mut cluster, job);
+    }
+    let latest = ids(&cluster.open("t").unwrap().1);
+    assert_eq!((&latest[..2], latest.len()), (&[first.files[2].id, first.files[4].id][..], 4));
+
+    // A job that was planned before the swaps, and leaves the listing to the leader, reads the old files.
+    let mut late = cluster.submission(plan(1, 10, None));
+    late.plan.inputs[0].files = Default::default();
+    late.reads = vec![Some(version)];
+    run(&mut cluster, late.clone());
+    assert_eq!(cluster.report(ClientRequest::Job(late.id)).input.bytes.0, 500);
+    cluster.request(ClientRequest::Release(late.id));
+
+    cluster.drop_table("t");
+    for round in 0..20 {
+        if round == 5 {
+            cluster.restart(cluster.leader().unwrap());
+        }
+        assert_eq!(cluster.request(ClientRequest::Renew { version, reader: READER }), ClientReply::Done);
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.is_fully_replicated(&first));
+    }
+    cluster.run_until(LEASE_DURATION + 2 * SECOND, |cluster| cluster.files() == 0);
+}
+
+#[test]
+fn a_swap_keeps_concurrent_inserts_and_refuses_another_swap() {
+    let mut cluster = TestCluster::new(3);
+    let first = cluster.put("t", 2);
+    let (version, _) = cluster.open("t").unwrap();
+    let insert = |cluster: &mut TestCluster| {
+        let (id, manifest) = cluster.upload(1);
+        let file = manifest.files[0].id;
+        let mode = SaveMode::Append { version: version.0 };
+        let reply = cluster.request(ClientRequest::Publish { id, name: Some("t".into()), manifest, mode });
+        assert_eq!(reply, ClientReply::Done);
+        file
+    };
+    let [winner, loser] = [0, 1].map(|position| swap(&mut cluster, 1000, &[position]));
+    let check_conflict = |cluster: &mut TestCluster| {
+        let reply = cluster.request(ClientRequest::Submit(loser.clone()));
+        assert!(matches!(&reply, ClientReply::Refused(it) if is_change_conflict(it)), "{reply:?}");
+    };
+    assert_eq!(cluster.request(ClientRequest::Submit(winner.clone())), ClientReply::Done);
+    let before = insert(&mut cluster);
+    check_conflict(&mut cluster);
+    cluster.finish(winner.id);
+    let after = insert(&mut cluster);
+    check_conflict(&mut cluster);
+    let files = ids(&cluster.open("t").unwrap().1);
+    assert_eq!([files[0], files[1], files[3]], [first.files[1].id, before, after]);
+    cluster.run_until(2 * LEASE_DURATION, |cluster| cluster.files() == 4 * 3);
+}
+
+#[test]
+fn files_are_repaired_while_swaps_move_them() {
+    let mut cluster = TestCluster::new(5);
+    let first = cluster.put("t", 200);
+    cluster.crash_two_holders(first.files[199].id);
+    for _ in 0..100 {
+        let job = swap(&mut cluster, 10, &[0]);
+        run(&mut cluster, job);
+    }
+    cluster.run_until(60 * SECOND, |cluster| {
+        matches!(cluster.request(ClientRequest::Tables), ClientReply::Tables(tables) if tables[0].copies == 3)
+    });
+    assert!(ids(&cluster.open("t").unwrap().1).starts_with(&ids(&first)[100..]));
+}
