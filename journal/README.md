@@ -438,7 +438,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 200 | [The check of a join's key left no room for its dimension](bug-key-checks-filled-the-memory.md) |
 | 204 | [`lag` by an offset of NULL gave the current row](bug-lag-by-null.md) |
 | 208 | [A month beside a day in a CASE was 30 days](bug-month-among-alternatives.md) |
-| 230 | [Days beside a difference of instants became 24 hours each](bug-days-beside-elapsed-time.md), which is partly open |
+| 230 | [Days beside a difference of instants became 24 hours each](bug-days-beside-elapsed-time.md) |
 |  | [Computed days became 24 hours each in a sum with months](bug-days-summed-with-months.md) |
 | 161 | [Some subqueries that Spark answers were refused](bug-subqueries-without-a-join.md) |
 | 162 | [Some guards do not protect a join's key or a subquery](bug-guards-of-a-sole-key.md) |
@@ -650,7 +650,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 314 | [A subquery that selected `current_date` hid the function](bug-column-named-by-the-clock.md) |
 | 400 | [The default of `lag` still changed the other rows](bug-default-retyped-the-value.md) |
 | 401 | [A default of `lag` that failed gave an internal message](bug-default-that-fails.md) |
-| 402 | [The default of `lag` over extracted seconds lost its fraction](bug-default-of-extracted-seconds.md), which is partly open |
+| 402 | [The default of `lag` over extracted seconds lost its fraction](bug-default-of-extracted-seconds.md) |
 | 403 | [An alias lost to a column that was only a part of a key](bug-alias-of-a-part-of-a-key.md) |
 | 404 | [A constant key that was named by its alias kept its value inside an expression](bug-constant-key-by-its-alias.md) |
 | 405 | [The negation of a key with IN or EXISTS was not read from that key](bug-negated-key.md) |
@@ -662,7 +662,7 @@ See also [format version 11](format-version-11.md), [the checks of the promises]
 | 411 | [A constant key could not be compared with its alias](bug-constant-key-beside-its-alias.md) |
 | 412 | [The default of `lag` was still rounded if the field of `date_part` was computed](bug-computed-field-of-seconds.md) |
 | 413 | [The default of `lag` was refused beside unrelated seconds](bug-default-beside-seconds.md) |
-| 414 | [Two kinds of name are not found across parentheses](bug-names-across-parentheses.md), which is open |
+| 414 | [Two kinds of name are not found across parentheses](bug-names-across-parentheses.md) |
 | 415 | [The alias of a constant key could not be tested with IN, BETWEEN or LIKE](bug-test-of-a-constant-key.md) |
 | 416 | [HAVING could not repeat a rounded key that was named like its column](bug-rounded-key-in-having.md) |
 | 417 | [HAVING read a larger key where Spark and DuckDB read an alias](bug-larger-key-in-having.md) |

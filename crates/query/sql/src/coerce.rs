@@ -60,7 +60,7 @@ pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) ->
     Ok(match nominal {
         DataType::Duration(_) if keeps_kind => result.with_nominal(DURATION),
         _ if keeps_kind => result.mixed(None),
-        _ => result,
+        _ => TypedExpr { has_seconds: false, ..result },
     })
 }
 

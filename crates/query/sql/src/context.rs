@@ -24,7 +24,6 @@ use datafusion_sql::planner::{NullOrdering, ParserOptions, PlannerContext, SqlTo
 use datafusion_sql::sqlparser::ast;
 use tidewater_aggregate::AggregateFunctionRef;
 
-use crate::bind::Seconds;
 use crate::deferred::{DeferredFunctions, Role};
 use crate::functions::ScalarFunction;
 use crate::names::with_id;
@@ -83,7 +82,8 @@ pub struct Context {
     planners: [Arc<dyn ExprPlanner>; 3],
     /// The one instant that `now()` gives throughout the statement.
     pub now: ScalarValue,
-    pub seconds: Seconds,
+    /// The bound aggregates that were written in subqueries, and belong to enclosing queries.
+    pub outer_aggregates: RefCell<Vec<ast::Expr>>,
 }
 
 impl Context {
@@ -96,7 +96,7 @@ impl Context {
             tables,
             deferred: RefCell::default(),
             next_id: Cell::new(0),
-            seconds: Seconds::default(),
+            outer_aggregates: RefCell::default(),
             char_lengths: RefCell::default(),
             functions: RefCell::default(),
             options,

@@ -29,6 +29,12 @@ pub const CALENDAR_DURATION: DataType = DataType::Interval(IntervalUnit::MonthDa
 /// tell the two apart. At a fixed offset from UTC the type is not used.
 pub const MIXED_DURATION: DataType = DataType::Interval(IntervalUnit::DayTime);
 
+/// The low bits of a [tagged](TypedExpr::tagged) duration, and their values.
+const TAG_BITS: i64 = 2;
+const ELAPSED_TAG: i64 = 0;
+const CALENDAR_TAG: i64 = 1;
+const UNKNOWN_TAG: i64 = 2;
+
 /// Says in which rows a [`MIXED_DURATION`] has days of the calendar, and in which it is elapsed time.
 #[derive(Clone)]
 pub struct KindOfRows {
@@ -47,7 +53,9 @@ pub struct TypedExpr {
     pub literal_digits: Option<u8>,
     /// Whether this sum of intervals had hours before they were carried to days. A date plus it is still a timestamp.
     pub had_hours: bool,
-    /// Only a [`MIXED_DURATION`] has this, and not if it is read from a column.
+    /// Whether this number is computed from `extract(second FROM t)`, which has six decimal places in Spark and none here.
+    pub has_seconds: bool,
+    /// Only a [`MIXED_DURATION`] has this. A column keeps it only if it is [tagged](Self::tagged).
     pub kind: Option<Box<KindOfRows>>,
     pub nodes: usize,
 }
@@ -60,6 +68,7 @@ impl TypedExpr {
             storage,
             literal_digits: None,
             had_hours: false,
+            has_seconds: false,
             kind: None,
             nodes,
         }
@@ -106,13 +115,14 @@ impl TypedExpr {
             budget::reset(budget::SLICE_BYTES);
             Self::constant(ScalarValue::try_from_array(&compiled.evaluate(&row)?.into_array(1)?, 0)?)
         };
+        let has_seconds = storage.is_numeric() && operands.iter().any(|operand| operand.has_seconds);
         if input.fields().is_empty()
             && let Ok(folded) = fold()
         {
-            return Ok(folded);
+            return Ok(Self { has_seconds, ..folded });
         }
         let operands = operands.into_iter().map(|operand| operand.scalar).collect();
-        Ok(Self::new(ScalarExpr::Apply(operation, operands), storage, nodes))
+        Ok(Self { has_seconds, ..Self::new(ScalarExpr::Apply(operation, operands), storage, nodes) })
     }
 
     /// Applies Arrow's operator without any coercion of the operands.
@@ -130,7 +140,7 @@ impl TypedExpr {
 
     pub fn cast(self, to: &DataType) -> Result<Self> {
         match self.storage == *to {
-            true => Ok(Self::new(self.scalar, self.storage, self.nodes)),
+            true => Ok(Self { has_seconds: self.has_seconds, ..Self::new(self.scalar, self.storage, self.nodes) }),
             false => Self::apply(Operation::Cast(SerializedType(to.clone())), vec![self]),
         }
     }
@@ -150,6 +160,33 @@ impl TypedExpr {
 
     pub fn is_mixed(&self) -> bool {
         self.nominal == MIXED_DURATION && self.storage != MIXED_DURATION
+    }
+
+    /// Packs a mixed duration and its kind into one integer, so that both fit one column. The length decides the order.
+    pub fn tagged(mut self) -> Result<Self> {
+        if !self.is_mixed() || self.storage != DURATION {
+            return Ok(self);
+        }
+        let mut tag = Self::constant(UNKNOWN_TAG)?;
+        if let Some(KindOfRows { is_calendar, .. }) = self.kind.take().map(|kind| *kind) {
+            let is_elapsed = is_calendar.clone().negated_if(true)?;
+            let [calendar, elapsed] = [CALENDAR_TAG, ELAPSED_TAG].map(Self::constant);
+            tag = Self::case(vec![is_calendar, calendar?, is_elapsed, elapsed?, tag])?;
+        }
+        let length = self.cast(&DataType::Int64)?.binary(Operator::Multiply, Self::constant(1_i64 << TAG_BITS)?)?;
+        Ok(length.binary(Operator::Plus, tag)?.mixed(None))
+    }
+
+    /// Undoes [`Self::tagged`]. Both leave any other value as it is.
+    pub fn untagged(self) -> Result<Self> {
+        if !self.is_mixed() || self.storage != DataType::Int64 {
+            return Ok(self);
+        }
+        let tag = self.clone().binary(Operator::BitwiseAnd, Self::constant((1_i64 << TAG_BITS) - 1)?)?;
+        let is_known = tag.clone().binary(Operator::NotEq, Self::constant(UNKNOWN_TAG)?)?;
+        let is_calendar = Self::case(vec![is_known, tag.binary(Operator::Eq, Self::constant(CALENDAR_TAG)?)?])?;
+        let length = self.binary(Operator::BitwiseShiftRight, Self::constant(TAG_BITS)?)?.cast(&DURATION)?;
+        Ok(length.mixed(Some(KindOfRows { is_calendar, may_be_unknown: true })))
     }
 
     /// Builds a CASE from pairs of a condition and a result, and perhaps a last result. All results have one type.

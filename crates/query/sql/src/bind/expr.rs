@@ -142,6 +142,7 @@ impl<'a> ExprBinder<'a> {
             alias_nodes: 0,
             constant_aliases: 0,
             earlier_constant_aliases: Vec::new(),
+            quantified: Vec::new(),
         };
         if let ControlFlow::Break(error) = VisitMut::visit(&mut expr, &mut visitor) {
             return Err(error);
@@ -370,6 +371,8 @@ struct BindingVisitor<'a> {
     constant_aliases: usize,
     /// That number as it was when each of the open nodes was entered.
     earlier_constant_aliases: Vec<usize>,
+    /// The depth of each open ANY or ALL, whose subquery must stay bare.
+    quantified: Vec<usize>,
 }
 
 impl VisitorMut for BindingVisitor<'_> {
@@ -408,7 +411,6 @@ impl VisitorMut for BindingVisitor<'_> {
                 name.quote_style = None;
             }
             control_flow(super::calls::check(call))?;
-            self.binder.context.seconds.note_call(call);
             // In both Spark and DuckDB, the one name matches a key that has the other.
             if self.binder.has_grouping_sets
                 && matches!(name_of(call).as_str(), "ifnull" | "nvl")
@@ -424,6 +426,9 @@ impl VisitorMut for BindingVisitor<'_> {
         )?;
         chars::spell_out_case(expr, |written| self.is_char(written));
         self.earlier_constant_aliases.push(self.constant_aliases);
+        if matches!(expr, ast::Expr::AnyOp { .. } | ast::Expr::AllOp { .. }) {
+            self.quantified.push(self.earlier_constant_aliases.len());
+        }
         ControlFlow::Continue(())
     }
 
@@ -433,6 +438,7 @@ impl VisitorMut for BindingVisitor<'_> {
         }
         self.aggregate_depth -= usize::from(matches!(expr, ast::Expr::Function(call) if is_aggregate(call)));
         control_flow(update(expr, |node| self.bind_node(node)))?;
+        self.quantified.pop_if(|depth| *depth == self.earlier_constant_aliases.len());
         self.earlier_constant_aliases.pop();
         ControlFlow::Continue(())
     }
@@ -473,7 +479,10 @@ impl BindingVisitor<'_> {
             | ast::Expr::AllOp { left, .. } => update(left, |left| binder.finish_operand(left))?,
             _ => {}
         }
-        Ok(node)
+        match matches!(node, ast::Expr::Subquery(_)) && self.quantified.last() == Some(&(self.earlier_constant_aliases.len() - 1)) {
+            true => Ok(node),
+            false => super::outer_aggregates::place(binder, node),
+        }
     }
 
     /// Turns `CASE x WHEN 1` into `CASE WHEN x = 1` if one of its comparisons is among the keys' tests.
@@ -550,7 +559,7 @@ impl BindingVisitor<'_> {
             ast::Expr::CompoundIdentifier(parts) => parts,
             _ => return false,
         };
-        let mut trial = BindingVisitor { earlier_constant_aliases: Vec::new(), ..*self };
+        let mut trial = BindingVisitor { earlier_constant_aliases: Vec::new(), quantified: Vec::new(), ..*self };
         trial.resolve(parts).is_ok_and(|bound| self.binder.context.char_length(&bound).is_some())
     }
 

@@ -16,9 +16,9 @@ mod expr;
 mod grouping_sets;
 mod hidden_aliases;
 mod macros;
+mod outer_aggregates;
 mod rewrite;
 mod scope;
-mod seconds;
 mod select;
 
 use std::cell::RefCell;
@@ -34,9 +34,9 @@ use datafusion_sql::sqlparser::ast::{
 
 use self::constant_keys::WrittenKeys;
 use self::expr::{BindSubquery, ExprBinder};
+pub use self::outer_aggregates::OUTER_AGGREGATE;
 use self::rewrite::{call_of, number};
 use self::scope::{OutputColumn, Scope, ScopeColumn, is_same_name, quoted};
-pub use self::seconds::Seconds;
 use self::select::SelectBinder;
 use crate::context::Context;
 use crate::deferred::Role;
@@ -129,7 +129,7 @@ impl Binder<'_> {
                 return plan_err!("WITH defines {} twice", cte.alias.name);
             }
             let columns =
-                rename_columns(self.context, self.clone().query(&mut cte.query)?, Some(&mut cte.alias))?;
+                rename_columns(self.clone().query(&mut cte.query)?, Some(&mut cte.alias))?;
             let id = self.context.new_id(&cte.alias.name.value);
             let name = std::mem::replace(&mut cte.alias.name, quoted(&id)).value;
             cte.materialized = None;
@@ -188,23 +188,17 @@ impl Binder<'_> {
                     // DataFusion would get the number of duplicates wrong in INTERSECT ALL and EXCEPT ALL.
                     _ => return not_impl_err!("{op} {set_quantifier}"),
                 }
-                let others = self.set_expr(right)?;
-                let columns = self.set_expr(left)?;
-                for (other, column) in others.iter().zip(&columns) {
-                    self.context.seconds.note_renaming(&other.name, &column.name);
-                }
-                Ok(columns)
+                self.set_expr(right)?;
+                self.set_expr(left)
             }
             SetExpr::Values(values) => {
                 let no_columns = Scope::default();
-                let name = |number: usize| format!("col{number}");
-                for (number, value) in values.rows.iter_mut().flat_map(|row| (1..).zip(row.iter_mut())) {
-                    self.context.seconds.note_result(&name(number), value);
+                for value in values.rows.iter_mut().flat_map(|row| row.iter_mut()) {
                     *value = self.expressions(&no_columns).row_value(value, "VALUES")?;
                 }
                 let width = values.rows.first().map_or(0, |row| row.len());
                 let column = |number| OutputColumn {
-                    name: name(number),
+                    name: format!("col{number}"),
                     id: format!("column{number}"),
                     is_named_by_call: false,
                     char_length: None,
@@ -277,7 +271,7 @@ impl Binder<'_> {
             }
             other => return not_impl_err!("FROM {other}"),
         };
-        let columns = rename_columns(self.context, columns, alias.as_mut())?;
+        let columns = rename_columns(columns, alias.as_mut())?;
         let name = alias.take().map(|alias| alias.name.value).or(own_name);
         let id = self.context.new_id(name.as_deref().unwrap_or("subquery"));
         *alias = Some(TableAlias { explicit: true, name: quoted(&id), columns: Vec::new(), at: None });
@@ -431,7 +425,6 @@ fn shared_columns(left: &Scope, right: &Scope, constraint: &JoinConstraint) -> R
 
 /// Applies the column names after an alias, as in `AS t(a, b)`, and removes them from the syntax.
 fn rename_columns(
-    context: &Context,
     mut columns: Vec<OutputColumn>,
     alias: Option<&mut TableAlias>,
 ) -> Result<Vec<OutputColumn>> {
@@ -442,7 +435,6 @@ fn rename_columns(
         return plan_err!("{} has only {} columns to name", alias.name, columns.len());
     }
     for (column, new) in columns.iter_mut().zip(std::mem::take(&mut alias.columns)) {
-        context.seconds.note_renaming(&column.name, &new.name.value);
         column.name = new.name.value;
         column.is_named_by_call = false;
     }

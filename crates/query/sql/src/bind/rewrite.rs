@@ -67,29 +67,6 @@ fn spell_out_interval(interval: &mut ast::Interval) {
     }
 }
 
-/// Whether this may be `extract(second FROM t)` in any spelling, as the user wrote it.
-pub fn extracts_seconds(expr: &ast::Expr) -> bool {
-    let field = match expr {
-        ast::Expr::Extract { field, .. } => field.to_string(),
-        ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
-            if matches!(
-                name.to_string().to_lowercase().trim_matches(['"', '`']),
-                "date_part" | "datepart"
-            ) =>
-        {
-            match list.args.first() {
-                Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Value(field)))) => {
-                    field.value.clone().into_string().unwrap_or_default()
-                }
-                // A computed field is not known yet.
-                _ => return true,
-            }
-        }
-        _ => return false,
-    };
-    matches!(field.to_lowercase().trim_matches('\''), "s" | "sec" | "secs" | "second" | "seconds")
-}
-
 /// In a frame, DataFusion reads `INTERVAL '7' DAY` but not `INTERVAL 7 DAY`.
 pub fn quote_offsets(window: &mut ast::WindowSpec) {
     use ast::WindowFrameBound::{Following, Preceding};

@@ -114,9 +114,7 @@ impl<'a> SelectBinder<'a> {
             }
             _ => return not_impl_err!("SELECT {item}"),
         };
-        let written = expr;
-        let mut expr = self.with_aliases().bind(written)?;
-        self.expressions.context.seconds.note_result(&name, written);
+        let mut expr = self.with_aliases().bind(expr)?;
         // A constant that is a key is NULL in the sets without it, so it must not be copied into other templates.
         if self.expressions.has_grouping_sets {
             expr = self.expressions.finish(expr)?;

@@ -91,7 +91,12 @@ impl ScalarFunction {
         let parameter = |position: usize| self.parameters[position.min(self.parameters.len() - 1)];
         let args = args.into_iter().enumerate().map(|(position, value)| argument(value, parameter(position)));
         let call = Call { name: self.names[0], args: args.collect::<Result<_>>()?, now };
+        let is_whole = matches!(
+            (call.name, call.args.len()),
+            ("round" | "ceil" | "floor" | "trunc", 1) | ("div" | "integer_divide", _)
+        );
         match self.lowering {
+            Some(lower) if is_whole => Ok(TypedExpr { has_seconds: false, ..lower(call)? }),
             Some(lower) => lower(call),
             None => call.mismatch(),
         }

@@ -51,6 +51,7 @@ const CONDITIONS: &[ScalarFunction] = &[
     spark(&["zeroifnull"]).written(&[(1, "coalesce($1, 0)")]),
     // Only the builds for tests have its kernel.
     unlisted(&["misbehave"]).taking(&[Text]),
+    unlisted(&[crate::bind::OUTER_AGGREGATE]),
     unlisted(&["not"]).lowered(conditions::not),
     unlisted(&["tuple"]).lowered(conditions::tuple),
     unlisted(&["tuple_without_nulls"]).lowered(conditions::tuple_without_nulls),
@@ -182,7 +183,7 @@ const FIELDS_OF_TIMES: &[ScalarFunction] = &[
     duckdb(&["epoch"]).written(&[(1, "date_part('epoch', $1)")]),
     spark(&["hour"]).written(&[(1, "date_part('hour', $1)")]),
     spark(&["minute"]).written(&[(1, "date_part('minute', $1)")]),
-    spark(&["second"]).written(&[(1, "date_part('second', $1)")]),
+    spark(&["second"]).written(&[(1, "CAST(date_part('second', $1) AS INT)")]),
     spark(&["dayname"]).written(&[(1, "date_format(CAST($1 AS DATE), 'E')")]),
     spark(&["monthname"]).written(&[(1, "date_format(CAST($1 AS DATE), 'MMM')")]),
 ];

@@ -155,7 +155,7 @@ pub(super) fn date_part(mut call: Call) -> Result<TypedExpr> {
         ),
         (DataType::Date32 | DataType::Timestamp(..) | DataType::Time64(_), Some(_)) => {
             call.args[1] = time.through(kernels::IN_CALENDAR)?;
-            call.by_kernel()
+            Ok(TypedExpr { has_seconds: part == Some(Second), ..call.by_kernel()? })
         }
         // Arrow does not carry hours into days when it adds a duration to an interval.
         (DataType::Interval(_), Some(_)) if time.value().is_none() => {

@@ -7,7 +7,7 @@ use datafusion_expr::{Expr, GroupingSet, when};
 use tidewater_aggregate::{AggregateFunctionRef, DistinctEffect};
 use tidewater_expr::{Percentile, kernels, types};
 
-use super::expressions::storable;
+use super::expressions::{storable, tagged};
 use super::subqueries::PendingJoins;
 use super::{Rows, Scope, Translator, Value};
 use crate::algebra::{Aggregate, Call, Definition, Function, Rel};
@@ -62,10 +62,10 @@ impl Translator<'_> {
         }
         let mut calls = Vec::new();
         for expr in &aggregate.aggr_expr {
-            // In the SQL standard, such a call aggregates the rows of the enclosing query. Spark refuses it.
+            // The binder has moved such a call to its own query, unless it has a subquery.
             if expr.contains_outer() && !expr.any_column_refs() {
                 return not_impl_err!(
-                    "an aggregate in a subquery that reads only columns of an enclosing query"
+                    "an aggregate that has a subquery, and reads only columns of an enclosing query"
                 );
             }
             let Expr::AggregateFunction(AggregateFunction { func, params }) = expr.clone().unalias() else {
@@ -188,6 +188,11 @@ fn plain_call(
             _ => Ok(typed),
         })?;
     }
+    let picks_a_value =
+        matches!(name, "min" | "max" | "any_value" | "arg_min" | "arg_max" | "min_by" | "max_by");
+    if picks_a_value {
+        arguments[0] = tagged(&arguments[0])?;
+    }
     let storage = Vec::from_iter(arguments.iter().map(|it| it.typed.storage.clone()));
     let is_distinct = call.is_distinct
         && match function.distinct_effect(&storage) {
@@ -199,8 +204,6 @@ fn plain_call(
     let nominal_of = |it: &Value| {
         if it.typed.nominal.is_null() { it.typed.storage.clone() } else { it.typed.nominal.clone() }
     };
-    let picks_a_value =
-        matches!(name, "min" | "max" | "any_value" | "arg_min" | "arg_max" | "min_by" | "max_by");
     let nominal = match function.nominal_type(&Vec::from_iter(arguments.iter().map(nominal_of))) {
         _ if picks_a_value && given[0].is_null() => DataType::Null,
         nominal => nominal.unwrap_or_else(|| rules::nominal_type(&result)),
@@ -209,8 +212,9 @@ fn plain_call(
         function = AggregateFunctionRef::COUNT_ROWS;
         arguments.clear();
     }
+    let has_seconds = (picks_a_value || name == "sum") && written[0].typed.has_seconds;
     let name = format!("{name}({}{operands})", if is_distinct { "DISTINCT " } else { "" });
-    let result = Value { typed: TypedExpr::null(&result)?.with_nominal(nominal), name };
+    let result = Value { typed: TypedExpr { has_seconds, ..TypedExpr::null(&result)?.with_nominal(nominal) }, name };
     Ok(TypedCall { function: Function::Plain(function), is_distinct, arguments, result })
 }
 

@@ -14,11 +14,12 @@ use tidewater_expr::relation::SortColumn;
 use super::subqueries::{PendingJoins, contains_subquery};
 use super::{Scope, Translator, Value};
 use crate::algebra::{ColumnId, Rel, Term};
+use crate::bind::OUTER_AGGREGATE;
 use crate::coerce;
 use crate::lower::{ExprLowerer, to_supported_type, within};
 use crate::names::{display_name, with_id, without_id};
 use crate::operators::with_balanced_days;
-use crate::typed::{MAX_NODES, TypedExpr};
+use crate::typed::{DURATION, MAX_NODES, TypedExpr};
 
 impl Translator<'_> {
     /// Any subqueries are joined to `rel`.
@@ -129,6 +130,15 @@ impl Translator<'_> {
                     found => Ok(found.cloned()),
                 }
             }
+            Expr::ScalarFunction(call) if call.name() == OUTER_AGGREGATE => match &call.args[..] {
+                [number] => Ok(self.outer_aggregates.get(number).cloned()),
+                [number, aggregate, subquery] => {
+                    let value = self.lower(scope, aggregate, pending, None)?;
+                    self.outer_aggregates.insert(number.clone(), value);
+                    self.lower(scope, subquery, pending, None).map(Some)
+                }
+                _ => Ok(None),
+            },
             _ => self.subquery(scope, node, pending),
         }
     }
@@ -186,7 +196,12 @@ pub(super) fn storable(value: &Value) -> Result<Value> {
             Ok(to_supported_type(typed, &value.name)?.with_nominal(DataType::Null))
         }
         DataType::Interval(_) if !coerce::has_fixed_length(&typed) => with_balanced_days(typed),
-        _ if typed.is_days() => Ok(typed),
+        _ if typed.is_days() || typed.is_mixed() && [DURATION, DataType::Int64].contains(&typed.storage) => Ok(typed),
         _ => to_supported_type(coerce::as_duration(typed)?, &value.name),
     })
+}
+
+/// Lets a mixed duration keep its kind in a column. That must not be a key, since equal lengths may then differ.
+pub(super) fn tagged(value: &Value) -> Result<Value> {
+    Ok(Value { typed: value.typed.clone().tagged()?, name: value.name.clone() })
 }

@@ -5,6 +5,7 @@ use datafusion_expr::Expr;
 use datafusion_expr::utils::split_conjunction;
 use tidewater_expr::relation::JoinType;
 
+use super::expressions::tagged;
 use super::subqueries::contains_subquery;
 use super::{Rows, Scope, Translator, Value};
 use crate::algebra::{Join, Rel};
@@ -97,7 +98,7 @@ impl Translator<'_> {
         for value in
             rows.values.iter_mut().filter(|it| !it.typed.storage.is_nested() && !it.typed.storage.is_null())
         {
-            *value = self.store(&mut rows.rel, value)?.1;
+            *value = self.store(&mut rows.rel, &tagged(value)?)?.1;
         }
         Ok(())
     }

@@ -40,6 +40,8 @@ pub struct Translator<'a> {
     is_prerequisite: bool,
     /// The scopes of the enclosing queries, with the innermost last.
     outer: Vec<Scope>,
+    /// The [aggregates that subqueries read](crate::bind::OUTER_AGGREGATE) from those queries, by their numbers.
+    outer_aggregates: HashMap<Expr, Value>,
     /// The CTEs that are used more than once, by their ids. The rows are there from the first use on.
     repeated: HashMap<String, Option<Rows>>,
     /// The number of nodes in the expressions of the current operator.
@@ -97,11 +99,15 @@ impl Value {
 
     /// This value as it is read from a column that holds it. A bare NULL is stored as an integer, but can take any type.
     fn read_from(&self, column: ColumnId) -> Result<Self> {
+        self.read_as(TypedExpr::column(column, &self.typed.storage))
+    }
+
+    fn read_as(&self, stored: TypedExpr) -> Result<Self> {
         let typed = match &self.typed.nominal {
             DataType::Null => TypedExpr::constant(ScalarValue::Null)?,
-            nominal => TypedExpr::column(column, &self.typed.storage).with_nominal(nominal.clone()),
+            nominal => stored.with_nominal(nominal.clone()).untagged()?,
         };
-        Ok(Self { typed, name: self.name.clone() })
+        Ok(Self { typed: TypedExpr { has_seconds: self.typed.has_seconds, ..typed }, name: self.name.clone() })
     }
 
     fn rename(&mut self, renaming: &Renaming) {
@@ -124,6 +130,7 @@ impl<'a> Translator<'a> {
             unknown_values: Vec::new(),
             is_prerequisite: false,
             outer: Vec::new(),
+            outer_aggregates: HashMap::new(),
             repeated: HashMap::new(),
             lowered_nodes: 0,
         }

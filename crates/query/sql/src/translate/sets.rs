@@ -5,7 +5,7 @@ use datafusion_expr::{Distinct, LogicalPlan};
 use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::JoinType;
 
-use super::expressions::{by_length, readable, storable};
+use super::expressions::{by_length, readable, storable, tagged};
 use super::{Rows, Translator, Value, no_columns};
 use crate::algebra::scalars::NOT_DISTINCT;
 use crate::algebra::{Aggregate, ColumnId, Join, Rel};
@@ -34,6 +34,10 @@ impl Translator<'_> {
         let mut columns = Vec::new();
         for &position in &positions {
             unify_column(&mut inputs, position)?;
+            for input in &mut inputs {
+                input.values[position] = tagged(&input.values[position])?;
+            }
+            inputs[0].values[position].typed.has_seconds = inputs.iter().any(|it| it.values[position].typed.has_seconds);
             let first = &inputs[0].values[position];
             columns.push(self.plan.add_column(&first.name, first.typed.storage.clone()));
             values[position] = first.read_from(columns[columns.len() - 1])?;

@@ -14,7 +14,7 @@ use tidewater_aggregate::AggregateFunctionRef;
 use tidewater_expr::relation::JoinType;
 use tidewater_expr::{ScalarExpr, kernels};
 
-use super::expressions::{readable, storable};
+use super::expressions::{readable, storable, tagged};
 use super::guards::{GuardFinder, takes_null_for_false};
 use super::{Rows, Scope, Translator, Value};
 use crate::algebra::scalars::{self, EQUALS, binary, literal};
@@ -103,11 +103,12 @@ impl Translator<'_> {
     ) -> Result<Value> {
         let (mut rel, value) = self.only_column(scope, &subquery.subquery)?;
         let mut value = Value { name: "(subquery)".into(), ..storable(&value)? };
-        let TypedExpr { storage, nominal, .. } = value.typed.clone();
         let is_one_row = matches!(&rel, Rel::Values { rows, .. } if rows.len() == 1);
-        if is_one_row && value.typed.value().is_some() && !nominal.is_null() {
+        if is_one_row && value.typed.value().is_some() && !value.typed.nominal.is_null() {
             return Ok(value);
         }
+        value = tagged(&value)?;
+        let TypedExpr { storage, nominal, .. } = value.typed.clone();
         let stored = self.plan.define(&mut rel, value.typed.scalar.clone(), &value.name, storage.clone());
         if !rel.free_columns().is_empty() {
             let column = self.plan.add_column(&value.name, storage);
@@ -115,9 +116,8 @@ impl Translator<'_> {
             pending.insert(column, PendingJoin { subquery: rel, operand: None, outcome });
             return value.read_from(column);
         }
-        value = value.read_from(stored)?;
         match (self.known_values)(subquery) {
-            _ if nominal.is_null() => {}
+            _ if nominal.is_null() => value.read_from(stored),
             Some(known) => {
                 let known = match known {
                     Some(packed @ ScalarValue::Binary(_)) if storage != DataType::Binary => {
@@ -126,7 +126,7 @@ impl Translator<'_> {
                     Some(known) => TypedExpr::constant(known.cast_to(&storage)?)?,
                     None => TypedExpr::null(&storage)?,
                 };
-                value.typed = known.with_nominal(nominal);
+                value.read_as(known)
             }
             None => {
                 self.unknown_values.push(subquery.clone());
@@ -136,11 +136,11 @@ impl Translator<'_> {
                         "an interval that is not known, since its value decides the type of a sum"
                     );
                 }
-                value.typed.scalar =
-                    self.plan.add_constant(rel, ScalarExpr::Column(stored), &value.name, storage);
+                let mut constant = TypedExpr::column(stored, &storage);
+                constant.scalar = self.plan.add_constant(rel, constant.scalar, &value.name, storage);
+                value.read_as(constant)
             }
         }
-        Ok(value)
     }
 
     fn exists(&mut self, scope: &Scope, subquery: &Subquery, pending: &mut PendingJoins) -> Result<Value> {

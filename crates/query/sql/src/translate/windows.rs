@@ -12,11 +12,14 @@ use tidewater_expr::relation::{
 use tidewater_expr::{Literal, Percentile};
 
 use super::aggregates::{TypedCall, WrittenCall, normalized};
-use super::expressions::storable;
+use super::expressions::{storable, tagged};
 use super::{Rows, Scope, Translator, Value};
 use crate::algebra::{ColumnId, Function, Rel, Window, scalars};
 use crate::coerce;
 use crate::typed::TypedExpr;
+
+/// In Spark, extracted seconds have this many decimal places, so a default beside them keeps as many.
+const WITH_PLACES_OF_SECONDS: DataType = DataType::Decimal128(18, 6);
 
 impl Translator<'_> {
     pub(super) fn distinct_on(&mut self, distinct: &DistinctOn) -> Result<Rows> {
@@ -163,7 +166,7 @@ impl Translator<'_> {
                     _ if name == "last_value" => FrameRow::Last,
                     number => FrameRow::Nth(number.map_or(Ok(1), positive)?),
                 };
-                let value = storable(value)?;
+                let value = tagged(&storable(value)?)?;
                 (WindowFunction::Value { value: self.define(rel, &value), row, ignore_nulls }, value.typed)
             }
             _ => return not_impl_err!("the window function {name}"),
@@ -183,19 +186,14 @@ impl Translator<'_> {
     ) -> Result<(WindowFunction, TypedExpr)> {
         let mut alternatives = vec![value.clone()];
         if let Some(written) = rest.get(1) {
-            let default = default_as(&value.typed.nominal, written)?;
-            // Spark's seconds have six places, so it would keep what this cast has dropped.
-            if self.context.seconds.have_default() && has_lost_places(&written.typed, &default.typed)? {
-                return plan_err!(
-                    "the default {} of {name} has more decimal places than {}, and Spark would keep them if that comes from \
-                     extracted seconds: round the default, or cast the value to DOUBLE",
-                    written.name,
-                    value.name
-                );
+            let mut default = default_as(&value.typed.nominal, written)?;
+            if value.typed.has_seconds && has_lost_places(&written.typed, &default.typed)? {
+                default = default_as(&WITH_PLACES_OF_SECONDS, written)?;
             }
             alternatives.push(default);
         }
         super::sets::unify(alternatives.iter_mut().collect())?;
+        let mut alternatives = alternatives.iter().map(tagged).collect::<Result<Vec<_>>>()?;
         let mut value = alternatives.remove(0);
         let null = ScalarValue::try_from(&value.typed.storage)?;
         let mut default = match alternatives.first() {
