@@ -12,9 +12,10 @@ an addition to an instant follows that. A column has no such condition. Nor has 
 in both ways, and fails if the results differ. In a sum, less than a day beside elapsed time is elapsed time. At first these additions were refused when they were planned,
 which also refused `t + (b - a + n * INTERVAL 1 MINUTE)`, and queries that cross no change of the clocks. Storing the mixture as an interval was rejected, because an interval cannot be returned or grouped, and overflows at 292 years.
 
-**Test.** `dates` in `crates/programs/cli/tests/slt`. The failure of a column remains a bug, so `a_column_of_days_and_elapsed_time_can_be_added_to_an_instant`
-in `tools/reproductions/sql.py` is expected to fail.
+**The second fix** lets a column keep the kind. A second column would have had to follow the first through `max`, `lag` and subqueries. So the kind goes into the two lowest bits
+of the length, which keeps its order, and is taken out where the column is read.
 
-**Cost.** A row of unknown kind fails if its whole days cross a change of the clocks, even if it was in fact elapsed time, which 0.2.0 added correctly. One example is a
-difference of two days in a union with `n * INTERVAL 1 MINUTE`, since `n` minutes may be a day. The operands of an addition are computed several times.
-Plans can call a new function, `same_instant`. A worker of 0.2.0 lacks it, and fails such a job during an upgrade. No stored format changes.
+**Test.** `dates` in `crates/programs/cli/tests/slt`, and `a_column_of_days_and_elapsed_time_can_be_added_to_an_instant` in `tools/reproductions/sql.py`.
+
+**Cost.** A sum of both kinds, or a key that groups them, still fails if its whole days cross a change of the clocks, since it has two right answers.
+A mixed column holds at most 73,000 years. The operands of an addition are computed several times.

@@ -6,10 +6,9 @@ Bug 402, found by trying to break the fix of [bug 367](bug-type-of-a-default.md)
 
 **Cause.** The default is cast to the value's type. Extracted seconds are an integer here, as documented, and a decimal in Spark.
 
-**Fix.** In a statement that extracts seconds, a default that the cast would round is refused. Types do not record where a value came from,
-and making the seconds a decimal would change every result that has them.
+**The first fix** refused a default that the cast would round, in a statement that extracts seconds. Making the seconds a decimal would change every result that has them.
+That also refused defaults of other values ([bug 413](bug-default-beside-seconds.md)), so the binder then followed the seconds by their names, in 110 lines.
 
-**Test.** `windows` in `crates/programs/cli/tests/slt`. The wrong answer is gone, but the refusal keeps the bug open:
-`a_default_of_extracted_seconds_keeps_its_fraction` in `tools/reproductions/sql.py` is expected to fail.
+**The second fix.** A typed value says whether it is computed from such seconds, and its column keeps that. The default then has Spark's six places. The search by names is gone.
 
-**Cost.** Such a call, which 0.2.0 answered, needs a cast. The default was refused even if its value had nothing to do with those seconds, until [bug 413](bug-default-beside-seconds.md) was fixed.
+**Test.** `windows` in `crates/programs/cli/tests/slt`, and `a_default_of_extracted_seconds_keeps_its_fraction` in `tools/reproductions/sql.py`.

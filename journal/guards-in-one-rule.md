@@ -25,5 +25,9 @@ overflows equals no key of the other side, so NULL gives the exact answer.
 such columns out above their joins, so `sum(q) FROM (SELECT 100 / fare AS q ...) JOIN depots` worked in 0.2.1 and now failed. A pass moves each column
 that can fail above the joins and filters that do not read it.
 
-**What remains.** A key with no condition before it is computed for every row, even if the other table is empty. A subquery that does not refer to the
+**An empty other side.** A key with no condition before it was computed for every row, so `ON e.id = t.s::INT` failed although `e` was empty, unlike in 0.2.1.
+The check would have fixed that, and read both sides of every such join twice. Letting the planner drop a join whose sample is empty would have made the answer depend on an estimate.
+So the key now has a constant guard: each filtered table of the other side has a row. That costs nothing if a footer already says so.
+
+**What remains.** A key is still computed if the other side is a join of tables that have rows but no match. A subquery that does not refer to the
 enclosing query is computed even if no row needs it. Arithmetic on times counts as unable to fail, although their range ends after 260,000 years.

@@ -125,9 +125,10 @@ impl SplitScan {
         self
     }
 
-    /// Skips the row groups that `pruning` rules out. It receives the bounds of the scan's columns.
+    /// Skips the files and the row groups that `pruning` rules out. It receives the bounds of the scan's columns.
     pub fn with_pruning(mut self, pruning: Box<PruningFn<'static>>) -> Self {
         self.slices.pruning = Some(pruning);
+        self.slices.prune_files();
         self
     }
 
@@ -154,6 +155,7 @@ impl SplitScan {
         self.slices.name = format!("the job's list of files, {}", list.name());
         let split = read_split(&list, index_bytes, self.slices.format, &*self.open, &self.slices.budget)?;
         self.slices.pending = split.slices.into_iter();
+        self.slices.prune_files();
         self._list_memory = Some(split.reserved);
         Ok(())
     }
@@ -257,6 +259,20 @@ impl SliceSequence {
             self.name = file.name();
             self.current = Some(self.open(&file, &bytes, open)?);
         }
+    }
+
+    /// Drops the files whose folders rule them out. The planner has done that too, but without the values that the job computes.
+    fn prune_files(&mut self) {
+        let Some(pruning) = self.pruning.as_ref().filter(|_| !self.partitions.names.is_empty()) else {
+            return;
+        };
+        let may_match = |(file, _): &Slice| {
+            let texts = partition_columns::texts(file, &self.logical, &self.partitions);
+            texts
+                .and_then(|texts| partition_columns::parse(&texts, &self.logical))
+                .map_or(true, |it| pruning(&it))
+        };
+        self.pending = Vec::from_iter(std::mem::take(&mut self.pending).filter(may_match)).into_iter();
     }
 
     /// The statistics of all the slices that have been opened so far.

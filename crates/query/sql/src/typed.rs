@@ -140,7 +140,9 @@ impl TypedExpr {
 
     pub fn cast(self, to: &DataType) -> Result<Self> {
         match self.storage == *to {
-            true => Ok(Self { has_seconds: self.has_seconds, ..Self::new(self.scalar, self.storage, self.nodes) }),
+            true => {
+                Ok(Self { has_seconds: self.has_seconds, ..Self::new(self.scalar, self.storage, self.nodes) })
+            }
             false => Self::apply(Operation::Cast(SerializedType(to.clone())), vec![self]),
         }
     }
@@ -173,7 +175,8 @@ impl TypedExpr {
             let [calendar, elapsed] = [CALENDAR_TAG, ELAPSED_TAG].map(Self::constant);
             tag = Self::case(vec![is_calendar, calendar?, is_elapsed, elapsed?, tag])?;
         }
-        let length = self.cast(&DataType::Int64)?.binary(Operator::Multiply, Self::constant(1_i64 << TAG_BITS)?)?;
+        let length =
+            self.cast(&DataType::Int64)?.binary(Operator::Multiply, Self::constant(1_i64 << TAG_BITS)?)?;
         Ok(length.binary(Operator::Plus, tag)?.mixed(None))
     }
 
@@ -184,7 +187,8 @@ impl TypedExpr {
         }
         let tag = self.clone().binary(Operator::BitwiseAnd, Self::constant((1_i64 << TAG_BITS) - 1)?)?;
         let is_known = tag.clone().binary(Operator::NotEq, Self::constant(UNKNOWN_TAG)?)?;
-        let is_calendar = Self::case(vec![is_known, tag.binary(Operator::Eq, Self::constant(CALENDAR_TAG)?)?])?;
+        let is_calendar =
+            Self::case(vec![is_known, tag.binary(Operator::Eq, Self::constant(CALENDAR_TAG)?)?])?;
         let length = self.binary(Operator::BitwiseShiftRight, Self::constant(TAG_BITS)?)?.cast(&DURATION)?;
         Ok(length.mixed(Some(KindOfRows { is_calendar, may_be_unknown: true })))
     }

@@ -479,7 +479,9 @@ impl BindingVisitor<'_> {
             | ast::Expr::AllOp { left, .. } => update(left, |left| binder.finish_operand(left))?,
             _ => {}
         }
-        match matches!(node, ast::Expr::Subquery(_)) && self.quantified.last() == Some(&(self.earlier_constant_aliases.len() - 1)) {
+        match matches!(node, ast::Expr::Subquery(_))
+            && self.quantified.last() == Some(&(self.earlier_constant_aliases.len() - 1))
+        {
             true => Ok(node),
             false => super::outer_aggregates::place(binder, node),
         }
@@ -559,7 +561,8 @@ impl BindingVisitor<'_> {
             ast::Expr::CompoundIdentifier(parts) => parts,
             _ => return false,
         };
-        let mut trial = BindingVisitor { earlier_constant_aliases: Vec::new(), quantified: Vec::new(), ..*self };
+        let mut trial =
+            BindingVisitor { earlier_constant_aliases: Vec::new(), quantified: Vec::new(), ..*self };
         trial.resolve(parts).is_ok_and(|bound| self.binder.context.char_length(&bound).is_some())
     }
 

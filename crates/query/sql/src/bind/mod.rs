@@ -128,8 +128,7 @@ impl Binder<'_> {
             if self.ctes[enclosing_ctes..].iter().any(|it| is_same_name(&it.name, &cte.alias.name.value)) {
                 return plan_err!("WITH defines {} twice", cte.alias.name);
             }
-            let columns =
-                rename_columns(self.clone().query(&mut cte.query)?, Some(&mut cte.alias))?;
+            let columns = rename_columns(self.clone().query(&mut cte.query)?, Some(&mut cte.alias))?;
             let id = self.context.new_id(&cte.alias.name.value);
             let name = std::mem::replace(&mut cte.alias.name, quoted(&id)).value;
             cte.materialized = None;

@@ -22,6 +22,7 @@ const OTHER_SHARE: f64 = 0.25;
 
 pub struct Estimator {
     table_rows: Vec<f64>,
+    has_rows: Vec<bool>,
     subplans: RefCell<HashMap<SubplanId, Estimate>>,
 }
 
@@ -51,7 +52,12 @@ impl Estimator {
                 || table.size.0 as f64 / (BYTES_PER_VALUE * table.schema.fields().len().max(1) as f64);
             table.rows.map_or_else(guess, |rows| rows as f64)
         };
-        Self { table_rows: tables.iter().map(rows).collect(), subplans: RefCell::default() }
+        let has_rows = tables.iter().map(|table| table.rows.is_some_and(|rows| rows > 0)).collect();
+        Self { has_rows, table_rows: tables.iter().map(rows).collect(), subplans: RefCell::default() }
+    }
+
+    pub fn is_known_to_have_rows(&self, table: usize) -> bool {
+        self.has_rows[table]
     }
 
     pub fn of(&self, plan: &Plan, rel: &Rel) -> Estimate {

@@ -23,7 +23,7 @@ pub fn push(pushdown: &mut Pushdown, join: Rel, above: Vec<Term>) -> Rel {
     let mut terms = Vec::new();
     take_apart(join, &mut inputs, &mut terms);
     let terms = normalized(pushdown.plan, [terms, above].concat());
-    let terms = keys::of_inner_joins(pushdown.plan, &mut inputs, terms);
+    let terms = keys::of_inner_joins(pushdown, &mut inputs, terms);
 
     let mut graph = Graph { inputs: inputs.iter().map(Rel::columns).collect(), ..Graph::default() };
     let mut filters = vec![Vec::new(); inputs.len()];

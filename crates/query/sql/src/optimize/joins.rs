@@ -28,7 +28,7 @@ pub fn push(pushdown: &mut Pushdown, mut join: Join, mut terms: Vec<Term>) -> Re
         return pushdown.push(shuffled, terms);
     }
     join.terms = normalized(pushdown.plan, join.terms);
-    keys::of_other_join(pushdown.plan, &mut join);
+    keys::of_other_join(pushdown, &mut join);
     let [left, right] = [&join.left, &join.right].map(Rel::columns);
     let mut on_left = Vec::new();
     let mut on_right = Vec::new();

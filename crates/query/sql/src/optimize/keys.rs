@@ -1,7 +1,7 @@
 //! Lets an equality that can fail be the key of a join.
 //!
 //! A key is computed for each row before any pair exists. If its guards read only its own side, the key is computed
-//! behind them. Otherwise it is NULL where it fails, and a *check* joins the rows for which that happens,
+//! behind them, and only if the other side has a row. Otherwise it is NULL where it fails, and a *check* joins the rows for which that happens,
 //! normally none, to the other side. The check fails the statement if such a pair passes the guards.
 
 use std::collections::BTreeSet;
@@ -10,24 +10,31 @@ use arrow::datatypes::DataType;
 use tidewater_expr::ScalarExpr;
 use tidewater_expr::relation::JoinType;
 
+use super::estimate::Estimator;
+use super::filters::Pushdown;
 use crate::algebra::scalars::{self, EQUALS};
 use crate::algebra::{Join, Plan, Rel, Term};
 
 /// Takes the inputs of some inner joins, and may join some of them. In the terms that it returns, no key can fail.
-pub fn of_inner_joins(plan: &mut Plan, inputs: &mut Vec<Rel>, terms: Vec<Term>) -> Vec<Term> {
-    Keys { plan, inputs, guards: Vec::new(), is_inner: true }.rewrite(terms)
+pub fn of_inner_joins(
+    Pushdown { plan, estimator, .. }: &mut Pushdown,
+    inputs: &mut Vec<Rel>,
+    terms: Vec<Term>,
+) -> Vec<Term> {
+    Keys { plan, estimator, inputs, guards: Vec::new(), is_inner: true }.rewrite(terms)
 }
 
-pub fn of_other_join(plan: &mut Plan, join: &mut Join) {
+pub fn of_other_join(Pushdown { plan, estimator, .. }: &mut Pushdown, join: &mut Join) {
     let inputs = &mut vec![std::mem::take(&mut join.left), std::mem::take(&mut join.right)];
-    join.terms =
-        Keys { plan, inputs, guards: Vec::new(), is_inner: false }.rewrite(std::mem::take(&mut join.terms));
+    join.terms = Keys { plan, estimator, inputs, guards: Vec::new(), is_inner: false }
+        .rewrite(std::mem::take(&mut join.terms));
     join.left = inputs.remove(0);
     join.right = inputs.remove(0);
 }
 
 struct Keys<'a> {
     plan: &'a mut Plan,
+    estimator: &'a Estimator,
     inputs: &'a mut Vec<Rel>,
     /// The terms so far.
     guards: Vec<Term>,
@@ -43,19 +50,32 @@ impl Keys<'_> {
                 && self.inputs_of(left).is_disjoint(&self.inputs_of(right))
             {
                 let is_guarded_by_pairs = !self.linked_inputs(left).is_disjoint(&self.linked_inputs(right));
-                let sides = [(left, self.has_filter(right)), (right, self.has_filter(left))];
-                let [left, right] =
-                    sides.map(|(key, is_guarded_by_other_side)| match self.plan.can_fail(key) {
-                        false => key.clone(),
-                        true if is_guarded_by_pairs || is_guarded_by_other_side => {
-                            let has_failed = scalars::fails(scalars::is_null(key.clone()));
-                            if symbol != EQUALS || !self.can_only_overflow(key) {
-                                checks.push(self.check(key, &has_failed, &term));
+                let [left, right] = [(left, right), (right, left)]
+                    .map(|(key, other)| {
+                        (key, self.inputs_of(other), is_guarded_by_pairs || self.has_filter(other))
+                    })
+                    .map(|(key, others, is_guarded_by_other_side)| {
+                        let has_failed = scalars::fails(scalars::is_null(key.clone()));
+                        let mut guards = vec![scalars::not(has_failed.clone())];
+                        if !self.plan.can_fail(key) {
+                            guards.clear();
+                        } else if symbol != EQUALS || !self.can_only_overflow(key) {
+                            if !is_guarded_by_other_side {
+                                guards = others
+                                    .into_iter()
+                                    .flat_map(|at| self.tests_for_rows(&self.inputs[at].clone()))
+                                    .collect();
+                                return (only_if(guards, key), true);
                             }
-                            scalars::case(vec![scalars::not(has_failed), key.clone()])
+                            checks.push(self.check(key, &has_failed, &term));
                         }
-                        true => self.compute_behind_guards(key, &term.text),
-                    });
+                        (only_if(guards, key), false)
+                    })
+                    .map(
+                        |(key, can_fail)| {
+                            if can_fail { self.compute_behind_guards(&key, &term.text) } else { key }
+                        },
+                    );
                 term = Term::total(scalars::binary(left, symbol, right), &term.text);
             }
             self.guards.push(term);
@@ -93,6 +113,36 @@ impl Keys<'_> {
         self.plan.type_of(key).is_ok_and(|it| it.is_integer())
             && !self.plan.can_fail(left)
             && !self.plan.can_fail(right)
+    }
+
+    /// Constant conditions that all hold if a relation has a row. Each reads only one table, and stops at its first row.
+    fn tests_for_rows(&mut self, rel: &Rel) -> Vec<ScalarExpr> {
+        const NAME: &str = "the other side has a row";
+        let filters_a_leaf = rel.operators().all(|it| match it {
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Map { .. } => true,
+            Rel::Filter { terms, .. } => !terms.iter().any(|term| term.can_fail),
+            _ => false,
+        });
+        match rel {
+            Rel::Scan { table, .. } if self.estimator.is_known_to_have_rows(*table) => Vec::new(),
+            Rel::Values { rows, .. } => Vec::from_iter(rows.is_empty().then(|| scalars::literal(false))),
+            Rel::Scan { .. } | Rel::Filter { .. } if filters_a_leaf => {
+                let first = self.plan.duplicate(&mut rel.clone()).0.first_rows(1);
+                let found = self.plan.add_constant(first, scalars::literal(true), NAME, DataType::Boolean);
+                vec![scalars::not(scalars::is_null(found))]
+            }
+            Rel::Shared { subplan, .. } => self.tests_for_rows(&self.plan.subplans[*subplan].clone()),
+            Rel::Aggregate(aggregate) if aggregate.sets.iter().any(Vec::is_empty) => Vec::new(),
+            Rel::Join(join) if matches!(join.kind, JoinType::Inner | JoinType::Semi) => {
+                [self.tests_for_rows(&join.left), self.tests_for_rows(&join.right)].concat()
+            }
+            Rel::Join(join) if join.kind != JoinType::Full => self.tests_for_rows(&join.left),
+            _ => {
+                let mut of_input = |input| Some(self.tests_for_rows(input)).filter(|tests| !tests.is_empty());
+                let alternatives = rel.inputs().into_iter().map(|input| of_input(input).map(scalars::all));
+                Vec::from_iter(alternatives.collect::<Option<_>>().map(scalars::any))
+            }
+        }
     }
 
     /// Returns the column that then has the key.
@@ -136,6 +186,10 @@ impl Keys<'_> {
         let found = self.plan.add_constant(pairs, scalars::literal(true), &name, DataType::Boolean);
         Term::total(scalars::is_null(found), name)
     }
+}
+
+fn only_if(guards: Vec<ScalarExpr>, key: &ScalarExpr) -> ScalarExpr {
+    if guards.is_empty() { key.clone() } else { scalars::case(vec![scalars::all(guards), key.clone()]) }
 }
 
 fn cross_product(inputs: Vec<Rel>) -> Rel {

@@ -196,7 +196,9 @@ pub(super) fn storable(value: &Value) -> Result<Value> {
             Ok(to_supported_type(typed, &value.name)?.with_nominal(DataType::Null))
         }
         DataType::Interval(_) if !coerce::has_fixed_length(&typed) => with_balanced_days(typed),
-        _ if typed.is_days() || typed.is_mixed() && [DURATION, DataType::Int64].contains(&typed.storage) => Ok(typed),
+        _ if typed.is_days() || typed.is_mixed() && [DURATION, DataType::Int64].contains(&typed.storage) => {
+            Ok(typed)
+        }
         _ => to_supported_type(coerce::as_duration(typed)?, &value.name),
     })
 }

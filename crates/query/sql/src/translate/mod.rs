@@ -107,7 +107,10 @@ impl Value {
             DataType::Null => TypedExpr::constant(ScalarValue::Null)?,
             nominal => stored.with_nominal(nominal.clone()).untagged()?,
         };
-        Ok(Self { typed: TypedExpr { has_seconds: self.typed.has_seconds, ..typed }, name: self.name.clone() })
+        Ok(Self {
+            typed: TypedExpr { has_seconds: self.typed.has_seconds, ..typed },
+            name: self.name.clone(),
+        })
     }
 
     fn rename(&mut self, renaming: &Renaming) {

@@ -37,7 +37,8 @@ impl Translator<'_> {
             for input in &mut inputs {
                 input.values[position] = tagged(&input.values[position])?;
             }
-            inputs[0].values[position].typed.has_seconds = inputs.iter().any(|it| it.values[position].typed.has_seconds);
+            inputs[0].values[position].typed.has_seconds =
+                inputs.iter().any(|it| it.values[position].typed.has_seconds);
             let first = &inputs[0].values[position];
             columns.push(self.plan.add_column(&first.name, first.typed.storage.clone()));
             values[position] = first.read_from(columns[columns.len() - 1])?;
