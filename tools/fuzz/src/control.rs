@@ -159,6 +159,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
         merges,
         is_reduce_side_merge: false,
         is_splittable: false,
+        waves: None,
     };
     let plan = JobPlan {
         stages: StagePlan::chain(1, 2),

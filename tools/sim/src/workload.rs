@@ -221,7 +221,14 @@ fn exchange(random: &mut SmallRng, workers: u32) -> Exchange {
         2 => (2 * side, vec![level(2), level(2 * side)]),
         _ => (side * side, vec![level(side)]),
     };
-    Exchange { name: "group".into(), ranges, merges, is_reduce_side_merge: false, is_splittable: false }
+    Exchange {
+        name: "group".into(),
+        ranges,
+        merges,
+        is_reduce_side_merge: false,
+        is_splittable: false,
+        waves: None,
+    }
 }
 
 /// It may be planned for one worker fewer than there are, as when the leader takes no tasks.
@@ -235,5 +242,6 @@ pub fn reduce_side_merge(random: &mut SmallRng, workers: u32) -> Exchange {
         merges,
         is_reduce_side_merge: true,
         is_splittable: false,
+        waves: None,
     }
 }

@@ -30,6 +30,7 @@ mod statement;
 mod table;
 mod task;
 mod units;
+mod wave;
 pub mod zone_rules;
 
 pub use column_uses::ColumnUses;
@@ -68,3 +69,4 @@ pub use task::{
     TaskDescription, TaskKey, TaskOutput, TaskStats,
 };
 pub use units::{ByteCount, HashRanges};
+pub use wave::{Wave, WavePlan};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, HotKeyTracker, JobInput, StagePlan};
+use crate::{ByteCount, HotKeyTracker, JobInput, StagePlan, WavePlan};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobPlan {
@@ -167,6 +167,7 @@ pub struct Exchange {
     pub is_reduce_side_merge: bool,
     /// Whether its tasks can be split into [`crate::Fragment`]s, which requires that records are routed by a hash.
     pub is_splittable: bool,
+    pub waves: Option<WavePlan>,
 }
 
 /// A level of merge tasks. Each task reads one part of a batch of runs, and writes one run.

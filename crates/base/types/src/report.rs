@@ -164,6 +164,9 @@ pub struct StageReport {
     /// The number of tasks that were split during the job. `fragments` is the total number of their fragments.
     pub split: u32,
     pub fragments: u32,
+    /// How many of its attempts were waves that wrote a checkpoint.
+    #[serde(default, with = "crate::format::OptionalSince::<12>")]
+    pub checkpoints: u32,
     /// The number of parts into which the stage divides the hash space. It is 1 for a map stage or a tree, and the
     /// length of a row for a grid.
     pub parts: u32,

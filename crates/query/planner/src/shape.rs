@@ -397,6 +397,7 @@ impl<'a> ExchangePlanner<'a> {
             merges,
             is_reduce_side_merge: false,
             is_splittable: flow.kind.is_splittable(),
+            waves: None,
         };
         let buckets_per_range = self.buckets_for_loan(buckets_per_range, ranges);
         let spec = ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets: 1 };
@@ -469,6 +470,7 @@ impl<'a> ExchangePlanner<'a> {
                 merges: vec![level],
                 is_reduce_side_merge: true,
                 is_splittable: flow.kind.is_splittable(),
+                waves: None,
             },
             spec: ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets },
             is_one_pass,

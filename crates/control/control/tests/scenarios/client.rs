@@ -32,6 +32,7 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
             merges: Vec::new(),
             is_reduce_side_merge: false,
             is_splittable: false,
+            waves: None,
         }],
         extension: None,
         physical_plan: Bytes::new(),

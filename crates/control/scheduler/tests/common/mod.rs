@@ -39,6 +39,7 @@ pub fn exchange(ranges: u32, levels: &[(u32, u32, u32)]) -> Exchange {
         merges: levels.iter().map(level).collect(),
         is_reduce_side_merge: false,
         is_splittable: false,
+        waves: None,
     }
 }
 
