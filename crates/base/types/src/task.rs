@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttemptId, ByteCount, Coverage, Fragment, HashRanges, HotKeyTracker, JobId, RunSet, StageId, StageKind,
-    StoredFile, WorkerId,
+    StoredFile, Wave, WorkerId,
 };
 
 /// Describes one attempt of one task.
@@ -30,6 +30,7 @@ pub struct TaskDescription {
     pub ranges: HashRanges,
     /// Present if this is only part of a task that has been split.
     pub fragment: Option<Fragment>,
+    pub wave: Option<Wave>,
     pub coverage: Coverage,
     /// The runs to read. Together they must contain each piece of `coverage` exactly once.
     pub sources: SourceList,
@@ -81,6 +82,7 @@ impl TaskDescription {
     pub fn output_tag(&self) -> Option<RunTag> {
         match self.fragment {
             Some(Fragment::Repartition(_)) => Some(RunTag::Repartitioned(self.stage)),
+            _ if self.writes_checkpoint() => Some(RunTag::InputOf(self.stage)),
             _ => self.consumer.map(|consumer| RunTag::InputOf(consumer.stage)),
         }
     }
@@ -92,9 +94,14 @@ impl TaskDescription {
             (Some(Fragment::Reduce(partitioning, buckets)), _) => {
                 Coverage::partial(piece(self.ranges.start), *partitioning, buckets.clone())
             }
+            _ if self.writes_checkpoint() => coverage.clone(),
             (None, StageKind::Map | StageKind::Reduce { .. }) => Coverage::one(piece(self.key().position)),
             _ => coverage.clone(),
         }
+    }
+
+    pub fn writes_checkpoint(&self) -> bool {
+        self.wave.is_some_and(|wave| !wave.is_last)
     }
 
     pub fn key(&self) -> TaskKey {
@@ -230,6 +237,7 @@ pub struct TaskOutput {
     pub stage: StageId,
     pub ranges: HashRanges,
     pub fragment: Option<Fragment>,
+    pub wave: Option<Wave>,
     /// The coverage of what was actually read. It comes from the source runs, and is not copied from the task.
     pub coverage: Coverage,
     /// The files that it wrote, if its stage writes files. A task that produced no rows may have none.
@@ -240,8 +248,12 @@ pub struct TaskOutput {
 impl TaskOutput {
     /// Creates the output of an attempt of `task` that has read `coverage`.
     pub fn new(task: &TaskDescription, coverage: Coverage, files: Vec<StoredFile>, stats: TaskStats) -> Self {
-        let TaskDescription { attempt, stage, ranges, .. } = *task;
-        Self { attempt, stage, ranges, fragment: task.fragment.clone(), coverage, files, stats }
+        let TaskDescription { attempt, stage, ranges, wave, .. } = *task;
+        Self { attempt, stage, ranges, fragment: task.fragment.clone(), wave, coverage, files, stats }
+    }
+
+    pub fn is_checkpoint(&self) -> bool {
+        self.wave.is_some_and(|wave| !wave.is_last)
     }
 }
 

@@ -26,7 +26,9 @@ use crate::metrics::JobMetrics;
 use crate::remapping::Remapper;
 use crate::result::ResultTracker;
 use crate::slow::SlowExclusions;
-use crate::{batching, holders, layout, lineage, preemption, redirects, speculation, splitting, transitions};
+use crate::{
+    batching, holders, layout, lineage, preemption, redirects, speculation, splitting, transitions, waves,
+};
 
 /// The result of a job that has passed every check and is ready to commit.
 #[derive(Clone, Debug, PartialEq)]
@@ -190,6 +192,11 @@ impl JobScheduler {
         {
             return self.split_oversize_task(task, worker, bytes_by_holder, *received, now);
         }
+        if let TaskError::RunLost { run, .. } = error
+            && waves::run_lost(&mut self.execution, task, run, now)
+        {
+            return self.execution.requeue_if_stopped(task, now);
+        }
         if let TaskError::FileUnreadable { file, .. } = error
             && self.faults.retries().confirms_unreadable_input(&self.execution.workers, task, worker)
             && let Some(writer) = self.result.remove(file)
@@ -209,6 +216,10 @@ impl JobScheduler {
     pub fn input_lost(&mut self, worker: WorkerId, attempt: AttemptId, error: &TaskError, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         let Some(task) = self.execution.attempts.task_of(worker, attempt) else { return };
+        if matches!(*error, TaskError::RunLost { run, .. } if waves::run_lost(&mut self.execution, task, run, now))
+        {
+            return;
+        }
         if let Err(failure) = self.faults.input_lost(&mut self.execution, task, worker, error, now) {
             self.fail(failure);
         }
@@ -379,6 +390,7 @@ impl JobScheduler {
         }
         self.assign_retries(now);
         batching::close_idle_batches(&mut self.execution, now);
+        waves::tick(&mut self.execution, now);
         self.remapper.tick(&mut self.execution, now);
         self.copier.tick(&mut self.execution, now);
         redirects::update_all(&mut self.execution, now);
@@ -519,6 +531,9 @@ impl JobScheduler {
 
     /// Handles output that belongs to no running attempt.
     fn consider_output(&mut self, worker: WorkerIdx, output: TaskOutput, is_held: bool, now: Duration) {
+        if let Some(wave) = output.wave.filter(|wave| !wave.is_last) {
+            return waves::adopt(&mut self.execution, worker, wave, &output, is_held);
+        }
         let stage = usize::from(output.stage.0);
         let decision = self.adoption.consider(&self.execution, worker, &output, is_held);
         if matches!(decision, AdoptionDecision::Candidate | AdoptionDecision::Accept(_))
@@ -590,6 +605,7 @@ impl JobScheduler {
             stage: StageId(task.stage as u16),
             ranges: execution.graph[task.stage].ranges_of(task.index),
             fragment: execution.graph.fragments().describe(task),
+            wave: execution.attempts.get(task, worker).wave.as_ref().map(|it| it.wave),
             coverage: inputs.coverage.clone(),
             sources: inputs.sources_for(worker),
             input_bytes: ByteCount(execution.graph.input_bytes(task)),
@@ -604,8 +620,9 @@ impl JobScheduler {
         let execution = &mut self.execution;
         let attempt = execution.end_attempt(task, worker, now);
         let ranges = execution.graph[task.stage].ranges_of(task.index);
-        let coverage = execution.coverage(task);
+        let coverage = attempt.wave.as_ref().map_or_else(|| execution.coverage(task), |wave| wave.coverage());
         let is_same_task = usize::from(output.stage.0) == task.stage
+            && output.wave == attempt.wave.as_ref().map(|it| it.wave)
             && output.fragment == execution.graph.fragments().describe(task);
         let is_partial = output.coverage != coverage;
         if !is_same_task || output.ranges != ranges || (is_partial && !attempt.may_skip) {
@@ -634,7 +651,14 @@ impl JobScheduler {
             };
             task = fragment;
         }
-        self.accept(task, worker, output, now);
+        match attempt.wave.filter(|it| !it.wave.is_last) {
+            Some(wave) => {
+                self.metrics.count_traffic(execution, task.stage, worker, &output.stats);
+                waves::wave_ended(execution, task, worker, &wave, &output, now);
+                self.faults.task_accepted(execution, task, worker, true, now);
+            }
+            None => self.accept(task, worker, output, now),
+        }
         if self.execution.graph.state(task) == TaskState::Running {
             let failed = FailedAttempt { task, worker, started: attempt.started };
             let error = "its result has too few replicas";

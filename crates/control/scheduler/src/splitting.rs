@@ -21,7 +21,7 @@ use crate::containers::splitmix64;
 use crate::execution::Execution;
 use crate::graph::{InputRun, SecondStep, SplitPlan, TaskGraph, TaskState};
 use crate::ids::{TaskId, WorkerIdx};
-use crate::reduce_side;
+use crate::{reduce_side, waves};
 
 /// A reduce task may exceed the usual size by this much of a slot's *share*: the bytes that each slot
 /// receives in the job's largest exchange.
@@ -67,6 +67,7 @@ pub fn max_input_bytes(execution: &Execution, task: TaskId) -> Option<ByteCount>
         let limit = graph.input_bytes(task) as f64 * MAX_MERGE_OVER_MEAN;
         return Some(ByteCount(limit as u64).max(MIN_OVERSIZE_MERGE));
     }
+    stage.batch_of(task.index).filter(|batch| batch.closed)?;
     let mean = mean_range_bytes(graph, task.stage);
     let share = bytes_per_slot(execution);
     // With far fewer ranges than slots, even a range of the mean size may be too much for one worker.
@@ -153,12 +154,16 @@ fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId, now: Durati
     if task.is_fragment() || !stage.shape().is_splittable || graph.state(task) != TaskState::Ready {
         return None;
     }
+    if waves::next_wave(execution, task).is_some() {
+        return None;
+    }
     let worthwhile = |count: u32| Some(count).filter(|&count| count >= MIN_FRAGMENTS_FOR_IDLE_SLOTS);
-    let by_size = worthwhile(match stage.metrics.mean_task_time() {
+    let by_size = worthwhile(match stage.metrics.mean_task_time().filter(|_| stage.metrics.waves() == 0) {
         Some(time) => time.div_duration_f64(MIN_FRAGMENT_TIME) as u32,
         None => (graph.input_bytes(task) / MIN_FRAGMENT_BYTES.0) as u32,
     })?;
     let by_slots = (slots_for_orphan(execution, task).and_then(worthwhile))
+        .or_else(|| waves::slots_for_catching_up(execution, task).and_then(worthwhile))
         .or_else(|| slots_about_to_be_idle(execution, task, now))
         .or_else(|| idle_slots(execution, task).and_then(worthwhile))?;
     // Sending a row can cost as much as reducing it, so a few holders would be as slow as the whole task.

@@ -31,7 +31,7 @@ mod template;
 mod value_text;
 
 pub use combiner::{Combiner, TableSizeHints};
-pub use distinct::DistinctCounter;
+pub use distinct::{DistinctCounter, SeenPairs};
 pub use function::ParameterType;
 pub use function::moving::MovingAggregate;
 pub use function::registry::{AggregateExpr, AggregateFunctionRef, DistinctEffect};

@@ -14,7 +14,7 @@ use tidewater_types::{Failure, JobId, StageId, TaskError};
 
 use crate::block::ChecksumSeed;
 use crate::file::RunFile;
-use crate::memory::RunMemory;
+use crate::memory::{RunMemory, RunOwner};
 use crate::run::{FileSpill, Run};
 
 /// Receives the spills of one run, in order.
@@ -61,7 +61,7 @@ pub struct SpillSummary {
 pub struct RunBuilder {
     run: Run,
     memory: RunMemory,
-    stage: Option<(JobId, StageId)>,
+    owner: Option<RunOwner>,
     incoming: Option<IncomingSpill>,
 }
 
@@ -87,12 +87,17 @@ impl RunBuilder {
             file_spills: Vec::new(),
             group: None,
         };
-        Self { run, memory, stage: None, incoming: None }
+        Self { run, memory, owner: None, incoming: None }
     }
 
     /// Lets the run share bucket logs with the stage's other runs, which will be read together with it.
     pub fn with_stage(self, job: JobId, stage: StageId) -> Self {
-        Self { stage: Some((job, stage)), ..self }
+        Self { owner: Some(RunOwner { job, stage: Some(stage) }), ..self }
+    }
+
+    /// Counts the run's evicted bytes for a job.
+    pub fn with_job(self, job: JobId) -> Self {
+        Self { owner: Some(RunOwner { job, stage: None }), ..self }
     }
 
     /// Returns the finished run. Runs are not fsynced, because a lost run is recomputed.
@@ -121,7 +126,7 @@ impl SpillSink for RunBuilder {
         }
         let Run { buckets, file, group, .. } = &mut self.run;
         let current = group.as_ref().map(|(group, _)| group);
-        let Some(admitted) = self.memory.admit(bytes, current, self.stage, &buckets.span, &file.path) else {
+        let Some(admitted) = self.memory.admit(bytes, current, self.owner, &buckets.span, &file.path) else {
             return Ok(false);
         };
         group.get_or_insert_with(|| (admitted.clone(), admitted.add_run()));

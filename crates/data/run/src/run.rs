@@ -6,7 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_record::{Buckets, Codebook, RowBlock};
+use tidewater_record::{BucketBuffer, Buckets, Codebook, RowBlock};
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::TaskError;
 
@@ -191,6 +191,22 @@ impl Run {
             Ok(())
         })?;
         Ok(reader.end()?)
+    }
+
+    /// Replaces the contents of `buffer` with some buckets of such a run. Returns false if they do not fit.
+    pub fn restore(
+        &self,
+        buckets: &Range<u32>,
+        codebook: &Codebook,
+        buffer: &mut BucketBuffer,
+    ) -> Result<bool, TaskError> {
+        let mut fits = true;
+        buffer.clear();
+        self.read(buckets, codebook, |block| {
+            fits = fits && buffer.restore(&block);
+            Ok(())
+        })?;
+        Ok(fits)
     }
 
     /// Returns all its buckets as spans of at most `bytes` each. A single larger bucket is a span by itself.

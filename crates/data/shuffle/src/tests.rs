@@ -103,6 +103,7 @@ impl Cluster {
             materialized: Default::default(),
             consumer: None,
             fragment: None,
+            wave: None,
             max_input_bytes: None,
             ranges: HashRanges { start: 0, end: 1 },
             coverage: Coverage::all(splits),

@@ -43,6 +43,7 @@ pub(crate) enum CleanupTask {
     DeleteFiles(Vec<FileId>),
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly all work is attempts")]
 enum SlotWork {
     Attempt(QueuedAttempt),
     Export(QueuedExport),

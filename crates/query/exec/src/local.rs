@@ -14,7 +14,7 @@ use tidewater_sys::DirectFile;
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, FileId, FileLocation, Fragment, HashRanges, InputFile, JobId, JobPlan,
     JobSplits, MaterializedInput, Partitioning, RowTally, StageId, StageKind, StageNode, StoredFile,
-    TaskDescription, TaskError, TaskStats, WorkerId,
+    TaskDescription, TaskError, TaskStats, Wave, WorkerId,
 };
 
 use crate::{ExecutableJob, InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
@@ -25,7 +25,7 @@ const MAX_FILE_BYTES_IN_MEMORY: usize = 1 << 20;
 /// The holder of the job's own runs and files, which tells those from the files of cluster tables.
 const THIS_PROCESS: WorkerId = WorkerId(0);
 
-type OutputRun = (AttemptId, Run);
+type OutputRun = (AttemptId, Arc<Run>);
 
 pub struct LocalJob {
     /// It is random, because the names of temporary files start with it.
@@ -137,6 +137,10 @@ impl LocalJob {
         sources: &[OutputRun],
         output: &mut StageOutput,
     ) -> Result<(), TaskError> {
+        if matches!(node.kind, StageKind::Reduce { exchange } if self.plan.exchanges[exchange].waves.is_some())
+        {
+            return self.run_in_waves(whole, sources, output);
+        }
         let is_splittable = matches!(node.kind, StageKind::Reduce { exchange } if self.plan.exchanges[exchange].is_splittable);
         let Some(partitioning) = self.partitioning.filter(|_| is_splittable) else {
             return self.run_task(whole, sources, output);
@@ -150,6 +154,29 @@ impl LocalJob {
         })
     }
 
+    fn run_in_waves(
+        &mut self,
+        whole: TaskDescription,
+        sources: &[OutputRun],
+        output: &mut StageOutput,
+    ) -> Result<(), TaskError> {
+        const WAVES: usize = 4;
+        const PARTITIONS: u32 = 3;
+        let wave = |is_last| TaskDescription {
+            wave: Some(Wave { partitions: PARTITIONS, is_last }),
+            ..whole.clone()
+        };
+        let mut unread = Vec::new();
+        for runs in sources.chunks(sources.len().div_ceil(WAVES).max(1)) {
+            let mut checkpoint = StageOutput::default();
+            if !unread.is_empty() {
+                self.run_task(wave(false), &unread, &mut checkpoint)?;
+            }
+            unread = [&checkpoint.runs, runs].concat();
+        }
+        self.run_task(wave(true), &unread, output)
+    }
+
     fn run_task(
         &mut self,
         mut task: TaskDescription,
@@ -160,7 +187,7 @@ impl LocalJob {
         let (saved, saved_files) = mpsc::channel();
         let services = Services { job: self, attempt: task.attempt, sources, run: RefCell::default(), saved };
         let stats = self.job.run(&task, &services, &self.files.folder)?;
-        output.runs.extend(services.run.take().map(|run| (task.attempt, run.finish())));
+        output.runs.extend(services.run.take().map(|run| (task.attempt, run.finish().into())));
         output.files_by_task.last_mut().into_iter().for_each(|files| files.extend(saved_files.try_iter()));
         output.sent += stats.sent;
         output.received += stats.received;
@@ -206,6 +233,7 @@ fn task(job: JobId, stage: StageId, ranges: HashRanges) -> TaskDescription {
         stage,
         ranges,
         fragment: None,
+        wave: None,
         coverage: Coverage::default(),
         sources: Default::default(),
         input_bytes: ByteCount(0),
@@ -236,7 +264,7 @@ impl WorkerServices for Services<'_> {
     }
 
     fn input_stats(&self, buckets: Range<u32>, _ahead: u32) -> Result<InputStats, TaskError> {
-        let runs = Vec::from_iter(self.sources_of(&buckets).map(|(_, run)| run));
+        let runs = Vec::from_iter(self.sources_of(&buckets).map(|(_, run)| &**run));
         let estimated_rows =
             runs.iter().map(|run| run.rows * buckets.len() as u64 / run.buckets.span.len() as u64).sum();
         Ok(InputStats {

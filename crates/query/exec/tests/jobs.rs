@@ -1,6 +1,6 @@
 //! Runs whole jobs in one process, without a cluster, and compares their results with plain loops over the same rows.
 //!
-//! Every query runs in several ways: directly, through merge levels, in so little memory that it spills, and with each
+//! Every query runs in several ways: directly, through merge levels, in waves, in so little memory that it spills, and with each
 //! reduce task split into fragments. All must give the same rows.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -111,11 +111,15 @@ fn check(sql: &str, mut expected: Vec<Row>) -> bool {
         (usual, None),
         (PlanOverrides { levels: Some(2), ..tight }, None),
         (PlanOverrides { merge_on_reducers: Some(true), ..tight }, None),
+        (PlanOverrides { waves: Some(true), ..tight }, None),
+        (PlanOverrides { waves: Some(true), ..usual }, None),
         (tight, Some(Partitioning { buckets: 3, spreads_values: false })),
         (usual, Some(Partitioning { buckets: 3, spreads_values: true })),
     ];
     let mut has_spilled = false;
-    for (overrides, partitioning) in ways {
+    for (overrides, partitioning) in
+        ways.into_iter().filter(|way| way.0.waves.is_none() || sql.contains("(DISTINCT"))
+    {
         let folder = tempfile::tempdir().unwrap();
         let plan = plan(sql, folder.path(), overrides);
         let mut job = start(plan.clone(), folder.path()).unwrap().with_split_tasks(partitioning);
@@ -166,6 +170,33 @@ fn facts_with_matches() -> impl Iterator<Item = (Row, Vec<Option<i64>>)> {
 #[test]
 fn distinct_values_are_counted_once_for_each_group() {
     check("SELECT k, count(*), count(DISTINCT v) FROM facts GROUP BY k", count_groups(facts()));
+}
+
+/// In waves, this has a hot value, strings, and partitions that outgrow their records in a checkpoint.
+#[test]
+fn values_with_many_groups_are_counted_once_in_each_grouping_set() {
+    let mut expected = Vec::new();
+    for set in 0..2 {
+        let mut groups = BTreeMap::<_, (i64, BTreeSet<_>, BTreeSet<_>)>::new();
+        for row in facts() {
+            let (sum, keys, values) = groups.entry([row[0], row[1].map(|v| v % 30_011)][set]).or_default();
+            *sum += row[1].unwrap();
+            keys.extend(row[0]);
+            values.extend(row[1].map(|v| v / 3));
+        }
+        expected.extend(groups.into_iter().map(|(key, (sum, keys, values))| {
+            vec![
+                key.filter(|_| set == 0),
+                key.filter(|_| set == 1),
+                Some(sum),
+                Some(keys.len() as i64),
+                Some(values.len() as i64),
+            ]
+        }));
+    }
+    let sql = "SELECT k, w, sum(v), count(DISTINCT k), count(DISTINCT 'parcel number ' || (v - v % 3)) \
+               FROM (SELECT k, v, v % 30011 AS w FROM facts) GROUP BY GROUPING SETS ((k), (w))";
+    check(sql, expected);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! and disks are stated by the operator, and nothing is measured at run time, so a query's plan does not depend
 //! on what else the cluster is doing. journal/cost-model.md says how the constants were fitted, and gives the errors.
 
-use std::ops::Add;
+use std::ops::{Add, Mul};
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{ByteCount, IoLimits};
@@ -74,8 +74,22 @@ impl Add for Load {
     }
 }
 
+impl Mul<f64> for Load {
+    type Output = Self;
+
+    fn mul(self, factor: f64) -> Self {
+        Self {
+            cpu_s: self.cpu_s * factor,
+            network_bytes: self.network_bytes * factor,
+            read_bytes: self.read_bytes * factor,
+            written_bytes: self.written_bytes * factor,
+            disk_operations: self.disk_operations * factor,
+        }
+    }
+}
+
 impl Load {
-    fn cpu(cpu_s: f64) -> Self {
+    pub fn cpu(cpu_s: f64) -> Self {
         Self { cpu_s, ..Self::default() }
     }
 

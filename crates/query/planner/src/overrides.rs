@@ -13,6 +13,8 @@ pub struct PlanOverrides {
     pub levels: Option<u32>,
     /// Whether an exchange of one level is a reduce-side merge.
     pub merge_on_reducers: Option<bool>,
+    /// Whether DISTINCT values are counted in waves, where they can be.
+    pub waves: Option<bool>,
     /// A limit on a task's memory, below what the workers could give it.
     pub task_memory: Option<ByteCount>,
     pub split_size: Option<ByteCount>,

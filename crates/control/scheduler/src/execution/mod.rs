@@ -18,7 +18,8 @@ use std::time::Duration;
 use tidewater_types::{AttemptId, Coverage, JobPlan, Redirect, WorkerId};
 
 pub use self::attempts::{Attempts, RunningAttempt};
-use self::batch_inputs::{BatchInputs, BatchInputsCache};
+pub use self::batch_inputs::BatchInputs;
+use self::batch_inputs::BatchInputsCache;
 pub use self::stale_runs::Staleness;
 use self::stale_runs::{StaleRun, StaleRuns};
 use crate::action::SchedulerAction;
@@ -27,6 +28,7 @@ use crate::holders::SpareHolders;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::loss_series::LossSeries;
 use crate::reduce_side::PartSizer;
+use crate::waves::{self, Waves};
 use crate::workers::{WorkerInfo, Workers};
 
 /// A straggler has taken this many times the expected time. Machines differ twofold.
@@ -43,6 +45,7 @@ pub struct Execution {
     pub spare_holders: SpareHolders,
     pub stale_runs: StaleRuns,
     pub losses: LossSeries,
+    pub waves: Waves,
     /// How often a worker has changed its state.
     pub worker_changes: u64,
     /// Until the scheduler has started there are no locality groups, so no task can be queued.
@@ -59,6 +62,7 @@ impl Execution {
     pub fn new(plan: &JobPlan, graph: TaskGraph, term: u32) -> Self {
         Self {
             part_sizer: PartSizer::new(plan, &graph),
+            waves: Waves::new(plan, &graph),
             graph,
             workers: Workers::default(),
             attempts: Attempts::new(term),
@@ -80,6 +84,9 @@ impl Execution {
 
     /// Returns the sources and the coverage that a task reads. [`Self::runs_to_read`] must have a list for it.
     pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
+        if let Some(inputs) = waves::inputs_of(self, task) {
+            return inputs;
+        }
         let width = self.graph[task.stage].shape().width;
         if let Some(cached) = self.cached_inputs(task) {
             return cached.clone();
@@ -100,11 +107,16 @@ impl Execution {
     /// Returns the runs that a task reads, with their holders. A stale run stands for an input that is being recomputed.
     /// There is no list if an input has never had a run under this leader.
     pub fn runs_to_read(&self, task: TaskId) -> Option<Vec<(WorkerIdx, AttemptId)>> {
+        self.runs_of(task, self.graph.direct_inputs(task))
+    }
+
+    /// The same for some of the task's inputs.
+    pub fn runs_of(&self, task: TaskId, inputs: Vec<TaskId>) -> Option<Vec<(WorkerIdx, AttemptId)>> {
         let stale =
             self.stale_runs.get(&(task.stage, self.graph[task.stage].shape().batch_number(task.index)));
         let stale_run = |input| stale.filter(|_| self.graph.state(input) != TaskState::Done)?.run_of(input);
         let mut runs = Vec::new();
-        for input in self.graph.direct_inputs(task) {
+        for input in inputs {
             if let Some(run) = stale_run(input) {
                 runs.push(run);
                 continue;
@@ -146,7 +158,10 @@ impl Execution {
         }
         let group = self.graph.group_of(task);
         self.graph[task.stage].groups[group].attempt_started();
-        self.attempts.start(task, worker, group, replicas, is_queued, now)
+        let id = self.attempts.start(task, worker, group, replicas, is_queued, now);
+        let wave = waves::next_wave(self, task);
+        self.attempts.set_wave(task, worker, wave);
+        id
     }
 
     /// Forgets a running attempt. The caller must then update its task's state.
@@ -212,6 +227,7 @@ impl Execution {
 
     pub fn set_done(&mut self, task: TaskId) {
         self.graph.set_state(task, TaskState::Done);
+        waves::discard(self, task);
         let stage = &mut self.graph[task.stage];
         stage.metrics.mark_started(task.index);
         if stage.batch_of(task.index).is_some_and(|batch| batch.wanted == 0) {
@@ -237,11 +253,12 @@ impl Execution {
         self.graph[task.stage].groups[group].queue(kind).push(task.index);
     }
 
-    /// Returns the owner of a merge's slice, with its position in the group, if it is usable.
+    /// Returns the owner of a merge's slice or of a wave, with its position in the group, if it is usable.
     pub fn owner_of(&self, task: TaskId) -> Option<(u32, WorkerIdx)> {
         let stage = &self.graph[task.stage];
         let group = &stage.groups[stage.group_of(task.index)];
-        let member = *group.owners().get((task.index % stage.shape().width) as usize)?;
+        let slice_owner = || group.owners().get((task.index % stage.shape().width) as usize).copied();
+        let member = waves::owner_of(self, task).or_else(slice_owner)?;
         let worker = group.members().get(member as usize)?.worker;
         self.workers[worker].is_usable().then_some((member, worker))
     }
@@ -264,6 +281,7 @@ impl Execution {
         if let Some(batch) = reader.filter(|_| !self.graph.fragments().is_repartition(task)) {
             let stage = self.graph.consumer(task.stage);
             self.batch_inputs.remove(stage, batch);
+            self.waves.input_moved(stage);
             self.stale_runs
                 .entry((stage, batch))
                 .or_default()
@@ -279,6 +297,7 @@ impl Execution {
     pub fn depends_on(&self, worker: WorkerIdx) -> bool {
         self.holds_runs(worker)
             || self.serves_stale_runs(worker)
+            || self.waves.is_holder(worker)
             || self.attempts.count_on(worker) > 0
             || self.workers.is_suspected(worker)
     }
@@ -320,6 +339,7 @@ impl Execution {
     /// Replaces a task that is needed and not done by its fragments.
     pub fn split(&mut self, task: TaskId, plan: SplitPlan, now: Duration) {
         self.cancel_all(task, now);
+        waves::discard(self, task);
         self.graph.split(task, plan);
         self.update_fragments(task, now);
     }

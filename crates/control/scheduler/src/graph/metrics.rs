@@ -19,6 +19,7 @@ pub struct StageMetrics {
     pieces: u64,
     run_bytes: u64,
     redone: u32,
+    waves: u32,
     spilled: ByteCount,
     received: ByteCount,
     /// The attempts that have been timed, and how long they took together.
@@ -44,6 +45,16 @@ impl StageMetrics {
     pub fn record_start(&mut self, is_redone: bool, now: Duration) {
         self.started.get_or_insert(now);
         self.redone += u32::from(is_redone);
+    }
+
+    /// Records that an attempt has left a checkpoint. The task's next attempt repeats no work.
+    pub fn record_wave(&mut self, task: u32) {
+        self.waves += 1;
+        self.started_tasks.remove(task);
+    }
+
+    pub fn waves(&self) -> u32 {
+        self.waves
     }
 
     pub(super) fn record_acceptance(&mut self, task: u32, pieces: u64, run_bytes: u64) -> bool {
@@ -113,6 +124,7 @@ impl StageMetrics {
         StageReport {
             done: self.accepted,
             redone: self.redone,
+            checkpoints: self.waves,
             started_s: self.started.map_or(0.0, seconds),
             ended_s: seconds(self.ended),
             run_bytes: ByteCount(self.run_bytes),

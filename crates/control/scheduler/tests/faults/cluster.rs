@@ -17,7 +17,7 @@ use tidewater_scheduler::{CompletedJob, JobScheduler, ReplicaPlacement, Schedule
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, JobId, JobPlan, JobSplits,
     Member, Partitioning, Redirect, SourceList, StageKind, StageNode, StageSink, StageSource, StoredFile,
-    TaskDescription, TaskError, TaskOutput, TaskStats, WorkerId,
+    TaskDescription, TaskError, TaskOutput, TaskStats, Wave, WorkerId,
 };
 
 const TICK_MS: u64 = 100;
@@ -59,6 +59,7 @@ pub enum Health {
     HungDisk,
 }
 
+#[expect(clippy::large_enum_variant, reason = "most events are reports")]
 enum Event {
     Tick,
     Fault(Fault),
@@ -108,6 +109,9 @@ pub struct SimCluster {
     pub skips: u32,
     /// How often an attempt that had a slot on a live worker was cancelled.
     pub cancellations: u32,
+    /// How many runs the successful attempts have read, and how many of those were not read into a checkpoint.
+    pub runs_read: u32,
+    pub runs_read_at_the_end: u32,
     plan: Arc<JobPlan>,
     splits: JobSplits,
     stages: Vec<StageNode>,
@@ -162,6 +166,8 @@ impl SimCluster {
             copies: Vec::new(),
             skips: 0,
             cancellations: 0,
+            runs_read: 0,
+            runs_read_at_the_end: 0,
             stages: StageNode::all(&plan, &JobSplits::new(&plan.inputs)).unwrap_or_default(),
             splits: JobSplits::new(&plan.inputs),
             holders: stored.collect(),
@@ -496,6 +502,9 @@ impl SimCluster {
         let Some(task) = self.remove(worker, attempt) else { return };
         let result = self.execute(worker, &task).map(|(mut output, value)| {
             (self.tamper)(&mut output);
+            let runs: u32 = task.sources.iter().map(|source| source.runs.len() as u32).sum();
+            self.runs_read += runs;
+            self.runs_read_at_the_end += if task.writes_checkpoint() { 0 } else { runs };
             self.machines[worker].runs.insert(attempt, (output.clone(), value));
             output
         });
@@ -527,7 +536,7 @@ impl SimCluster {
             if node.kind == StageKind::Map { self.map(node, task, &mut stats)? } else { self.read(task)? };
         let is_last = usize::from(task.stage.0) + 1 == self.stages.len();
         let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
-        if !node.is_merge() && !is_repartition {
+        if !node.is_merge() && !is_repartition && !task.writes_checkpoint() {
             let broadcasts = task.materialized.broadcasts.iter().map(|files| self.read_files(files));
             // A file's id is its value, so no two stages may have the same values.
             value = hash((value, node.position, position, broadcasts.collect::<Result<Vec<_>, _>>()?));
@@ -609,6 +618,13 @@ impl SimCluster {
             let producer = &self.stages[usize::from(output.stage.0)];
             match task.fragment {
                 Some(Fragment::Reduce(..)) => assert_eq!(output.stage, task.stage),
+                _ if output.is_checkpoint() => {
+                    let identity = |wave: Option<Wave>| wave.map(|wave| wave.partitions);
+                    assert_eq!(
+                        (output.stage, output.ranges, identity(output.wave)),
+                        (task.stage, task.ranges, identity(task.wave))
+                    )
+                }
                 _ => assert_eq!(producer.consumer, Some(task.stage.0.into())),
             }
             sets.push(match (producer.kind, &output.fragment) {
@@ -622,6 +638,7 @@ impl SimCluster {
                     *partitioning,
                     buckets.clone(),
                 ),
+                _ if output.is_checkpoint() => output.coverage.clone(),
                 (StageKind::Reduce { .. }, _) => Coverage::one(producer.first_piece + output.ranges.start),
                 (StageKind::Map, _) if output.ranges.contains(task.ranges) => {
                     Coverage::one(producer.first_piece + output.coverage.iter().next().unwrap())

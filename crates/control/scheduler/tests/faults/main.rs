@@ -14,6 +14,7 @@ mod random_stages;
 mod remapping;
 mod slow;
 mod splitting;
+mod waves;
 
 use std::ops::Range;
 use std::time::Duration;

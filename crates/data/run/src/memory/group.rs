@@ -23,12 +23,18 @@ pub(crate) struct IndexReservation {
     pub(super) _bytes: PagePoolReservation,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RunOwner {
+    pub job: JobId,
+    /// The stage whose runs may share a group. If this is `None`, the run has a group of its own.
+    pub stage: Option<StageId>,
+}
+
 /// Runs with the same buckets, which share one log for each bucket. The group's memory and files are freed
 /// with its last run. The bytes of a run that is dropped earlier stay in the logs, and are skipped.
 #[derive(Debug)]
 pub(crate) struct RunGroup {
-    /// The stage whose runs may join. If this is `None`, the group has only one run.
-    pub stage: Option<(JobId, StageId)>,
+    pub owner: Option<RunOwner>,
     pub buckets: Range<u32>,
     pub pool: Arc<PagePool>,
     logs: Box<[Mutex<BucketLog>]>,
@@ -60,14 +66,14 @@ impl RunGroup {
     pub const INDEX_BYTES_PER_BUCKET: usize = 2 * size_of::<Mutex<BucketLog>>();
 
     pub fn new(
-        stage: Option<(JobId, StageId)>,
+        owner: Option<RunOwner>,
         buckets: Range<u32>,
         pool: Arc<PagePool>,
         path: PathBuf,
         reservation: IndexReservation,
     ) -> Self {
         Self {
-            stage,
+            owner,
             logs: buckets.clone().map(|_| Mutex::default()).collect(),
             buckets,
             pool,
@@ -77,6 +83,10 @@ impl RunGroup {
             files: AtomicU32::new(0),
             unreported_bytes: AtomicU64::new(0),
         }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.owner.is_some_and(|owner| owner.stage.is_some())
     }
 
     /// Returns the number that identifies a new run in the logs.

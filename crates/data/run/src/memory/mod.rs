@@ -7,7 +7,7 @@
 //! effect of Riffle's merge (Zhang et al., EuroSys 2018), without its extra pass over the disk.
 //!
 //! Memory stays nearly full, and every group of ranges has about the same share on disk. Bytes that have been served
-//! are evicted before any others, because only a recovery reads them again.
+//! are evicted before any others, because only a recovery reads them again. A checkpoint's are not, because it is about to be dropped.
 //!
 //! Other uses can take memory from the runs: [`RunMemory::reclaim`] evicts until the requested bytes are free.
 
@@ -27,10 +27,10 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_memory::MemoryPool;
 use tidewater_memory::RunBudget;
 use tidewater_sys::{PAGE_BYTES, PageBuffer, PagePool, PagePoolReservation};
-use tidewater_types::{JobId, StageId};
+use tidewater_types::JobId;
 
 use self::group::total_size;
-pub(crate) use self::group::{IndexReservation, RunGroup};
+pub(crate) use self::group::{IndexReservation, RunGroup, RunOwner};
 use self::log::BucketLog;
 
 /// How long the background thread waits after the disk has refused a write.
@@ -105,7 +105,7 @@ impl RunMemory {
 
     /// Returns how many bytes of a job's runs have been evicted since the last call.
     pub fn take_evicted_bytes(&self, job: JobId) -> u64 {
-        let is_of_job = |group: &&Arc<RunGroup>| group.stage.is_some_and(|(owner, _)| owner == job);
+        let is_of_job = |group: &&Arc<RunGroup>| group.owner.is_some_and(|owner| owner.job == job);
         self.groups().iter().filter(is_of_job).map(|group| group.take_evicted_bytes()).sum()
     }
 
@@ -119,7 +119,7 @@ impl RunMemory {
         &self,
         bytes: usize,
         current: Option<&Arc<RunGroup>>,
-        stage: Option<(JobId, StageId)>,
+        owner: Option<RunOwner>,
         buckets: &Range<u32>,
         path: &Path,
     ) -> Option<Arc<RunGroup>> {
@@ -130,19 +130,19 @@ impl RunMemory {
         let segments = self.reserve_index(
             buckets.len() * RunBudget::INDEX_BYTES_PER_BLOCK + 2 * size_of::<IndexReservation>(),
         )?;
-        let group = current.cloned().or_else(|| self.join_group(stage, buckets, path))?;
+        let group = current.cloned().or_else(|| self.join_group(owner, buckets, path))?;
         group.hold(segments);
         Some(group)
     }
 
     fn join_group(
         &self,
-        stage: Option<(JobId, StageId)>,
+        owner: Option<RunOwner>,
         buckets: &Range<u32>,
         path: &Path,
     ) -> Option<Arc<RunGroup>> {
         let matches =
-            |group: &&Arc<RunGroup>| stage.is_some() && group.stage == stage && group.buckets == *buckets;
+            |group: &&Arc<RunGroup>| group.is_shared() && group.owner == owner && group.buckets == *buckets;
         if let Some(group) = self.groups().iter().find(matches) {
             return Some(group.clone());
         }
@@ -153,7 +153,7 @@ impl RunMemory {
         // Another task of the stage may have created the group meanwhile.
         live = groups.iter().filter_map(Weak::upgrade).collect();
         Some(live.iter().find(matches).cloned().unwrap_or_else(|| {
-            let group = RunGroup::new(stage, buckets.clone(), self.0.pool.clone(), path.into(), reservation);
+            let group = RunGroup::new(owner, buckets.clone(), self.0.pool.clone(), path.into(), reservation);
             let group = Arc::new(group);
             groups.push(Arc::downgrade(&group));
             group
@@ -211,14 +211,23 @@ impl RunMemory {
     fn evict_batch(&self) -> io::Result<bool> {
         let batch_bytes = self.0.budget.eviction_batch() as u64;
         let groups = self.groups();
-        let best = |evictable| {
-            let candidates = groups.iter().map(|group| (group, group.victims(evictable)));
+        let best = |evictable, is_shared| {
+            let candidates = groups
+                .iter()
+                .filter(|group| group.is_shared() == is_shared)
+                .map(|group| (group, group.victims(evictable)));
             candidates
                 .max_by_key(|(_, victims)| total_size(victims))
                 .filter(|(_, victims)| !victims.is_empty())
         };
-        let served = best(BucketLog::served).filter(|(_, victims)| total_size(victims) >= batch_bytes / 4);
-        let Some((group, victims)) = served.or_else(|| best(BucketLog::resident)) else { return Ok(false) };
+        let served =
+            best(BucketLog::served, true).filter(|(_, victims)| total_size(victims) >= batch_bytes / 4);
+        let largest = || {
+            let candidates =
+                [true, false].into_iter().filter_map(|is_shared| best(BucketLog::resident, is_shared));
+            candidates.max_by_key(|(_, victims)| total_size(victims))
+        };
+        let Some((group, victims)) = served.or_else(largest) else { return Ok(false) };
         group.evict(victims, batch_bytes, &mut PageBuffer::huge(self.0.budget.write_buffer())).map(|()| true)
     }
 

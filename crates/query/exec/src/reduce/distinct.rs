@@ -31,7 +31,7 @@ const MAX_PARTITION_BYTES: usize = 6 * BATCH_BYTES;
 const MAX_PRESORTED_ROWS: u64 = MAX_PARTITION_ROWS as u64 / 4 * 3;
 const MAX_PRESORTED_BYTES: u64 = 3 * PARTITION_BYTES;
 /// The smallest share of the buffer for one partition. With less, spills would be mostly headers.
-const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
+pub(super) const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
 
 pub fn run(mut reduce: ReduceContext) -> Result<(), TaskError> {
     reduce.budget = reduce.budget.with_longer_spans(reduce.attempt.services.take_loan());
@@ -130,6 +130,7 @@ impl DistinctReducer<'_> {
                 RecordKind::Rows { .. } => rows.push(id, &records),
                 RecordKind::Pairs { .. } => self.pairs.add(id, &records),
                 partials @ RecordKind::Partials { .. } => self.output.add(partials, &records),
+                RecordKind::Seen { .. } => unreachable!("only a wave reads a checkpoint"),
             };
         reader.read_blocks(span, |block| {
             let is_moved = match grouping.kind(block.kind) {
@@ -177,13 +178,7 @@ impl DistinctReducer<'_> {
     fn count_spilled(&mut self, run: &Run, buffer: &mut BucketBuffer) -> Result<(), TaskError> {
         let codebook = self.reduce.attempt.aggregation.codebook();
         for partitions in run.spans(buffer.capacity() as u64)? {
-            let mut fits = true;
-            buffer.clear();
-            run.read(&partitions, &codebook, |block| {
-                fits = fits && buffer.restore(&block);
-                Ok(())
-            })?;
-            if fits {
+            if run.restore(&partitions, &codebook, buffer)? {
                 self.count_partitions(buffer, partitions)?;
                 continue;
             }

@@ -171,10 +171,10 @@ impl<'a> AttemptSession<'a> {
         let TaskDescription { job, attempt, stage, .. } = *self.task;
         let path = self.worker.folder.join(format!("{job}-{attempt}.run"));
         let memory = self.worker.run_memory.clone();
-        self.run = Some(
-            RunBuilder::new(path.clone(), ChecksumSeed::new(job, attempt), buckets, memory)
-                .with_stage(job, stage),
-        );
+        let run = RunBuilder::new(path.clone(), ChecksumSeed::new(job, attempt), buckets, memory);
+        // A checkpoint shares no logs, so that its pages are freed as soon as it is dropped.
+        self.run =
+            Some(if self.task.writes_checkpoint() { run.with_job(job) } else { run.with_stage(job, stage) });
         Ok(path)
     }
 
