@@ -67,6 +67,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Keys chosen to collide](hash-flooding.md) | Use random seeds, and a hash in which no keys collide under every seed | `e068e58` |
 | [ORDER BY and LIMIT](ordering.md) | One external sort of byte strings gives a total order. **Partly superseded** by [cliffs.md](cliffs.md) | `1ff07c9` |
 | [Exact percentiles](exact-percentiles.md) | Count each value, sort by range, and carry the counts across the bounds, so that a hot group is spread over many tasks | |
+| [Aggregates that collect](collecting-aggregates.md) | Keep an unordered bag of sort keys and values, and sort it when the group is complete | |
 | [Performance cliffs](cliffs.md) | Give large dictionaries memory, sort in many tasks, and stagger the sample. **Partly superseded** by [exact-percentiles.md](exact-percentiles.md), which lifts the limit of 64 sort tasks | `42c1ff0` |
 
 ## SQL and planning
@@ -81,6 +82,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Guards, under an optimizer](guards-in-one-rule.md) | A term that can fail never passes its guards. A key that can is NULL where it fails, and is checked | |
 | [Joins, unions and nested aggregations](joins-and-chains.md) | Make the chain of stages longer, let each executor scan and cache a dimension, and refuse one that does not fit | |
 | [A join, a sort and a window in fixed memory](row-operators.md) | Plain columns, a hybrid hash join, a radix sort of packed keys, and cursors over a buffer that spills | |
+| [Arrays, maps and structs](nested-values.md) | Arrow's arrays in batches, and one comparable byte string inside operators | |
 | [Hot keys of joins and windows](hot-rows.md) | Spread probe rows and copy build rows, with witnesses for an outer build side. Cut a partition into segments, with carries from its producers | |
 | [The session's time zone](time-zones.md) | Put the zone into the type of each instant | |
 | [INSERT INTO](inserting-rows.md) | Add the files to the table's current version, and check the save's mode at its commit | |

@@ -394,7 +394,7 @@ impl<'a> InputEncoder<'a> {
         arguments: &[ArrayRef],
     ) -> Result<EncodedInput<'a>, Failure> {
         let grouping = self.grouping;
-        let arguments = &grouping.states.with_derived(arguments)?;
+        let arguments = &grouping.states.with_derived(arguments, self.max_value_bytes)?;
         let fields = grouping.keys.iter().map(|codec| &codec.field).chain(grouping.states.fields());
         for (at, (field, array)) in fields.zip(keys.iter().chain(arguments)).enumerate() {
             if !self.has_short_dictionary(at, array) {
@@ -436,7 +436,14 @@ impl<'a> InputEncoder<'a> {
 
     fn check_lengths(&self, field: &Field, array: &dyn Array) -> Result<(), Failure> {
         let values = array.as_any_dictionary_opt().map_or(array, |array| array.values());
-        if !matches!(values.data_type(), DataType::Utf8 | DataType::Binary)
+        if values.data_type().is_nested() {
+            // Packing makes no value this many times as large.
+            const MAX_GROWTH: usize = 64;
+            let longest = tidewater_nested::row_offsets(values).lengths().fold(0, usize::max);
+            if longest <= self.max_value_bytes / MAX_GROWTH {
+                return Ok(());
+            }
+        } else if !matches!(values.data_type(), DataType::Utf8 | DataType::Binary)
             || ordinal::strings(values).values().len() <= self.max_value_bytes
         {
             return Ok(());

@@ -22,6 +22,11 @@ impl MergeOp {
         matches!(self, Self::Opaque(opaque) if opaque.max_bytes == 0)
     }
 
+    /// Whether its states grow with their groups.
+    pub fn collects(self) -> bool {
+        matches!(self, Self::Opaque(opaque) if crate::function::collect::is_collection(opaque))
+    }
+
     /// How large merging can make an opaque state.
     pub fn max_bytes(self) -> usize {
         if let Self::Opaque(opaque) = self { opaque.max_bytes } else { 0 }
@@ -46,7 +51,7 @@ pub type Merge = fn(&mut [u8], &[u8], &mut Vec<u8>);
 pub struct Opaque {
     /// It must be associative and commutative, since states meet in any order.
     pub merge: Merge,
-    /// A merged state takes at most this many bytes, or as many as the longer of its two inputs.
+    /// A merged state takes at most this many bytes, or as many as the longer of its two inputs, unless it [collects](MergeOp::collects).
     pub max_bytes: usize,
     /// Whether merging a state with itself changes nothing.
     pub is_idempotent: bool,

@@ -10,6 +10,7 @@ use arrow::array::{
 };
 use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType, Field};
+use tidewater_nested::{pack, unpack, with_canonical_floats};
 use tidewater_types::Failure;
 
 /// A decimal of up to this many digits fits a word.
@@ -26,6 +27,7 @@ pub enum StorageClass {
 pub fn class(data_type: &DataType) -> StorageClass {
     match data_type {
         DataType::Utf8 | DataType::Binary => StorageClass::Bytes,
+        DataType::List(_) | DataType::Map(..) | DataType::Struct(_) => StorageClass::Bytes,
         DataType::Decimal128(digits, _) if *digits > WORD_DIGITS => StorageClass::Bytes,
         other if other.primitive_width().is_some_and(|bytes| bytes >= 8) => StorageClass::Wide,
         _ => StorageClass::Narrow,
@@ -127,6 +129,9 @@ pub fn strings(array: &dyn Array) -> BinaryArray {
                     .expect("keys within their dictionary"),
             )
         }
+        nested if nested.is_nested() => with_canonical_floats(&array.slice(0, array.len()))
+            .and_then(|values| pack(&values))
+            .expect("a nested type of a plan can be packed"),
         _ => BinaryArray::from_iter_values(
             native::<i128>(array).iter().map(|value| (value ^ i128::MIN).to_be_bytes()),
         ),
@@ -134,6 +139,9 @@ pub fn strings(array: &dyn Array) -> BinaryArray {
 }
 
 pub fn from_strings<'a>(data_type: &DataType, strings: impl Iterator<Item = Option<&'a [u8]>>) -> ArrayRef {
+    if data_type.is_nested() {
+        return unpack(strings, data_type).expect("the strings are packed values");
+    }
     let strings: BinaryArray = strings.collect();
     match data_type {
         DataType::Utf8 => Arc::new(StringArray::from(strings)),

@@ -46,6 +46,8 @@ pub struct Derived {
 pub struct Argument<'a> {
     pub field: &'a Field,
     pub array: &'a dyn Array,
+    /// The most that one string of a group may take.
+    pub max_bytes: usize,
 }
 
 /// The vectors that hold one state of one column.

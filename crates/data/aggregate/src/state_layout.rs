@@ -98,8 +98,9 @@ impl StateLayout {
     }
 
     /// The arguments of some rows, followed by the columns that are derived from them.
-    pub fn with_derived(&self, arguments: &[ArrayRef]) -> Result<Vec<ArrayRef>, Failure> {
-        let argument = |&at: &usize| Argument { field: &self.columns[at].field, array: &arguments[at] };
+    pub fn with_derived(&self, arguments: &[ArrayRef], max_bytes: usize) -> Result<Vec<ArrayRef>, Failure> {
+        let argument =
+            |&at: &usize| Argument { field: &self.columns[at].field, array: &arguments[at], max_bytes };
         let array = |(at, column): (usize, &Column)| match &column.derivation {
             None => Ok(arguments[at].clone()),
             Some((derived, from)) => (derived.compute)(&Vec::from_iter(from.iter().map(argument))),

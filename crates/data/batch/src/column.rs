@@ -9,6 +9,7 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Int32Type};
+use tidewater_nested::{pack, unpack};
 use tidewater_sys::{prefetch, prefetch_to_l2};
 use tidewater_types::Failure;
 
@@ -28,7 +29,7 @@ pub struct Column {
     pub nulls: Option<NullBuffer>,
 }
 
-/// A Boolean takes a byte.
+/// A Boolean takes a byte. A nested value is [packed](pack) into a string.
 #[derive(Clone, Debug)]
 pub enum Values {
     I8(ScalarBuffer<i8>),
@@ -97,6 +98,10 @@ impl Column {
             (DataType::Boolean, _) => Values::U8(array.as_boolean().values().iter().map(u8::from).collect()),
             (DataType::Utf8, _) => strings(array.as_string().offsets(), array.as_string::<i32>().values()),
             (DataType::Binary, _) => strings(array.as_binary().offsets(), array.as_binary::<i32>().values()),
+            (DataType::List(_) | DataType::Map(..) | DataType::Struct(_), _) => {
+                let packed = pack(array).map_err(|error| Failure::data(error.to_string()))?;
+                strings(packed.offsets(), packed.values())
+            }
             (DataType::Float32, _) => numbers::<f32>(array),
             (DataType::Float64, _) => numbers::<f64>(array),
             (DataType::UInt8, _) => numbers::<u8>(array),
@@ -130,7 +135,9 @@ impl Column {
                 numbers => primitive_array(data_type, len, numbers.into_inner(), self.nulls),
                 Strings { offsets, bytes } => match data_type {
                     DataType::Utf8 => Arc::new(StringArray::new(OffsetBuffer::new(offsets), bytes, self.nulls)),
-                    _ => Arc::new(BinaryArray::new(OffsetBuffer::new(offsets), bytes, self.nulls)),
+                    DataType::Binary => Arc::new(BinaryArray::new(OffsetBuffer::new(offsets), bytes, self.nulls)),
+                    nested => unpack(&BinaryArray::new(OffsetBuffer::new(offsets), bytes, self.nulls), nested)
+                        .expect("the strings are packed values"),
                 },
             ),
         }

@@ -8,6 +8,7 @@
 
 mod builder;
 mod column;
+mod generate;
 mod hash;
 mod page_vec;
 mod rows;
@@ -18,6 +19,7 @@ mod workspace;
 
 pub use builder::RowsBuilder;
 pub use column::{Column, NO_ROW, Strings, Values, nulls_unless};
+pub use generate::{generate, generated_rows};
 pub use hash::hash_rows;
 pub use page_vec::PageVec;
 pub use rows::{Rows, batch_of};

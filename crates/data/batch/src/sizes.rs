@@ -57,6 +57,9 @@ impl RowSizes {
             match values.data_type() {
                 DataType::Utf8 => sizes.add_strings(values.as_string().offsets().inner(), keys),
                 DataType::Binary => sizes.add_strings(values.as_binary().offsets().inner(), keys),
+                nested if nested.is_nested() => {
+                    sizes.add_strings(tidewater_nested::row_offsets(values).inner(), keys)
+                }
                 decimal if decimal.is_decimal() => sizes.fixed_bytes += size_of::<i128>(),
                 DataType::Null | DataType::Boolean => sizes.fixed_bytes += 1,
                 other => {

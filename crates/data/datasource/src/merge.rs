@@ -23,10 +23,6 @@ pub(crate) trait ColumnType: Clone {
 
 impl ColumnType for DataType {
     fn merge(&mut self, other: &Self) -> Option<bool> {
-        // A nested column is never read as a whole, and the fields of a struct are merged on their own.
-        if self.is_nested() && other.is_nested() {
-            return (self.is_struct() == other.is_struct()).then_some(false);
-        }
         let common = common_type(self, other)?;
         Some(std::mem::replace(self, common) != *self)
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use percent_encoding::percent_decode_str;
+use tidewater_nested::{MAX_DEPTH, list_of, map_of, struct_of};
 use tidewater_s3::without_passwords;
 use tidewater_types::Failure;
 
@@ -90,19 +91,14 @@ impl TableSpec {
     /// Takes a list such as `zip:VARCHAR,price:DECIMAL(12,2),note`.
     pub fn take_columns(&mut self, name: &str) -> Result<Vec<(String, Option<DataType>)>, Failure> {
         let Some(list) = self.take(name) else { return Ok(Vec::new()) };
-        let mut depth = 0;
-        let separates = |character| {
-            depth += i32::from(character == '(') - i32::from(character == ')');
-            character == ',' && depth == 0
-        };
-        let column = |item: &str| match item.rsplit_once(':') {
-            Some((name, type_name)) => Ok((name.trim().into(), Some(parse_type(type_name)?))),
+        let column = |item: &str| match item
+            [..item.find('<').filter(|_| item.ends_with('>')).unwrap_or(item.len())]
+            .rfind(':')
+        {
+            Some(colon) => Ok((item[..colon].trim().into(), Some(parse_type(&item[colon + 1..])?))),
             None => Ok((item.trim().into(), None)),
         };
-        list.split(separates)
-            .map(column)
-            .collect::<Result<_, _>>()
-            .map_err(|error: String| self.invalid(error))
+        split_list(&list).map(column).collect::<Result<_, _>>().map_err(|error: String| self.invalid(error))
     }
 
     /// Refuses the options that nothing has taken. `kind` says what the table turned out to be.
@@ -115,6 +111,40 @@ impl TableSpec {
 
     pub fn invalid(&self, message: impl AsRef<str>) -> Failure {
         Failure::invalid(without_passwords(&format!("{}: {}", self.path, message.as_ref())))
+    }
+}
+
+/// Splits at the commas outside the brackets of types.
+fn split_list(list: &str) -> impl Iterator<Item = &str> {
+    let mut depth = 0usize;
+    let mut word = String::new();
+    list.split(move |character: char| {
+        match character {
+            '(' => depth += 1,
+            '<' if ["ARRAY", "MAP", "STRUCT"].iter().any(|kind| word.ends_with(kind)) => depth += 1,
+            ')' | '>' => depth = depth.saturating_sub(1),
+            _ => word.push(character.to_ascii_uppercase()),
+        }
+        character == ',' && depth == 0
+    })
+}
+
+/// Parses `ARRAY<INT>`, `MAP<STRING, INT>` or `STRUCT<id: INT>`.
+fn parse_nested_type(name: &str) -> Option<DataType> {
+    let (kind, parts) = name.trim().strip_suffix('>')?.split_once('<')?;
+    let mut depths = name.chars().scan(0, |depth, character| {
+        *depth += isize::from(character == '<') - isize::from(character == '>');
+        Some(*depth)
+    });
+    let field = |part: &&str| {
+        part.split_once(':').and_then(|(name, it)| Some((name.trim().to_owned(), parse_type(it).ok()?)))
+    };
+    match (kind.to_uppercase().as_str(), &Vec::from_iter(split_list(parts))[..]) {
+        _ if depths.any(|depth| depth > MAX_DEPTH as isize) => None,
+        ("ARRAY", [element]) => parse_type(element).ok().map(list_of),
+        ("MAP", [key, value]) => Some(map_of(parse_type(key).ok()?, parse_type(value).ok()?)),
+        ("STRUCT", fields) => fields.iter().map(field).collect::<Option<Vec<_>>>().map(struct_of),
+        _ => None,
     }
 }
 
@@ -136,7 +166,7 @@ pub(crate) fn parse_type(name: &str) -> Result<DataType, String> {
         "TIMESTAMP" | "TIMESTAMP_NTZ" => DataType::Timestamp(TimeUnit::Microsecond, None),
         "TIMESTAMP_NS" => DataType::Timestamp(TimeUnit::Nanosecond, None),
         "TIMESTAMPTZ" | "TIMESTAMP_LTZ" => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
-        other => parse_decimal_type(other).ok_or_else(|| {
+        other => parse_decimal_type(other).or_else(|| parse_nested_type(name)).ok_or_else(|| {
             format!(
                 "\"{name}\" is not a type such as BIGINT, DOUBLE, DECIMAL(12,2), VARCHAR, DATE or TIMESTAMP"
             )

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use tidewater_fileio::{FileOpener, PruningFn};
+use tidewater_nested::canonical;
 use tidewater_types::{
     ByteCount, CharColumn, ColumnUses, Failure, InputFile, InputFormat, JobInput, PartitionColumns,
     ReadOptions,
@@ -85,6 +86,10 @@ pub fn is_utc(zone: &str) -> bool {
 
 impl InputTable {
     pub fn new(format: InputFormat, files: Vec<InputFile>, schema: SchemaRef) -> Self {
+        let canonical =
+            |field: &FieldRef| field.as_ref().clone().with_data_type(canonical(field.data_type()));
+        let fields = Vec::from_iter(schema.fields().iter().map(canonical));
+        let schema = Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()));
         Self {
             format,
             files,
@@ -254,7 +259,12 @@ impl InputTable {
 
     /// Fails if these columns cannot be read from the files that pruning has left. Call it before reading them.
     pub fn check_columns(&self, used: &Schema, open: &dyn FileOpener) -> Result<(), Failure> {
-        let is_used = |name: &String| used.fields().find(name).is_some();
+        let is_whole =
+            |name: &str| used.fields().find(name).is_some_and(|(_, it)| it.data_type().is_nested());
+        let is_used = |name: &String| {
+            used.fields().find(name).is_some()
+                || name.match_indices('.').any(|(dot, _)| is_whole(&name[..dot]))
+        };
         let conflict =
             self.checks.conflicts.iter().find(|(name, _)| is_used(name)).map(|(_, failure)| failure);
         let mut unreadable =

@@ -108,6 +108,13 @@ fn cast_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef, String> {
         return Err("it has a NULL, and the table's column is NOT NULL".into());
     } else if column.data_type() == field.data_type() {
         return Ok(column.clone());
+    } else if column.data_type().is_nested() {
+        let leaf = |values: &ArrayRef, to: &DataType| match values.data_type().is_nested() {
+            true => Err(ArrowError::CastError("it has another shape".into())),
+            false => cast_column(values, &Field::new("", to.clone(), true)).map_err(ArrowError::CastError),
+        };
+        return tidewater_nested::convert(column, field.data_type(), &leaf)
+            .map_err(|error| error.to_string());
     }
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     let is_as_printed = is_float_to_decimal(column.data_type(), field.data_type());

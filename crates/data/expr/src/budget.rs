@@ -74,6 +74,7 @@ pub(crate) fn bytes_of(array: &dyn Array) -> Result<usize> {
     }
     Ok(match is_string(array.data_type()) {
         true => Sizes::of(array)?.total(array.len()),
+        false if array.data_type().is_nested() => tidewater_nested::bytes_of(array),
         false => array.len() * array.data_type().primitive_width().unwrap_or(1),
     })
 }
@@ -191,7 +192,7 @@ pub(crate) fn apply_to_values(
 
 fn max_result_bytes(name: &str, rows: usize, operands: &[ColumnarValue]) -> Result<usize> {
     let mut bytes = 0usize;
-    for operand in operands.iter().filter(|operand| is_string(&operand.data_type())) {
+    for operand in operands.iter().filter(|it| is_string(&it.data_type()) || it.data_type().is_nested()) {
         bytes = bytes.saturating_add(bytes_for(rows, operand)?);
     }
     let Some(growth) = growth_of(name) else { return Ok(bytes) };

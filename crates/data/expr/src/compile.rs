@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Float32Type, Float64Type, Schema};
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, Schema};
 use datafusion_common::config::ConfigOptions;
 use datafusion_common::{
     DataFusionError, Result, ScalarValue, internal_datafusion_err, internal_err, not_impl_datafusion_err,
@@ -13,6 +13,7 @@ use datafusion_physical_expr::expressions::{
     BinaryExpr, CaseExpr, Column, IsNullExpr, Literal, NotExpr, cast, in_list, try_cast,
 };
 use datafusion_physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
+use tidewater_nested::with_canonical_floats;
 
 use crate::budget::{BudgetedExpr, is_string};
 use crate::fails::{FAILS, Fails};
@@ -83,7 +84,9 @@ fn budgeted(
     mut operands: Vec<PhysicalExprRef>,
     input: &Schema,
 ) -> Result<PhysicalExprRef> {
-    let gives_strings = |compiled: &PhysicalExprRef| compiled.data_type(input).is_ok_and(|it| is_string(&it));
+    let gives_strings = |compiled: &PhysicalExprRef| {
+        compiled.data_type(input).is_ok_and(|it| is_string(&it) || it.is_nested())
+    };
     if *operation == Operation::Case {
         for branch in operands.iter_mut().filter(|branch| gives_strings(branch)) {
             *branch = BudgetedExpr::counted(branch.clone());
@@ -132,6 +135,10 @@ fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) ->
                 ),
             }
         }
+        (Operation::Transform(lambda), [_, ..]) => {
+            let types = operands.iter().map(|operand| operand.data_type(input)).collect::<Result<_>>()?;
+            call(crate::lambda::transform(lambda, types)?, operands, input)?
+        }
         (Operation::Not, [value]) => Arc::new(NotExpr::new(value.clone())),
         (Operation::IsNull, [value]) => Arc::new(IsNullExpr::new(value.clone())),
         (Operation::In, [value, list @ ..]) => in_list(value.clone(), list.to_vec(), &false, input)?,
@@ -159,9 +166,9 @@ fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) ->
             call(function.ok_or_else(|| internal_datafusion_err!("no function {name}"))?, operands, input)?
         }
         (Operation::Canonical, [value])
-            if first_is(|it| matches!(it, DataType::Float32 | DataType::Float64)) =>
+            if first_is(|it| matches!(it, DataType::Float32 | DataType::Float64) || it.is_nested()) =>
         {
-            call(same_type(canonical, value, input)?, operands, input)?
+            call(same_type(|it| Ok(with_canonical_floats(it)?), value, input)?, operands, input)?
         }
         _ => return internal_err!("{operation:?} cannot take these {} operands", operands.len()),
     })
@@ -192,20 +199,6 @@ fn unary(
         }
     };
     Arc::new(create_udf("kernel", vec![from], to, Volatility::Immutable, Arc::new(body)))
-}
-
-/// Arrow orders floats by their bits. Adding 0 turns -0 into 0, and leaves all else as it is.
-fn canonical(array: &ArrayRef) -> Result<ArrayRef> {
-    Ok(match array.data_type() {
-        DataType::Float32 => {
-            let floats = array.as_primitive::<Float32Type>();
-            Arc::new(floats.unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 }))
-        }
-        _ => {
-            let floats = array.as_primitive::<Float64Type>();
-            Arc::new(floats.unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }))
-        }
-    })
 }
 
 /// Returns the first line of an error's root cause, without the prefixes that DataFusion's layers add.

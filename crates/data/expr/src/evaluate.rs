@@ -135,7 +135,8 @@ impl GroupEvaluator {
         let outputs = query.select.iter().chain(query.order.iter().map(|key| &key.expression));
         let sort_fields = query.order.iter().map(|key| {
             let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
-            SortField::new_with_options(key.expression.column.data_type.0.clone(), options)
+            let own = &key.expression.column.data_type.0;
+            SortField::new_with_options(if own.is_nested() { DataType::Binary } else { own.clone() }, options)
         });
         let order = (!query.order.is_empty()).then(|| RowConverter::new(sort_fields.collect()));
         Ok(Self {
@@ -182,7 +183,11 @@ impl GroupEvaluator {
     }
 
     fn finish(&self, (count, mut outputs): Slice) -> Result<ResultRows, Failure> {
-        let sort_columns = outputs.split_off(self.result.fields().len());
+        let mut sort_columns = outputs.split_off(self.result.fields().len());
+        // NULLS FIRST and NULLS LAST do not apply inside a value.
+        for column in sort_columns.iter_mut().filter(|column| column.data_type().is_nested()) {
+            *column = Arc::new(tidewater_nested::pack(column).map_err(schema_mismatch)?);
+        }
         let sort_keys = match &self.order {
             Some(order) => Some(
                 order

@@ -63,6 +63,9 @@ impl ExpressionFootprint {
             ScalarExpr::Literal(literal) => self.expressions += COPIES * literal.bytes(),
             ScalarExpr::Apply(operation, operands) => {
                 operations.insert(operation);
+                if let Operation::Transform(lambda) = operation {
+                    self.add(lambda, operations);
+                }
                 if let Operation::Binary(name) | Operation::Call(name) = operation {
                     self.pattern = self.pattern.max(pattern_bytes(name, operands));
                 }

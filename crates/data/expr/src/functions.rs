@@ -8,8 +8,10 @@ use std::sync::Arc;
 use datafusion_common::config::ConfigOptions;
 use datafusion_expr::ScalarUDF;
 use datafusion_functions::{core, crypto, datetime, encoding, math, string, unicode};
+use datafusion_functions_nested as nested;
 use datafusion_spark::function::{
-    datetime as spark_datetime, hash as spark_hash, math as spark_math, string as spark_string,
+    array as spark_array, datetime as spark_datetime, hash as spark_hash, map as spark_map,
+    math as spark_math, string as spark_string,
 };
 
 use crate::compile::OPTIONS;
@@ -18,10 +20,11 @@ use crate::kernels;
 type Builder = fn(&ConfigOptions) -> Arc<ScalarUDF>;
 
 macro_rules! functions {
-    ($($module:ident: $($name:ident)*;)* @configured $($configured:ident)*) => {
+    ($($module:ident: $($name:ident)*;)* @configured $($configured:ident)*; @nested $($own:ident = $build:path,)*) => {
         &[
             $($((stringify!($name), |_| $module::$name()),)*)*
             $((stringify!($configured), datetime::$configured),)*
+            $((stringify!($own), |_| $build()),)*
             #[cfg(feature = "fault-injection")]
             ("misbehave", |_| crate::fault_injection::misbehave()),
         ]
@@ -39,12 +42,23 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
     string: ascii bit_length btrim chr concat concat_ws contains ends_with levenshtein lower ltrim
         octet_length repeat replace rtrim starts_with to_hex upper;
     unicode: character_length find_in_set left lpad reverse right rpad strpos substr translate;
+    spark_array: slice;
     spark_datetime: last_day;
-    spark_hash: crc32 sha1 sha2;
+    spark_hash: crc32 sha1  sha2;
+    spark_map: map_from_arrays map_from_entries;
     spark_math: expm1 hex hypot rint;
     spark_string: soundex;
     @configured from_unixtime to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos
-        to_timestamp_seconds
+        to_timestamp_seconds;
+    @nested
+    array_concat = nested::concat::array_concat_udf,
+    array_distinct = nested::set_ops::array_distinct_udf,
+    array_except = nested::except::array_except_udf,
+    array_max = nested::min_max::array_max_udf,
+    array_min = nested::min_max::array_min_udf,
+    array_reverse = nested::reverse::array_reverse_udf,
+    flatten = nested::flatten::flatten_udf,
+    make_array = nested::make_array::make_array_udf,
 };
 
 /// Looks a function up by its canonical name. Aliases are not recognized.

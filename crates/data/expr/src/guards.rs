@@ -40,7 +40,7 @@ fn at_least_zero(lengths: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0))))
 }
 
-fn check_zoned_range(timestamps: &ArrayRef) -> Result<ArrayRef> {
+pub(crate) fn check_zoned_range(timestamps: &ArrayRef) -> Result<ArrayRef> {
     if outside_zoned_range(timestamps)?.true_count() > 0 {
         return exec_err!(
             "a timestamp is out of range: time zones apply only to the years -262143 to 262142"

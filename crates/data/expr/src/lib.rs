@@ -30,6 +30,7 @@ pub mod functions;
 mod guards;
 mod instants;
 pub mod kernels;
+mod lambda;
 mod like;
 mod pruning;
 mod query;

@@ -3,15 +3,16 @@
 //! The planner has already resolved names, coerced types and folded constants. It has also reduced most of
 //! SQL's syntax to a few operations, so a worker runs little code before it can evaluate an expression.
 
-use arrow::array::{Array, ArrayData, ArrayRef, make_array};
-use arrow::buffer::Buffer;
+use arrow::array::{Array, ArrayData, ArrayRef, layout, make_array};
+use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::{DataType, TimeUnit};
 use bytes::Bytes;
 use datafusion_common::{Result, ScalarValue};
 use datafusion_physical_expr::{PhysicalExprRef, expressions};
 use serde::{Deserialize, Serialize};
+use tidewater_nested::{MAX_DEPTH, children, depth, list_of, map_of, pack, struct_of, unpack};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ScalarExpr {
     Column(usize),
     Literal(Literal),
@@ -35,6 +36,9 @@ pub enum Operation {
     Call(String),
     /// Normalizes -0 to 0 and every NaN to the positive one, so that floats compare by SQL's rules.
     Canonical,
+    /// Computes a lambda for each element of the list that is its first operand. The lambda has columns of its own: the element, its
+    /// position from zero, and then the other operands. So code that moves or rewrites expressions need not look inside.
+    Transform(Box<ScalarExpr>),
 }
 
 impl ScalarExpr {
@@ -72,14 +76,20 @@ impl ScalarExpr {
     }
 }
 
-/// An Arrow type that is serialized as its name.
+/// An Arrow type that is serialized as its name. A nested type must be canonical, and is serialized as JSON, because Arrow cannot
+/// parse every name of a field.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct SerializedType(pub DataType);
 
 impl From<SerializedType> for String {
     fn from(data_type: SerializedType) -> Self {
-        data_type.0.to_string()
+        match children(&data_type.0) {
+            [] => data_type.0.to_string(),
+            _ => {
+                serde_json::to_string(&NestedType::from(&data_type.0)).expect("it has only strings and lists")
+            }
+        }
     }
 }
 
@@ -87,11 +97,56 @@ impl TryFrom<String> for SerializedType {
     type Error = arrow::error::ArrowError;
 
     fn try_from(name: String) -> Result<Self, Self::Error> {
+        if name.starts_with('{') {
+            let nested = serde_json::from_str::<NestedType>(&name).map(DataType::from).ok();
+            return nested
+                .filter(|it| (1..=MAX_DEPTH).contains(&depth(it)))
+                .map(Self)
+                .ok_or(Self::Error::SchemaError(name));
+        }
         // The length is limited because Arrow's parser is recursive. Its kernels panic on some types that
         // parse but are invalid, so those are rejected too.
         const MAX_NAME_BYTES: usize = 256;
         let parsed = if name.len() <= MAX_NAME_BYTES { Some(name.parse()?) } else { None };
         parsed.filter(is_supported).map(Self).ok_or(Self::Error::SchemaError(name))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum NestedType {
+    Leaf(SerializedType),
+    List(Box<Self>),
+    Map(Box<[Self; 2]>),
+    Struct(Vec<(String, Self)>),
+}
+
+impl From<&DataType> for NestedType {
+    fn from(data_type: &DataType) -> Self {
+        let child = |at: usize| Self::from(children(data_type)[at].data_type());
+        match data_type {
+            DataType::List(_) => Self::List(child(0).into()),
+            DataType::Map(..) => Self::Map([0, 1].map(child).into()),
+            DataType::Struct(fields) => {
+                Self::Struct(fields.iter().map(|it| (it.name().clone(), it.data_type().into())).collect())
+            }
+            leaf => Self::Leaf(SerializedType(leaf.clone())),
+        }
+    }
+}
+
+impl From<NestedType> for DataType {
+    fn from(nested: NestedType) -> Self {
+        match nested {
+            NestedType::Leaf(leaf) => leaf.0,
+            NestedType::List(element) => list_of((*element).into()),
+            NestedType::Map(entry) => {
+                let [key, value] = entry.map(Self::from);
+                map_of(key, value)
+            }
+            NestedType::Struct(fields) => {
+                struct_of(fields.into_iter().map(|(name, field)| (name, field.into())))
+            }
+        }
     }
 }
 
@@ -106,8 +161,8 @@ fn is_supported(data_type: &DataType) -> bool {
     }
 }
 
-/// A value of any type that is not nested, as the buffers of an Arrow array of one row.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A value, as the buffers of an Arrow array of one row. [`flatten`] lists those of a nested one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Literal {
     data_type: SerializedType,
     /// This is `None` for NULL.
@@ -117,6 +172,11 @@ pub struct Literal {
 impl Literal {
     pub fn new(value: &ScalarValue) -> Result<Self> {
         let data = value.to_array()?.to_data();
+        if data.data_type().is_nested() && !value.is_null() {
+            let mut buffers = Vec::new();
+            flatten(&make_array(data), &mut buffers)?;
+            return Ok(Self { data_type: SerializedType(value.data_type()), buffers: Some(buffers) });
+        }
         let buffers = (!value.is_null())
             .then(|| data.buffers().iter().map(|bytes| Bytes::copy_from_slice(bytes)).collect());
         Ok(Self { data_type: SerializedType(value.data_type()), buffers })
@@ -137,10 +197,40 @@ impl Literal {
 
     pub fn value(&self) -> Result<ScalarValue> {
         let Some(buffers) = &self.buffers else { return ScalarValue::try_from(&self.data_type.0) };
+        if self.data_type.0.is_nested() {
+            let data = unflatten(&self.data_type.0, &mut buffers.iter())?;
+            return ScalarValue::try_from_array(&make_array(data), 0);
+        }
         let buffers = buffers.iter().map(Buffer::from_slice_ref).collect();
         let data = ArrayData::builder(self.data_type.0.clone()).len(1).buffers(buffers).build()?;
         ScalarValue::try_from_array(&make_array(data), 0)
     }
+}
+
+/// Appends a byte for each row that says whether it is valid, then the array's own buffers, and then the same for each child.
+/// Equal values give equal buffers, whatever arrays they were cut from.
+fn flatten(array: &ArrayRef, buffers: &mut Vec<Bytes>) -> Result<()> {
+    fn append(data: &ArrayData, buffers: &mut Vec<Bytes>) {
+        buffers.push((0..data.len()).map(|row| u8::from(data.is_valid(row))).collect());
+        buffers.extend(data.buffers().iter().map(|bytes| Bytes::copy_from_slice(bytes)));
+        data.child_data().iter().for_each(|child| append(child, buffers));
+    }
+    append(&unpack(&pack(array)?, array.data_type())?.to_data(), buffers);
+    Ok(())
+}
+
+fn unflatten(data_type: &DataType, buffers: &mut std::slice::Iter<Bytes>) -> Result<ArrayData> {
+    let nulls = NullBuffer::from_iter(buffers.next().into_iter().flatten().map(|&is_valid| is_valid != 0));
+    let own = buffers.take(layout(data_type).buffers.len()).map(Buffer::from_slice_ref).collect();
+    let children = if let DataType::Map(entries, _) = data_type {
+        std::slice::from_ref(entries)
+    } else {
+        children(data_type)
+    };
+    let children =
+        children.iter().map(|child| unflatten(child.data_type(), buffers)).collect::<Result<_>>()?;
+    let data = ArrayData::builder(data_type.clone()).len(nulls.len()).nulls(Some(nulls));
+    Ok(data.buffers(own).child_data(children).build()?)
 }
 
 /// Returns the value of a compiled expression that is a constant.

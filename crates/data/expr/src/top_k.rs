@@ -22,7 +22,7 @@ impl TopKFilter {
         if query.having.is_some() || !outputs.all(|output| matches!(output.scalar, ScalarExpr::Column(_))) {
             return None;
         }
-        let first = query.order.first()?;
+        let first = query.order.first().filter(|key| !key.expression.column.data_type.0.is_nested())?;
         let ScalarExpr::Column(column) = first.expression.scalar else { return None };
         let aggregate = column.checked_sub(query.keys.len()).filter(|&at| at < query.aggregates.len())?;
         let options = SortOptions { descending: first.descending, nulls_first: first.nulls_first };

@@ -3,6 +3,7 @@
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use datafusion_common::{Result, plan_err};
 use tidewater_aggregate::{AggregateFunctionRef, ParameterType};
+use tidewater_nested::{MAX_DEPTH, depth, try_map_leaves};
 
 /// Returns the storage type of a key, an argument or a result, or `None` if the type is not supported.
 pub fn logical(data_type: &DataType) -> Option<DataType> {
@@ -15,6 +16,9 @@ pub fn logical(data_type: &DataType) -> Option<DataType> {
         Date64 => Date32,
         Time32(_) => Time64(TimeUnit::Microsecond),
         Dictionary(_, values) => return logical(values),
+        List(_) | Map(..) | Struct(_) if (1..=MAX_DEPTH).contains(&depth(data_type)) => {
+            return try_map_leaves(data_type, &logical);
+        }
         // Parquet has no negative scale.
         Decimal32(precision, scale)
         | Decimal64(precision, scale)
@@ -54,6 +58,8 @@ pub fn arguments_of(
         (ParameterType::Any, storage) => Ok(storage),
         (ParameterType::Boolean, DataType::Boolean) => Ok(DataType::Boolean),
         (ParameterType::Boolean, _) => plan_err!("{call} needs a condition, but its argument is {argument}"),
+        (ParameterType::Binary, DataType::Binary) => Ok(DataType::Binary),
+        (ParameterType::Binary, _) => plan_err!("{call} needs binary, but its argument is {argument}"),
         (ParameterType::Number, DataType::Boolean) => Ok(DataType::UInt8),
         (ParameterType::Number, storage) if storage.is_numeric() => Ok(storage),
         (ParameterType::Number, _) => plan_err!("{call} needs a number, but its argument is {argument}"),

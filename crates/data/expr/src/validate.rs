@@ -8,7 +8,7 @@ use tidewater_types::{Failure, ensure_valid};
 
 use crate::query::AggregateQuery;
 use crate::query::{ColumnDef, MAX_GROUPING_SETS, NamedExpr};
-use crate::scalar::ScalarExpr;
+use crate::scalar::{Operation, ScalarExpr};
 use crate::types;
 
 impl AggregateQuery {
@@ -70,6 +70,11 @@ impl ScalarExpr {
         match self {
             Self::Column(at) => *at < columns,
             Self::Literal(_) => true,
+            Self::Apply(Operation::Transform(lambda), operands)
+                if !lambda.reads_within(operands.len() + 1) =>
+            {
+                false
+            }
             Self::Apply(_, operands) => operands.iter().all(|operand| operand.reads_within(columns)),
         }
     }

@@ -8,8 +8,9 @@
 //! afford: see `journal/streaming-parquet-pages.md`. Names follow the [Parquet
 //! specification](https://parquet.apache.org/docs/file-format/).
 //!
-//! It reads the fields of structs, as columns named like `address.city`. It does not read lists, maps, whole structs,
-//! intervals, encrypted columns or LZO. A file may have them if the query does not use them.
+//! A nested column has one such pipeline for each of its leaves, and `nested` assembles their values. A field of a struct can also be
+//! read alone, as a column named like `address.city`. It does not read intervals, encrypted columns or LZO. A file may have them if
+//! the query does not use them.
 
 mod reader;
 mod stored_as;

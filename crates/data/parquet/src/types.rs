@@ -1,9 +1,10 @@
 //! Conversions between a column's logical type, its type in Parquet files, and the physical type that a scan returns.
 
-use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DataType, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, FieldRef, SchemaRef, TimeUnit};
 use serde::de::IgnoredAny;
+use tidewater_nested::{convert, row_offsets};
 use tidewater_types::Failure;
 
 /// Casts a scan's dictionaries and narrow decimals to the schema's logical types.
@@ -11,8 +12,9 @@ pub fn cast_to_schema(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordB
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
         let refuse = |why: String| Failure::data(format!("column \"{}\": {why}", field.name()));
-        let cast = |array: &dyn Array, to: &DataType| {
-            cast_with_options(array, to, &strict).map_err(|error| refuse(error.to_string()))
+        let cast = |array: &ArrayRef, to: &DataType| {
+            convert(array, to, &|leaf, to| cast_with_options(leaf, to, &strict))
+                .map_err(|error| refuse(error.to_string()))
         };
         let converted = cast(column, field.data_type())?;
         // A query sees a FLOAT16 as a FLOAT, so it can put any FLOAT into such a column.
@@ -45,20 +47,28 @@ pub(crate) fn check_json(batch: &RecordBatch, column: usize) -> Result<(), Failu
     Ok(())
 }
 
-/// The length of an array's longest string, or zero if it does not hold strings. Every value of a dictionary counts.
+/// The length of an array's longest string or nested value, or else zero. Every value of a dictionary counts.
 pub fn max_value_len(array: &dyn Array) -> usize {
     let offsets = match array.data_type() {
         DataType::Utf8 => array.as_string::<i32>().offsets(),
         DataType::Binary => array.as_binary::<i32>().offsets(),
         DataType::Dictionary(..) => return max_value_len(array.as_any_dictionary().values()),
+        nested if nested.is_nested() => &row_offsets(array),
         _ => return 0,
     };
     offsets.lengths().max().unwrap_or(0)
 }
 
 /// Returns the type that Parquet stores for a logical type. Parquet has no unit of seconds, and only one date type.
+/// The parts of a list and a map get the names that its specification gives them.
 pub(crate) fn stored_type(logical: &DataType) -> DataType {
+    let stored = |field: &FieldRef| field.as_ref().clone().with_data_type(stored_type(field.data_type()));
     match logical {
+        DataType::List(element) | DataType::LargeList(element) | DataType::FixedSizeList(element, _) => {
+            DataType::List(stored(element).with_name("element").into())
+        }
+        DataType::Map(entries, _) => DataType::Map(stored(entries).with_name("key_value").into(), false),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(stored).collect()),
         DataType::Timestamp(TimeUnit::Second, zone) => {
             DataType::Timestamp(TimeUnit::Millisecond, zone.clone())
         }

@@ -5,8 +5,9 @@
 
 use arrow::array::ArrayRef;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Fields};
 use tidewater_fileio::{Result, ScanError};
+use tidewater_nested::{children, struct_of, with_children};
 
 /// Returns the narrowest type that holds the values of both types, or `None` if they conflict.
 ///
@@ -17,6 +18,16 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
     Some(match (left, right) {
         _ if left == right => left.clone(),
         (Null, other) | (other, Null) => other.clone(),
+        (Struct(left), Struct(right)) => common_struct(left, right),
+        (List(_), List(_)) | (Map(..), Map(..)) => {
+            let pairs = children(left).iter().zip(children(right));
+            with_children(
+                left,
+                pairs
+                    .map(|(left, right)| common_type(left.data_type(), right.data_type()))
+                    .collect::<Option<_>>()?,
+            )
+        }
         _ if left.is_integer() && right.is_integer() => common_integer_type(left, right),
         _ if is_binary_number(left) && is_binary_number(right) => Float64,
         (Timestamp(unit, zone), Timestamp(other, other_zone)) if zone.is_some() == other_zone.is_some() => {
@@ -34,6 +45,21 @@ pub fn common_type(left: &DataType, right: &DataType) -> Option<DataType> {
             Decimal128(precision.min(DECIMAL128_MAX_PRECISION), scale as i8)
         }
     })
+}
+
+/// Has the fields of both. A field whose types conflict keeps the first, so that only a query that reads it fails.
+fn common_struct(left: &Fields, right: &Fields) -> DataType {
+    let mut fields = Vec::from_iter(left.iter().map(|field| (field.name(), field.data_type().clone())));
+    for field in right {
+        let is_alike =
+            |name: &str| name.to_lowercase() == field.name().to_lowercase() && right.find(name).is_none();
+        let exact = left.find(field.name()).map(|(at, _)| at);
+        match exact.or_else(|| left.iter().position(|it| is_alike(it.name()))).map(|at| &mut fields[at].1) {
+            Some(known) => *known = common_type(known, field.data_type()).unwrap_or(known.clone()),
+            None => fields.push((field.name(), field.data_type().clone())),
+        }
+    }
+    struct_of(fields)
 }
 
 fn is_binary_number(data_type: &DataType) -> bool {

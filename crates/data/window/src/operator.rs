@@ -210,7 +210,9 @@ impl<'a> Evaluation<'a> {
     ) -> Result<(), TaskError> {
         let mut lengths = Vec::new();
         for (results, call) in results.iter().zip(&self.calls) {
-            if let (Results::OfRows(gather), DataType::Utf8 | DataType::Binary) = (results, &call.data_type) {
+            let has_lengths =
+                matches!(call.data_type, DataType::Utf8 | DataType::Binary) || call.data_type.is_nested();
+            if let (Results::OfRows(gather), true) = (results, has_lengths) {
                 lengths.resize(rows.count, 0);
                 gather.add_lengths(&mut lengths, &mut self.buffer)?;
             }

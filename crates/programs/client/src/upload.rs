@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
@@ -28,7 +28,7 @@ use tidewater_types::{
 };
 
 use crate::open_upload::OpenUpload;
-use crate::written_types::would_flatten;
+
 use crate::{Client, Error, Result, run_blocking};
 
 /// Files of this size spread well and are quick to repair, and a terabyte of them still fits in a manifest.
@@ -111,13 +111,8 @@ async fn upload_declared(
     let (input, schema, copies_files, char_columns) = run_blocking(move || {
         let mut table =
             tidewater_lake::open_table(&path, &AllowedPaths::unrestricted(), &(Arc::new(PathOpener) as _))?;
-        let schema = table.schema.clone();
-        // The schema lists a struct's fields after it.
-        let is_struct = |field: &&FieldRef| matches!(field.data_type(), DataType::Struct(_));
-        if let Some(field) = schema.fields().iter().skip_while(|it| !is_struct(it)).find(|it| !is_struct(it))
-        {
-            return Err(would_flatten(field.name()).into());
-        }
+        let schema = tidewater_nested::top_level(&table.schema);
+        table.char_columns.retain(|column| !column.is_field);
         let copies_files = table.has_self_contained_files();
         table.refuse_other_columns();
         table.settle_doubts(&tidewater_types::ColumnUses::default());

@@ -3,7 +3,6 @@
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use tidewater_datasource::StoredAs;
 use tidewater_sql::{ColumnOrigins, PlanningCatalog, StatementPlan};
-use tidewater_types::Failure;
 
 /// The result's columns, each of which is to be stored as its values were in the tables.
 pub(crate) fn result_schema(plan: &StatementPlan, catalog: &PlanningCatalog) -> SchemaRef {
@@ -17,11 +16,4 @@ pub(crate) fn result_schema(plan: &StatementPlan, catalog: &PlanningCatalog) -> 
         StoredAs::mark(field.as_ref().clone(), common)
     };
     Schema::new(Vec::from_iter(schema.fields().iter().zip(plan.result_origins()).map(mark))).into()
-}
-
-pub(crate) fn would_flatten(field: &str) -> Failure {
-    Failure::invalid(format!(
-        "Tidewater cannot write a struct, and would make its field {field} a column of its own. If you want that, \
-         write a query without * that names each field, as in SELECT {field} AS \"{field}\""
-    ))
 }

@@ -6,7 +6,7 @@
 
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
-use tidewater_expr::relation::{JoinSpec, JoinType, SortSpec, WindowSpec};
+use tidewater_expr::relation::{GenerateSpec, JoinSpec, JoinType, SortSpec, WindowSpec};
 use tidewater_expr::{ColumnDef, Literal, NamedExpr, SerializedType};
 use tidewater_types::{ByteCount, Failure, ensure_valid};
 
@@ -56,6 +56,10 @@ pub enum Operator {
     Join(usize),
     Window(WindowSpec),
     Sort(SortSpec),
+    Generate {
+        spec: GenerateSpec,
+        kept_columns: usize,
+    },
     /// Takes this many of a task's first rows, and then ends its scan. It adds a column that rises in the order of the
     /// input, by which a later sort finds the first rows of all tasks.
     Head(u64),
@@ -130,6 +134,7 @@ impl Operator {
             Self::Project { outputs, .. } => return outputs.iter().map(|it| it.column.clone()).collect(),
             Self::Join(broadcast) => return broadcasts[*broadcast].join.output_columns(),
             Self::Window(spec) => return spec.output_columns(&columns),
+            Self::Generate { spec, kept_columns } => return spec.output_columns(&columns, *kept_columns),
             Self::Sort(spec) => columns.truncate(spec.kept_columns),
             Self::Head(_) | Self::Hash => columns
                 .push(ColumnDef { name: "position".into(), data_type: SerializedType(DataType::Int64) }),
@@ -146,6 +151,7 @@ impl Operator {
             Self::Join(at) => broadcasts.get(*at).is_some_and(|it| have_same_types(it.join.probe(), input)),
             Self::Window(spec) => spec.fits(input),
             Self::Sort(spec) => spec.fits(input),
+            Self::Generate { spec, kept_columns } => spec.fits(input, *kept_columns),
             Self::Head(_) | Self::Hash => true,
         }
     }

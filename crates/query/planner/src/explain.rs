@@ -177,6 +177,7 @@ impl PlanDescription<'_> {
                     let limit = spec.limit.map_or(String::new(), |limit| format!(", keeping {limit} rows"));
                     Some(format!("Sort by ({}){limit}.", names(spec.order.iter().map(|it| it.column).collect())))
                 }
+                Operator::Generate { spec, .. } => Some(format!("Make a row of each element of {}.", names(vec![spec.source]))),
                 Operator::Head(rows) => Some(format!("Each task stops after {rows} rows.")),
             });
             columns = operator.output_columns(columns, broadcasts);

@@ -19,7 +19,7 @@ pub const MIN_ROWS_PER_TABLE: usize = 1024;
 const MAX_GROWTH: usize = 2;
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
 const OPERATOR_MEMORY: usize = 128 << 20;
-const PIECE: SizeLimit = SizeLimit { rows: 4096, bytes: 1 << 20 };
+pub const PIECE: SizeLimit = SizeLimit { rows: 4096, bytes: 1 << 20 };
 
 /// Some of the rows of a relation.
 #[derive(Clone, Default)]

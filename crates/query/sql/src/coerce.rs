@@ -4,6 +4,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
+use crate::names::sql_type_name;
 use crate::operators::carry_days;
 use crate::rules::{self, Digits, Parameter};
 use crate::time_zone::{self, instant};
@@ -41,6 +42,16 @@ pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) ->
     }
     if from.is_numeric() && to.is_temporal() && !is_instant(to) {
         return plan_err!("a number cannot be cast to {to}: for seconds since 1970, write to_timestamp(x)");
+    }
+    if from.is_nested() && !to.is_string() || to.is_nested() {
+        let can_cast = |from: &DataType, to: &DataType| {
+            let as_leaves = || TypedExpr::null(from).and_then(|it| cast_exactly(it, to, on_failure)).is_ok();
+            (from.is_null() || to.is_string() || !from.is_nested() && !to.is_nested() && as_leaves())
+                .then(|| to.clone())
+        };
+        if tidewater_nested::combine(from, to, &can_cast).is_none() {
+            return plan_err!("{} cannot be cast to {}", sql_type_name(from), sql_type_name(to));
+        }
     }
     if from.is_numeric() && *to == DataType::Binary {
         return plan_err!("a number cannot be cast to binary");
@@ -396,6 +407,9 @@ pub fn at_least_microseconds(time: TypedExpr) -> Result<TypedExpr> {
 
 /// Gives an argument its implicit cast.
 pub fn argument(value: TypedExpr, parameter: Parameter) -> Result<TypedExpr> {
+    if value.storage.is_nested() && parameter != Parameter::Any {
+        return plan_err!("{} cannot stand for a string, a number or a time", sql_type_name(&value.storage));
+    }
     match parameter.target(&value.storage) {
         Some(to) => cast(value, &to, OnFailure::Error),
         None if parameter == Parameter::Time => as_duration(value),

@@ -23,6 +23,7 @@ use datafusion_functions_window::all_default_window_functions;
 use datafusion_sql::planner::{NullOrdering, ParserOptions, PlannerContext, SqlToRel};
 use datafusion_sql::sqlparser::ast;
 use tidewater_aggregate::AggregateFunctionRef;
+use tidewater_nested::{list_of, map_of};
 
 use crate::deferred::{DeferredFunctions, Role};
 use crate::functions::ScalarFunction;
@@ -35,11 +36,28 @@ pub const PERCENTILE_CONT: &str = "percentile_cont";
 /// Pads a string with spaces to a constant length, or to that of the longest constant string after it.
 pub const PADDED: &str = "padded_to";
 const PERCENTILE_DISC: &str = "percentile_disc";
-/// These are written like aggregates, but are computed without a function of the engine's.
-const PLANNED_AGGREGATES: [&str; 3] = [GROUPING, PERCENTILE_CONT, PERCENTILE_DISC];
+pub const MODE: &str = "mode";
+/// The aggregates that depend on the order of their rows.
+pub const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "collect_list", "string_agg", "first", "last"];
+/// Binding writes a generator as a call of this scalar function, or of the two window functions after it.
+pub const GENERATOR: &str = "generator";
+pub const GENERATED_ELEMENT: &str = "generated_element";
+pub const GENERATED_POSITION: &str = "generated_position";
+
+/// These are written like aggregates, but the engine has no function of their name.
+fn planned_aggregates() -> impl Iterator<Item = &'static str> {
+    [GROUPING, PERCENTILE_CONT, PERCENTILE_DISC, MODE].into_iter().chain(ORDERED_AGGREGATES)
+}
 
 /// Names from other dialects for those aggregates.
-const SYNONYMS: [(&str, &str); 6] = [
+const SYNONYMS: &[(&str, &str)] = &[
+    ("approx_percentile", PERCENTILE_DISC),
+    ("approx_quantile", PERCENTILE_DISC),
+    ("collect_set", "collect_list"),
+    ("group_concat", "string_agg"),
+    ("list", "array_agg"),
+    ("listagg", "string_agg"),
+    ("percentile_approx", PERCENTILE_DISC),
     ("grouping_id", "grouping"),
     ("median", PERCENTILE_CONT),
     ("percentile", PERCENTILE_CONT),
@@ -51,18 +69,24 @@ const SYNONYMS: [(&str, &str); 6] = [
 /// This field name marks a cast to TIMESTAMP_NTZ, because TIMESTAMP has the same storage type.
 pub const WITHOUT_ZONE: &str = "without zone";
 
-fn canonical_name(name: &str) -> &str {
+pub fn canonical_name(name: &str) -> &str {
     SYNONYMS.iter().find(|(synonym, _)| *synonym == name).map_or(name, |(_, own)| own)
 }
 
-/// Rows are counted only as `count(*)`, which has an argument that a FILTER can be folded into.
+/// Rows are counted only as `count(*)`, which has an argument that a FILTER can be folded into. Values are collected only by the
+/// [`ORDERED_AGGREGATES`].
 fn is_callable(function: &AggregateFunctionRef) -> bool {
-    *function != AggregateFunctionRef::COUNT_ROWS
+    ![
+        AggregateFunctionRef::COUNT_ROWS,
+        AggregateFunctionRef::COLLECT_ALL,
+        AggregateFunctionRef::COLLECT_DISTINCT,
+    ]
+    .contains(function)
 }
 
 pub fn is_aggregate_name(name: &str) -> bool {
     AggregateFunctionRef::named(name).is_some_and(|it| is_callable(&it))
-        || PLANNED_AGGREGATES.contains(&canonical_name(name))
+        || planned_aggregates().any(|planned| planned == canonical_name(name))
 }
 
 pub fn is_percentile_name(name: &str) -> bool {
@@ -192,9 +216,9 @@ impl ContextProvider for Context {
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
         let function = AggregateFunctionRef::named(name).filter(is_callable);
-        let name = function
-            .map(AggregateFunctionRef::name)
-            .or(PLANNED_AGGREGATES.into_iter().find(|&planned| planned == canonical_name(name)))?;
+        let name = function.map(AggregateFunctionRef::name).or(planned_aggregates()
+            .chain([GENERATED_ELEMENT, GENERATED_POSITION])
+            .find(|&planned| planned == canonical_name(name)))?;
         let signature = Signature::variadic_any(Volatility::Immutable);
         Some(Arc::new(DeclaredAggregate { name, signature }.into()))
     }
@@ -224,7 +248,7 @@ impl ContextProvider for Context {
         AggregateFunctionRef::all()
             .filter(is_callable)
             .map(AggregateFunctionRef::name)
-            .chain(PLANNED_AGGREGATES)
+            .chain(planned_aggregates())
             .map(String::from)
             .collect()
     }
@@ -276,8 +300,27 @@ impl AggregateUDFImpl for DeclaredAggregate {
 #[derive(Debug)]
 struct TypeNames;
 
+/// The storage type of a part of a nested type. A TIMESTAMP is an instant there, because a part has no nominal type to say so.
+pub fn part_type(name: &ast::DataType) -> Result<DataType> {
+    let value = ast::Value::SingleQuotedString(String::new()).into();
+    let cast =
+        ast::Expr::TypedString(ast::TypedString { data_type: name.clone(), value, uses_odbc_syntax: false });
+    let cast = Context::new(Vec::new()).planner().sql_to_expr(
+        cast,
+        &DFSchema::empty(),
+        &mut PlannerContext::new(),
+    )?;
+    let datafusion_expr::Expr::Cast(cast) = cast else { return not_impl_err!("the type {name}") };
+    match cast.field.data_type() {
+        DataType::Timestamp(unit, None) if cast.field.name() != WITHOUT_ZONE => Ok(instant(*unit)),
+        other => tidewater_expr::types::logical(other)
+            .map_or_else(|| not_impl_err!("{name} within another type"), Ok),
+    }
+}
+
 impl TypePlanner for TypeNames {
     fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
+        use ast::ArrayElemTypeDef::{AngleBracket, SquareBracket};
         use ast::TimezoneInfo::{Tz, WithTimeZone, WithoutTimeZone};
         let unit_with = |digits: &Option<u64>| match digits {
             Some(0) => Ok(TimeUnit::Second),
@@ -316,9 +359,19 @@ impl TypePlanner for TypeNames {
                     _ => return Ok(None),
                 }
             }
-            ast::DataType::Array(_) | ast::DataType::Struct(..) | ast::DataType::Map(..) => {
-                return not_impl_err!("the nested type {name}");
+            ast::DataType::Array(AngleBracket(element) | SquareBracket(element, None)) => {
+                list_of(part_type(element)?)
             }
+            ast::DataType::Map(key, value, _) => map_of(part_type(key)?, part_type(value)?),
+            ast::DataType::Struct(fields, _)
+                if !fields.is_empty() && fields.iter().all(|it| it.field_name.is_some()) =>
+            {
+                let names = fields.iter().flat_map(|field| &field.field_name).map(|name| name.value.clone());
+                let types =
+                    fields.iter().map(|field| part_type(&field.field_type)).collect::<Result<Vec<_>>>()?;
+                crate::functions::structs::struct_type(names.collect(), types)?
+            }
+            ast::DataType::Array(_) | ast::DataType::Struct(..) => return not_impl_err!("the type {name}"),
             ast::DataType::HugeInt => DataType::Decimal128(38, 0),
             ast::DataType::UTinyInt => DataType::UInt8,
             ast::DataType::USmallInt => DataType::UInt16,

@@ -18,6 +18,7 @@ mod coerce;
 mod column_uses;
 mod context;
 mod deferred;
+mod dialect;
 mod emit;
 mod functions;
 mod insert;
@@ -56,7 +57,7 @@ pub use self::statement::{
 };
 pub use self::statement_plan::StatementPlan;
 pub use self::text::{Placeholders, split_script};
-pub use self::wildcards::{flattened_field, tables_read_whole};
+pub use self::wildcards::tables_read_whole;
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;

@@ -4,7 +4,7 @@
 //! Only constants are folded. DataFusion's simplifier is left out, because its algebra can change
 //! which rows fail and what NaN does, and a query's few expressions gain little from it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 
 use arrow::datatypes::{DataType, FieldRef};
@@ -17,6 +17,7 @@ use tidewater_expr::{Operation, types};
 use crate::algebra::scalars;
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
+use crate::functions::lambdas;
 use crate::names::display_name;
 use crate::operators::{self, binary, negative};
 use crate::typed::{MAX_NODES, TypedExpr};
@@ -33,11 +34,13 @@ pub struct ExprLowerer<'a> {
     operands: HashMap<String, TypedExpr>,
     /// The number of nodes so far, before lowering.
     written_nodes: Cell<usize>,
+    /// The variables of the lambdas around the current node, with the innermost last.
+    variables: RefCell<Vec<(Expr, TypedExpr)>>,
 }
 
 impl<'a> ExprLowerer<'a> {
     pub fn over(context: &'a Context, operands: HashMap<String, TypedExpr>) -> Self {
-        Self { context, operands, written_nodes: Cell::new(0) }
+        Self { context, operands, written_nodes: Cell::new(0), variables: RefCell::default() }
     }
 
     pub fn lower(&self, expr: &Expr) -> Result<TypedExpr> {
@@ -140,8 +143,42 @@ impl<'a> ExprLowerer<'a> {
         storage.is_numeric() && with_literal().is_ok_and(|other| other.storage != result.storage)
     }
 
+    /// Binding has made a call of the lambda, whose arguments are the names of its variables and then its body.
+    fn with_results_of(&self, lambda: &ScalarFunction, collection: TypedExpr) -> Result<[TypedExpr; 2]> {
+        let (body, names) = lambda.args.split_last().expect("a lambda has a body");
+        lambdas::apply(collection, names.len(), |values| {
+            let enclosing = self.variables.borrow().len();
+            self.variables.borrow_mut().extend(names.iter().cloned().zip(values));
+            let result = self.lower(body);
+            self.variables.borrow_mut().truncate(enclosing);
+            result
+        })
+    }
+
     fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<TypedExpr> {
         match functions::ScalarFunction::named(func.name()) {
+            _ if func.name() == lambdas::VARIABLE => {
+                let known = self
+                    .variables
+                    .borrow()
+                    .iter()
+                    .rfind(|(name, _)| args.contains(name))
+                    .map(|it| it.1.clone());
+                known.ok_or_else(|| {
+                    plan_datafusion_err!("an aggregate or a window function cannot read a lambda's variable")
+                })
+            }
+            Some(function) if function.takes_lambda => match &args[..] {
+                [collection, Expr::ScalarFunction(lambda)]
+                    if lambda.name() == lambdas::LAMBDA && lambda.args.len() > 1 =>
+                {
+                    function.lower(
+                        self.with_results_of(lambda, self.lower(collection)?)?.into(),
+                        &self.context.now,
+                    )
+                }
+                _ => plan_err!("{} takes an array or a map, and a lambda such as x -> x > 0", func.name()),
+            },
             Some(function) => {
                 let arguments = self.lower_all(args)?;
                 let result = function.lower(arguments.clone(), &self.context.now)?;

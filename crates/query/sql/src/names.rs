@@ -2,9 +2,11 @@
 
 use std::collections::HashSet;
 
+use arrow::datatypes::DataType;
 use datafusion_common::tree_node::{Transformed, TreeNode};
 use datafusion_common::{Column, ScalarValue};
 use datafusion_expr::Expr;
+use tidewater_nested::children;
 
 const ID_SEPARATOR: char = '#';
 
@@ -64,4 +66,39 @@ pub fn position_or_push<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
         items.push(item);
         items.len() - 1
     })
+}
+
+pub fn sql_type_name(data_type: &DataType) -> String {
+    use DataType::*;
+    match data_type {
+        Int8 => "TINYINT".into(),
+        Int16 => "SMALLINT".into(),
+        Int32 => "INT".into(),
+        Int64 => "BIGINT".into(),
+        UInt8 => "TINYINT UNSIGNED".into(),
+        UInt16 => "SMALLINT UNSIGNED".into(),
+        UInt32 => "INT UNSIGNED".into(),
+        UInt64 => "BIGINT UNSIGNED".into(),
+        Float32 => "FLOAT".into(),
+        Float64 => "DOUBLE".into(),
+        Decimal128(precision, scale) => format!("DECIMAL({precision}, {scale})"),
+        Utf8 => "STRING".into(),
+        Date32 => "DATE".into(),
+        Time64(_) => "TIME".into(),
+        Timestamp(_, None) => "TIMESTAMP_NTZ".into(),
+        Timestamp(_, Some(_)) => "TIMESTAMPTZ".into(),
+        Duration(_) => "INTERVAL".into(),
+        Boolean | Binary => data_type.to_string().to_uppercase(),
+        List(_) | Map(..) => {
+            let parts =
+                Vec::from_iter(children(data_type).iter().map(|part| sql_type_name(part.data_type())));
+            format!("{}<{}>", if parts.len() == 1 { "ARRAY" } else { "MAP" }, parts.join(", "))
+        }
+        Struct(fields) => {
+            let fields =
+                fields.iter().map(|field| format!("{}: {}", field.name(), sql_type_name(field.data_type())));
+            format!("STRUCT<{}>", Vec::from_iter(fields).join(", "))
+        }
+        other => other.to_string(),
+    }
 }

@@ -19,6 +19,13 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
     if matches!(operator, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight) {
         return bitwise(left.days_as_number(), operator, right.days_as_number());
     }
+    let takes_nested = matches!(
+        operator,
+        Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom | StringConcat
+    );
+    if !takes_nested && (left.storage.is_nested() || right.storage.is_nested()) {
+        return plan_err!("{operator} cannot take an array, a map or a struct");
+    }
     let left = narrow_literal(left, &right)?;
     let right = narrow_literal(right, &left)?;
     match operator {
@@ -32,6 +39,9 @@ pub fn binary(left: TypedExpr, operator: Operator, right: TypedExpr) -> Result<T
                 true => time_arithmetic(left, operator, right),
                 false => arithmetic(left, operator, right),
             }
+        }
+        StringConcat if left.storage.is_nested() || right.storage.is_nested() => {
+            crate::functions::arrays::concat(vec![left, right])
         }
         StringConcat => with_datafusion_coercion(
             argument(left, Parameter::Text)?,

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
-use datafusion_sql::sqlparser::dialect::GenericDialect;
+
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 use datafusion_sql::sqlparser::tokenizer::Token;
 use tidewater_expr::parse_interval;
@@ -88,7 +88,7 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
     let parse_all = || {
         let tokens = tokens::tokenize(sql)?;
         tokens::check_literals(&tokens)?;
-        let mut parser = Parser::new(&GenericDialect).with_tokens_with_locations(tokens);
+        let mut parser = Parser::new(&crate::dialect::SqlDialect).with_tokens_with_locations(tokens);
         let statements = parser.parse_statements()?;
         // The parser stops at a stray END, and would drop the rest.
         match parser.peek_token() {
@@ -268,7 +268,7 @@ fn insert_into(insert: ast::Insert) -> Result<(StatementKind, Option<ast::Query>
     Ok((kind, Some(*query)))
 }
 
-fn parse_query(sql: &str) -> Result<ast::Query> {
+pub fn parse_query(sql: &str) -> Result<ast::Query> {
     match parse_one(sql)? {
         ast::Statement::Query(query) => Ok(*query),
         _ => plan_err!("{sql} is not a query"),

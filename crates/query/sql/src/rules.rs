@@ -6,6 +6,7 @@ use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, TimeUnit};
 use datafusion_expr::Operator;
 use datafusion_expr::type_coercion::binary::comparison_coercion;
+use tidewater_nested::{combine, depth, map_leaves};
 
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 const MAX_PRECISION: i32 = DECIMAL128_MAX_PRECISION as i32;
@@ -20,8 +21,14 @@ pub fn nominal_type(storage: &DataType) -> DataType {
         UInt32 => Int64,
         UInt64 => Decimal128(20, 0),
         Null | Decimal256(..) => storage.clone(),
+        _ if depth(storage) > 0 => map_leaves(storage, &nominal_type),
         _ => tidewater_expr::types::logical(storage).unwrap_or_else(|| storage.clone()),
     }
+}
+
+/// Whether a table's column has a nested type that cannot be read, such as a variant. Only a query that needs it is refused.
+pub fn is_unreadable(data_type: &DataType) -> bool {
+    data_type.is_nested() && tidewater_expr::types::logical(data_type).is_none()
 }
 
 pub fn has_nanoseconds(data_type: &DataType) -> bool {
@@ -30,6 +37,14 @@ pub fn has_nanoseconds(data_type: &DataType) -> bool {
 
 /// The type to which two values are cast, to compare them or to choose one of them.
 pub fn wider_type(left: &DataType, right: &DataType) -> Option<DataType> {
+    match (left, right) {
+        (Null, nested) | (nested, Null) if nested.is_nested() => return Some(nested.clone()),
+        (List(_), List(_)) | (Map(..), Map(..)) | (Struct(_), Struct(_)) if depth(left) > 0 => {
+            return combine(left, right, &wider_type);
+        }
+        _ if left.is_nested() || right.is_nested() => return None,
+        _ => {}
+    }
     let in_order = |left: &DataType, right: &DataType| {
         let fine = |unit: &TimeUnit| TimeUnit::Microsecond.max(*unit);
         Some(match (left, right) {

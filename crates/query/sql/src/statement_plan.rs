@@ -1,6 +1,6 @@
 //! Plans a statement: from its text to one relational plan.
 
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use datafusion_common::{DataFusionError, Result, ScalarValue};
 use datafusion_expr::{LogicalPlan, LogicalPlanBuilder, Subquery, lit};
 use tidewater_expr::compile::root_cause;
@@ -10,6 +10,7 @@ use tidewater_types::Failure;
 use crate::algebra::Columns;
 use crate::context::Context;
 use crate::emit::emit;
+use crate::names::sql_type_name;
 use crate::optimize::{Estimator, optimize};
 use crate::origins::{self, ColumnOrigins};
 use crate::parse::{ParsedStatement, parse};
@@ -107,7 +108,7 @@ impl UntypedStatement {
         let mut plan = deferred::expand(context.plan_query(query)?)?;
         let mut inserted_into = None;
         if let StatementKind::Insert { name, columns } = &summary.kind {
-            let table = &*inserted_into.insert(context.table(name)?.schema.clone());
+            let table = &*inserted_into.insert(tidewater_nested::top_level(&context.table(name)?.schema));
             plan = insert::conform(&context, plan, table, columns)?;
             result_names = table.fields().iter().map(|field| field.name().clone()).collect();
         }
@@ -181,29 +182,4 @@ pub(crate) fn planning_failure(error: &DataFusionError) -> Failure {
         }
         None => root_cause(error),
     })
-}
-
-fn sql_type_name(data_type: &DataType) -> String {
-    use DataType::*;
-    match data_type {
-        Int8 => "TINYINT".into(),
-        Int16 => "SMALLINT".into(),
-        Int32 => "INT".into(),
-        Int64 => "BIGINT".into(),
-        UInt8 => "TINYINT UNSIGNED".into(),
-        UInt16 => "SMALLINT UNSIGNED".into(),
-        UInt32 => "INT UNSIGNED".into(),
-        UInt64 => "BIGINT UNSIGNED".into(),
-        Float32 => "FLOAT".into(),
-        Float64 => "DOUBLE".into(),
-        Decimal128(precision, scale) => format!("DECIMAL({precision}, {scale})"),
-        Utf8 => "STRING".into(),
-        Date32 => "DATE".into(),
-        Time64(_) => "TIME".into(),
-        Timestamp(_, None) => "TIMESTAMP_NTZ".into(),
-        Timestamp(_, Some(_)) => "TIMESTAMPTZ".into(),
-        Duration(_) => "INTERVAL".into(),
-        Boolean | Binary => data_type.to_string().to_uppercase(),
-        other => other.to_string(),
-    }
 }

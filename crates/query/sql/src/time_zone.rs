@@ -52,8 +52,10 @@ pub fn utc(unit: TimeUnit) -> DataType {
     DataType::Timestamp(unit, Some(UTC.into()))
 }
 
-/// Returns the type that an instant of another zone has in this session, or `None` for any other type.
+/// Returns the type that an instant of another zone has in this session, at any depth, or `None` if there is no such instant.
 pub fn in_session(data_type: &DataType) -> Option<DataType> {
-    let DataType::Timestamp(unit, Some(_)) = data_type else { return None };
-    Some(instant(*unit)).filter(|own| own != data_type)
+    let moved = |leaf: &DataType| {
+        if let DataType::Timestamp(unit, Some(_)) = leaf { instant(*unit) } else { leaf.clone() }
+    };
+    Some(tidewater_nested::map_leaves(data_type, &moved)).filter(|own| own != data_type)
 }

@@ -1,55 +1,12 @@
 //! Divides SQL text into tokens, and refuses the sequences that the parser would misread.
 
-use std::any::TypeId;
-
-use datafusion_sql::sqlparser::dialect::{Dialect, GenericDialect};
 use datafusion_sql::sqlparser::parser::ParserError;
 use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, TokenizerError, Whitespace};
 
-/// The tokens of [`GenericDialect`], except that a comment that starts with `/*!` is a comment, and not MySQL's code.
-#[derive(Debug)]
-struct TokenDialect;
-
-impl Dialect for TokenDialect {
-    fn dialect(&self) -> TypeId {
-        GenericDialect.dialect()
-    }
-
-    fn is_delimited_identifier_start(&self, character: char) -> bool {
-        GenericDialect.is_delimited_identifier_start(character)
-    }
-
-    fn is_identifier_start(&self, character: char) -> bool {
-        GenericDialect.is_identifier_start(character)
-    }
-
-    fn is_identifier_part(&self, character: char) -> bool {
-        GenericDialect.is_identifier_part(character)
-    }
-
-    fn supports_nested_comments(&self) -> bool {
-        true
-    }
-
-    fn supports_pipe_operator(&self) -> bool {
-        true
-    }
-
-    fn supports_quote_delimited_string(&self) -> bool {
-        true
-    }
-
-    fn supports_string_escape_constant(&self) -> bool {
-        true
-    }
-
-    fn supports_unicode_string_literal(&self) -> bool {
-        true
-    }
-}
+use crate::dialect::SqlDialect;
 
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, TokenizerError> {
-    let tokens = Tokenizer::new(&TokenDialect, sql).tokenize_with_location()?;
+    let tokens = Tokenizer::new(&SqlDialect, sql).tokenize_with_location()?;
     for TokenWithSpan { token, span } in &tokens {
         // Spark and DuckDB end a comment there, but the tokenizer would skip all that follows, up to a line feed.
         if let Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) = token

@@ -17,6 +17,7 @@ use tidewater_expr::budget;
 use tidewater_expr::compile::compile;
 use tidewater_expr::kernels::Kernel;
 use tidewater_expr::{Literal, Operation, ScalarExpr, SerializedType};
+use tidewater_nested::{MAX_DEPTH, depth};
 
 /// Aliases, BETWEEN and COALESCE repeat their operands, so a short text can make a vast expression.
 pub const MAX_NODES: usize = 50_000;
@@ -109,6 +110,9 @@ impl TypedExpr {
         let input = Arc::new(Schema::new(fields));
         let compiled = compile(&shallow, &input)?;
         let storage = compiled.data_type(&input)?;
+        if depth(&storage) > MAX_DEPTH {
+            return plan_err!("a value is nested more than {MAX_DEPTH} deep");
+        }
         let fold = || {
             let options = RecordBatchOptions::new().with_row_count(Some(1));
             let row = RecordBatch::try_new_with_options(input.clone(), Vec::new(), &options)?;
@@ -222,9 +226,10 @@ impl TypedExpr {
 
     /// Normalizes the value so that Arrow compares it by SQL's rules.
     pub fn comparable(self) -> Result<Self> {
-        match self.storage {
-            DataType::Float32 | DataType::Float64 => Self::apply(Operation::Canonical, vec![self]),
-            _ => Ok(self),
+        let is_float = |leaf: &&DataType| matches!(leaf, DataType::Float32 | DataType::Float64);
+        match tidewater_nested::leaves(&self.storage).iter().any(is_float) {
+            true => Self::apply(Operation::Canonical, vec![self]),
+            false => Ok(self),
         }
     }
 

@@ -46,20 +46,6 @@ pub fn tables_read_whole(
     Ok(sampled)
 }
 
-/// Finds a column of the result that is a field of a struct, and that a wildcard has made a column of its own. A field that
-/// is selected by its name loses the struct's part of that name.
-pub fn flattened_field(sql: &str, catalog: &PlanningCatalog, result: &Schema) -> Option<String> {
-    let fields = catalog.tables.iter().flat_map(|table| table.schema.fields());
-    let structs = Vec::from_iter(fields.filter(|field| matches!(field.data_type(), DataType::Struct(_))));
-    let is_field = |name: &&String| {
-        structs.iter().any(|it| name.strip_prefix(it.name()).is_some_and(|rest| rest.starts_with('.')))
-    };
-    let name = result.fields().iter().map(|field| field.name()).find(is_field)?;
-    let mut finder = WildcardFinder::default();
-    let _ = parse(sql).ok()?.query.visit(&mut finder);
-    finder.has_wildcard.then(|| name.clone())
-}
-
 fn readers_of_extra_column(
     sql: &str,
     mut catalog: PlanningCatalog,

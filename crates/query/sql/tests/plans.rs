@@ -51,6 +51,7 @@ fn shape(plan: &RelationalPlan, node: NodeId) -> String {
             format!("{}({inputs})", spec.top.map_or("Window".into(), |it| format!("Top{}", it.limit)))
         }
         Relation::Sort { .. } => format!("Sort({inputs})"),
+        Relation::Generate { .. } => format!("Generate({inputs})"),
         Relation::UnionAll { .. } => format!("Union({inputs})"),
     };
     if plan.reader_counts()[node] > 1 { format!("shared {text}") } else { text }

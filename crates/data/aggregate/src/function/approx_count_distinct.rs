@@ -61,7 +61,7 @@ impl AggregateFunction for ApproxCountDistinct {
 }
 
 fn sketch_each_row(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
-    let Argument { field, array } = arguments[0];
+    let Argument { field, array, .. } = arguments[0];
     let entries: Vec<SparseEntry> = match ordinal::class(field.data_type()) {
         StorageClass::Narrow | StorageClass::Wide => {
             ordinal::words(field, array)?.iter().map(|word| entry_of(&word.to_le_bytes())).collect()

@@ -95,7 +95,7 @@ enum Ordinals {
 }
 
 impl Ordinals {
-    fn of(Argument { field, array }: Argument) -> Result<Self, Failure> {
+    fn of(Argument { field, array, .. }: Argument) -> Result<Self, Failure> {
         Ok(match ordinal::class(field.data_type()) {
             StorageClass::Narrow | StorageClass::Wide => Self::Words(ordinal::words(field, array)?),
             StorageClass::Bytes => Self::Strings(ordinal::strings(array)),

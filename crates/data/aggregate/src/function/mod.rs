@@ -10,12 +10,13 @@
 //!   the maximum of a pair. A constant parameter reaches the end as the maximum of its argument.
 //! - An [`Opaque`](crate::merge::Opaque) state is a byte string of bounded size with its own merge, such as a sketch.
 //!
-//! A state that grows with its group, as an exact median's would, does not belong here: it could not stay within
-//! the memory cap. Percentiles are planned as a grouping by their value instead, in the `sql` crate's `emit`.
+//! A state that grows with its group limits the size of that group, so only [`collect`] has one, whose result grows too. Percentiles
+//! and modes are planned as a grouping by their value instead, in the `sql` crate.
 
 mod approx_count_distinct;
 mod arg_extreme;
 mod boolean;
+pub mod collect;
 mod count;
 mod extreme;
 mod moments;
@@ -54,6 +55,7 @@ pub trait AggregateFunction: Sync {
 pub enum ParameterType {
     Any,
     Boolean,
+    Binary,
     /// The planner casts a boolean to a number.
     Number,
 }

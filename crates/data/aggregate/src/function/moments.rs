@@ -199,7 +199,7 @@ fn combine(
     Ok(Arc::new(Float64Array::new(results.collect(), nulls)))
 }
 
-fn doubles(Argument { field, array }: Argument) -> Result<Float64Array, Failure> {
+fn doubles(Argument { field, array, .. }: Argument) -> Result<Float64Array, Failure> {
     let converted = arrow::compute::cast(array, &DataType::Float64)
         .map_err(|error| Failure::internal(format!("{} is not a number: {error}", field.name())))?;
     Ok(converted.as_primitive::<Float64Type>().clone())

@@ -8,6 +8,7 @@ use arrow::datatypes::{DataType, Field};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::boolean::BooleanAggregate;
+use super::collect::Collect;
 use super::moments::{Divisor, Moment};
 use super::{AggregateFunction, ParameterType, approx_count_distinct, arg_extreme, count, extreme, sum};
 use crate::state::{Input, State};
@@ -21,6 +22,8 @@ static FUNCTIONS: &[&dyn AggregateFunction] = &[
     &BooleanAggregate::And,
     &BooleanAggregate::CountIf,
     &BooleanAggregate::Or,
+    &Collect::All,
+    &Collect::Distinct,
     &count::Count,
     &count::CountRows,
     &extreme::Max,
@@ -54,6 +57,10 @@ impl AggregateFunctionRef {
     /// `count(*)`.
     pub const COUNT_ROWS: Self = Self(&count::CountRows);
     pub const COUNT: Self = Self(&count::Count);
+    pub const COLLECT_ALL: Self = Self(&Collect::All);
+    pub const COLLECT_DISTINCT: Self = Self(&Collect::Distinct);
+    pub const MIN_BY: Self = Self(&arg_extreme::ArgExtreme::MinBy);
+    pub const MAX_BY: Self = Self(&arg_extreme::ArgExtreme::MaxBy);
     pub const MAX: Self = Self(&extreme::Max);
     pub const SUM: Self = Self(&sum::SumFunction);
 
@@ -151,6 +158,7 @@ impl AggregateExpr {
             arguments.get(at).is_some_and(|field| match parameter {
                 ParameterType::Any => true,
                 ParameterType::Boolean => *field.data_type() == DataType::Boolean,
+                ParameterType::Binary => *field.data_type() == DataType::Binary,
                 ParameterType::Number => field.data_type().is_numeric(),
             })
         };

@@ -147,8 +147,14 @@ impl GroupTable {
     /// Grows the table to hold a new group for each record of a batch. Returns false if that would take more
     /// than `limit` bytes. An empty table ignores the limit, because flushing it would not help.
     pub fn try_reserve(&mut self, batch: &ColumnarBatch, limit: usize) -> bool {
-        // Merging grows the heap as it needs to, so a table may pass its limit by one step.
-        if self.groups > 0 && self.bytes() > limit.min(MAX_BYTES) && self.growth_bytes(batch) > 0 {
+        // Merging grows the heap as it needs to, so a table may pass its limit by one step. If that moves every collection, it
+        // doubles the heap.
+        let collects = self.heap.used() > 0 && self.schema.ops.iter().any(|op| op.collects());
+        let limit = if collects { limit / 2 } else { limit };
+        if self.groups > 0
+            && self.bytes() > limit.min(MAX_BYTES)
+            && (collects || self.growth_bytes(batch) > 0)
+        {
             return false;
         }
         let mut new_vectors: Vec<_> = self.layout.missing(&batch.vectors).collect();

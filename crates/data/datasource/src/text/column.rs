@@ -4,6 +4,8 @@ use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder};
 use arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use tidewater_fileio::{Result, ScanError};
+use tidewater_nested::json::{JsonReader, Misfit, RawValue, text_of};
+use tidewater_nested::leaves;
 use tidewater_types::{Notation, ReadOptions, ValueOptions};
 
 use super::evidence::abbreviated;
@@ -20,7 +22,8 @@ pub(super) struct ColumnParser {
 impl ColumnParser {
     pub fn new(field: &FieldRef, options: &ReadOptions) -> Result<Self> {
         let notation = options.values.notations.iter().find(|(name, _)| name == field.name());
-        let is_instant = matches!(field.data_type(), DataType::Timestamp(_, Some(_)));
+        let is_instant =
+            leaves(field.data_type()).iter().any(|leaf| matches!(leaf, DataType::Timestamp(_, Some(_))));
         let parse =
             |zone: &String| zone.parse().map_err(|_| ScanError::Unsupported(format!("the time zone {zone}")));
         Ok(Self {
@@ -35,6 +38,9 @@ impl ColumnParser {
     pub fn parse(&self, fields: &BinaryArray, options: &ValueOptions) -> Result<ArrayRef, usize> {
         if matches!(self.field.data_type(), DataType::Utf8 | DataType::Binary | DataType::Null) {
             return self.parse_standard(fields.clone());
+        }
+        if self.field.data_type().is_nested() {
+            return self.parse_nested(fields);
         }
         // These give another meaning to some standard forms, as to `1.200`, or to `2027-01-02` under `%Y-%d-%m`.
         let must_rewrite = self.notation == Notation::European
@@ -56,10 +62,31 @@ impl ColumnParser {
     }
 
     fn parse_standard(&self, fields: BinaryArray) -> Result<ArrayRef, usize> {
-        match self.is_stated && self.zone.is_none() {
-            true => types::parse_stated(fields, self.field.data_type()),
-            false => types::parse(fields, self.field.data_type(), self.zone),
+        self.parse_as(fields, self.field.data_type())
+    }
+
+    fn parse_as(&self, fields: BinaryArray, data_type: &DataType) -> Result<ArrayRef, usize> {
+        match self.is_stated && (self.zone.is_none() || !data_type.is_temporal()) {
+            true => types::parse_stated(fields, data_type),
+            false => types::parse(fields, data_type, self.zone),
         }
+    }
+
+    /// The fields are JSON, in a file of any format.
+    fn parse_nested(&self, fields: &BinaryArray) -> Result<ArrayRef, usize> {
+        let leaf = |values: &[Option<&RawValue>], data_type: &DataType| {
+            let mut texts = BinaryBuilder::with_capacity(values.len(), 0);
+            for (row, value) in values.iter().enumerate() {
+                texts.append_option(value.map_or(Ok(None), text_of).map_err(|_| Misfit(row))?.as_deref());
+            }
+            self.parse_as(texts.finish(), data_type).map_err(Misfit)
+        };
+        let values = fields
+            .iter()
+            .enumerate()
+            .map(|(row, field)| field.map(serde_json::from_slice).transpose().map_err(|_| row));
+        let reader = JsonReader { leaf: &leaf, is_strict: true };
+        reader.read(values.collect::<Result<_, _>>()?, self.field.data_type()).map_err(|Misfit(row)| row)
     }
 
     /// Says why this field does not parse, and what to do.
@@ -72,7 +99,11 @@ impl ColumnParser {
             || types::parse(BinaryArray::from_iter_values([&*standard]), data_type, None).is_ok();
         let problem = match (types::lossless_type(standard.as_bytes()), self.zone) {
             _ if *data_type == DataType::Utf8 => "is not text in UTF-8".into(),
-            (_, Some(zone)) if fits_in_utc() => format!(
+            _ if data_type.is_nested() && !self.is_stated => format!(
+                "does not fit the type {data_type}, which the first rows gave the column. Give PATH#sample_rows=all to infer \
+                 the types from every row, or PATH#types={name}:VARCHAR to read it as JSON text"
+            ),
+            (_, Some(zone)) if !data_type.is_nested() && fits_in_utc() => format!(
                 "has no offset, and is skipped or repeated when the clocks change in {zone}. Give it an offset"
             ),
             _ if self.is_stated => format!("is not a value of the stated type, {data_type}"),

@@ -3,6 +3,7 @@
 use arrow::datatypes::DataType;
 use tidewater_types::{Notation, ValueOptions};
 
+use super::json::nested::NestedEvidence;
 use super::notation::{NULL_MARKERS, is_missing, standardize};
 use super::shape::Shape;
 use super::types::TypeEvidence;
@@ -77,7 +78,8 @@ pub(super) struct ColumnEvidence {
     pub has_bare_values: bool,
     /// Whether even the standard notation has to rewrite a value, as it does `31.01.2027`.
     pub has_rewritten_dates: bool,
-    pub has_containers: bool,
+    /// What its JSON arrays and objects hold, and how many of them there are.
+    pub containers: Option<Box<(NestedEvidence, usize)>>,
     /// Whether a fraction ends in a zero, as `1.200` does.
     has_padded_fractions: bool,
     /// Whether it has a number without a fraction, other than the zero that many programs write bare.
@@ -113,7 +115,13 @@ impl ColumnEvidence {
             return;
         }
         self.has_bare_values |= syntax == Syntax::Bare;
-        self.has_containers |= syntax == Syntax::JsonContainer;
+        if syntax == Syntax::JsonContainer
+            && let Ok(value) = serde_json::from_str(text)
+        {
+            let (nested, count) = &mut **self.containers.get_or_insert_default();
+            nested.observe(value, 0);
+            *count += 1;
+        }
         let shape = Shape::of(text);
         self.shapes[shape as usize] += 1;
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
@@ -136,7 +144,9 @@ impl ColumnEvidence {
 
     /// Whether later rows are likely to give it another type, or to settle its notation.
     fn may_change(&self) -> bool {
-        self.first_misfit.is_none() && self.common.may_be_bigint() || self.values() < MIN_ROWS_PER_FILE
+        self.first_misfit.is_none() && self.common.may_be_bigint()
+            || self.values() < MIN_ROWS_PER_FILE
+            || self.containers.is_some()
     }
 
     fn observe_readings(&mut self, text: &str, shape: Shape, row: usize, date_format: Option<&str>) {
@@ -188,7 +198,11 @@ impl ColumnEvidence {
         self.shapes.iter_mut().zip(other.shapes).for_each(|(own, other)| *own += other);
         self.null_markers |= other.null_markers;
         self.has_bare_values |= other.has_bare_values;
-        self.has_containers |= other.has_containers;
+        if let Some(theirs) = &other.containers {
+            let (nested, count) = &mut **self.containers.get_or_insert_default();
+            nested.add(&theirs.0);
+            *count += theirs.1;
+        }
         self.has_padded_fractions |= other.has_padded_fractions;
         self.has_whole_numbers |= other.has_whole_numbers;
         self.triples += other.triples;

@@ -16,7 +16,7 @@ pub(super) enum DoubtKind {
     Unreadable,
     /// A cast would guess at the meaning too, so only an option settles it.
     Ambiguous,
-    /// JSON arrays or objects. Their text may be copied or converted, but says little when it is compared.
+    /// JSON arrays or objects of no one type. Their text may be copied or converted, but says little when it is compared.
     Nested,
 }
 
@@ -65,8 +65,12 @@ impl Conventions {
                 "column \"{name}\" {problem}. To read it as text, give PATH#types={name}:VARCHAR"
             ),
         };
-        if column.has_containers {
-            let problem = "has JSON arrays or objects, which a query can return but cannot compute with";
+        if let Some((nested, count)) = column.containers.as_deref() {
+            if *count == column.values() && nested.data_type().is_nested() {
+                return Ok((nested.data_type(), Standard));
+            }
+            let problem =
+                "has JSON arrays or objects of no one type, which a query can return but cannot compute with";
             return Err(doubt(DoubtKind::Nested, problem.into()));
         }
         let notation = self.choose(column, false).map_err(|(kind, problem)| doubt(kind, problem))?;

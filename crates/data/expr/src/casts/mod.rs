@@ -5,6 +5,7 @@
 //! looks for new NULLs. An instant is read and written in the zone of its type, which is the session's.
 
 pub(crate) mod intervals;
+mod nested;
 pub(crate) mod numbers;
 mod times;
 
@@ -33,6 +34,8 @@ pub(crate) fn find(from: &DataType, to: &DataType) -> Option<Cast> {
     let is_number = |it: &DataType| it.is_integer() || is_decimal(it) || matches!(it, Float32 | Float64);
     let conversion: Conversion = match (from, to) {
         _ if from == to => return None,
+        (_, Utf8) if from.is_nested() => |values, _| nested::to_text(values),
+        _ if to.is_nested() => |values, to| nested::convert(values, to, false),
         (Utf8, Boolean) => |text, _| {
             let parse = |text: Option<&str>| numbers::parse_boolean(trim(text?));
             Ok(Arc::new(text.as_string::<i32>().iter().map(parse).collect::<BooleanArray>()))
@@ -78,9 +81,21 @@ pub(crate) fn find(from: &DataType, to: &DataType) -> Option<Cast> {
     Some(Cast { conversion, to: to.clone() })
 }
 
+/// Casts an array as a CAST in SQL does, or else as a TRY_CAST.
+pub(crate) fn apply(values: &ArrayRef, to: &DataType, is_strict: bool) -> Result<ArrayRef> {
+    match find(values.data_type(), to) {
+        Some(cast) => cast.apply(values, is_strict),
+        None if is_strict => crate::kernels::convert(values, to),
+        None => Ok(cast(values, to)?),
+    }
+}
+
 impl Cast {
     /// A value that cannot be converted fails a strict cast, and gives NULL otherwise.
     pub fn apply(&self, values: &ArrayRef, is_strict: bool) -> Result<ArrayRef> {
+        if self.to.is_nested() {
+            return nested::convert(values, &self.to, is_strict);
+        }
         let converted = (self.conversion)(values, &self.to)?;
         if !is_strict || converted.null_count() == values.null_count() {
             return Ok(converted);

@@ -13,7 +13,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use chrono::{DateTime, Datelike, Days, NaiveDateTime};
-use datafusion_common::{Result, exec_err};
+use datafusion_common::{HashMap, Result, exec_err};
 
 use super::convert;
 use super::operands::{Integers, Texts};
@@ -64,15 +64,23 @@ pub fn to_utc(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
     add_offsets(operands, rows, zones::offset_at_local, -1)
 }
 
+/// As in DuckDB, a time that the clocks repeat is the later of the two.
+pub fn to_latest_utc(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    let latest = |zone, seconds| {
+        zones::offsets_at_local(zone, seconds)?.latest().or_else(|| zones::offset_at_local(zone, seconds))
+    };
+    add_offsets(operands, rows, latest, -1)
+}
+
 /// Takes a timestamp in microseconds, and the name of a zone.
 fn add_offsets(operands: &[ArrayRef], rows: usize, lookup: OffsetLookup, sign: i64) -> Result<ArrayRef> {
     let times = Integers::of(&operands[0])?;
     let names = Texts::of(&operands[1])?;
-    let mut last = ("", None);
+    let (mut last, mut parsed) = (("", None), HashMap::new());
     let shifted = (0..rows).map(|row| {
         let Some((time, name)) = times.at(row).zip(names.at(row)) else { return Ok(None) };
         if last.0 != name {
-            last = (name, NamedZone::parse(name));
+            last = (name, *parsed.entry(name).or_insert_with(|| NamedZone::parse(name)));
         }
         let Some(zone) = last.1 else {
             return exec_err!("'{name:.60}' is not a time zone: give a name such as Europe/Oslo, or an offset such as +02:00");

@@ -4,6 +4,9 @@
 
 mod dates;
 mod decimal;
+mod hash;
+pub mod json;
+pub mod nested;
 mod numbers;
 pub(crate) mod operands;
 mod text;
@@ -17,6 +20,7 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
+use tidewater_nested::list_of;
 
 use crate::{date_patterns, like, regex};
 
@@ -76,6 +80,8 @@ pub const FROM_UTC: Kernel =
     Kernel::of_rows("from_utc_timestamp", 2, |operands| operands[0].clone(), dates::from_utc);
 pub const TO_UTC: Kernel =
     Kernel::of_rows("to_utc_timestamp", 2, |operands| operands[0].clone(), dates::to_utc);
+pub const TO_LATEST_UTC: Kernel =
+    Kernel::of_rows("to_latest_utc", 2, |operands| operands[0].clone(), dates::to_latest_utc);
 pub const REGEXP_LIKE: Kernel =
     Kernel::of_rows("regexp_like", 4, |_| DataType::Boolean, regex::kernels::is_match);
 pub const REGEXP_EXTRACT: Kernel =
@@ -86,6 +92,11 @@ pub const REGEXP_INSTR: Kernel =
     Kernel::of_rows("regexp_instr", 7, |_| DataType::Int64, regex::kernels::position);
 pub const REGEXP_REPLACE: Kernel =
     Kernel::of_rows("regexp_replace", 5, |_| DataType::Utf8, regex::kernels::replace);
+pub const REGEXP_SPLIT: Kernel =
+    Kernel::of_rows("regexp_split", 5, |_| list_of(DataType::Utf8), regex::kernels::split);
+pub const REGEXP_EXTRACT_ALL: Kernel =
+    Kernel::of_rows("regexp_extract_all", 5, |_| list_of(DataType::Utf8), regex::kernels::extract_all);
+const HASH: Kernel = Kernel::of_arrays("hash", ANY_NUMBER, |_| DataType::Int32, hash::murmur3);
 pub const INTERVAL_OF: Kernel = Kernel::of_arrays(
     "interval_of",
     2,
@@ -95,7 +106,7 @@ pub const INTERVAL_OF: Kernel = Kernel::of_arrays(
 const NEXT_DAY: Kernel = Kernel::of_arrays("next_day", 2, |_| DataType::Date32, dates::next_day);
 const WHOLE_UNITS_BETWEEN: Kernel =
     Kernel::of_arrays("whole_units_between", 3, |_| DataType::Int64, dates::whole_units_between);
-const BOUNDARIES_BETWEEN: Kernel =
+pub const BOUNDARIES_BETWEEN: Kernel =
     Kernel::of_arrays("boundaries_between", 3, |_| DataType::Int64, dates::boundaries_between);
 
 const ALL: &[Kernel] = &[
@@ -134,11 +145,15 @@ const ALL: &[Kernel] = &[
     LIKE,
     FROM_UTC,
     TO_UTC,
+    TO_LATEST_UTC,
     REGEXP_LIKE,
     REGEXP_EXTRACT,
     REGEXP_COUNT,
     REGEXP_INSTR,
     REGEXP_REPLACE,
+    REGEXP_SPLIT,
+    REGEXP_EXTRACT_ALL,
+    HASH,
 ];
 
 /// In place of a number of operands: one or more.
@@ -165,7 +180,12 @@ enum Body {
 }
 
 pub fn named(name: &str) -> Option<Arc<ScalarUDF>> {
-    ALL.iter().copied().find(|kernel| kernel.name == name).map(Kernel::function)
+    [ALL, nested::ALL, json::ALL]
+        .into_iter()
+        .flatten()
+        .copied()
+        .find(|kernel| kernel.name == name)
+        .map(Kernel::function)
 }
 
 impl Kernel {
@@ -263,15 +283,23 @@ impl ScalarUDFImpl for Function {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let rows = call.args.iter().find_map(|operand| match operand {
-            ColumnarValue::Array(array) => Some(array.len()),
-            ColumnarValue::Scalar(_) => None,
-        });
-        let result = self.kernel.compute(&call.args, rows.unwrap_or(1))?;
-        match rows {
-            None => ScalarValue::try_from_array(&result, 0).map(ColumnarValue::Scalar),
-            Some(_) => Ok(ColumnarValue::Array(result)),
-        }
+        for_rows(&call.args, |rows| self.kernel.compute(&call.args, rows))
+    }
+}
+
+/// Calls `compute` with the operands' number of rows. If all are constants, that is one, and the result is a constant too.
+pub(crate) fn for_rows(
+    operands: &[ColumnarValue],
+    compute: impl FnOnce(usize) -> Result<ArrayRef>,
+) -> Result<ColumnarValue> {
+    let rows = operands.iter().find_map(|operand| match operand {
+        ColumnarValue::Array(array) => Some(array.len()),
+        ColumnarValue::Scalar(_) => None,
+    });
+    let result = compute(rows.unwrap_or(1))?;
+    match rows {
+        None => ScalarValue::try_from_array(&result, 0).map(ColumnarValue::Scalar),
+        Some(_) => Ok(ColumnarValue::Array(result)),
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanBuilder, Int64Builder, StringBuilder};
+use arrow::array::{ArrayRef, BooleanBuilder, Int64Builder, ListBuilder, StringBuilder};
 use datafusion_common::{Result, exec_datafusion_err, exec_err};
 
 use super::Matcher;
@@ -62,6 +62,56 @@ pub fn extract(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
             result = Some(&text[range.unwrap_or_default()]);
         }
         results.append_option(result);
+        Ok(())
+    })?;
+    Ok(Arc::new(results.finish()))
+}
+
+/// Also takes the number of a group.
+pub fn extract_all(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    parts_of_texts(operands, rows, |text, matcher, group, parts| {
+        let group = matcher.checked_group(group)?;
+        matcher.for_each_match(text, group > 0, |matcher, found| {
+            parts.append_value(
+                &text[if group > 0 { matcher.group(group).unwrap_or_default() } else { found }],
+            );
+            Ok(true)
+        })
+    })
+}
+
+/// Also takes the greatest number of parts, if that is positive.
+pub fn split(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    let is_by_character = Texts::of(&operands[1])?.first() == Some("");
+    parts_of_texts(operands, rows, |text, matcher, mut limit, parts| {
+        let mut start = 0;
+        matcher.for_each_match(text, false, |_, found| {
+            if limit == 1 || is_by_character && found.end == text.len() {
+                return Ok(false);
+            }
+            // As in Java, an empty match at the start gives no part.
+            if found.end > 0 {
+                parts.append_value(&text[std::mem::replace(&mut start, found.end)..found.start]);
+                limit = limit.saturating_sub(1);
+            }
+            Ok(true)
+        })?;
+        parts.append_value(&text[start..]);
+        Ok(())
+    })
+}
+
+fn parts_of_texts(
+    operands: &[ArrayRef],
+    rows: usize,
+    append: impl Fn(&str, &mut Matcher, i64, &mut StringBuilder) -> Result<()>,
+) -> Result<ArrayRef> {
+    let numbers = Integers::of(&operands[4])?;
+    let mut results = ListBuilder::with_capacity(StringBuilder::new(), rows);
+    for_each_row(operands, rows, |row, input| {
+        let input = input.zip(numbers.at(row));
+        let appended = input.map(|((text, matcher), number)| append(text, matcher, number, results.values()));
+        results.append(appended.transpose()?.is_some());
         Ok(())
     })?;
     Ok(Arc::new(results.finish()))

@@ -44,6 +44,9 @@ impl RelationalPlan {
                 let name = if spec.order.is_empty() { "Take" } else { "Sort" };
                 format!("{name}{order}{}", range(spec.limit, spec.offset))
             }
+            Relation::Generate { input, spec, .. } => {
+                format!("Generate from {}", self.columns(*input)[spec.source].name)
+            }
             Relation::UnionAll { .. } => "Union all".into(),
         }
     }

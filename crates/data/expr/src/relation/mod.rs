@@ -6,6 +6,7 @@
 //! Rows have no order, except those of the last node if it is a sort or an ordered aggregation.
 
 mod display;
+mod generate;
 mod join;
 mod sources;
 mod window;
@@ -14,6 +15,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use serde::{Deserialize, Serialize};
 use tidewater_types::{Failure, ensure_valid};
 
+pub use self::generate::GenerateSpec;
 pub use self::join::{JoinKey, JoinSpec, JoinType};
 pub use self::sources::{TableRead, batch_of_values};
 pub use self::window::{
@@ -79,6 +81,11 @@ pub enum Relation {
     Sort {
         input: NodeId,
         spec: SortSpec,
+    },
+    Generate {
+        input: NodeId,
+        spec: GenerateSpec,
+        kept_columns: usize,
     },
     /// All inputs have the same types. The first gives the names.
     UnionAll {
@@ -149,6 +156,7 @@ impl Relation {
             Self::Project { input, .. }
             | Self::Aggregate { input, .. }
             | Self::Window { input, .. }
+            | Self::Generate { input, .. }
             | Self::Sort { input, .. } => vec![*input],
             Self::Join { left, right, .. } => vec![*left, *right],
             Self::UnionAll { inputs } => inputs.clone(),
@@ -166,6 +174,9 @@ impl Relation {
             Self::Aggregate { query, .. } => columns_of(&query.select),
             Self::Window { input, spec } => spec.output_columns(&nodes[*input].columns),
             Self::Sort { input, spec } => nodes[*input].columns[..spec.kept_columns].to_vec(),
+            Self::Generate { input, spec, kept_columns } => {
+                spec.output_columns(&nodes[*input].columns, *kept_columns)
+            }
             Self::UnionAll { inputs } => nodes[inputs[0]].columns.clone(),
         }
     }
@@ -187,6 +198,7 @@ impl Relation {
             Self::Aggregate { input, query } => types(&query.columns) == types(columns(input)),
             Self::Window { input, spec } => spec.fits(columns(input)),
             Self::Sort { input, spec } => spec.fits(columns(input)),
+            Self::Generate { input, spec, kept_columns } => spec.fits(columns(input), *kept_columns),
             Self::UnionAll { inputs } => {
                 !inputs.is_empty() && inputs.iter().all(|it| types(columns(it)) == types(columns(&inputs[0])))
             }

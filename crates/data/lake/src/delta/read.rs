@@ -21,6 +21,7 @@ use tidewater_datasource::{
     AllowedPaths, DECLARED_TYPE, DeferredChecks, InputTable, RowDeletes, TableSpec, ambiguous_name,
     collated_columns, encode_partition_values, parallel_map_with,
 };
+use tidewater_nested::{list_of, map_of, struct_of, unsupported};
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
 
 use super::engine::DeltaEngine;
@@ -32,7 +33,6 @@ struct DeltaColumn {
     field: Field,
     /// The names on its path in the data files and in the log.
     physical_path: Vec<String>,
-    field_id: Option<i32>,
 }
 
 /// If the table `must_be_uniform`, its folder has Iceberg metadata too, and the user has not chosen between them.
@@ -114,7 +114,8 @@ pub(crate) fn open_table(
     input.options.ignores_case = true;
     input.options.snapshot = Some(format!("version {} of a Delta table", snapshot.version()));
     if mode != ColumnMappingMode::None {
-        input.options.column_mapping = columns.iter().map(|column| column.mapping(mode)).collect();
+        let root = schema::DataType::Struct(Box::new(snapshot.schema().as_ref().clone()));
+        add_mappings(&root, mode, ["", ""], &mut input.options.column_mapping);
     }
     let paths =
         columns.into_iter().map(|column| (column.field.name().clone(), column.physical_path)).collect();
@@ -128,14 +129,31 @@ fn is_uniform(snapshot: &SnapshotRef) -> bool {
     properties.get("delta.universalFormat.enabledFormats").is_some_and(|formats| formats.contains("iceberg"))
 }
 
-impl DeltaColumn {
-    fn mapping(&self, mode: ColumnMappingMode) -> ColumnMapping {
-        let is_by_id = mode == ColumnMappingMode::Id;
-        ColumnMapping {
-            name: self.field.name().clone(),
-            field_id: self.field_id.filter(|_| is_by_id),
-            physical_names: (!is_by_id).then(|| vec![self.physical_path.join(".")]),
+/// Says how the files identify each field within a type. `prefixes` start its paths in the table and in the files.
+fn add_mappings(
+    data_type: &schema::DataType,
+    mode: ColumnMappingMode,
+    prefixes: [&str; 2],
+    mappings: &mut Vec<ColumnMapping>,
+) {
+    let parts = match data_type {
+        schema::DataType::Array(list) => vec![("element", list.element_type(), None)],
+        schema::DataType::Map(map) => vec![("key", map.key_type(), None), ("value", map.value_type(), None)],
+        schema::DataType::Struct(fields) => {
+            fields.fields().map(|it| (it.name().as_str(), it.data_type(), Some(it))).collect()
         }
+        _ => Vec::new(),
+    };
+    let is_by_id = mode == ColumnMappingMode::Id;
+    for (part, data_type, field) in parts {
+        let name = format!("{}{part}", prefixes[0]);
+        let physical = format!("{}{}", prefixes[1], field.map_or(part, |field| field.physical_name(mode)));
+        mappings.extend(field.map(|field| ColumnMapping {
+            name: name.clone(),
+            field_id: field.column_mapping_id().and_then(|id| id.try_into().ok()).filter(|_| is_by_id),
+            physical_names: (!is_by_id).then(|| vec![physical.clone()]),
+        }));
+        add_mappings(data_type, mode, [&(name + "."), &(physical + ".")], mappings);
     }
 }
 
@@ -154,11 +172,10 @@ fn flatten(
             None => (field.name().clone(), Vec::new()),
         };
         physical_path.push(field.physical_name(mode).into());
-        let field_id = field.column_mapping_id().and_then(|id| id.try_into().ok());
+
         columns.push(DeltaColumn {
             field: Field::new(name, arrow_type(field.data_type())?, true),
             physical_path,
-            field_id,
         });
         if let schema::DataType::Struct(children) = field.data_type() {
             flatten(children, mode, Some(columns.len() - 1), columns)?;
@@ -167,11 +184,14 @@ fn flatten(
     Ok(())
 }
 
-/// An unsupported type becomes a list whose item is named after that type. Queries may not use lists, so only
-/// a query that needs the column is refused.
 fn arrow_type(data_type: &schema::DataType) -> Result<DataType, KernelError> {
-    let unsupported = |name: &str| DataType::List(Field::new(name, DataType::Null, true).into());
     Ok(match data_type {
+        schema::DataType::Array(list) => list_of(arrow_type(list.element_type())?),
+        schema::DataType::Map(map) => map_of(arrow_type(map.key_type())?, arrow_type(map.value_type())?),
+        schema::DataType::Struct(fields) => {
+            let fields = fields.fields().map(|field| Ok((field.name(), arrow_type(field.data_type())?)));
+            struct_of(fields.collect::<Result<Vec<_>, KernelError>>()?)
+        }
         schema::DataType::Variant(_) => unsupported("variant"),
         schema::DataType::Primitive(PrimitiveType::IntervalYearMonth | PrimitiveType::IntervalDayTime) => {
             unsupported("interval")

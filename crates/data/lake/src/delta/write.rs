@@ -569,12 +569,18 @@ fn delta_type(result: &DataType) -> DataType {
         }
         DataType::FixedSizeBinary(_) => DataType::Binary,
         DataType::Null => DataType::Utf8,
+        DataType::List(_) | DataType::Map(..) | DataType::Struct(_) => {
+            tidewater_nested::map_leaves(result, &delta_type)
+        }
         other => other.clone(),
     }
 }
 
 /// Whether the two types hold the same kind of value. Each value is checked when it is converted.
 fn is_convertible(from: &DataType, to: &DataType) -> bool {
+    if from.is_nested() {
+        return tidewater_nested::fits(from, to, &is_convertible);
+    }
     let are_timestamps = matches!((from, to), (DataType::Timestamp(..), DataType::Timestamp(..)));
     delta_type(from) == *to
         || *from == DataType::Null

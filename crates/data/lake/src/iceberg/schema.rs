@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, Field, SchemaRef, TimeUnit};
 use arrow::util::display::array_value_to_string;
 use iceberg::spec::{
     Datum, MappedField, NameMapping, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
-    StructType, TableMetadata, Transform, Type,
+    TableMetadata, Transform, Type,
 };
 use tidewater_datasource::{FileOpener, InputTable, SplitScan, StoredAs, parse_value, scan_file};
 use tidewater_types::{ColumnMapping, Failure, InputFormat, TaskError};
@@ -29,6 +29,8 @@ pub(super) struct IcebergColumn {
     pub id: i32,
     pub field: Field,
     pub has_initial_default: bool,
+    /// Whether it is a part of a list or a map, and so cannot be read alone.
+    is_repeated: bool,
     primitive_type: Option<PrimitiveType>,
     physical_names: Option<Vec<String>>,
 }
@@ -40,7 +42,7 @@ pub(super) struct IcebergColumns(Vec<IcebergColumn>);
 impl IcebergColumns {
     pub fn new(schema: &Schema, metadata: &TableMetadata) -> iceberg::Result<Self> {
         let mut columns = Self(Vec::new());
-        columns.add(schema.as_struct(), "");
+        columns.add(schema.as_struct().fields(), "", false);
         if let Some(mapping) = metadata.properties().get(NAME_MAPPING) {
             columns.0.iter_mut().for_each(|column| column.physical_names = Some(Vec::new()));
             mapping.parse::<NameMapping>()?.fields().iter().for_each(|field| columns.add_names(field, ""));
@@ -48,8 +50,8 @@ impl IcebergColumns {
         Ok(columns)
     }
 
-    fn add(&mut self, fields: &StructType, prefix: &str) {
-        for field in fields.fields() {
+    fn add(&mut self, fields: &[Arc<NestedField>], prefix: &str, is_repeated: bool) {
+        for field in fields {
             let name = format!("{prefix}{}", field.name);
             self.0.push(IcebergColumn {
                 id: field.id,
@@ -57,9 +59,14 @@ impl IcebergColumns {
                 has_initial_default: field.initial_default.is_some(),
                 primitive_type: field.field_type.as_primitive_type().cloned(),
                 physical_names: None,
+                is_repeated,
             });
-            if let Type::Struct(children) = &*field.field_type {
-                self.add(children, &format!("{name}."));
+            let prefix = format!("{name}.");
+            match &*field.field_type {
+                Type::Struct(children) => self.add(children.fields(), &prefix, is_repeated),
+                Type::List(list) => self.add(std::slice::from_ref(&list.element_field), &prefix, true),
+                Type::Map(map) => self.add(&[map.key_field.clone(), map.value_field.clone()], &prefix, true),
+                _ => {}
             }
         }
     }
@@ -83,7 +90,8 @@ impl IcebergColumns {
     }
 
     pub fn arrow_schema(&self) -> SchemaRef {
-        arrow::datatypes::Schema::new(Vec::from_iter(self.0.iter().map(|column| column.field.clone()))).into()
+        let columns = self.0.iter().filter(|column| !column.is_repeated);
+        arrow::datatypes::Schema::new(Vec::from_iter(columns.map(|column| column.field.clone()))).into()
     }
 
     /// Returns a file's values of the columns that partition it unchanged. A file that was imported from a Hive table
@@ -264,8 +272,7 @@ fn arrow_field(field: &NestedField) -> Field {
                 vec![arrow_field(&map.key_field).with_nullable(false), arrow_field(&map.value_field)];
             DataType::Map(Field::new_struct("entries", entries, false).into(), false)
         }
-        // A variant is presented as a list, so that a query which uses the column is refused.
-        Type::Variant(_) => DataType::List(Field::new("variant", DataType::Null, true).into()),
+        Type::Variant(_) => tidewater_nested::unsupported("variant"),
     };
     let stored_as = match field.field_type.as_primitive_type() {
         Some(PrimitiveType::Uuid) => Some(StoredAs::Uuid),

@@ -1,4 +1,4 @@
-//! Reads one column of a slice, through its column chunks and their pages.
+//! Reads one leaf column of a slice, through its column chunks and their pages. Within a list, each level counts as a row here.
 
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use super::codec::Codec;
 use super::convert::{check_precision, decimal_from_bytes, wide_decimal_from_bytes};
 use super::encodings::{PLAIN, PLAIN_DICTIONARY, RLE, ValueEncoding};
 use super::footer::ColumnChunk;
+use super::levels::LevelReader;
 use super::page::PageStream;
 use super::page_header::{DataPageHeader, LevelLayout, PageHeader, PageType};
 use super::projection::ProjectedColumn;
@@ -48,6 +49,8 @@ pub(super) struct ColumnReader {
     rows_to_skip: u64,
     /// The bytes of the largest dictionary so far.
     pub largest_dictionary: usize,
+    /// For a leaf of a nested column, the levels of the values that have been decoded.
+    pub levels: Option<Box<LevelReader>>,
 }
 
 impl ColumnReader {
@@ -75,6 +78,7 @@ impl ColumnReader {
                 uncompressed_size: 0,
                 dictionary_size: 0,
                 rows: 0,
+                values: 0,
             },
             always_compressed,
             page,
@@ -86,6 +90,7 @@ impl ColumnReader {
             excess: None,
             rows_to_skip: 0,
             largest_dictionary: 0,
+            levels: None,
         })
     }
 
@@ -137,10 +142,11 @@ impl ColumnReader {
                 let width = self.logical.primitive_width().unwrap_or(0).max(size_of::<u64>());
                 count = count.max(self.page.budget.decode_ahead / width).min(self.without_levels);
             }
-            let nulls = self
-                .definition_levels
-                .as_mut()
-                .map_or(Ok(None), |definition_levels| definition_levels.read(count))?;
+            let nulls = match (&mut self.definition_levels, &mut self.levels) {
+                (_, Some(levels)) => levels.read(count)?,
+                (Some(definition_levels), None) => definition_levels.read(count)?,
+                (None, None) => None,
+            };
             (self.with_levels, self.without_levels) =
                 (PageRows { count, nulls }, self.without_levels - count);
         }
@@ -251,6 +257,8 @@ impl ColumnReader {
                 page.start(self.chunk.codec, size)?;
                 if self.leaf.is_optional() && encoding != RLE {
                     return Err(ScanError::Unsupported(format!("encoding {encoding} of NULLs")));
+                } else if let Some(levels) = &mut self.levels {
+                    levels.load(page, None, budget)?;
                 } else if self.leaf.is_optional() {
                     let length = u32::from_le_bytes(page.array()?) as usize;
                     self.definition_levels = Some(DefinitionLevels::load(
@@ -263,10 +271,14 @@ impl ColumnReader {
             }
             LevelLayout::V2 { repetition, definition, is_compressed } => {
                 let size = size.checked_sub(repetition + definition).ok_or_else(unexpected_eof)?;
-                page.reader.skip(repetition)?;
-                let definition_levels =
-                    DefinitionLevels::load(&mut page.reader, definition, max_level, budget)?;
-                self.definition_levels = self.leaf.is_optional().then_some(definition_levels);
+                if let Some(levels) = &mut self.levels {
+                    levels.load(&mut page.reader, Some([repetition, definition]), budget)?;
+                } else {
+                    page.reader.skip(repetition)?;
+                    let definition_levels =
+                        DefinitionLevels::load(&mut page.reader, definition, max_level, budget)?;
+                    self.definition_levels = self.leaf.is_optional().then_some(definition_levels);
+                }
                 let codec = if is_compressed || self.always_compressed {
                     self.chunk.codec
                 } else {

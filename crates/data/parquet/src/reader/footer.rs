@@ -29,6 +29,8 @@ pub(super) struct ColumnChunk {
     /// The compressed size of the dictionary page, or zero if the footer does not give its offset.
     pub dictionary_size: u64,
     pub rows: u64,
+    /// The number of its levels. It exceeds that of its rows only within a list or a map.
+    pub values: u64,
 }
 
 /// The row groups that one slice reads.
@@ -264,7 +266,9 @@ impl RowGroupSelection {
                 let codec = Codec::from_id(required(numbers[CODEC])?)?;
                 let uncompressed_size = required(numbers[TOTAL_UNCOMPRESSED_SIZE])? as usize;
                 let dictionary_size = required(numbers[DATA_PAGE_OFFSET])? - bytes.start;
-                kept.push(ColumnChunk { bytes, codec, uncompressed_size, dictionary_size, rows });
+                let values =
+                    if leaf.max_repetition_level > 0 { required(numbers[NUM_VALUES])? } else { rows };
+                kept.push(ColumnChunk { bytes, codec, uncompressed_size, dictionary_size, rows, values });
             }
         }
         Ok(())
@@ -274,6 +278,7 @@ impl RowGroupSelection {
 // The fields of Thrift's `ColumnMetaData`.
 const PHYSICAL_TYPE: usize = 1;
 const CODEC: usize = 4;
+const NUM_VALUES: usize = 5;
 const TOTAL_UNCOMPRESSED_SIZE: usize = 6;
 const TOTAL_COMPRESSED_SIZE: usize = 7;
 const DATA_PAGE_OFFSET: usize = 9;

@@ -7,8 +7,11 @@ mod column;
 mod convert;
 mod created_by;
 mod encodings;
+mod field;
 mod footer;
+mod levels;
 mod lz4;
+mod nested;
 mod page;
 mod page_header;
 mod projection;
@@ -23,19 +26,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, new_null_array};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, SchemaRef};
 use tidewater_fileio::{
-    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanMemory, ScanOutput, ScanStats, SliceReader,
-    corrupt,
+    BATCH_ROWS, DecodedColumns, OpenFile, Result, RowFilter, ScanError, ScanMemory, ScanOutput, ScanStats,
+    SliceReader, corrupt,
 };
 use tidewater_types::ReadOptions;
 
 pub use self::annotations::{Annotations, digits_of};
 use self::codec::{Codec, WINDOW_MEMORY};
 use self::column::ColumnReader;
+use self::field::FieldReader;
 use self::footer::ColumnChunk;
 pub use self::footer::{Footer, MAGIC};
-use self::projection::{FilePruningFn, ProjectedColumn, project};
+use self::nested::{LeafBuffer, NestedReader, Shape};
+use self::projection::{FilePruningFn, ProjectedColumn, ProjectedField, project};
 pub use self::schema::FileColumn;
 
 /// Reads the row groups of one slice of a file.
@@ -50,16 +55,16 @@ pub struct ParquetSlice {
     file: OpenFile,
     budget: ScanMemory,
     wanted: SchemaRef,
-    /// `None` for a column that is NULL in the whole file, because the file lacks it or gives it the NULL type.
-    leaves: Vec<Option<ProjectedColumn>>,
-    /// For each leaf that is present, its chunk in each row group.
+    /// One for each wanted column.
+    fields: Vec<ProjectedField>,
+    /// For each of their leaves, its chunk in each row group.
     chunks: Vec<Arc<[ColumnChunk]>>,
     /// The row group that is being read, and how many of its rows have been returned.
     row_group: usize,
     row_in_group: u64,
     always_compressed: bool,
-    /// The current pass's reader for each of `leaves`.
-    columns: Vec<Option<ColumnReader>>,
+    /// The current pass's reader for each of `fields`, unless that is NULL in the whole file.
+    columns: Vec<Option<FieldReader>>,
     rows_left: u64,
     rows_left_in_pass: u64,
     batch_rows: usize,
@@ -78,14 +83,14 @@ impl ParquetSlice {
         pruning: Option<FilePruningFn>,
         budget: &ScanMemory,
     ) -> Result<Self> {
-        let (leaves, selection) = project(&mut file, slice, wanted, options, pruning, budget)?;
+        let (fields, selection) = project(&mut file, slice, wanted, options, pruning, budget)?;
         selection.chunks.iter().try_for_each(|chunks| check_disjoint(chunks))?;
         let row_bytes: usize =
             wanted.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4) + 4).sum();
         Ok(Self {
             budget: budget.clone(),
             wanted: wanted.clone(),
-            leaves,
+            fields,
             chunks: selection.chunks.into_iter().map(Arc::from).collect(),
             row_group: 0,
             row_in_group: 0,
@@ -149,22 +154,49 @@ impl ParquetSlice {
             self.budget.clone()
         };
         let fields = self.wanted.fields();
-        let variable_width =
-            fields.iter().filter(|field| field.data_type().primitive_width().is_none()).count();
+        let shares =
+            |(field, projected): (&FieldRef, &ProjectedField)| match field.data_type().primitive_width() {
+                Some(_) => 0,
+                // A leaf of a nested column also holds what it has decoded ahead.
+                None if field.data_type().is_nested() => 2 * projected.leaves.len(),
+                None => 1,
+            };
+        let variable_width: usize = fields.iter().zip(&self.fields).map(shares).sum();
         let max_batch_bytes = budget.batch / 2 / variable_width.max(1);
         let readers = pass.iter().map(|chunks| chunks.iter().map(|chunk| chunk.bytes.clone()));
         let file = self.file.stage_ranges(readers, budget)?;
         let mut all_chunks = self.chunks.iter();
-        let mut open = |leaf: &ProjectedColumn| {
+        let mut open = |leaf: &ProjectedColumn, is_part: bool| {
             let shared = all_chunks.next().expect("chunks for each leaf").clone();
             let chunks = &shared[row_groups.clone()];
             let memory = (budget.read_ahead as f64 * size(chunks) as f64 / total as f64) as usize;
             let reader = file.range_reader(chunks.iter().map(|chunk| chunk.bytes.clone()), memory, budget)?;
-            let chunks = row_groups.clone().map(move |row_group| shared[row_group].clone());
+            let own = if is_part { chunks.to_vec() } else { Vec::new() };
+            let as_rows = move |at: usize| ColumnChunk { rows: shared[at].values, ..shared[at].clone() };
+            let chunks = row_groups.clone().map(as_rows);
             ColumnReader::new(leaf, chunks, self.always_compressed, reader, max_batch_bytes, budget)
+                .map(|it| (it, own))
         };
-        let columns = self.leaves.iter().zip(fields).map(|(leaf, field)| {
-            leaf.as_ref().map(|leaf| open(leaf).map_err(|error| error.in_column(field.name()))).transpose()
+        let mut open_field = |ProjectedField { shape, leaves }: &ProjectedField, field: &FieldRef| {
+            Ok(match shape {
+                Shape::Missing => None,
+                Shape::Leaf(_) => Some(FieldReader::Flat(open(&leaves[0], false)?.0.into())),
+                Shape::Group { .. } => {
+                    let buffer = |leaf| {
+                        let (reader, chunks) = open(leaf, true)?;
+                        Ok(LeafBuffer::new(leaf, reader, chunks, max_batch_bytes, budget))
+                    };
+                    let leaves = leaves.iter().map(buffer).collect::<Result<_>>()?;
+                    Some(FieldReader::Nested(NestedReader::new(
+                        shape.clone(),
+                        field.data_type().clone(),
+                        leaves,
+                    )))
+                }
+            })
+        };
+        let columns = self.fields.iter().zip(fields).map(|(projected, field)| {
+            open_field(projected, field).map_err(|error: ScanError| error.in_column(field.name()))
         });
         self.columns = columns.collect::<Result<_>>()?;
         Ok(())
@@ -288,7 +320,7 @@ impl SliceReader for ParquetSlice {
     }
 
     fn stats(&self) -> ScanStats {
-        let in_pass = self.columns.iter().flatten().map(|column| column.largest_dictionary).sum();
+        let in_pass = self.columns.iter().flatten().map(FieldReader::largest_dictionaries).sum();
         ScanStats { dictionary_bytes: self.stats.dictionary_bytes.max(in_pass), ..self.stats }
     }
 }

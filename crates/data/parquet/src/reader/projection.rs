@@ -4,13 +4,15 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, new_null_array};
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use parquet::basic::Type;
 use tidewater_fileio::{OpenFile, Result, ScanError, ScanMemory};
+use tidewater_nested::children;
 use tidewater_types::ReadOptions;
 
 use super::annotations::{Annotations, digits_of};
 use super::footer::{Footer, RowGroupSelection};
+use super::nested::Shape;
 use super::schema::{FileColumn, LeafColumn};
 use super::statistics::Statistics;
 use crate::types::{ambiguous_name, stored_type};
@@ -19,7 +21,13 @@ use crate::widening::{common_type, convert};
 /// Like [`PruningFn`](tidewater_fileio::PruningFn), for the columns that are read from the file.
 pub(super) type FilePruningFn<'a> = &'a dyn Fn(Vec<Option<ArrayRef>>) -> bool;
 
-/// A wanted column that the file has.
+/// A wanted column, and the file's leaves that are read for it.
+pub(super) struct ProjectedField {
+    pub shape: Shape,
+    pub leaves: Vec<ProjectedColumn>,
+}
+
+/// A wanted leaf that the file has.
 #[derive(Clone)]
 pub(super) struct ProjectedColumn {
     pub leaf: LeafColumn,
@@ -37,7 +45,7 @@ pub(super) fn project(
     options: &ReadOptions,
     pruning: Option<FilePruningFn>,
     budget: &ScanMemory,
-) -> Result<(Vec<Option<ProjectedColumn>>, RowGroupSelection)> {
+) -> Result<(Vec<ProjectedField>, RowGroupSelection)> {
     let annotations =
         match options.duration_units.iter().any(|(name, _)| wanted.fields().find(name).is_some()) {
             true => Footer::read(file, budget)?.into_annotations(budget)?,
@@ -49,7 +57,11 @@ pub(super) fn project(
     if let Some(allowed) = options.allowed_columns() {
         allowed.check(footer.columns.iter().map(|it| it.name.as_str())).map_err(ScanError::InvalidData)?;
     }
-    let find = |field| ProjectedColumn::find(&footer.columns, &annotations, field, options);
+    let find = |field: &Field| {
+        let mut matcher = Matcher { annotations: &annotations, options, leaves: Vec::new() };
+        let column = find_file_column(&footer.columns, field.name(), options)?;
+        Ok::<_, ScanError>(ProjectedField { shape: matcher.shape(column, field)?, leaves: matcher.leaves })
+    };
     let found = Vec::from_iter(wanted.fields().iter().map(|field| (field, find(field))));
     // The type of a column that has no values conflicts with no other.
     let null_columns = match found.iter().any(|(_, found)| found.is_err()) {
@@ -58,29 +70,35 @@ pub(super) fn project(
     };
     let is_null = |field: &Field| {
         let column = find_file_column(&footer.columns, field.name(), options);
-        !field.data_type().is_nested() && matches!(column, Ok(Some(it)) if null_columns.contains(&it.name))
+        matches!(column, Ok(Some(it)) if null_columns.contains(&it.name))
     };
     let columns = found.into_iter().map(|(field, found)| {
-        found.or_else(|error| if is_null(field) { Ok(None) } else { Err(error.in_column(field.name())) })
+        let missing = ProjectedField { shape: Shape::Missing, leaves: Vec::new() };
+        found.or_else(|error| if is_null(field) { Ok(missing) } else { Err(error.in_column(field.name())) })
     });
     let mut columns = columns.collect::<Result<Vec<_>>>()?;
-    let leaves: Vec<LeafColumn> = columns.iter().flatten().map(|column| column.leaf).collect();
-    let select = |footer: Footer, columns: &[Option<ProjectedColumn>], unreliable_leaves: &[usize]| {
+    let leaves: Vec<LeafColumn> =
+        columns.iter().flat_map(|it| &it.leaves).map(|column| column.leaf).collect();
+    let select = |footer: Footer, columns: &[ProjectedField], unreliable_leaves: &[usize]| {
         let may_match = |statistics: &[Statistics], rows: u64| {
-            let bounds = columns.iter().zip(wanted.fields()).map(|(column, field)| match column {
-                Some(column) if unreliable_leaves.contains(&column.leaf.index) => None,
-                Some(column) => column.bounds(&statistics[column.leaf.index], rows),
-                None => Some(new_null_array(field.data_type(), 1)),
+            let bounds = columns.iter().zip(wanted.fields()).map(|(column, field)| {
+                match (&column.shape, &column.leaves[..]) {
+                    (Shape::Missing, _) => Some(new_null_array(field.data_type(), 1)),
+                    (Shape::Leaf(_), [column]) if !unreliable_leaves.contains(&column.leaf.index) => {
+                        column.bounds(&statistics[column.leaf.index], rows)
+                    }
+                    _ => None,
+                }
             });
             pruning.is_none_or(|pruning| pruning(bounds.collect()))
         };
         footer.select_row_groups(&leaves, slice, pruning.and(Some(&may_match)), budget)
     };
     let mut selection = select(footer, &columns, &[])?;
-    for column in columns.iter_mut().flatten() {
+    for column in columns.iter_mut().flat_map(|it| &mut it.leaves) {
         column.leaf.rebase = selection.calendar.rebase_for(column.leaf.physical, &column.decoded);
     }
-    let is_rebased = columns.iter().flatten().any(|column| column.leaf.rebase.is_some());
+    let is_rebased = columns.iter().flat_map(|it| &it.leaves).any(|column| column.leaf.rebase.is_some());
     // The writer's name comes last in the footer, so only now is it known whether the statistics are reliable.
     if selection.pruned_row_groups > 0 && (is_rebased || !selection.unreliable_leaves.is_empty()) {
         selection = select(Footer::read(file, budget)?, &columns, &selection.unreliable_leaves)?;
@@ -134,31 +152,86 @@ fn parents(name: &str) -> impl Iterator<Item = &str> {
     name.match_indices('.').map(|(dot, _)| &name[..dot])
 }
 
+/// Matches the parts of one wanted column to the file's.
+struct Matcher<'a> {
+    annotations: &'a Annotations,
+    options: &'a ReadOptions,
+    leaves: Vec<ProjectedColumn>,
+}
+
+impl Matcher<'_> {
+    /// `wanted` is named by its path in the table.
+    fn shape(&mut self, column: Option<&FileColumn>, wanted: &Field) -> Result<Shape> {
+        let Some(column) = column.filter(|column| !column.logical.is_null()) else {
+            return Ok(Shape::Missing);
+        };
+        let leaf = self.leaves.len();
+        if !wanted.data_type().is_nested() {
+            self.leaves.push(ProjectedColumn::new(column, self.annotations, wanted, self.options)?);
+            return Ok(Shape::Leaf(leaf));
+        } else if children(wanted.data_type()).is_empty() {
+            return Err(ScanError::Unsupported(format!("the type {}", wanted.data_type())));
+        } else if std::mem::discriminant(&column.logical) != std::mem::discriminant(wanted.data_type()) {
+            return Err(conflict(column, wanted));
+        }
+        let mut matched = 0;
+        let child = |(at, field): (usize, &FieldRef)| {
+            let (part, found) = match wanted.data_type() {
+                DataType::Struct(_) => (field.name().as_str(), None),
+                _ => (&column.children[at].name[column.name.len() + 1..], Some(&column.children[at])),
+            };
+            let path = format!("{}.{part}", wanted.name());
+            let found = match found {
+                None if self.options.column_mapping.iter().any(|mapping| mapping.name == path) => {
+                    find_file_column(&column.children, &path, self.options)?
+                }
+                None => find_by_name(&column.children, &format!("{}.{part}", column.name), self.options)?,
+                found => found,
+            };
+            matched += usize::from(found.is_some());
+            self.shape(found, &Field::new(path, field.data_type().clone(), true))
+        };
+        let children = children(wanted.data_type()).iter().enumerate().map(child).collect::<Result<_>>()?;
+        if matched < column.children.len() && !self.options.csv.column_names.is_empty() {
+            return Err(ScanError::InvalidData(
+                "it has a field that the files which the schema was taken from lack: add #schema_files=all to the path".into(),
+            ));
+        }
+        // Even if all its parts are NULL, the group needs the levels of some leaf.
+        if self.leaves.len() == leaf {
+            let first =
+                std::iter::successors(Some(column), |it| it.children.first()).last().unwrap_or(column);
+            let decoded = if first.logical.is_null() { DataType::Int32 } else { first.logical.clone() };
+            let leaf = first.leaf.ok_or_else(|| conflict(column, wanted))?;
+            self.leaves.push(ProjectedColumn { leaf, decoded, converted: None });
+        }
+        Ok(Shape::Group { leaf, defined_level: column.defined_level, children })
+    }
+}
+
+fn conflict(column: &FileColumn, wanted: &Field) -> ScanError {
+    ScanError::InvalidData(format!(
+        "the files' schemas disagree: it is {} here, but {} in the table",
+        column.logical,
+        wanted.data_type()
+    ))
+}
+
 impl ProjectedColumn {
-    /// Returns `None` if the column is NULL in the whole file.
-    fn find(
-        columns: &[FileColumn],
+    fn new(
+        column: &FileColumn,
         annotations: &Annotations,
         wanted: &Field,
         options: &ReadOptions,
-    ) -> Result<Option<Self>> {
+    ) -> Result<Self> {
         let table_type = wanted.data_type();
-        if table_type.is_nested() {
-            return Err(ScanError::Unsupported(format!("the nested type {table_type}")));
-        }
-        let Some(column) = find_file_column(columns, wanted.name(), options)? else { return Ok(None) };
-        let conflict = || {
-            ScanError::InvalidData(format!(
-                "the files' schemas disagree: it is {} here, but {table_type} in the table",
-                column.logical
-            ))
-        };
+        let conflict = || conflict(column, wanted);
         let leaf = column.leaf.ok_or_else(conflict)?;
         if let Some(&(_, digits)) = options.duration_units.iter().find(|(name, _)| name == wanted.name()) {
             match (annotations.unit_of(&column.name), table_type) {
                 (Some(unit), DataType::Duration(wanted)) if unit != *wanted => {
                     let converted = Some(table_type.clone());
-                    return Ok(Some(Self { leaf, decoded: DataType::Duration(unit), converted }));
+                    return Ok(Self { leaf, decoded: DataType::Duration(unit), converted });
                 }
                 (Some(unit), _) if digits_of(unit) != digits => {
                     return Err(ScanError::InvalidData(format!(
@@ -171,7 +244,6 @@ impl ProjectedColumn {
             }
         }
         let needs_conversion = match (&column.logical, &stored_type(table_type)) {
-            (DataType::Null, _) => return Ok(None),
             (_, DataType::Decimal256(precision, _)) => {
                 return Err(ScanError::InvalidData(format!(
                     "it is a DECIMAL of {precision} digits, and at most 38 are supported. State a type that holds its \
@@ -195,10 +267,10 @@ impl ProjectedColumn {
             (found, _) if !table_type.is_null() && common_type(found, table_type).is_some() => true,
             _ => return Err(conflict()),
         };
-        Ok(Some(match needs_conversion {
+        Ok(match needs_conversion {
             true => Self { leaf, decoded: column.logical.clone(), converted: Some(table_type.clone()) },
             false => Self { leaf, decoded: table_type.clone(), converted: None },
-        }))
+        })
     }
 
     /// Returns a column chunk's bounds in the table's type.
@@ -220,9 +292,7 @@ fn find_file_column<'a>(
     let Some(mapping) = options.column_mapping.iter().find(|mapping| mapping.name == name) else {
         return find_by_name(columns, name, options);
     };
-    // A file whose columns are all lists or maps has no column that could be wanted, with or without ids.
-    let has_ids =
-        columns.iter().any(|it| it.field_id.is_some()) || columns.iter().all(|it| it.leaf.is_none());
+    let has_ids = columns.iter().any(|it| it.field_id.is_some());
     match (mapping.field_id, &mapping.physical_names) {
         (Some(id), _) if has_ids => Ok(columns.iter().find(|column| column.field_id == Some(id))),
         (_, Some(physical_names)) => physical_names

@@ -1,15 +1,16 @@
 //! Decodes a file's schema into its columns, with their Arrow types and their physical layout.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Fields, TimeUnit};
-use parquet::arrow::parquet_to_arrow_schema;
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use parquet::arrow::{PARQUET_FIELD_ID_META_KEY, parquet_to_arrow_schema};
 use parquet::basic::{ConvertedType, SortOrder, Type};
 use parquet::file::metadata::ParquetMetaDataReader;
-use parquet::schema::types::ColumnDescriptor;
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 use tidewater_fileio::{RangeReader, Result, corrupt};
+use tidewater_nested::{children, with_children};
 
 use super::calendar::Rebase;
 use super::thrift::ThriftReader;
@@ -32,7 +33,8 @@ thread_local! {
     static LAST_SCHEMA: RefCell<Option<(Vec<u8>, DecodedSchema)>> = const { RefCell::new(None) };
 }
 
-/// A top-level column, or a field of a struct. A field's name is its path, joined by dots.
+/// A top-level column, or a part of one. A part's name is its path, joined by dots, as in `stops.element.city`.
+#[derive(Clone)]
 pub struct FileColumn {
     pub name: String,
     /// A top-level column whose name has a dot may have the same name as a field.
@@ -41,10 +43,14 @@ pub struct FileColumn {
     /// The type that other Arrow readers give the column, such as Float16 where `logical` is Float32.
     pub written: DataType,
     pub stored_as: Option<StoredAs>,
-    /// The id by which table formats identify the column. Only leaves have one here.
+    /// The id by which table formats identify the column.
     pub(super) field_id: Option<i32>,
     /// `None` for lists, maps and structs.
     pub(super) leaf: Option<LeafColumn>,
+    /// The definition level from which it is not NULL.
+    pub(super) defined_level: u8,
+    /// The element of a list, the key and the value of a map, or the fields of a struct.
+    pub(super) children: Arc<[FileColumn]>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +62,8 @@ pub(super) struct LeafColumn {
     pub width: Option<usize>,
     /// The definition level of a value that is not NULL. It is the number of optional fields on the column's path.
     pub max_definition_level: u8,
+    /// The number of lists and maps around it.
+    pub max_repetition_level: u8,
     pub is_half_float: bool,
     /// Whether the format defines how its values compare, without which its bounds mean nothing.
     pub has_sort_order: bool,
@@ -97,43 +105,60 @@ pub(super) fn decode_schema_cached(encoded: &[u8]) -> Result<DecodedSchema> {
 fn decode_schema(encoded: &[u8]) -> Result<DecodedSchema> {
     let schema = ParquetMetaDataReader::decode_schema(encoded).map_err(corrupt)?;
     let fields = parquet_to_arrow_schema(&schema, None).map_err(corrupt)?.fields;
-    let mut flattener = Flattener { root: schema.name(), leaves: HashMap::new(), columns: Vec::new() };
-    for (index, leaf) in schema.columns().iter().enumerate().filter(|(_, leaf)| leaf.max_rep_level() == 0) {
-        flattener.leaves.entry(leaf.path().parts()).or_insert((index, leaf));
+    let mut walk = SchemaWalk { schema: &schema, next_leaf: 0 };
+    let mut columns = Vec::new();
+    for field in &fields {
+        walk.column(field, field.name().clone(), false, 0).list_with_fields(&mut columns);
     }
-    flattener.add(&fields, &mut Vec::new());
-    Ok((flattener.columns.into(), schema.num_columns()))
+    Ok((columns.into(), schema.num_columns()))
 }
 
-/// Lists a schema's columns, with the fields of each struct after the struct itself.
-struct Flattener<'a> {
-    root: &'a str,
-    /// The leaves that are in no list or map, by their paths.
-    leaves: HashMap<&'a [String], (usize, &'a ColumnDescriptor)>,
-    columns: Vec<FileColumn>,
+/// Visits Arrow's fields and Parquet's leaves together, which are in the same order.
+struct SchemaWalk<'a> {
+    schema: &'a SchemaDescriptor,
+    next_leaf: usize,
 }
 
-impl Flattener<'_> {
-    fn add(&mut self, fields: &Fields, path: &mut Vec<String>) {
-        for field in fields {
-            path.push(field.name().clone());
-            let name = path.join(".");
-            let data_type = field.data_type();
-            let leaf = self.leaves.get(&path[..]).filter(|_| !data_type.is_nested());
-            let info = leaf.map(|(_, leaf)| leaf.self_type().get_basic_info());
-            self.columns.push(FileColumn {
-                name,
-                is_field: path.len() > 1,
-                field_id: info.filter(|info| info.has_id()).map(|info| info.id()),
-                logical: leaf.map_or(data_type.clone(), |(_, leaf)| logical_type(data_type, leaf, self.root)),
-                written: data_type.clone(),
-                stored_as: info.and_then(|info| StoredAs::in_file(info, data_type)),
-                leaf: leaf.map(|&(index, leaf)| LeafColumn::new(index, leaf, data_type)),
-            });
-            if let DataType::Struct(children) = data_type {
-                self.add(children, path);
-            }
-            path.pop();
+impl SchemaWalk<'_> {
+    /// `level` is the definition level from which the column's parent has a place for it.
+    fn column(&mut self, field: &Field, name: String, is_field: bool, level: u8) -> FileColumn {
+        let written = field.data_type();
+        let defined_level = level + u8::from(field.is_nullable());
+        let child = |(at, child): (usize, &FieldRef)| {
+            let (part, is_repeated) = match written {
+                DataType::List(_) => ("element", true),
+                DataType::Map(..) => (["key", "value"][at], true),
+                _ => (child.name().as_str(), false),
+            };
+            self.column(child, format!("{name}.{part}"), true, defined_level + u8::from(is_repeated))
+        };
+        let children: Arc<[FileColumn]> = children(written).iter().enumerate().map(child).collect();
+        let index = self.next_leaf;
+        let leaf = self.schema.columns().get(index).filter(|_| !written.is_nested());
+        self.next_leaf += usize::from(leaf.is_some());
+        FileColumn {
+            name,
+            is_field,
+            field_id: field.metadata().get(PARQUET_FIELD_ID_META_KEY).and_then(|id| id.parse().ok()),
+            logical: match leaf {
+                Some(leaf) => logical_type(written, leaf, self.schema.name()),
+                None => with_children(written, children.iter().map(|child| child.logical.clone()).collect()),
+            },
+            written: written.clone(),
+            stored_as: leaf.and_then(|leaf| StoredAs::in_file(leaf.self_type().get_basic_info(), written)),
+            leaf: leaf.map(|leaf| LeafColumn::new(index, leaf, written)),
+            defined_level,
+            children,
+        }
+    }
+}
+
+impl FileColumn {
+    /// Lists the column, and then the fields of a struct.
+    fn list_with_fields(&self, columns: &mut Vec<Self>) {
+        columns.push(self.clone());
+        if matches!(self.logical, DataType::Struct(_)) {
+            self.children.iter().for_each(|field| field.list_with_fields(columns));
         }
     }
 }
@@ -152,6 +177,7 @@ impl LeafColumn {
                 Type::BYTE_ARRAY => None,
             },
             max_definition_level: leaf.max_def_level() as u8,
+            max_repetition_level: leaf.max_rep_level() as u8,
             is_half_float: *data_type == DataType::Float16,
             has_sort_order: leaf.physical_type() != Type::INT96 && leaf.sort_order() != SortOrder::UNDEFINED,
             rebase: None,

@@ -45,5 +45,8 @@ impl ColumnBuffer {
 
 /// What an array's own rows take, even if it is a slice of a longer array.
 pub fn value_bytes(array: &ArrayRef) -> usize {
-    array.to_data().get_slice_memory_size().unwrap_or(0)
+    match array.data_type().is_nested() {
+        true => tidewater_nested::bytes_of(array),
+        false => array.to_data().get_slice_memory_size().unwrap_or(0),
+    }
 }

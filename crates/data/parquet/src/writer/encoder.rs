@@ -12,7 +12,8 @@ use parquet::basic::{Compression, Encoding};
 use parquet::errors::Result;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
-use parquet::schema::types::{ColumnDescPtr, ColumnPath, Type, TypePtr};
+use parquet::schema::types::{ColumnPath, Type, TypePtr};
+use tidewater_nested::{depth, leaves};
 
 use super::checksums::{ChunkPages, RowGroupPages};
 use super::wide_decimals::WideDecimalEncoder;
@@ -22,32 +23,36 @@ const PAGE_BYTES: Range<usize> = 4 << 10..1 << 20;
 /// A dictionary and statistics each copy a value, and gain little from one that is longer than this.
 const MAX_SUMMARISED_BYTES: usize = 64 << 10;
 
-/// The encoder of one column chunk.
+/// The encoder of one column in one row group.
 pub enum ColumnEncoder {
-    Library(Box<ArrowColumnWriter>, ChunkPages),
+    /// It has a writer for each leaf.
+    Library(Vec<(ArrowColumnWriter, ChunkPages)>),
     WideDecimals(WideDecimalEncoder),
 }
 
 impl ColumnEncoder {
     pub fn write(&mut self, field: &Field, array: &ArrayRef) -> Result<()> {
         match self {
-            Self::Library(writer, _) => {
-                compute_leaves(field, array)?.iter().try_for_each(|leaf| writer.write(leaf))
-            }
+            Self::Library(writers) => compute_leaves(field, array)?
+                .iter()
+                .zip(writers)
+                .try_for_each(|(leaf, (writer, _))| writer.write(leaf)),
             Self::WideDecimals(encoder) => encoder.write(array.as_primitive()),
         }
     }
 
     pub fn memory_size(&self) -> usize {
         match self {
-            Self::Library(writer, _) => writer.memory_size(),
+            Self::Library(writers) => writers.iter().map(|(writer, _)| writer.memory_size()).sum(),
             Self::WideDecimals(encoder) => encoder.memory_size(),
         }
     }
 
     pub fn append_to(self, row_group: &mut SerializedRowGroupWriter<impl io::Write + Send>) -> Result<()> {
         match self {
-            Self::Library(writer, pages) => pages.append_to(writer.close()?.close().clone(), row_group),
+            Self::Library(writers) => writers
+                .into_iter()
+                .try_for_each(|(writer, pages)| pages.append_to(writer.close()?.close().clone(), row_group)),
             Self::WideDecimals(encoder) => encoder.append_to(row_group),
         }
     }
@@ -105,21 +110,31 @@ impl Encoders {
         let file = SerializedFileWriter::new(io::sink(), root.into(), properties.build().into())?;
         let page_bytes = self.page_bytes(&columns);
         let schema = Schema::new(&self.schema.fields()[columns]);
-        let pages = Vec::from_iter(schema.fields().iter().map(|_| ChunkPages::default()));
+        let fields = schema.fields().clone();
+        let leaves = file.schema_descr();
+        let pages = Vec::from_iter(leaves.columns().iter().map(|_| ChunkPages::default()));
         let writers = ArrowRowGroupWriterFactory::try_new(&file, schema.into())?
             .with_page_store_factory(Arc::new(RowGroupPages(pages.clone())))
             .create_column_writers(0)?;
-        let choose =
-            |((writer, pages), column): (_, &ColumnDescPtr)| match WideDecimalEncoder::accepts(column) {
-                true => ColumnEncoder::WideDecimals(WideDecimalEncoder::new(column.clone(), page_bytes)),
-                false => ColumnEncoder::Library(Box::new(writer), pages),
-            };
-        Ok(writers.into_iter().zip(pages).zip(file.schema_descr().columns()).map(choose).collect())
+        let mut encoders = Vec::from_iter(fields.iter().map(|_| ColumnEncoder::Library(Vec::new())));
+        for (leaf, writer) in writers.into_iter().zip(pages).enumerate() {
+            let column = leaves.get_column_root_idx(leaf);
+            if !fields[column].data_type().is_nested() && WideDecimalEncoder::accepts(&leaves.column(leaf)) {
+                encoders[column] =
+                    ColumnEncoder::WideDecimals(WideDecimalEncoder::new(leaves.column(leaf), page_bytes));
+            } else if let ColumnEncoder::Library(writers) = &mut encoders[column] {
+                writers.reserve_exact(1);
+                writers.push(writer);
+            }
+        }
+        Ok(encoders)
     }
 
-    /// Returns the page size for each of `columns`, which share the page memory equally.
+    /// Returns the page size for each leaf of `columns`, which share the page memory equally.
     fn page_bytes(&self, columns: &Range<usize>) -> usize {
-        (self.page_memory / columns.len().max(1)).clamp(PAGE_BYTES.start, PAGE_BYTES.end)
+        let count: usize =
+            self.schema.fields()[columns.clone()].iter().map(|it| leaves(it.data_type()).len()).sum();
+        (self.page_memory / count.max(1)).clamp(PAGE_BYTES.start, PAGE_BYTES.end)
     }
 
     fn path(&self, column: usize) -> ColumnPath {
@@ -136,21 +151,32 @@ impl Encoders {
             // Page statistics and indexes would stay in memory until the file ends.
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_offset_index_disabled(true);
-        columns.fold(common, |properties, column| match self.schema.field(column).data_type() {
-            DataType::Utf8 | DataType::Binary => {
-                properties.set_column_dictionary_enabled(self.path(column), true)
-            }
+        let mut paths = Vec::new();
+        self.root.get_fields()[columns.clone()]
+            .iter()
+            .for_each(|column| add_leaf_paths(column, Vec::new(), &mut paths));
+        let types = self.schema.fields()[columns].iter().flat_map(|field| leaves(field.data_type()));
+        paths.into_iter().zip(types).fold(common, |properties, (path, data_type)| match data_type {
+            DataType::Utf8 | DataType::Binary => properties.set_column_dictionary_enabled(path, true),
             // Packing these is both quicker and smaller than compressing them.
             data_type if is_delta_encoded(data_type) => properties
-                .set_column_encoding(self.path(column), Encoding::DELTA_BINARY_PACKED)
-                .set_column_compression(self.path(column), Compression::UNCOMPRESSED),
+                .set_column_encoding(path.clone(), Encoding::DELTA_BINARY_PACKED)
+                .set_column_compression(path, Compression::UNCOMPRESSED),
             // Wide decimals get no statistics. Comparing them as byte strings is slow, and most of them are
             // sums, which queries rarely filter by.
             DataType::Decimal128(..) => {
-                properties.set_column_statistics_enabled(self.path(column), EnabledStatistics::None)
+                properties.set_column_statistics_enabled(path, EnabledStatistics::None)
             }
             _ => properties,
         })
+    }
+}
+
+fn add_leaf_paths(column: &Type, mut path: Vec<String>, paths: &mut Vec<ColumnPath>) {
+    path.push(column.name().into());
+    match column.is_group() {
+        true => column.get_fields().iter().for_each(|child| add_leaf_paths(child, path.clone(), paths)),
+        false => paths.push(path.into()),
     }
 }
 
@@ -197,6 +223,9 @@ pub fn idle_bytes(data_type: &DataType) -> usize {
     const DICTIONARY_TABLE_BYTES: usize = 72 << 10;
     match data_type {
         DataType::Utf8 | DataType::Binary => ENCODER_BYTES + SNAPPY_TABLE_BYTES + DICTIONARY_TABLE_BYTES,
+        DataType::List(_) | DataType::Map(..) | DataType::Struct(_) if depth(data_type) > 0 => {
+            leaves(data_type).into_iter().map(idle_bytes).sum()
+        }
         _ if is_delta_encoded(data_type) => ENCODER_BYTES,
         _ => ENCODER_BYTES + SNAPPY_TABLE_BYTES,
     }

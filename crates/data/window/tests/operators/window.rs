@@ -236,7 +236,11 @@ fn random_function(random: &mut StdRng, table: &Table) -> WindowFunction {
             random,
             table,
         ),
-        _ => random_aggregate(AggregateFunctionRef::all().choose(random).unwrap(), random, table),
+        _ => {
+            let all =
+                AggregateFunctionRef::all().filter(|it| !it.parameters().contains(&ParameterType::Binary));
+            random_aggregate(all.choose(random).unwrap(), random, table)
+        }
     }
 }
 
@@ -245,6 +249,7 @@ fn random_aggregate(function: AggregateFunctionRef, random: &mut StdRng, table: 
         ParameterType::Any => *[ANY, ANY, DOUBLE].choose(random).unwrap(),
         ParameterType::Number => *[NUMBER, DOUBLE].choose(random).unwrap(),
         ParameterType::Boolean => BOOLEAN,
+        ParameterType::Binary => unreachable!("no window has a state that grows"),
     };
     let arguments = Vec::from_iter(function.parameters().iter().map(argument));
     let types = Vec::from_iter(arguments.iter().map(|&at| table.columns[at].data_type.0.clone()));

@@ -429,9 +429,6 @@ impl QueryRun<'_> {
     }
 
     fn check_delivery(&mut self, query: &CheckedQuery) -> Result<()> {
-        if self.monitor.has_output() {
-            query.check_writable()?;
-        }
         self.monitor.check_schema(&*query.result_schema()?)?;
         if query.kind().target().is_some() {
             self.refuse_destination()?;

@@ -1,13 +1,16 @@
-//! Prints a result of any size, one batch at a time.
+//! Prints a result of any size, one batch at a time. A nested value is printed as JSON.
 
 use std::io::{self, Write};
+use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch};
+use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use arrow::util::display::FormatOptions;
 use clap::ValueEnum;
 use tidewater_aggregate::ValueFormatter;
+use tidewater_nested::json::JsonWriter;
 
 use super::text_table::TextTable;
 
@@ -66,8 +69,24 @@ impl<W: Write> RowPrinter<W> {
             Format::Table => FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f")),
             _ => FormatOptions::new(),
         };
+        let texts = |leaf: &ArrayRef| {
+            let formatter = ValueFormatter::new(leaf, &options)?;
+            (0..leaf.len()).map(|row| formatter.text(row).map(Some)).collect()
+        };
+        let flat = |column: &ArrayRef| match column.data_type().is_nested() {
+            true => {
+                Ok(Arc::new(JsonWriter { leaf: &texts, omits_null_fields: false }.write(column)?) as ArrayRef)
+            }
+            false => Ok(column.clone()),
+        };
+        let arrays = batch
+            .columns()
+            .iter()
+            .map(flat)
+            .collect::<Result<Vec<_>, ArrowError>>()
+            .map_err(io::Error::other)?;
         let mut columns = Vec::new();
-        for column in batch.columns() {
+        for column in &arrays {
             columns.push((
                 ValueFormatter::new(column, &options).map_err(io::Error::other)?,
                 column.logical_nulls(),
@@ -154,7 +173,7 @@ fn csv_line(cells: impl Iterator<Item = Cell>) -> String {
 fn json_value(data_type: &DataType, cell: Cell) -> String {
     match cell {
         None => "null".into(),
-        Some(text) if data_type == &DataType::Boolean => text,
+        Some(text) if data_type == &DataType::Boolean || data_type.is_nested() => text,
         Some(text) if data_type.is_numeric() && text.ends_with(|c: char| c.is_ascii_digit()) => text,
         Some(text) => json_string(text),
     }
@@ -166,9 +185,7 @@ fn json_string(text: String) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use arrow::array::{ArrayRef, Float64Array, StringArray};
+    use arrow::array::{Float64Array, StringArray};
 
     use super::*;
 

@@ -39,6 +39,22 @@ fn every_aggregate_and_window_function_is_right_over_windows() {
 }
 
 #[test]
+fn nested_values_and_their_functions_agree_with_spark_or_duckdb() {
+    let cluster = common::Cluster::start(2);
+    common::Running::start(&mut cluster.python("differential", "import nested; nested.queries()"))
+        .wait()
+        .succeeded();
+}
+
+#[test]
+fn nested_values_survive_every_format() {
+    let cluster = common::Cluster::start(3);
+    common::Running::start(&mut cluster.python("differential", "import nested; nested.formats()"))
+        .wait()
+        .succeeded();
+}
+
+#[test]
 fn division_and_our_other_own_scalars_agree_with_duckdb() {
     check_chosen_seeds("run.py", "60", &["DialectGenerator"]);
 }

@@ -87,7 +87,7 @@ def run(expression, *flags):
 def untested_functions(expressions):
     declared = re.findall(r"(?:spark|duckdb)\(&\[(.*?)\]\)", FUNCTIONS_SOURCE.read_text(), re.DOTALL)
     assert len(declared) > 100
-    words = set(re.findall(r"\w+", " ".join(expressions)))
+    words = set(re.findall(r"\w+", " ".join(expressions) + Path(__file__).with_name("nested_cases.py").read_text()))
     return [names for names in declared if words.isdisjoint(re.findall(r"\w+", names))]
 
 

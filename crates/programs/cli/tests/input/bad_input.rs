@@ -75,21 +75,10 @@ fn sql_that_cannot_run_and_paths_that_do_not_exist() {
         "SELECT count(*) FROM t WHERE CAST(k AS INT[]) IS NULL",
         "in",
         INVALID,
-        &["INT[]", "not supported"],
+        &["cannot be cast"],
     );
     fixture.check(EACH_KEY, "in/nowhere", INVALID, &["in/nowhere does not exist"]);
     fixture.check(EACH_KEY, "in/*.csv", INVALID, &["no Parquet, CSV or JSON file matches", "in/*.csv"]);
-}
-
-#[test]
-fn a_nested_column_is_refused_by_name() {
-    let fixture = Fixture::start();
-    let path = fixture.cluster.path("in/nested.parquet");
-    crate::common::duckdb(&format!("COPY (SELECT {{'a': 1}} AS point, [1] AS tags) TO '{path}'"));
-    let sql = "SELECT count(*) FROM t WHERE point IS NULL";
-    fixture.check(sql, "in/nested.parquet", INVALID, &["\"point\"", "point.a"]);
-    let sql = "SELECT count(*) FROM t WHERE tags IS NULL";
-    fixture.check(sql, "in/nested.parquet", INVALID, &["tags", "not supported"]);
 }
 
 #[test]

@@ -19,7 +19,8 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
     let bad_cell = ("bad.csv", "depot,kg\nOslo,9\nOslo,#REF!\nBergen,25\n");
     let commas = ("commas.csv", "depot;kg\nOslo;1.234,5\n");
     let holiday = ("holiday.csv", "depot,kg\n");
-    let tags = ("tags.json", "{\"tags\":[1],\"to\":{\"n\":1}}\n{\"tags\":[ 1 ],\"to\":{\"n\":2}}\n");
+    let tags =
+        ("tags.json", "{\"tags\":[1],\"to\":{\"n\":1}}\n{\"tags\":[ 1 ],\"to\":{\"n\":2}}\n{\"tags\":{}}\n");
     let times = ("times.csv", "n,seen\n1,2027-01-01 10:00:00+01:00\n2,2027-01-01 23:30:00\n");
     let ids = ("ids.json", "{\"id\":\"123\"}\n{\"id\":\"45\"}\n");
     for (file, sql, rows) in [

@@ -34,12 +34,8 @@ pub(super) fn conform(
     if columns.is_empty() {
         return Ok(result);
     }
-    if let Some(nested) = columns.iter().find(|it| it.data_type().is_nested()) {
-        return Err(refuse(format!(
-            "has the nested column \"{}\", which Tidewater cannot write",
-            nested.name()
-        )));
-    }
+    let listed = Schema::new(columns.clone());
+    columns.retain(|column| !tidewater_nested::is_field(&listed, column.name()));
     let mut fields = result.schema.fields().to_vec();
     for (_, field) in fields.iter_mut().enumerate().filter(|(at, _)| !result.partition_columns.contains(at)) {
         let position = columns
@@ -81,6 +77,9 @@ fn has_same_name(one: &Field, other: &Field) -> bool {
 /// Whether the two types hold the same kind of value. Each value is checked when it is converted.
 fn is_convertible(from: &DataType, to: &DataType) -> bool {
     use DataType::{Null, Time32, Time64, Timestamp};
+    if from.is_nested() {
+        return tidewater_nested::fits(from, to, &is_convertible);
+    }
     from == to
         || from.is_numeric() && to.is_numeric()
         || matches!(

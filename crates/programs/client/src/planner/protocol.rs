@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::DataType;
+
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -81,8 +81,7 @@ pub struct StoredTable {
 #[derive(Serialize, Deserialize)]
 pub struct BoundStatement {
     pub result_schema: Bytes,
-    /// See [`tidewater_sql::flattened_field`].
-    pub flattened_field: Option<String>,
+
     /// One for each table. Those of cluster tables are not used.
     pub fingerprints: Vec<InputFingerprint>,
     /// A digest of what the explicit lists among the tables declare, or zero if there are none.
@@ -130,13 +129,8 @@ pub enum PlannerProgress {
 /// Whether a batch has so much text that it should be sent in parts, because the parent has no limit on its memory.
 pub fn should_be_split(batch: &RecordBatch) -> bool {
     const MAX_TEXT_BYTES: usize = 2 << 20;
-    let texts = batch.columns().iter().filter(|column| {
-        matches!(
-            column.data_type(),
-            DataType::Utf8 | DataType::LargeUtf8 | DataType::Binary | DataType::LargeBinary
-        )
-    });
-    let sizes = texts.flat_map(|column| column.to_data().get_slice_memory_size());
+    let texts = batch.columns().iter().filter(|column| column.data_type().primitive_width().is_none());
+    let sizes = texts.map(|column| tidewater_nested::bytes_of(column));
     batch.num_rows() > 1 && sizes.sum::<usize>() > MAX_TEXT_BYTES
 }
 

@@ -112,17 +112,17 @@ impl PlannerSession {
             session.tiny_inputs =
                 tiny::narrow(session.plan.plan(), &mut scanned, &session.opener()).then_some(scanned);
         }
-        let bound = session.describe(&sql);
+        let bound = session.describe();
         Ok((session, bound))
     }
 
-    fn describe(&self, sql: &str) -> BoundStatement {
+    fn describe(&self) -> BoundStatement {
         let plans = self.plan.prerequisite().into_iter().chain([self.plan.plan()]);
         let reads = Vec::from_iter(plans.flat_map(RelationalPlan::table_reads));
         let scanned = reads.iter().map(|read| &self.tables[read.table].table);
         BoundStatement {
             result_schema: self.result_schema(),
-            flattened_field: tidewater_sql::flattened_field(sql, &self.catalog, &self.plan.result_schema()),
+
             fingerprints: (0..self.tables.len()).map(|table| self.fingerprint(table, &reads)).collect(),
             declarations: self
                 .tables

@@ -30,7 +30,7 @@ use crate::planner::{BindRequest, BoundStatement, StoredTable, TableSource};
 use crate::provenance::PathInput;
 use crate::table_names::find_path;
 use crate::target::TargetTable;
-use crate::written_types::would_flatten;
+
 use crate::{Client, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
 
 /// A statement that has been checked as far as it can be without a cluster.
@@ -192,14 +192,6 @@ impl CheckedQuery {
     /// Like the methods below, this needs the statement to be bound.
     pub fn result_schema(&self) -> Result<SchemaRef> {
         Ok(decode_schema(&self.bound().result_schema)?)
-    }
-
-    /// Refuses a result whose columns would have another shape once they are written. An INSERT takes that of its table.
-    pub fn check_writable(&self) -> Result<()> {
-        match (&self.bound().flattened_field, self.kind()) {
-            (None, _) | (_, StatementKind::Insert { .. }) => Ok(()),
-            (Some(field), _) => Err(would_flatten(field).into()),
-        }
     }
 
     /// Where its rows go: to the table that it names, or else where the options say.

@@ -53,9 +53,7 @@ impl CheckedQuery {
         {
             return Ok(QueryStep::Done(outcome));
         }
-        if self.destination(options).table.is_some() {
-            self.check_writable()?;
-        }
+
         let target = if self.has_jobs() { PlanningTarget::of(client).await? } else { Default::default() };
         let as_of = target.as_of;
         let progress = self.guard(self.planner.advance(self.request(target, options)?)).await?;

@@ -252,9 +252,9 @@ fn flight_stream(
 
 /// Halves a batch until each slice fits a message or is one row. Arrow's encoder assumes rows of equal size.
 fn split_by_bytes(batch: RecordBatch) -> Vec<RecordBatch> {
-    let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+    let sizes = batch.columns().iter().map(|column| tidewater_nested::bytes_of(column));
     let rows = batch.num_rows();
-    if rows <= 1 || sizes.flatten().sum::<usize>() <= MAX_SLICE_BYTES {
+    if rows <= 1 || sizes.sum::<usize>() <= MAX_SLICE_BYTES {
         return vec![batch];
     }
     let halves = [batch.slice(0, rows / 2), batch.slice(rows / 2, rows - rows / 2)];

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch, new_null_array};
 use tidewater_batch::{Rows, Sink, Workspace, batch_of, hash_rows};
-use tidewater_expr::relation::{SortSpec, WindowSpec};
+use tidewater_expr::relation::{GenerateSpec, SortSpec, WindowSpec};
 use tidewater_expr::{ColumnDef, Literal, RowEvaluator, schema_of};
 use tidewater_join::{HashJoin, Prober, Side};
 use tidewater_physical_plan::{Branch, JoinPlan, Operator};
@@ -45,6 +45,7 @@ enum State<'a> {
     Sort(&'a SortSpec, Option<Box<Sorter<'a>>>),
     Head { wanted_rows: u64, next_position: i64 },
     Hash,
+    Generate { spec: GenerateSpec, kept_columns: usize },
 }
 
 pub fn compile_join(plan: &JoinPlan) -> Result<HashJoin, Failure> {
@@ -76,6 +77,7 @@ impl<'a> Pipeline<'a> {
                     State::Join { plan, join: compile_join(plan)?, loaded, prober: None }
                 }
                 Operator::Hash => State::Hash,
+                &Operator::Generate { spec, kept_columns } => State::Generate { spec, kept_columns },
                 Operator::Window(spec) => State::Window(spec, None),
                 Operator::Sort(spec) => State::Sort(spec, None),
                 &Operator::Head(wanted_rows) => {
@@ -176,6 +178,12 @@ impl Step<'_> {
                 };
                 started(sorter, start)?.push(batch)
             }
+            State::Generate { spec, kept_columns } => {
+                tidewater_batch::generate(*spec, *kept_columns, batch, workspace.batch_limit(), &mut |rows| {
+                    workspace.report_progress();
+                    sink(rows)
+                })
+            }
             State::Hash => {
                 let schema = schema_of(&*columns);
                 Rows::for_each_piece(batch, &schema, workspace.batch_limit(), |rows| {
@@ -198,7 +206,7 @@ impl Step<'_> {
 
     fn flush(&mut self, sink: &mut Sink) -> Result<(), TaskError> {
         match &mut self.state {
-            State::Project { .. } | State::Head { .. } | State::Hash => Ok(()),
+            State::Project { .. } | State::Head { .. } | State::Hash | State::Generate { .. } => Ok(()),
             State::Join { prober, .. } => prober.take().map_or(Ok(()), |prober| prober.finish(sink)),
             State::Window(_, window) => window.take().map_or(Ok(()), |window| window.finish(sink)),
             State::Sort(spec, sorter) => {

@@ -1,9 +1,11 @@
 //! The rows of one node of a relational plan, on their way to a stage's sink.
 
+use tidewater_expr::relation::GenerateSpec;
 use tidewater_expr::{ColumnDef, NamedExpr, ScalarExpr};
 use tidewater_physical_plan::{Branch, Operator, Source};
+use tidewater_types::TaskError;
 
-use crate::input_sample::RowSample;
+use crate::input_sample::{MIN_ROWS_PER_TABLE, PIECE, RowSample};
 
 /// The pipelines that produce a node's rows, which no sink has ended yet, and what is known about those rows.
 #[derive(Clone)]
@@ -75,7 +77,9 @@ impl Flow {
 
     /// Whether a task can compute the rows again by itself, at little cost.
     pub fn is_repeatable(&self) -> bool {
-        let streams = |operator: &Operator| matches!(operator, Operator::Project { .. } | Operator::Join(_));
+        let streams = |operator: &Operator| {
+            matches!(operator, Operator::Project { .. } | Operator::Join(_) | Operator::Generate { .. })
+        };
         self.branches.iter().all(|branch| {
             !matches!(branch.source, Source::Exchange(_)) && branch.operators.iter().all(streams)
         })
@@ -89,6 +93,32 @@ impl Flow {
     pub fn set_sample(&mut self, sample: RowSample) {
         self.is_exact &= !sample.is_partial();
         self.sample = sample;
+    }
+
+    pub fn generate(mut self, spec: GenerateSpec, kept_columns: usize) -> Self {
+        let generated: f64 =
+            self.sample.batches.iter().map(|batch| tidewater_batch::generated_rows(spec, batch)).sum();
+        let growth = generated / self.sample.rows().max(1) as f64;
+        let mut room = 8 * self.sample.rows().max(MIN_ROWS_PER_TABLE);
+        let sample = self.sample.through(usize::MAX, |batch, sink| {
+            tidewater_batch::generate(spec, kept_columns, batch, PIECE, &mut |rows| {
+                room = room.checked_sub(rows.num_rows()).ok_or(TaskError::Cancelled)?;
+                sink(rows)
+            })
+        });
+        self.set_sample(RowSample { total_rows: self.rows() * growth, ..sample });
+        self.push(&Operator::Generate { spec, kept_columns });
+        let columns = spec.output_columns(&self.columns, kept_columns);
+        if matches!(&self.distribution, Distribution::Partitioned(keys) if keys.iter().any(|&key| key >= kept_columns))
+        {
+            self.distribution = Distribution::Any;
+        }
+        Self {
+            columns,
+            unfiltered_rows: self.unfiltered_rows * growth,
+            is_unlike_sample: !self.is_exact,
+            ..self
+        }
     }
 
     pub fn union(mut self, mut other: Self) -> Self {

@@ -190,6 +190,9 @@ impl Cutter<'_> {
                 let flow = self.cut(*input, demand)?;
                 Ok(self.sort(flow, spec))
             }
+            &Relation::Generate { input, spec, kept_columns } => {
+                Ok(self.cut(input, demand)?.generate(spec, kept_columns))
+            }
             Relation::UnionAll { inputs } => {
                 let total = self.streamed_bytes[node].max(1.0);
                 let cut = |&input: &NodeId| {

@@ -30,6 +30,9 @@ impl Renaming {
             Rel::Shared { columns, .. } => columns.iter_mut().for_each(|(own, _)| column(own)),
             Rel::Map { definitions, .. } => definitions.iter_mut().for_each(definition),
             Rel::Filter { terms, .. } => terms.iter_mut().for_each(|it| it.scalar = self.scalar(&it.scalar)),
+            Rel::Generate { spec, columns, .. } => {
+                columns.iter_mut().chain([&mut spec.source]).for_each(column)
+            }
             Rel::Join(join) => {
                 join.terms.iter_mut().for_each(|it| it.scalar = self.scalar(&it.scalar));
                 join.mark.iter_mut().chain(join.compared.iter_mut().flatten()).for_each(column);
@@ -84,7 +87,9 @@ impl Plan {
     fn fix_ties(&self, rel: &mut Rel) {
         let add_all = |ties: &mut Vec<ColumnId>, input: &Rel| {
             let mut others = input.columns();
-            others.retain(|column| !ties.contains(column) && !self.data_type(*column).is_nested());
+            others.retain(|column| {
+                !ties.contains(column) && !crate::rules::is_unreadable(self.data_type(*column))
+            });
             ties.extend(others);
         };
         match rel {

@@ -15,6 +15,7 @@ const TOTAL_FUNCTIONS: &[&str] = &[
     "btrim", "character_length", "concat", "concat_ws", "contains", "ends_with", "left", "lower", "ltrim", "md5",
     "octet_length", "replace", "reverse", "right", "rtrim", "starts_with", "strpos", "substr", "upper",
     "date_part", "timezone", "to_local_time",
+    "list_length", "make_array", "make_struct", "sort_key", "struct_field",
 ];
 
 /// Whether a lowered expression fails for some rows. In doubt, it does.
@@ -45,6 +46,7 @@ pub fn can_fail(scalar: &ScalarExpr, input: &Schema) -> bool {
                 text(2).as_deref() != Some(Engine::Spark.name()) || regex::fits_all_texts(&pattern)
             })
         }
+        Operation::Transform(_) => false,
         Operation::Call(name) => TOTAL_FUNCTIONS.contains(&name.as_str()),
         Operation::Not
         | Operation::IsNull

@@ -13,7 +13,7 @@ pub mod scalars;
 use std::collections::BTreeSet;
 
 use tidewater_aggregate::AggregateFunctionRef;
-use tidewater_expr::relation::{JoinType, SortColumn, WindowSpec};
+use tidewater_expr::relation::{GenerateSpec, JoinType, SortColumn, WindowSpec};
 use tidewater_expr::{Literal, Percentile, ScalarExpr};
 
 pub use self::copy::Renaming;
@@ -47,6 +47,12 @@ pub enum Rel {
     Filter {
         input: Box<Rel>,
         terms: Vec<Term>,
+    },
+    /// Its columns are an element and its position. The source is an id.
+    Generate {
+        input: Box<Rel>,
+        spec: GenerateSpec,
+        columns: [ColumnId; 2],
     },
     Join(Box<Join>),
     Aggregate(Box<Aggregate>),
@@ -210,7 +216,9 @@ impl Rel {
     pub fn inputs(&self) -> Vec<&Self> {
         match self {
             Self::Scan { .. } | Self::Values { .. } | Self::Shared { .. } => Vec::new(),
-            Self::Map { input, .. } | Self::Filter { input, .. } => vec![input],
+            Self::Map { input, .. } | Self::Filter { input, .. } | Self::Generate { input, .. } => {
+                vec![input]
+            }
             Self::Join(join) => vec![&join.left, &join.right],
             Self::Aggregate(aggregate) => vec![&aggregate.input],
             Self::Window(window) => vec![&window.input],
@@ -222,7 +230,9 @@ impl Rel {
     pub fn inputs_mut(&mut self) -> Vec<&mut Self> {
         match self {
             Self::Scan { .. } | Self::Values { .. } | Self::Shared { .. } => Vec::new(),
-            Self::Map { input, .. } | Self::Filter { input, .. } => vec![input],
+            Self::Map { input, .. } | Self::Filter { input, .. } | Self::Generate { input, .. } => {
+                vec![input]
+            }
             Self::Join(join) => vec![&mut join.left, &mut join.right],
             Self::Aggregate(aggregate) => vec![&mut aggregate.input],
             Self::Window(window) => vec![&mut window.input],
@@ -246,6 +256,7 @@ impl Rel {
             Self::Shared { columns, .. } => columns.iter().map(|&(own, _)| own).collect(),
             Self::Map { definitions, .. } => definitions.iter().map(|it| it.column).collect(),
             Self::Filter { .. } | Self::Limit(_) => Vec::new(),
+            Self::Generate { columns, .. } => columns.to_vec(),
             Self::Join(join) => Vec::from_iter(join.mark),
             Self::Aggregate(it) => {
                 it.keys.iter().map(|key| key.column).chain(it.calls.iter().map(|call| call.column)).collect()
@@ -305,6 +316,7 @@ impl Rel {
     pub fn reads(&self) -> Columns {
         let mut columns = Columns::from_iter(self.scalars().into_iter().flat_map(scalars::reads));
         match self {
+            Self::Generate { spec, .. } => columns.extend([spec.source]),
             Self::Join(join) => columns.extend(join.compared.into_iter().flatten()),
             Self::Window(window) => {
                 window.spec.clone().for_each_column(|column| columns.extend([*column]));

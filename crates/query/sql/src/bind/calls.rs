@@ -3,7 +3,7 @@
 //! | Kind of function | Besides its positional arguments, it takes |
 //! |---|---|
 //! | Scalar | Nothing |
-//! | Aggregate | DISTINCT or ALL, FILTER and OVER. A percentile also takes WITHIN GROUP, and a few take an ORDER BY that cannot change their result |
+//! | Aggregate | DISTINCT or ALL, FILTER and OVER. A percentile also takes WITHIN GROUP, and a few take an ORDER BY that cannot change their result. [`ordered`](super::ordered) has made arguments of any other |
 //! | Window | OVER. One that picks a row's value also takes IGNORE NULLS or RESPECT NULLS |
 
 use std::ops::RangeInclusive;
@@ -13,7 +13,7 @@ use datafusion_sql::sqlparser::ast::{
     self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
 };
 
-use crate::context::{is_aggregate_name, is_percentile_name};
+use crate::context::{GENERATED_ELEMENT, GENERATED_POSITION, is_aggregate_name, is_percentile_name};
 
 struct WindowFunction {
     names: &'static [&'static str],
@@ -21,7 +21,12 @@ struct WindowFunction {
     can_skip_nulls: bool,
 }
 
-static WINDOW_FUNCTIONS: [WindowFunction; 5] = [
+static WINDOW_FUNCTIONS: [WindowFunction; 6] = [
+    WindowFunction {
+        names: &[GENERATED_ELEMENT, GENERATED_POSITION],
+        arguments: 2..=2,
+        can_skip_nulls: false,
+    },
     WindowFunction {
         names: &["row_number", "rank", "dense_rank", "percent_rank", "cume_dist"],
         arguments: 0..=0,
@@ -98,6 +103,6 @@ fn is_positional(argument: &FunctionArg) -> bool {
     matches!(argument, FunctionArg::Unnamed(Expr(_) | Wildcard | QualifiedWildcard(_)))
 }
 
-fn is_plain_order(key: &ast::OrderByExpr) -> bool {
+pub fn is_plain_order(key: &ast::OrderByExpr) -> bool {
     key.with_fill.is_none() && !matches!(key.options.sort, Some(ast::OrderBySort::Using(_)))
 }

@@ -405,12 +405,13 @@ impl VisitorMut for BindingVisitor<'_> {
         {
             *expr = ast::Expr::Identifier(name.clone());
         }
+        control_flow(super::nested::as_calls(expr))?;
         if let ast::Expr::Function(call) = expr {
             // Quotes do not make it another function.
             if let [ast::ObjectNamePart::Identifier(name)] = &mut call.name.0[..] {
                 name.quote_style = None;
             }
-            control_flow(super::calls::check(call))?;
+            control_flow(super::ordered::normalize(call).and_then(|()| super::calls::check(call)))?;
             // In both Spark and DuckDB, the one name matches a key that has the other.
             if self.binder.has_grouping_sets
                 && matches!(name_of(call).as_str(), "ifnull" | "nvl")
@@ -568,7 +569,7 @@ impl BindingVisitor<'_> {
 
     fn resolve(&mut self, parts: &[Ident]) -> Result<ast::Expr> {
         let binder = self.binder;
-        let column = binder.scope.find(parts)?.map(|column| &column.expr);
+        let column = binder.scope.find(parts)?.filter(|_| !parts.is_empty()).map(|column| &column.expr);
         let is_ungrouped = |column: &ast::Expr| {
             let reads_it = |key| find_node(key, |node| (node == column).then_some(())).is_some();
             self.aggregate_depth == 0 && binder.keys.is_some_and(|keys| !keys.iter().any(reads_it))
@@ -591,8 +592,13 @@ impl BindingVisitor<'_> {
         if let Some(column) = binder.outer_column(parts)? {
             return Ok(column.clone());
         }
-        Err(binder
-            .scope
-            .unknown_column(&Vec::from_iter(parts.iter().map(|part| part.value.as_str())).join(".")))
+        let unknown = || {
+            binder
+                .scope
+                .unknown_column(&Vec::from_iter(parts.iter().map(|part| part.value.as_str())).join("."))
+        };
+        let [parent @ .., field] = parts else { return Err(unknown()) };
+        let parent = self.resolve(parent).map_err(|_| unknown())?;
+        binder.defer(call_of("subscript", [parent, rewrite::string(&field.value)]))
     }
 }

@@ -13,10 +13,14 @@ mod chars;
 mod constant_keys;
 mod enclosed;
 mod expr;
+mod generators;
 mod grouping_sets;
 mod hidden_aliases;
 mod macros;
+mod nested;
+mod ordered;
 mod outer_aggregates;
+mod pivot;
 mod rewrite;
 mod scope;
 mod select;
@@ -25,12 +29,13 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use arrow::datatypes::DataType;
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{
     self, JoinConstraint, JoinOperator, LimitClause, SetExpr, SetOperator, SetQuantifier, TableAlias,
     TableFactor,
 };
+
+use tidewater_nested::is_field;
 
 use self::constant_keys::WrittenKeys;
 use self::expr::{BindSubquery, ExprBinder};
@@ -220,6 +225,7 @@ impl Binder<'_> {
                  or put the join in parentheses"
             );
         }
+        generators::normalize(select)?;
         for from in &mut select.from {
             let joined = self.joined_tables(from, &scope)?;
             scope.columns.extend(joined.columns);
@@ -238,6 +244,12 @@ impl Binder<'_> {
     }
 
     fn relation(&self, factor: &mut TableFactor) -> Result<Scope> {
+        if let TableFactor::Pivot { table, .. } = factor {
+            let input = self.relation(&mut table.clone())?;
+            *factor = pivot::as_subquery(factor, &input)?;
+        }
+        generators::enclose(factor)?;
+        let mut table = None;
         let mut char_columns = &[][..];
         let (own_name, columns, alias) = match factor {
             TableFactor::Table {
@@ -255,7 +267,7 @@ impl Binder<'_> {
                 let (id, columns) = match self.ctes.iter().rfind(|cte| refers_to_cte(name, &cte.name)) {
                     Some(cte) => (cte.id.clone(), cte.columns.clone()),
                     None => {
-                        char_columns = &self.context.table(&own_name)?.char_columns;
+                        char_columns = &table.insert(self.context.table(&own_name)?).char_columns;
                         (own_name.clone(), self.table_columns(&own_name)?)
                     }
                 };
@@ -277,14 +289,20 @@ impl Binder<'_> {
         if !char_columns.is_empty() {
             chars::pad_table(&self.expressions(&Scope::default()), factor, &columns, char_columns)?;
         }
-        Ok(Scope::of_relation(self.context, name.as_deref(), Some(&id), &columns))
+        let mut scope = Scope::of_relation(self.context, name.as_deref(), Some(&id), &columns);
+        for (column, OutputColumn { id, .. }) in scope.columns.iter_mut().zip(&columns) {
+            column.is_hidden = table.is_some_and(|table| is_field(&table.schema, id));
+        }
+        Ok(scope)
     }
 
     fn table_columns(&self, name: &str) -> Result<Vec<OutputColumn>> {
         let TableInfo { schema, char_columns, .. } = self.context.table(name)?;
-        // A table lists each field of a struct as a column of its own, and only those can be read.
-        let fields = schema.fields().iter().filter(|field| !matches!(field.data_type(), DataType::Struct(_)));
+        // The fields of structs come last, so that the names after an alias go to the table's own columns.
+        let mut fields = schema.fields().to_vec();
+        fields.sort_by_key(|field| is_field(schema, field.name()));
         Ok(fields
+            .iter()
             .map(|field| OutputColumn {
                 name: field.name().clone(),
                 id: field.name().clone(),
@@ -299,6 +317,9 @@ impl Binder<'_> {
 
     fn join(&self, earlier: &Scope, left: Scope, join: &mut ast::Join) -> Result<Scope> {
         use JoinOperator::*;
+        if let Some(scope) = self.join_generator(&left, join)? {
+            return Ok(scope);
+        }
         let right = self.relation(&mut join.relation)?;
         let (side, constraint) = match &mut join.join_operator {
             Join(on) | Inner(on) | CrossJoin(on) | Left(on) | LeftOuter(on) => (JoinOutput::Left, on),
@@ -413,7 +434,7 @@ fn shared_columns(left: &Scope, right: &Scope, constraint: &JoinConstraint) -> R
             shared.push((position(left)?, position(right)?));
         }
     } else if *constraint == JoinConstraint::Natural {
-        for (_, column) in left.visible(None) {
+        for (_, column) in left.visible(None).filter(|(_, it)| !it.is_hidden) {
             if let Some(position) = right.position(None, &column.name)? {
                 shared.extend(left.position(None, &column.name)?.map(|own| (own, position)));
             }

@@ -115,6 +115,10 @@ fn normalize_percentile(call: &mut ast::Function) -> Result<()> {
             (true, Some([value]), []) => (value.clone(), number("0.5"), false),
             (true, ..) => return plan_err!("median takes one argument"),
             (_, Some([value, fraction]), []) => (value.clone(), fraction.clone(), false),
+            // The result is exact, so it meets any accuracy.
+            (_, Some([value, fraction, _]), []) if name.contains("approx") => {
+                (value.clone(), fraction.clone(), false)
+            }
             (_, Some([fraction]), [key]) => {
                 (key.expr.clone(), fraction.clone(), key.options.sort == Some(ast::OrderBySort::Desc))
             }
@@ -154,7 +158,7 @@ pub fn plain_arguments(list: &ast::FunctionArgumentList) -> Option<Vec<ast::Expr
     list.args.iter().map(plain).collect()
 }
 
-fn unnamed(expr: ast::Expr) -> FunctionArg {
+pub fn unnamed(expr: ast::Expr) -> FunctionArg {
     FunctionArg::Unnamed(FunctionArgExpr::Expr(expr))
 }
 
@@ -202,6 +206,14 @@ pub fn after_binding(expr: &mut ast::Expr) -> Result<()> {
         _ => {}
     }
     Ok(())
+}
+
+pub fn string(text: &str) -> ast::Expr {
+    ast::Expr::value(ast::Value::SingleQuotedString(text.into()))
+}
+
+pub fn boolean(truth: bool) -> ast::Expr {
+    ast::Expr::value(ast::Value::Boolean(truth))
 }
 
 pub fn number(digits: &str) -> ast::Expr {

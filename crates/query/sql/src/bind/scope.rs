@@ -27,6 +27,8 @@ pub struct ScopeColumn {
     pub expr: ast::Expr,
     /// Whether USING has merged it with another, so that it must now be qualified.
     pub is_merged: bool,
+    /// Whether `*` leaves it out, because it repeats a part of another column.
+    pub is_hidden: bool,
     /// As in [`OutputColumn`].
     pub is_named_by_call: bool,
 }
@@ -68,6 +70,7 @@ impl Scope {
                 None => ast::Expr::Identifier(quoted(&column.id)),
             },
             is_merged: false,
+            is_hidden: false,
             is_named_by_call: column.is_named_by_call,
         };
         let scope = Self { columns: columns.iter().map(scope_column).collect() };

@@ -160,12 +160,18 @@ impl<'a> SelectBinder<'a> {
         };
         let excluded = names.into_iter().map(position).collect::<Result<Vec<_>>>()?;
         if scope.visible(relation).next().is_none() {
+            let fields = relation.map(|name| super::nested::fields_of(scope, name)).unwrap_or_default();
+            if !fields.is_empty() {
+                self.items.extend(fields);
+                return Ok(());
+            }
             return plan_err!(
                 "{} has no table to take columns from",
                 relation.map_or("*".into(), |it| format!("{it}.*"))
             );
         }
-        let included = scope.visible(relation).filter(|(position, _)| !excluded.contains(position));
+        let included =
+            scope.visible(relation).filter(|(position, it)| !it.is_hidden && !excluded.contains(position));
         self.items.extend(included.map(|(_, it)| Item::of_column(it)));
         Ok(())
     }
@@ -378,7 +384,6 @@ fn refuse_extensions(select: &ast::Select) -> Result<()> {
         (select.into.is_some(), "SELECT INTO; use CREATE TABLE ... AS"),
         (select.exclude.is_some(), "EXCLUDE after the select list"),
         (select.prewhere.is_some(), "PREWHERE; use WHERE"),
-        (!select.lateral_views.is_empty(), "LATERAL VIEW"),
         (!select.connect_by.is_empty(), "CONNECT BY"),
         (has_distribution, "CLUSTER BY, DISTRIBUTE BY and SORT BY"),
     ])

@@ -10,7 +10,9 @@ mod stream;
 use std::collections::HashMap;
 
 use datafusion_common::Result;
-use tidewater_expr::relation::{JoinKey, JoinSpec, NodeId, Relation, RelationalPlan, SortColumn, SortSpec};
+use tidewater_expr::relation::{
+    GenerateSpec, JoinKey, JoinSpec, NodeId, Relation, RelationalPlan, SortColumn, SortSpec,
+};
 use tidewater_expr::{ColumnDef, Operation, ScalarExpr, SortKey};
 
 pub use self::aggregate::MAX_GROUPING_ARGUMENTS;
@@ -91,6 +93,14 @@ impl Emitter<'_> {
             ),
             Rel::Join(join) => self.join(join, needed)?,
             Rel::Window(window) => self.window(window, &of_inputs)?,
+            Rel::Generate { input, spec, columns } => {
+                let mut layout = Vec::from_iter(&input.columns() & needed);
+                let kept_columns = layout.len();
+                let source = crate::names::position_or_push(&mut layout, spec.source);
+                let input = self.node(input, &layout)?;
+                layout.splice(kept_columns.., *columns);
+                (Relation::Generate { input, spec: GenerateSpec { source, ..*spec }, kept_columns }, layout)
+            }
             Rel::Union { columns, branches } => {
                 let inputs =
                     branches.iter().map(|(branch, own)| self.node(branch, own)).collect::<Result<_>>()?;
@@ -257,7 +267,7 @@ fn order_with_ties(sort: &Limit, outputs: &[ColumnId], stream: &Stream) -> Vec<S
 }
 
 fn sort_key(mut expression: tidewater_expr::NamedExpr, key: &SortColumn) -> SortKey {
-    if expression.column.data_type.0.is_floating() {
+    if tidewater_nested::leaves(&expression.column.data_type.0).iter().any(|leaf| leaf.is_floating()) {
         expression.scalar = ScalarExpr::Apply(Operation::Canonical, vec![expression.scalar]);
     }
     SortKey { expression, descending: key.descending, nulls_first: key.nulls_first }

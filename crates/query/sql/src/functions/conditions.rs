@@ -46,6 +46,9 @@ pub(super) fn coalesce(call: Call) -> Result<TypedExpr> {
 pub(super) fn extreme(call: Call) -> Result<TypedExpr> {
     let [_, ..] = call.args[..] else { return call.mismatch() };
     let compared = coerce::unify_compared(call.args.clone())?;
+    if compared[0].storage.is_nested() {
+        return super::arrays::extreme(super::arrays::of(compared)?, call.name == "greatest");
+    }
     let chosen = TypedExpr::call(call.name, compared.clone())?;
     // The lengths only choose among the intervals, since they take a month for 30 days.
     if call.args.iter().any(coerce::may_have_months) {

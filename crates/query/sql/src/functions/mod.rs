@@ -8,12 +8,18 @@
 //! arguments then get Spark's implicit casts, and its lowering turns them into calls of the workers' kernels. The default
 //! lowering calls the kernel of the same name, which is usually DataFusion's.
 
+pub mod arrays;
 mod conditions;
 mod date_patterns;
+mod json;
+pub mod lambdas;
+mod maps;
 mod numbers;
 pub mod regex;
 pub mod registry;
+mod series;
 mod strings;
+pub mod structs;
 mod times;
 
 use std::sync::Arc;
@@ -43,6 +49,10 @@ pub struct ScalarFunction {
     /// The last one stands for any further arguments.
     parameters: &'static [Parameter],
     lowering: Option<Lowering>,
+    /// The lowering of a call with an array, if the function also takes strings.
+    of_arrays: Option<Lowering>,
+    /// Whether its second argument is a lambda. Its lowering gets the list of the lambda's results in that place.
+    pub(crate) takes_lambda: bool,
 }
 
 impl ScalarFunction {
@@ -55,7 +65,17 @@ impl ScalarFunction {
             with_bare_unit: None,
             parameters: &[Parameter::Any],
             lowering: Some(lowering),
+            of_arrays: None,
+            takes_lambda: false,
         }
+    }
+
+    const fn or_of_arrays(self, lowering: Lowering) -> Self {
+        Self { of_arrays: Some(lowering), ..self }
+    }
+
+    const fn of_lambda(self, lowering: Lowering) -> Self {
+        Self { takes_lambda: true, ..self.lowered(lowering) }
     }
 
     const fn taking(self, parameters: &'static [Parameter]) -> Self {
@@ -88,6 +108,9 @@ impl ScalarFunction {
     }
 
     pub(crate) fn lower(&self, args: Vec<TypedExpr>, now: &ScalarValue) -> Result<TypedExpr> {
+        if let Some(lower) = self.of_arrays.filter(|_| args.iter().any(|it| it.storage.is_nested())) {
+            return lower(Call { name: self.names[0], args, now });
+        }
         let parameter = |position: usize| self.parameters[position.min(self.parameters.len() - 1)];
         let args = args.into_iter().enumerate().map(|(position, value)| argument(value, parameter(position)));
         let call = Call { name: self.names[0], args: args.collect::<Result<_>>()?, now };
@@ -121,7 +144,10 @@ impl Call<'_> {
     }
 
     fn mismatch<T>(&self) -> Result<T> {
-        let types = Vec::from_iter(self.args.iter().map(|it| it.storage.to_string()));
+        let types = Vec::from_iter(self.args.iter().map(|it| match it.storage.is_nested() {
+            true => crate::names::sql_type_name(&it.storage),
+            false => it.storage.to_string(),
+        }));
         plan_err!("{} cannot take the arguments ({})", self.name, types.join(", "))
     }
 

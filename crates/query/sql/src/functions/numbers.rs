@@ -189,3 +189,42 @@ fn round_exact(mut call: Call, digits: Digits) -> Result<TypedExpr> {
     };
     Ok(rounded.cast(&result_type(&rules::nominal_type(&storage)))?.with_nominal(result_type(&nominal)))
 }
+
+/// Its value depends on the types that Spark gives the arguments.
+pub(super) fn hash(call: Call) -> Result<TypedExpr> {
+    let in_microseconds = |leaf: &DataType| match leaf {
+        DataType::Timestamp(_, zone) => {
+            DataType::Timestamp(arrow::datatypes::TimeUnit::Microsecond, zone.clone())
+        }
+        other => other.clone(),
+    };
+    let as_in_spark = |value: &TypedExpr| {
+        let value = crate::coerce::as_duration(value.clone())?;
+        let nominal = tidewater_nested::map_leaves(&value.nominal, &in_microseconds);
+        value.cast(&nominal)?.comparable()
+    };
+    let [_, ..] = call.args[..] else { return call.mismatch() };
+    TypedExpr::call(call.name, call.args.iter().map(as_in_spark).collect::<Result<_>>()?)
+}
+
+/// Of a number, this is DuckDB's `trunc`. Of a date, it is Spark's.
+pub(super) fn trunc(call: Call) -> Result<TypedExpr> {
+    use crate::coerce::argument;
+    use crate::rules::Parameter::{Date, Integer, Number};
+    let unit = call.args.get(1).and_then(TypedExpr::text).map(|unit| unit.to_lowercase());
+    let unit = match unit.as_deref().filter(|_| call.args.len() == 2) {
+        Some("year" | "yyyy" | "yy") => "year",
+        Some("month" | "mon" | "mm") => "month",
+        Some(unit @ ("quarter" | "week")) => unit,
+        _ if call.args.first().is_some_and(|it| it.storage.is_temporal()) => {
+            return plan_err!("trunc of a date takes 'year', 'quarter', 'month' or 'week'");
+        }
+        _ => {
+            let parameters = [Number].into_iter().chain(std::iter::repeat(Integer));
+            let args = call.args.iter().cloned().zip(parameters).map(|(value, it)| argument(value, it));
+            return round(call.with(args.collect::<Result<_>>()?));
+        }
+    };
+    let midnight = argument(call.args[0].clone(), Date)?.cast(&crate::rules::TIMESTAMP)?;
+    TypedExpr::call("date_trunc", vec![TypedExpr::constant(unit)?, midnight])?.cast(&DataType::Date32)
+}

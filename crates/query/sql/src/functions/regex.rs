@@ -36,6 +36,27 @@ pub(super) fn extract(call: Call) -> Result<TypedExpr> {
     Search::new(&call, Engine::Spark, 3)?.by(kernels::REGEXP_EXTRACT, [number(&call, 2, 1)?])
 }
 
+pub(super) fn extract_all(call: Call) -> Result<TypedExpr> {
+    let 2..=3 = call.args.len() else { return call.mismatch() };
+    Search::new(&call, Engine::Spark, 3)?.by(kernels::REGEXP_EXTRACT_ALL, [number(&call, 2, 1)?])
+}
+
+pub(super) fn split(call: Call) -> Result<TypedExpr> {
+    let 2..=3 = call.args.len() else { return call.mismatch() };
+    Search::new(&call, Engine::Spark, 3)?.by(kernels::REGEXP_SPLIT, [number(&call, 2, -1)?])
+}
+
+/// DuckDB's `string_split`, whose separator is plain text.
+pub(super) fn string_split(call: Call) -> Result<TypedExpr> {
+    let [text, separator] = &call.args[..] else { return call.mismatch() };
+    let Some(separator) = separator.text() else {
+        return plan_err!("the separator of string_split must be a constant");
+    };
+    let escaped =
+        separator.chars().flat_map(|it| it.is_ascii_punctuation().then_some('\\').into_iter().chain([it]));
+    split(call.with(vec![text.clone(), TypedExpr::constant(String::from_iter(escaped))?]))
+}
+
 pub(super) fn count(call: Call) -> Result<TypedExpr> {
     let 2..=4 = call.args.len() else { return call.mismatch() };
     Search::new(&call, Engine::Spark, 3)?.by(kernels::REGEXP_COUNT, [number(&call, 2, 1)?])

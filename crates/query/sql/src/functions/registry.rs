@@ -5,13 +5,16 @@ use datafusion_common::{Result, plan_err};
 use tidewater_expr::{Engine, kernels};
 
 use super::date_patterns::{self, to_timestamp_in};
-use super::{Call, ScalarFunction, conditions, numbers, regex, strings, times};
-use crate::context::PADDED;
+use super::{
+    Call, ScalarFunction, arrays, conditions, json, lambdas, maps, numbers, regex, series, strings, structs,
+    times,
+};
+use crate::context::{GENERATOR, PADDED};
 use crate::rules::Parameter::{Any, Date, Double, Integer, Number, Text, Time};
 use crate::typed::TypedExpr;
 
 /// These are the rows of the table of functions in `docs/sql.md`.
-pub const SUBJECTS: [(&str, &[ScalarFunction]); 7] = [
+pub const SUBJECTS: [(&str, &[ScalarFunction]); 10] = [
     ("Conditions", CONDITIONS),
     ("Numbers", NUMBERS),
     ("Strings", STRINGS),
@@ -19,6 +22,9 @@ pub const SUBJECTS: [(&str, &[ScalarFunction]); 7] = [
     ("Fields of times", FIELDS_OF_TIMES),
     ("Arithmetic on times", ARITHMETIC_ON_TIMES),
     ("Conversions of times", CONVERSIONS_OF_TIMES),
+    ("Arrays", ARRAYS),
+    ("Maps and structs", MAPS_AND_STRUCTS),
+    ("JSON", JSON),
 ];
 
 const fn spark(names: &'static [&'static str]) -> ScalarFunction {
@@ -69,7 +75,7 @@ const NUMBERS: &[ScalarFunction] = &[
     spark(&["round"]).taking(&[Number, Integer]).lowered(numbers::round),
     spark(&["ceil", "ceiling"]).taking(&[Number]).lowered(numbers::round),
     spark(&["floor"]).taking(&[Number]).lowered(numbers::round),
-    duckdb(&["trunc"]).taking(&[Number, Integer]).lowered(numbers::round),
+    duckdb(&["trunc"]).lowered(numbers::trunc),
     spark(&["rint"]).taking(&[Double]),
     spark(&["power", "pow"]).taking(&[Double]).lowered(|call| numbers::of_doubles(call, kernels::POWER, 2)),
     spark(&["sqrt"]).taking(&[Double]).lowered(|call| numbers::of_doubles(call, kernels::SQUARE_ROOT, 1)),
@@ -107,24 +113,28 @@ const NUMBERS: &[ScalarFunction] = &[
     spark(&["isnan"]).taking(&[Double]).lowered(numbers::isnan),
     spark(&["nanvl"]).taking(&[Number]).lowered(numbers::nanvl),
     spark(&["width_bucket"]).taking(&[Double, Double, Double, Integer]).lowered(numbers::width_bucket),
+    spark(&["hash"]).lowered(numbers::hash),
     unlisted(&["integer_divide"]).lowered(numbers::integer_divide),
     unlisted(&["long_literal"]).lowered(numbers::long_literal),
     unlisted(&["random", "rand"]).lowered(refuse_volatile),
 ];
 
 const STRINGS: &[ScalarFunction] = &[
-    spark(&["character_length", "length", "char_length", "len"]).taking(&[Text]).lowered(strings::length),
+    spark(&["character_length", "length", "char_length", "len"])
+        .taking(&[Text])
+        .lowered(strings::length)
+        .or_of_arrays(arrays::size),
     spark(&["octet_length"]).taking(&[Text]),
     spark(&["bit_length"]).taking(&[Text]),
     duckdb(&["strlen"]).written(&[(1, "octet_length($1)")]),
     spark(&["lower", "lcase"]).taking(&[Text]),
     spark(&["upper", "ucase"]).taking(&[Text]),
     spark(&["initcap"]).taking(&[Text]),
-    spark(&["reverse"]).taking(&[Text]),
+    spark(&["reverse"]).taking(&[Text]).or_of_arrays(arrays::of_one),
     spark(&["ascii"]).taking(&[Text]),
     duckdb(&["chr"]).taking(&[Integer]),
-    duckdb(&["concat"]).taking(&[Text]),
-    spark(&["concat_ws"]).taking(&[Text]),
+    duckdb(&["concat"]).taking(&[Text]).or_of_arrays(|call| arrays::concat(call.args)),
+    spark(&["concat_ws"]).taking(&[Text]).or_of_arrays(arrays::join_all),
     spark(&["repeat"]).taking(&[Text, Integer]),
     spark(&["substr", "substring"]).taking(&[Text, Integer]).lowered(strings::substr),
     duckdb(&["left"]).taking(&[Text, Integer]).lowered(strings::to_length),
@@ -138,8 +148,9 @@ const STRINGS: &[ScalarFunction] = &[
     spark(&["translate"]).taking(&[Text]),
     spark(&["overlay"]).taking(&[Text, Text, Integer]).lowered(strings::overlay),
     spark(&["split_part"]).taking(&[Text, Text, Integer]).lowered(strings::by_delimiter),
+    duckdb(&["string_split"]).taking(&[Text]).lowered(regex::string_split),
     spark(&["substr_index", "substring_index"]).taking(&[Text, Text, Integer]).lowered(strings::by_delimiter),
-    spark(&["contains"]).taking(&[Text]),
+    spark(&["contains"]).taking(&[Text]).or_of_arrays(arrays::with_value),
     spark(&["starts_with", "startswith"]).taking(&[Text]),
     spark(&["ends_with", "endswith"]).taking(&[Text]),
     spark(&["strpos", "instr"]).taking(&[Text]),
@@ -164,6 +175,8 @@ const REGULAR_EXPRESSIONS: &[ScalarFunction] = &[
     spark(&["regexp_like", "rlike"]).taking(&[Text]).lowered(regex::like),
     duckdb(&["regexp_matches"]).taking(&[Text]).lowered(regex::matches),
     spark(&["regexp_extract"]).taking(&[Text, Text, Integer]).lowered(regex::extract),
+    spark(&["regexp_extract_all"]).taking(&[Text, Text, Integer]).lowered(regex::extract_all),
+    spark(&["split"]).taking(&[Text, Text, Integer]).lowered(regex::split),
     spark(&["regexp_count"]).taking(&[Text, Text, Any]).lowered(regex::count),
     spark(&["regexp_instr"]).taking(&[Text, Text, Any]).lowered(regex::instr),
     duckdb(&["regexp_replace"]).taking(&[Text]).lowered(regex::replace),
@@ -259,9 +272,79 @@ const CONVERSIONS_OF_TIMES: &[ScalarFunction] = &[
         .taking(&[Any, Text])
         .lowered(|call| times::shifted(call, kernels::FROM_UTC)),
     spark(&["to_utc_timestamp"]).taking(&[Any, Text]).lowered(|call| times::shifted(call, kernels::TO_UTC)),
-    duckdb(&["timezone"]).lowered(times::giving_local_time),
+    duckdb(&["timezone"]).lowered(times::at_time_zone),
     duckdb(&["to_local_time"]).lowered(times::giving_local_time),
     unlisted(&["local_as_utc"]).lowered(times::local_as_utc),
+];
+
+const ARRAYS: &[ScalarFunction] = &[
+    spark(&["array", "list_value"]).lowered(|call| arrays::of(call.args)),
+    spark(&["size", "cardinality", "array_size", "array_length"]).lowered(arrays::size),
+    spark(&["element_at"]).lowered(structs::element_at),
+    spark(&["try_element_at"]).lowered(structs::element_at),
+    spark(&["get"]).lowered(structs::element_at),
+    spark(&["slice"]).lowered(arrays::slice),
+    spark(&["array_contains"]).lowered(arrays::with_value),
+    duckdb(&["list_contains"]).written(&[(2, "array_contains(array_compact($1), $2)")]),
+    spark(&["array_position"]).lowered(arrays::with_value),
+    spark(&["array_remove"]).lowered(arrays::with_value),
+    spark(&["array_append"]).lowered(arrays::with_value),
+    spark(&["array_prepend"]).lowered(arrays::with_value),
+    spark(&["array_compact"]).lowered(arrays::of_one),
+    spark(&["array_distinct"]).lowered(arrays::of_one),
+    spark(&["array_min", "list_min"]).lowered(arrays::of_one),
+    spark(&["array_max", "list_max"]).lowered(arrays::of_one),
+    spark(&["array_sort", "list_sort"]).lowered(arrays::of_one),
+    spark(&["sort_array"]).written(&[(1, "sort_array($1, true)")]).lowered(arrays::with_value),
+    spark(&["flatten"]).lowered(arrays::of_one),
+    spark(&["array_union"]).lowered(arrays::of_sets),
+    spark(&["array_intersect"]).lowered(arrays::of_sets),
+    spark(&["array_except"]).lowered(arrays::of_sets),
+    spark(&["arrays_overlap"]).lowered(arrays::overlap),
+    spark(&["array_repeat"]).lowered(arrays::repeat),
+    spark(&["array_join", "array_to_string"]).lowered(arrays::join),
+    spark(&["sequence"]).lowered(series::array),
+    duckdb(&["generate_series"]).lowered(series::array),
+    duckdb(&["range"]).lowered(series::array),
+    spark(&["transform", "list_transform"]).of_lambda(lambdas::transformed),
+    spark(&["filter", "list_filter"]).of_lambda(lambdas::tested),
+    spark(&["exists"]).of_lambda(lambdas::tested),
+    spark(&["forall"]).of_lambda(lambdas::tested),
+    unlisted(&[lambdas::LAMBDA]).lowered(|call| call.mismatch()),
+    unlisted(&[lambdas::VARIABLE]).lowered(|call| call.mismatch()),
+    unlisted(&[GENERATOR]).lowered(|call| call.mismatch()),
+    unlisted(&["elements_of"]).lowered(structs::elements_of),
+    unlisted(&["series_length"]).lowered(series::length),
+    unlisted(&["series_value"]).lowered(series::value),
+];
+
+const MAPS_AND_STRUCTS: &[ScalarFunction] = &[
+    spark(&["map"]).lowered(maps::lower),
+    spark(&["map_from_arrays"]).lowered(maps::lower),
+    spark(&["map_from_entries"]).lowered(maps::lower),
+    spark(&["map_concat"]).lowered(maps::lower),
+    spark(&["map_keys"]).lowered(maps::lower),
+    spark(&["map_values"]).lowered(maps::lower),
+    spark(&["map_entries"]).lowered(maps::lower),
+    spark(&["map_contains_key"]).lowered(maps::lower),
+    spark(&["map_filter"]).of_lambda(lambdas::tested),
+    spark(&["transform_keys"]).of_lambda(lambdas::transformed),
+    spark(&["transform_values"]).of_lambda(lambdas::transformed),
+    spark(&["named_struct"]).lowered(structs::named),
+    duckdb(&["row"]).lowered(structs::row),
+    unlisted(&["subscript"]).lowered(structs::subscript),
+    unlisted(&["field_at"]).lowered(structs::field_at),
+];
+
+const JSON: &[ScalarFunction] = &[
+    spark(&["get_json_object"]).lowered(json::extract),
+    spark(&["from_json"]).lowered(json::from_json),
+    spark(&["to_json"]).lowered(json::to_json),
+    spark(&["json_array_length"]).lowered(json::of_text),
+    spark(&["json_object_keys"]).lowered(json::of_text),
+    duckdb(&["json_extract"]).lowered(json::extract),
+    duckdb(&["json_extract_string"]).lowered(json::extract),
+    duckdb(&["json_valid"]).lowered(json::of_text),
 ];
 
 #[cfg(test)]

@@ -78,6 +78,24 @@ pub(super) fn giving_local_time(call: Call) -> Result<TypedExpr> {
     }
 }
 
+/// The library takes only a constant zone.
+pub(super) fn at_time_zone(call: Call) -> Result<TypedExpr> {
+    let [zone, time] = &call.args[..] else { return call.mismatch() };
+    if zone.value().is_some() {
+        return giving_local_time(call);
+    }
+    let zone = argument(zone.clone(), Parameter::Text)?;
+    let in_utc = time_zone::utc(TimeUnit::Microsecond);
+    let (kernel, result) = match time.nominal {
+        DataType::Timestamp(_, Some(_)) => (kernels::FROM_UTC, TIMESTAMP),
+        DataType::Timestamp(_, None) | DataType::Date32 => {
+            (kernels::TO_LATEST_UTC, instant(TimeUnit::Microsecond))
+        }
+        _ => return call.mismatch(),
+    };
+    TypedExpr::call(kernel.name(), vec![time.clone().cast(&in_utc)?, zone])?.cast(&result)
+}
+
 /// For a kernel that converts its first argument to a timestamp of this unit. A number or an instant comes back in UTC.
 pub(super) fn converted(call: Call, unit: TimeUnit) -> Result<TypedExpr> {
     let gives_utc = call.args.first().is_some_and(|it| it.storage.is_numeric() || is_instant(&it.storage));

@@ -77,6 +77,9 @@ impl Estimator {
             }
             Rel::Window(window) if window.spec.top.is_some() => keeping(inputs[0].rows * RANGE_SHARE),
             Rel::Map { .. } | Rel::Window(_) => inputs[0],
+            Rel::Generate { .. } => {
+                Estimate { rows: inputs[0].rows * ROWS_PER_GROUP, domain: inputs[0].domain * ROWS_PER_GROUP }
+            }
             Rel::Limit(limit) => keeping(inputs[0].rows.min(limit.limit.unwrap_or(u64::MAX) as f64)),
             Rel::Union { .. } => Estimate {
                 rows: inputs.iter().map(|it| it.rows).sum(),

@@ -69,6 +69,7 @@ impl Pushdown<'_> {
             Rel::Map { ref definitions, .. } => self.through_map(definitions, terms),
             Rel::Aggregate(ref aggregate) => self.through_aggregate(aggregate, terms),
             Rel::Window(window) => return windows::push(self, *window, terms),
+            Rel::Generate { ref input, .. } => self.divide(terms, &input.columns(), true),
             Rel::Limit(_) => (Vec::new(), terms),
         };
         self.push_into(rel.inputs_mut().remove(0), below);

@@ -61,7 +61,7 @@ fn prune(rel: &mut Rel, mut needed: Columns, of_subplans: &mut HashMap<SubplanId
             *rel =
                 Rel::Values { columns: Vec::from_iter(&limit.input.columns() & &needed), rows: Vec::new() };
         }
-        Rel::Filter { .. } | Rel::Limit(_) => {}
+        Rel::Filter { .. } | Rel::Generate { .. } | Rel::Limit(_) => {}
     }
     if is_idle {
         *rel = std::mem::take(rel.inputs_mut().remove(0));

@@ -12,7 +12,7 @@ use super::subqueries::PendingJoins;
 use super::{Rows, Scope, Translator, Value};
 use crate::algebra::{Aggregate, Call, Definition, Function, Rel};
 use crate::coerce::{self, OnFailure};
-use crate::context::{GROUPING, PERCENTILE_CONT};
+use crate::context::{GROUPING, MODE, ORDERED_AGGREGATES, PERCENTILE_CONT};
 use crate::emit::MAX_GROUPING_ARGUMENTS;
 use crate::lower::to_supported_type;
 use crate::names::{display_name, position_or_push};
@@ -38,7 +38,7 @@ pub(super) struct TypedCall {
 
 impl Translator<'_> {
     pub(super) fn aggregate(&mut self, aggregate: &datafusion_expr::Aggregate) -> Result<Rows> {
-        let (Rows { mut rel, .. }, scope) = self.input(&aggregate.input)?;
+        let (Rows { mut rel, order, .. }, scope) = self.input(&aggregate.input)?;
         // DataFusion adds a column for its own use if there are grouping sets. No expression reads it.
         let (written_sets, has_grouping_id) = match &aggregate.group_expr[..] {
             [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => (&sets[..], true),
@@ -61,6 +61,8 @@ impl Translator<'_> {
             values.push(Value { typed: TypedExpr::constant(ScalarValue::Null)?, name: "NULL".into() });
         }
         let mut calls = Vec::new();
+        let mut modes = Vec::new();
+        let row_order = self.row_order(&mut rel, &scope, &order, &aggregate.aggr_expr)?;
         for expr in &aggregate.aggr_expr {
             // The binder has moved such a call to its own query, unless it has a subquery.
             if expr.contains_outer() && !expr.any_column_refs() {
@@ -81,6 +83,13 @@ impl Translator<'_> {
                     is_distinct: *distinct,
                     filter: filter.as_deref(),
                 };
+                if call.name == MODE {
+                    values.push(self.mode(&mut rel, &scope, &call, &mut modes)?);
+                    continue;
+                } else if ORDERED_AGGREGATES.contains(&call.name) {
+                    values.push(self.ordered_call(&mut rel, &scope, &call, &row_order, &mut calls)?);
+                    continue;
+                }
                 self.aggregate_call(&mut rel, &scope, &call)?
             };
             values.push(self.add_call(&mut calls, call)?);
@@ -89,7 +98,7 @@ impl Translator<'_> {
             return internal_err!("two keys of GROUP BY are spelled differently, but are the same");
         }
         Ok(Rows::unordered(
-            Rel::Aggregate(Aggregate { sets, ..Aggregate::new(rel, keys, calls) }.into()),
+            self.with_modes(Aggregate { sets, ..Aggregate::new(rel, keys, calls) }, modes)?,
             values,
         ))
     }
@@ -106,12 +115,12 @@ impl Translator<'_> {
         read.map(|it| Ok(it.through(kernels::UNPACK_INTERVAL)?.with_nominal(key.typed.nominal)))
     }
 
-    fn row_value(&mut self, Value { typed, name }: &Value) -> Definition {
+    pub(super) fn row_value(&mut self, Value { typed, name }: &Value) -> Definition {
         Definition { column: self.plan.add_column(name, typed.storage.clone()), scalar: typed.scalar.clone() }
     }
 
     /// Returns the call's result. Calls that compute the same share a column.
-    fn add_call(&mut self, calls: &mut Vec<Call>, call: TypedCall) -> Result<Value> {
+    pub(super) fn add_call(&mut self, calls: &mut Vec<Call>, call: TypedCall) -> Result<Value> {
         let TypedCall { function, is_distinct, arguments, result } = call;
         let is_same = |known: &&Call| {
             (&known.function, known.is_distinct) == (&function, is_distinct)
@@ -289,8 +298,12 @@ pub(super) fn packed_if_interval(value: TypedExpr) -> Result<TypedExpr> {
     }
 }
 
-/// Gives equal intervals one form, because they are compared field by field.
+/// Gives equal intervals and equal nested values one form, because they are compared by their bits.
 pub(super) fn normalized(value: TypedExpr) -> Result<TypedExpr> {
     let is_calendar = value.storage == CALENDAR_DURATION && value.nominal == CALENDAR_DURATION;
-    if is_calendar { carry_days(value) } else { Ok(value) }
+    match is_calendar {
+        true => carry_days(value),
+        false if value.storage.is_nested() => value.comparable(),
+        false => Ok(value),
+    }
 }

@@ -173,14 +173,18 @@ impl Translator<'_> {
     }
 }
 
-/// An interval is ordered by its length, as in any comparison.
+/// An interval is ordered by its length, as in any comparison. Operators compare a nested value by its bits.
 pub(super) fn by_length(key: TypedExpr) -> Result<TypedExpr> {
-    if let DataType::Interval(_) = key.storage { key.through(kernels::INTERVAL_LENGTH) } else { Ok(key) }
+    match &key.storage {
+        DataType::Interval(_) => key.through(kernels::INTERVAL_LENGTH),
+        nested if nested.is_nested() => key.comparable(),
+        _ => Ok(key),
+    }
 }
 
-/// Refuses a value of a nested type.
+/// Refuses a value of an [unreadable](crate::rules::is_unreadable) type.
 pub(super) fn readable(Value { typed, name }: &Value) -> Result<TypedExpr> {
-    if typed.storage.is_nested() {
+    if crate::rules::is_unreadable(&typed.storage) {
         let storage = &typed.storage;
         return not_impl_err!(
             "{name} is of type {storage}, which cannot be read, grouped, aggregated or returned"

@@ -14,6 +14,9 @@ use crate::unnest;
 
 impl Translator<'_> {
     pub(super) fn join(&mut self, join: &datafusion_expr::Join) -> Result<Rows> {
+        if let Some(rows) = self.joined_generator(join)? {
+            return Ok(rows);
+        }
         let mut left = self.rows(&join.left)?;
         let mut right = self.rows(&join.right)?;
         // Only INTERSECT and EXCEPT have keys at this point.
@@ -95,8 +98,10 @@ impl Translator<'_> {
 
     /// Computes each value before an outer join, so that it is NULL in the rows that the join adds.
     fn store_all(&mut self, rows: &mut Rows) -> Result<()> {
-        for value in
-            rows.values.iter_mut().filter(|it| !it.typed.storage.is_nested() && !it.typed.storage.is_null())
+        for value in rows
+            .values
+            .iter_mut()
+            .filter(|it| !crate::rules::is_unreadable(&it.typed.storage) && !it.typed.storage.is_null())
         {
             *value = self.store(&mut rows.rel, &tagged(value)?)?.1;
         }

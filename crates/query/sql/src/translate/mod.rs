@@ -6,8 +6,11 @@
 mod aggregates;
 mod expressions;
 mod frames;
+mod generators;
 mod guards;
 mod joins;
+mod modes;
+mod ordered;
 mod sets;
 mod subqueries;
 mod windows;
@@ -26,6 +29,7 @@ use crate::coerce;
 use crate::context::Context;
 use crate::lower::{to_supported_type, whole_number};
 use crate::names::display_name;
+use crate::rules::is_unreadable;
 use crate::time_zone;
 use crate::typed::TypedExpr;
 
@@ -252,7 +256,7 @@ impl<'a> Translator<'a> {
         let TypedExpr { storage, kind, .. } = &value.typed;
         let is_written_out = value.typed.value().is_some()
             || kind.is_some()
-            || storage.is_nested()
+            || is_unreadable(storage)
             || matches!(storage, DataType::Interval(_) | DataType::Null);
         Ok(if is_written_out { value } else { self.store(rel, &value)?.1 })
     }
@@ -284,7 +288,7 @@ impl<'a> Translator<'a> {
         // Rows that are only scanned are taken as they come, so that the scan can stop early.
         let mut ties = Vec::new();
         if !rows.order.is_empty() || rows.rel.is_worth_sharing() {
-            let can_differ = |it: &&Value| !it.typed.storage.is_nested() && it.typed.value().is_none();
+            let can_differ = |it: &&Value| !is_unreadable(&it.typed.storage) && it.typed.value().is_none();
             for value in rows.values.iter().filter(can_differ) {
                 ties.push(self.store(&mut rows.rel, value)?.0);
             }

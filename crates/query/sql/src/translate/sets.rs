@@ -9,7 +9,7 @@ use super::expressions::{by_length, readable, storable, tagged};
 use super::{Rows, Translator, Value, no_columns};
 use crate::algebra::scalars::NOT_DISTINCT;
 use crate::algebra::{Aggregate, ColumnId, Join, Rel};
-use crate::{coerce, time_zone};
+use crate::{coerce, rules, time_zone};
 
 impl Translator<'_> {
     /// Each row is a branch of a union, which gathers the constant ones.
@@ -29,8 +29,9 @@ impl Translator<'_> {
 
     pub(super) fn union(&mut self, mut inputs: Vec<Rows>) -> Result<Rows> {
         let mut values = inputs[0].values.clone();
-        // A nested column is left out. Only a query that uses it is refused.
-        let positions = Vec::from_iter((0..values.len()).filter(|&at| !values[at].typed.storage.is_nested()));
+        // An unreadable column is left out. Only a query that uses it is refused.
+        let positions =
+            Vec::from_iter((0..values.len()).filter(|&at| !rules::is_unreadable(&values[at].typed.storage)));
         let mut columns = Vec::new();
         for &position in &positions {
             unify_column(&mut inputs, position)?;

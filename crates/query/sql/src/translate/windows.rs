@@ -16,6 +16,7 @@ use super::expressions::{storable, tagged};
 use super::{Rows, Scope, Translator, Value};
 use crate::algebra::{ColumnId, Function, Rel, Window, scalars};
 use crate::coerce;
+use crate::context::{MODE, ORDERED_AGGREGATES};
 use crate::typed::TypedExpr;
 
 /// In Spark, extracted seconds have this many decimal places, so a default beside them keeps as many.
@@ -45,6 +46,9 @@ impl Translator<'_> {
     }
 
     pub(super) fn window(&mut self, window: &datafusion_expr::Window) -> Result<Rows> {
+        if let Some(rows) = self.selected_generator(window)? {
+            return Ok(rows);
+        }
         let (mut rows, scope) = self.input(&window.input)?;
         let mut windows: Vec<(WindowSpec, Vec<ColumnId>)> = Vec::new();
         let mut has_own_order = false;
@@ -99,6 +103,9 @@ impl Translator<'_> {
         name: &str,
         params: &WindowFunctionParams,
     ) -> Result<(WindowFunction, Value)> {
+        if name == MODE || ORDERED_AGGREGATES.contains(&name) {
+            return not_impl_err!("{name} as a window function");
+        }
         let call = WrittenCall {
             name,
             arguments: &params.args,

@@ -1,10 +1,11 @@
 //! JSON objects, one for each row. Usually each has a line of its own.
 //!
-//! Each key is a column, and a key that a line lacks is NULL. A nested object is a column of JSON text, and each of its
-//! keys is a column too, named like `address.city`. An array is JSON text. `serde_json` checks the syntax, but numbers
+//! Each key is a column, and a key that a line lacks is NULL. A nested object is a struct, and each of its
+//! keys is a column too, named like `address.city`. An array is a list. `serde_json` checks the syntax, but numbers
 //! stay text until they are parsed as their column's type, so none is rounded on the way.
 
 mod keys;
+pub(super) mod nested;
 mod objects;
 
 use std::borrow::Cow;
@@ -13,6 +14,7 @@ use std::ops::Range;
 
 use serde_json::value::RawValue;
 use tidewater_fileio::{ByteStream, OpenFile, Result, ScanError, ScanMemory};
+use tidewater_nested::json::text_of;
 use tidewater_parquet::ambiguous_name;
 use tidewater_types::{AllowedColumns, ReadOptions, RowPolicy};
 
@@ -287,14 +289,4 @@ fn syntax_of(value: &RawValue) -> Syntax {
         b'[' | b'{' => Syntax::JsonContainer,
         _ => Syntax::Bare,
     }
-}
-
-/// Returns a string's content, any other value as it is written, or `None` for null.
-fn text_of(value: &RawValue) -> serde_json::Result<Option<Cow<'_, str>>> {
-    Ok(match value.get() {
-        "null" => None,
-        written if syntax_of(value) != Syntax::JsonString => Some(written.into()),
-        written if written.contains('\\') => Some(serde_json::from_str::<String>(written)?.into()),
-        written => Some(written[1..written.len() - 1].into()),
-    })
 }

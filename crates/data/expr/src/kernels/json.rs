@@ -1,0 +1,214 @@
+//! The kernels of JSON text. Spark's give NULL for a text that is not JSON, and DuckDB's fail.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, ListBuilder, StringArray, StringBuilder};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::DataType;
+use arrow::util::display::FormatOptions;
+use datafusion_common::{Result, exec_datafusion_err};
+use tidewater_nested::json::{JsonReader, JsonWriter, Misfit, RawValue, elements, members, text_of};
+use tidewater_nested::list_of;
+
+use super::Kernel;
+use super::operands::Texts;
+use crate::{Engine, casts};
+
+/// These take a text and a [`Path`].
+pub const GET_OBJECT: Kernel = Kernel::of_rows(
+    "get_json_object",
+    2,
+    |_| DataType::Utf8,
+    |it, rows| extract(it, rows, Engine::Spark, content),
+);
+pub const EXTRACT_STRING: Kernel = Kernel::of_rows(
+    "json_extract_string",
+    2,
+    |_| DataType::Utf8,
+    |it, rows| extract(it, rows, Engine::DuckDb, content),
+);
+pub const EXTRACT: Kernel = Kernel::of_rows(
+    "json_extract",
+    2,
+    |_| DataType::Utf8,
+    |it, rows| extract(it, rows, Engine::DuckDb, |value| Some(compact(value))),
+);
+const ARRAY_LENGTH: Kernel = Kernel::of_rows("json_array_length", 1, |_| DataType::Int32, array_length);
+const OBJECT_KEYS: Kernel = Kernel::of_rows("json_object_keys", 1, |_| list_of(DataType::Utf8), object_keys);
+const VALID: Kernel = Kernel::of_rows("json_valid", 1, |_| DataType::Boolean, is_valid);
+/// It takes a text, and a NULL of the result's type.
+pub const FROM_JSON: Kernel = Kernel::of_rows("from_json", 2, |operands| operands[1].clone(), from_json);
+pub const TO_JSON: Kernel = Kernel::of_arrays("to_json", 1, |_| DataType::Utf8, to_json);
+
+pub(super) const ALL: &[Kernel] =
+    &[GET_OBJECT, EXTRACT_STRING, EXTRACT, ARRAY_LENGTH, OBJECT_KEYS, VALID, FROM_JSON, TO_JSON];
+
+/// A path such as `$.stops[0]['zip code']`.
+pub struct Path<'a>(Vec<Step<'a>>);
+
+enum Step<'a> {
+    Key(&'a str),
+    Index(usize),
+}
+
+impl<'a> Path<'a> {
+    /// For DuckDB, a plain word is one key.
+    pub fn parse(text: &'a str, engine: Engine) -> Result<Self> {
+        if engine == Engine::DuckDb && !text.is_empty() && !text.starts_with(['$', '/']) {
+            return Ok(Self(vec![Step::Key(text)]));
+        }
+        Self::steps(text).map(Self).ok_or_else(|| {
+            exec_datafusion_err!(
+                "'{text:.100}' is not a JSON path such as '$.stops[0].city'. For a wildcard, use from_json"
+            )
+        })
+    }
+
+    fn steps(text: &'a str) -> Option<Vec<Step<'a>>> {
+        let mut rest = text.strip_prefix('$')?;
+        let mut steps = Vec::new();
+        while !rest.is_empty() {
+            let between = |start: &str, end: &str| rest.strip_prefix(start)?.split_once(end);
+            let (step, after) =
+                if let Some((key, after)) = between("['", "']").or_else(|| between(".\"", "\"")) {
+                    (Step::Key(key), after)
+                } else if let Some((index, after)) = between("[", "]") {
+                    (Step::Index(index.parse().ok()?), after)
+                } else {
+                    let rest = rest.strip_prefix('.')?;
+                    let (key, after) = rest.split_at(rest.find(['.', '[']).unwrap_or(rest.len()));
+                    (Step::Key(Some(key).filter(|key| !key.is_empty() && !key.starts_with('*'))?), after)
+                };
+            steps.push(step);
+            rest = after;
+        }
+        Some(steps)
+    }
+
+    fn find<'v>(&self, root: &'v RawValue) -> Option<&'v RawValue> {
+        self.0.iter().try_fold(root, |value, step| match *step {
+            Step::Index(index) => elements(value)?.get(index).copied(),
+            Step::Key(key) => {
+                let is_it = |name| text_of(name).is_ok_and(|name| name.as_deref() == Some(key));
+                members(value)?.into_iter().find_map(|(name, value)| is_it(name).then_some(value))
+            }
+        })
+    }
+}
+
+fn parse(text: &str) -> Option<&RawValue> {
+    serde_json::from_str(text).ok()
+}
+
+/// A value without the spaces between its tokens.
+fn compact(value: &RawValue) -> Cow<'_, str> {
+    if !value.get().contains(|it: char| it.is_ascii_whitespace()) {
+        return value.get().into();
+    }
+    let [mut is_in_string, mut is_escaped] = [false; 2];
+    let is_kept = |&character: &char| {
+        is_in_string ^= character == '"' && !is_escaped;
+        is_escaped = character == '\\' && !is_escaped;
+        is_in_string || !character.is_ascii_whitespace()
+    };
+    value.get().chars().filter(is_kept).collect()
+}
+
+/// A string without its quotes, or `None` for null.
+fn content(value: &RawValue) -> Option<Cow<'_, str>> {
+    if value.get().starts_with(['[', '{']) { Some(compact(value)) } else { text_of(value).ok()? }
+}
+
+fn extract(
+    operands: &[ArrayRef],
+    rows: usize,
+    engine: Engine,
+    text: fn(&RawValue) -> Option<Cow<str>>,
+) -> Result<ArrayRef> {
+    let [documents, paths] = [Texts::of(&operands[0])?, Texts::of(&operands[1])?];
+    let mut results = StringBuilder::with_capacity(rows, 0);
+    let mut last = ("$", Path(Vec::new()));
+    for row in 0..rows {
+        let Some((document, path)) = documents.at(row).zip(paths.at(row)) else {
+            results.append_null();
+            continue;
+        };
+        if last.0 != path {
+            last = (path, Path::parse(path, engine)?);
+        }
+        let root = match serde_json::from_str(document) {
+            Err(error) if engine == Engine::DuckDb => {
+                return Err(exec_datafusion_err!("'{document:.100}' is not JSON: {error}"));
+            }
+            root => root.ok(),
+        };
+        results.append_option(root.and_then(|root| last.1.find(root)).and_then(text));
+    }
+    Ok(Arc::new(results.finish()))
+}
+
+fn array_length(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    let texts = Texts::of(&operands[0])?;
+    let length = |row| Some(elements(parse(texts.at(row)?)?)?.len() as i32);
+    Ok(Arc::new(Int32Array::from_iter((0..rows).map(length))))
+}
+
+fn object_keys(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    let texts = Texts::of(&operands[0])?;
+    let keys = |row| Some(members(parse(texts.at(row)?)?)?.into_iter().map(|(key, _)| content(key)));
+    let mut results = ListBuilder::with_capacity(StringBuilder::new(), rows);
+    results.extend((0..rows).map(keys));
+    Ok(Arc::new(results.finish()))
+}
+
+fn is_valid(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    let texts = Texts::of(&operands[0])?;
+    Ok(Arc::new(BooleanArray::from_iter(
+        (0..rows).map(|row| texts.at(row).map(|text| parse(text).is_some())),
+    )))
+}
+
+/// A part that does not fit its type is NULL.
+fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+    let texts = Texts::of(&operands[0])?;
+    let data_type = operands[1].data_type();
+    let leaf = |values: &[Option<&RawValue>], to: &DataType| {
+        let fits = |value: &&RawValue| match value.get().as_bytes()[0] {
+            _ if *to == DataType::Utf8 => true,
+            b'"' => {
+                to.is_temporal()
+                    || to.is_decimal()
+                    || to.is_floating() && !value.get().contains(char::is_numeric)
+            }
+            b't' | b'f' => *to == DataType::Boolean,
+            _ => to.is_numeric(),
+        };
+        let texts = StringArray::from_iter(values.iter().map(|value| content(value.filter(fits)?)));
+        casts::apply(&(Arc::new(texts) as ArrayRef), to, false).map_err(|_| Misfit(0))
+    };
+    // Spark gives a struct of NULLs for any text but a blank one.
+    let value = |row| match texts.at(row)?.trim_ascii() {
+        text if matches!(data_type, DataType::Struct(_)) && !text.is_empty() => {
+            parse(text).filter(|_| text.starts_with('{')).or_else(|| parse("{}"))
+        }
+        text => parse(text),
+    };
+    let read = JsonReader { leaf: &leaf, is_strict: false }.read((0..rows).map(value).collect(), data_type);
+    read.map_err(|_| exec_datafusion_err!("JSON cannot be read as {data_type}"))
+}
+
+fn to_json(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let format_options = FormatOptions::new()
+        .with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.3f"))
+        .with_timestamp_tz_format(Some("%Y-%m-%dT%H:%M:%S%.3f%:z"));
+    let options = CastOptions { safe: false, format_options };
+    let leaf = |values: &ArrayRef| {
+        if !matches!(values.data_type(), DataType::Timestamp(..)) {
+            return Ok(casts::apply(values, &DataType::Utf8, true)?.as_string().clone());
+        }
+        let texts = cast_with_options(&crate::guards::check_zoned_range(values)?, &DataType::Utf8, &options)?;
+        Ok(texts.as_string::<i32>().iter().map(|text| Some(text?.replace("+00:00", "Z"))).collect())
+    };
+    Ok(Arc::new(JsonWriter { leaf: &leaf, omits_null_fields: true }.write(&operands[0])?))
+}

@@ -1,0 +1,90 @@
+//! Parses JSON values as a nested type, one level at a time.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, StructArray};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::datatypes::{DataType, Fields};
+
+use super::{RawValue, elements, members, text_of};
+use crate::{Lists, children};
+
+/// The position of a value that does not fit its type.
+pub struct Misfit(pub usize);
+
+/// No value is JSON's null.
+type Values<'a> = [Option<&'a RawValue>];
+
+pub struct JsonReader<'a> {
+    /// It also gets the keys of maps, which must not become NULL.
+    pub leaf: &'a dyn Fn(&Values, &DataType) -> Result<ArrayRef, Misfit>,
+    /// Whether nothing may be lost. A key must then be a field of its struct, in any case, and a value must be of its type's kind.
+    /// Otherwise such a key is ignored, and such a value is NULL.
+    pub is_strict: bool,
+}
+
+impl JsonReader<'_> {
+    pub fn read(&self, mut values: Vec<Option<&RawValue>>, data_type: &DataType) -> Result<ArrayRef, Misfit> {
+        values.iter_mut().for_each(|value| _ = value.take_if(|it| it.get() == "null"));
+        let array = match data_type {
+            DataType::Struct(fields) => self.structs(&values, fields)?,
+            DataType::List(_) | DataType::Map(..) => self.lists(&values, data_type)?,
+            leaf => return (self.leaf)(&values, leaf),
+        };
+        let is_lost = |&row: &usize| self.is_strict && values[row].is_some() && array.is_null(row);
+        (0..values.len()).find(is_lost).map_or(Ok(array.clone()), |row| Err(Misfit(row)))
+    }
+
+    fn structs(&self, values: &Values, fields: &Fields) -> Result<ArrayRef, Misfit> {
+        let mut parts = vec![vec![None; values.len()]; fields.len()];
+        let mut are_valid = vec![false; values.len()];
+        for (row, value) in values.iter().enumerate() {
+            let Some(members) = value.and_then(members) else { continue };
+            are_valid[row] = true;
+            for (key, value) in members {
+                let key = text_of(key).ok().flatten().unwrap_or_default();
+                let in_any_case =
+                    || fields.iter().position(|it| self.is_strict && it.name().eq_ignore_ascii_case(&key));
+                match fields.iter().position(|field| *field.name() == key).or_else(in_any_case) {
+                    Some(field) => parts[field][row] = Some(value),
+                    None if self.is_strict && value.get() != "null" => return Err(Misfit(row)),
+                    None => {}
+                }
+            }
+        }
+        let parts = parts.into_iter().zip(fields).map(|(values, field)| self.read(values, field.data_type()));
+        Ok(Arc::new(StructArray::new(
+            fields.clone(),
+            parts.collect::<Result<_, _>>()?,
+            Some(are_valid.into()),
+        )))
+    }
+
+    fn lists(&self, values: &Values, data_type: &DataType) -> Result<ArrayRef, Misfit> {
+        let fields = children(data_type);
+        let mut parts = vec![Vec::new(); fields.len()];
+        let mut offsets = vec![0];
+        let mut add = |value: &Option<_>| {
+            let is_valid = match &mut parts[..] {
+                [keys, values] => value.and_then(members).map(|members| {
+                    keys.extend(members.iter().map(|member| Some(member.0)));
+                    values.extend(members.iter().map(|member| Some(member.1)));
+                }),
+                all => value.and_then(elements).map(|elements| all[0].extend(elements.into_iter().map(Some))),
+            };
+            offsets.push(parts[0].len() as i32);
+            is_valid.is_some()
+        };
+        let nulls = Some(NullBuffer::from_iter(values.iter().map(&mut add)));
+        let row_of =
+            |Misfit(element)| Misfit(offsets.partition_point(|&start| start as usize <= element) - 1);
+        let parts = parts.into_iter().zip(fields).map(|(values, field)| self.read(values, field.data_type()));
+        let mut parts = parts.collect::<Result<Vec<_>, _>>().map_err(row_of)?;
+        let elements: ArrayRef = match data_type {
+            DataType::List(_) => parts.remove(0),
+            _ => Arc::new(StructArray::try_new(fields.into(), parts, None).map_err(|_| Misfit(0))?),
+        };
+        let lists = Lists { offsets: OffsetBuffer::new(offsets.into()), elements, nulls };
+        lists.into_array(data_type).map_err(|_| Misfit(0))
+    }
+}

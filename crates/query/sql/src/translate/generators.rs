@@ -1,0 +1,65 @@
+//! Translates the two forms in which [binding](crate::bind) passes a generator, such as UNNEST, through DataFusion's planner.
+
+use arrow::datatypes::DataType;
+use datafusion_common::{Result, internal_err, not_impl_err};
+use datafusion_expr::{Expr, LogicalPlan, lit};
+use tidewater_expr::relation::GenerateSpec;
+
+use super::{Rows, Translator, Value};
+use crate::algebra::Rel;
+use crate::context::{GENERATED_ELEMENT, GENERATED_POSITION, GENERATOR};
+use crate::typed::TypedExpr;
+
+impl Translator<'_> {
+    /// A generator in FROM is a join whose condition is a call of [`GENERATOR`].
+    pub(super) fn joined_generator(&mut self, join: &datafusion_expr::Join) -> Result<Option<Rows>> {
+        match &join.filter {
+            Some(Expr::ScalarFunction(call)) if call.name() == GENERATOR => {
+                self.generate(&join.left, &call.args).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// A generator in a select list is one or two window functions.
+    pub(super) fn selected_generator(&mut self, window: &datafusion_expr::Window) -> Result<Option<Rows>> {
+        let part_of = |expr: &Expr| {
+            let Expr::WindowFunction(call) = expr.clone().unalias() else { return None };
+            Some((
+                [GENERATED_ELEMENT, GENERATED_POSITION].iter().position(|&it| it == call.fun.name())?,
+                call.params.args,
+            ))
+        };
+        let Some(parts) = window.window_expr.iter().map(part_of).collect::<Option<Vec<_>>>() else {
+            return Ok(None);
+        };
+        if parts.iter().any(|(_, arguments)| *arguments != parts[0].1) {
+            return not_impl_err!(
+                "two generators in one select list, which Spark crosses and DuckDB zips; put them in FROM"
+            );
+        }
+        let mut rows = self.generate(&window.input, &parts[0].1)?;
+        let generated = rows.values.split_off(rows.values.len() - 2);
+        rows.values.extend(parts.iter().map(|&(part, _)| generated[part].clone()));
+        Ok(Some(rows))
+    }
+
+    /// The rows have the values of the input, an element and its position.
+    fn generate(&mut self, input: &LogicalPlan, arguments: &[Expr]) -> Result<Rows> {
+        let [source, is_outer] = arguments else { return internal_err!("a generator is not bound") };
+        let (Rows { mut rel, mut values, .. }, scope) = self.input(input)?;
+        let source = self.value(&mut rel, &scope, source)?;
+        let (column, source) = self.store(&mut rel, &source)?;
+        let Some(element) = GenerateSpec::element_type(&source.typed.storage) else {
+            return not_impl_err!("generating rows from {}", source.name);
+        };
+        let columns = [("element", element), ("position", DataType::Int64)].map(|(part, data_type)| {
+            let name = format!("{part} of {}", source.name);
+            let column = self.plan.add_column(&name, data_type.clone());
+            values.push(Value { typed: TypedExpr::column(column, &data_type), name });
+            column
+        });
+        let spec = GenerateSpec { source: column, is_outer: *is_outer == lit(true) };
+        Ok(Rows::unordered(Rel::Generate { input: rel.into(), spec, columns }, values))
+    }
+}
