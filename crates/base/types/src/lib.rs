@@ -21,6 +21,7 @@ mod job_splits;
 mod load;
 mod member;
 mod plan;
+mod priority;
 mod quorum;
 mod read_options;
 mod report;
@@ -51,6 +52,7 @@ pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
 pub use plan::{
     Exchange, FilePositions, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, TableState,
 };
+pub use priority::Priority;
 pub use quorum::QuorumRisk;
 pub use read_options::{
     AllowedColumns, ColumnMapping, CsvOptions, Notation, ReadOptions, RowPolicy, ValueOptions,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::format::OptionalSince;
-use crate::{ByteCount, Failure, Resource, Statement};
+use crate::{ByteCount, Failure, Priority, Resource, Statement};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -72,7 +72,8 @@ impl JobReport {
     }
 }
 
-/// Information that a client attaches to its job, for display only. The cluster uses no wall clock.
+/// Information that a client attaches to its job. It affects when the job runs, and never its result. The cluster uses no
+/// wall clock.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobMetadata {
     pub request_id: Option<String>,
@@ -82,6 +83,11 @@ pub struct JobMetadata {
     /// The statement that the job is a part of.
     #[serde(with = "OptionalSince::<12>")]
     pub statement: Option<Box<Statement>>,
+    #[serde(with = "OptionalSince::<12>")]
+    pub priority: Priority,
+    /// Whose job it is, as its client says.
+    #[serde(with = "OptionalSince::<12>")]
+    pub user: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -181,6 +187,12 @@ pub struct StageReport {
     /// This and `slowest_tasks` consider only the attempts that succeeded under the current leader.
     pub mean_task_s: f64,
     pub slowest_tasks: Vec<TaskReport>,
+    /// The positions of the stages that it reads.
+    #[serde(with = "OptionalSince::<12>")]
+    pub inputs: Vec<u32>,
+    /// The rows that its finished tasks have read. A partial aggregate counts as the rows that it stands for.
+    #[serde(with = "OptionalSince::<12>")]
+    pub rows: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, FailureKind, JobId, JobReport, JobState};
+use crate::{Failure, FailureKind, JobId, JobMetadata, JobReport, JobState, Priority};
 
 /// The progress of a statement whose job has ended, and whose client still works.
 const DELIVERY_PROGRESS: f64 = 0.99;
@@ -31,6 +31,8 @@ pub struct Statement {
     pub updated_ms: u64,
     pub due_ms: Option<u64>,
     pub state: StatementState,
+    pub priority: Priority,
+    pub user: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +84,20 @@ impl Statement {
             updated_ms: 0,
             due_ms: None,
             state,
+            priority: Priority::default(),
+            user: None,
+        }
+    }
+
+    /// The metadata for one of its jobs.
+    pub fn into_metadata(self, submitted_ms: u64) -> JobMetadata {
+        JobMetadata {
+            request_id: self.request_id.clone(),
+            submitted_ms,
+            due_ms: self.due_ms,
+            priority: self.priority,
+            user: self.user.clone(),
+            statement: Some(self.into()),
         }
     }
 

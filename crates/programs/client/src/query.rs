@@ -89,12 +89,10 @@ impl PreparedJob {
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
         plan.destination.mode = mode_to_send(plan.destination.table.as_deref(), plan.destination.mode);
         let fingerprint = name.repeatable.then(|| fingerprint.into());
-        let told = statement.as_ref().map(|(tracker, needs_client)| Box::new(tracker.for_job(*needs_client)));
-        let metadata = JobMetadata {
-            request_id: told.as_ref().and_then(|told| told.request_id.clone()),
-            submitted_ms: unix_ms(SystemTime::now()),
-            due_ms: told.as_ref().and_then(|told| told.due_ms),
-            statement: told,
+        let submitted_ms = unix_ms(SystemTime::now());
+        let metadata = match &statement {
+            Some((tracker, needs_client)) => tracker.for_job(*needs_client).into_metadata(submitted_ms),
+            None => JobMetadata { submitted_ms, ..JobMetadata::default() },
         };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };
         submit_when_there_is_room(client, submission, min_disk, on_wait, cancelled).await?;

@@ -211,6 +211,7 @@ pub(crate) fn bounded(told: &Statement) -> Statement {
         jobs: Vec::new(),
         sql: listed(&told.sql),
         request_id: told.request_id.as_deref().map(listed),
+        user: told.user.as_deref().map(listed),
         table: destination(&told.table),
         output: destination(&told.output),
         state,
@@ -223,6 +224,9 @@ fn size(record: &Statement) -> usize {
         StatementState::Failed(Failure { message, .. }) | StatementState::Unknown(message) => message.len(),
         _ => 0,
     };
-    let names = [&record.request_id, &record.table, &record.output].into_iter().flatten().map(String::len);
+    let names = [&record.request_id, &record.user, &record.table, &record.output]
+        .into_iter()
+        .flatten()
+        .map(String::len);
     FIXED_BYTES + record.sql.len() + message + names.sum::<usize>() + size_of_val(&record.jobs[..])
 }

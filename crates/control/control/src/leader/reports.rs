@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::{
-    Failure, JobId, JobMetadata, JobReport, JobState, Member, Statement, StatementReport, StatementState,
+    Failure, JobId, JobReport, JobState, Member, Statement, StatementReport, StatementState,
 };
 
 use super::jobs::JobManager;
@@ -92,12 +92,7 @@ pub(super) fn overview(cx: &ControlContext, manager: &JobManager) -> Overview {
     let unlisted = cx.catalog.statements.iter().filter(|it| !it.jobs.iter().any(|job| listed.contains(job)));
     jobs.extend(unlisted.map(|statement| {
         let JobReport { progress, seconds, sql, .. } = StatementReport::without_job(statement).report;
-        let metadata = JobMetadata {
-            request_id: statement.request_id.clone(),
-            submitted_ms: statement.started_ms,
-            due_ms: statement.due_ms,
-            statement: Some(statement.clone().into()),
-        };
+        let metadata = statement.clone().into_metadata(statement.started_ms);
         // The workers have nothing left to do for it, so the state that is displayed is the statement's.
         JobSummary {
             id: statement.listed_id(),

@@ -270,6 +270,7 @@ impl RequestHandler<'_> {
             metadata: JobMetadata {
                 request_id: metadata.request_id.as_deref().map(listed),
                 statement: metadata.statement.as_deref().map(|told| bounded(told).into()),
+                user: metadata.user.as_deref().map(listed),
                 ..*metadata
             },
             destination: plan.destination.clone(),
