@@ -42,6 +42,7 @@ class QueryOptions(_CommonOptions, total=False):
     replicas: int
     request_id: str
     deadline: str
+    priority: Literal["low", "normal", "high"]
 
 
 class ClusterOptions(TypedDict, total=False):
@@ -50,6 +51,7 @@ class ClusterOptions(TypedDict, total=False):
     credentials: StrPath
     cluster_id: str
     leader_timeout: str
+    priority: Literal["low", "normal", "high"]
 
 
 def sql(

@@ -104,6 +104,7 @@ impl JobMetrics {
             self.routed_rows = self.routed_rows.saturating_add(stats.routed_rows);
             self.grouped_rows = self.grouped_rows.saturating_add(stats.grouped_rows);
             self.hottest.merge(&stats.hot_keys);
+            execution.graph[task.stage].metrics.record_rows(stats);
             let node = execution.graph[task.stage].node();
             if let StageKind::Reduce { exchange } = node.kind {
                 self.tallies.entry(exchange).or_default().1 += stats.received;
@@ -131,12 +132,13 @@ impl JobMetrics {
     }
 
     /// Weighs each stage by the time that its tasks take, or until that is known, by the bytes that it reads.
-    pub fn update_progress(&mut self, job: &JobInfo, graph: &TaskGraph) {
+    pub fn update_progress(&mut self, job: &JobInfo, execution: &Execution, now: Duration) {
+        let graph = &execution.graph;
         let mut done = 0.0;
         let mut all = 0.0;
         // The size of each stage's output, and its cost for each byte of its input.
         let mut estimates: Vec<(f64, f64)> = Vec::new();
-        for stage in graph.stages() {
+        for (number, stage) in graph.stages().iter().enumerate() {
             let node = stage.node();
             let inputs = || node.producers.iter().chain(&node.scanned).map(|&input| estimates[input]);
             let bytes = match &job.plan.stages[node.position].source {
@@ -157,7 +159,9 @@ impl JobMetrics {
                 _ if follows_map => cost_before * DEFAULT_COST_RATIO_AFTER_MAP,
                 _ => cost_before * DEFAULT_COST_RATIO,
             };
-            done += cost_per_byte * bytes * fraction;
+            let tasks = f64::from(stage.expected_tasks().max(1));
+            let under_way = running_tasks_done(execution, number, cost_per_byte * bytes / tasks, now) / tasks;
+            done += cost_per_byte * bytes * (fraction + under_way).min(1.0);
             all += cost_per_byte * bytes;
             let output_bytes = match fraction > 0.0 {
                 true => (metrics.run_bytes() as f64 / fraction).max(1.0),
@@ -262,8 +266,25 @@ impl JobMetrics {
     }
 }
 
+/// Estimates how many tasks' worth of work a stage's running attempts have done, so that progress does not stand still
+/// within a wave. An attempt that takes longer than `task_s` approaches its end ever more slowly.
+fn running_tasks_done(execution: &Execution, stage: usize, task_s: f64, now: Duration) -> f64 {
+    if !execution.attempts.is_stage_running(stage) {
+        return 0.0;
+    }
+    let metrics = &execution.graph[stage].metrics;
+    // Until a task has ended, its time is only a guess.
+    let max_part = if metrics.mean_task_time().is_some() { 0.9 } else { 0.5 };
+    let is_new_work =
+        |task: TaskId| task.stage == stage && !task.is_fragment() && !metrics.was_accepted(task.index);
+    let attempts = execution.attempts.iter().filter(|&(task, ..)| is_new_work(task));
+    let worked = attempts.filter(|(.., it)| !it.is_queued).map(|(.., it)| it.time_worked(now).as_secs_f64());
+    worked.map(|worked_s| max_part * worked_s / worked_s.hypot(max_part * task_s)).sum()
+}
+
 fn stage_report(job: &JobInfo, Execution { graph, workers, .. }: &Execution, number: usize) -> StageReport {
     let stage = &graph[number];
+    let node = stage.node();
     let split_tasks = || graph.fragments().split_tasks().filter(|task| task.stage == number);
     let task_report = |&(elapsed, task, worker): &(Duration, u32, WorkerIdx)| TaskReport {
         input: if stage.is_map() { format!("split {task}") } else { stage.ranges_of(task).to_string() },
@@ -271,7 +292,14 @@ fn stage_report(job: &JobInfo, Execution { graph, workers, .. }: &Execution, num
         seconds: elapsed.as_secs_f64(),
     };
     StageReport {
-        name: stage.node().name.clone(),
+        name: node.name.clone(),
+        inputs: node
+            .producers
+            .iter()
+            .chain(&node.scanned)
+            .chain(&node.broadcasts)
+            .map(|&it| it as u32)
+            .collect(),
         tasks: stage.expected_tasks(),
         running: stage.groups.iter().map(|group| group.running()).sum(),
         split: split_tasks().count() as u32,

@@ -401,7 +401,7 @@ impl JobScheduler {
         if redirects::startable_tasks(&self.execution, open_stages).flatten().next().is_some() {
             self.execution.wake_all(now);
         }
-        self.metrics.update_progress(&self.job, &self.execution.graph);
+        self.metrics.update_progress(&self.job, &self.execution, now);
         if let Err(failure) = self.result.check_stall(&self.execution.workers, now) {
             self.fail(failure);
         }
@@ -416,6 +416,12 @@ impl JobScheduler {
     /// Returns whether any task is waiting only for a slot.
     pub fn has_ready_tasks(&self) -> bool {
         self.execution.graph.has_ready_tasks(self.open_stages())
+    }
+
+    /// Returns about how many tasks are waiting only for slots.
+    pub fn ready_tasks(&self) -> usize {
+        let groups = self.execution.graph.stages().iter().flat_map(|stage| &stage.groups);
+        groups.map(|group| group.ready() as usize).sum()
     }
 
     /// Returns the slots of the workers that may take the job's tasks.

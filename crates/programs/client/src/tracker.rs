@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use tidewater_control::protocol::{ClientRequest, LEASE_DURATION, MAX_DESTINATION_BYTES, listed};
 use tidewater_s3::without_passwords;
-use tidewater_types::{JobId, Statement, StatementState, abbreviated};
+use tidewater_types::{JobId, Priority, Statement, StatementState, abbreviated};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,6 +59,15 @@ impl StatementTracker {
             has_started: false,
             is_awaited: false,
         })))
+    }
+
+    /// Says whose statement it is, and the priority of its jobs.
+    pub fn for_user(self, user: Option<&str>, priority: Priority) -> Self {
+        let mut tracked = self.0.lock();
+        tracked.statement.user = user.map(listed);
+        tracked.statement.priority = priority;
+        drop(tracked);
+        self
     }
 
     /// Returns a tracker for the same statement when it starts again, after a job has failed.

@@ -252,6 +252,7 @@ impl RequestHandler<'_> {
             self.jobs.check_turn(
                 cx,
                 id,
+                metadata.priority,
                 PlanSize { bytes: as_held.len(), room_for_plans: plan.room_for_plans },
             )?;
         }

@@ -10,6 +10,7 @@ mod jobs;
 mod lists;
 mod members;
 mod plans;
+mod priorities;
 mod repair;
 mod request_ids;
 mod results;

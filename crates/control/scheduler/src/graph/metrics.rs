@@ -18,6 +18,7 @@ pub struct StageMetrics {
     accepted: u32,
     pieces: u64,
     run_bytes: u64,
+    rows: u64,
     redone: u32,
     waves: u32,
     spilled: ByteCount,
@@ -65,6 +66,13 @@ impl StageMetrics {
             self.run_bytes = self.run_bytes.saturating_add(run_bytes);
         }
         is_first
+    }
+
+    /// Each kind of task counts the rows that it reads under another name.
+    pub fn record_rows(&mut self, stats: &TaskStats) {
+        let counts =
+            [stats.received.rows, stats.grouped_rows, stats.input_rows, stats.routed_rows, stats.sent.rows];
+        self.rows = self.rows.saturating_add(counts.into_iter().find(|&rows| rows > 0).unwrap_or(0));
     }
 
     pub fn record_traffic(&mut self, stats: &TaskStats) {
@@ -123,6 +131,7 @@ impl StageMetrics {
         let seconds = |time: Duration| time.saturating_sub(origin).as_secs_f64();
         StageReport {
             done: self.accepted,
+            rows: self.rows,
             redone: self.redone,
             checkpoints: self.waves,
             started_s: self.started.map_or(0.0, seconds),

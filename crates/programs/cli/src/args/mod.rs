@@ -197,6 +197,9 @@ pub struct RunArgs {
     /// options
     #[arg(long, value_name = "ID")]
     pub request_id: Option<String>,
+    /// The job's claim on a busy cluster: low, normal or high. Each gets eight times the share of the one before
+    #[arg(long, value_name = "PRIORITY", env = "TIDEWATER_PRIORITY", default_value_t)]
+    pub priority: tidewater_types::Priority,
 
     /// A local cluster's folder, or workers' addresses. Without it, a cluster is started for this query
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER", help_heading = "Cluster")]
@@ -246,7 +249,7 @@ pub struct DeliveryArgs {
     /// Write the job's report as JSON, on failure too
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
-    /// When the job is due, which progress compares with the time left: 06:00, 90m or 2027-01-02T06:00:00Z
+    /// When the job is due: 06:00, 90m or 2027-01-02T06:00:00Z. If it may be late, it goes first within its priority
     #[arg(long, value_name = "TIME")]
     pub deadline: Option<Deadline>,
 }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_client::{Client, JobIdentity, JobSummary, StatementTracker, time_zone_of};
-use tidewater_types::{Failure, JobId, JobState, StatementReport};
+use tidewater_types::{Failure, JobId, JobState, Priority, StatementReport};
 
 use super::monitor::JobMonitor;
 use super::other_attempts::OtherAttempts;
@@ -16,6 +16,7 @@ use crate::terminal::{duration, note, print, print_json, screen_width};
 
 /// The minimum and maximum width of a job's SQL in the list.
 const SQL_WIDTHS: [usize; 2] = [16, 80];
+const USER_WIDTH: usize = 16;
 
 pub async fn execute(command: JobCommand) -> Result<()> {
     match command {
@@ -171,6 +172,7 @@ fn list(jobs: Vec<JobSummary>, as_json: bool) -> Result<()> {
             json!({
                 "id": id.to_string(), "state": state, "job_state": has_job.then_some(job_state),
                 "progress": progress, "seconds": seconds, "sql": sql, "table": table,
+                "user": metadata.user, "priority": metadata.priority,
                 "output": statement.and_then(|it| it.output.as_ref()),
                 "late_by_s": statement.and_then(|it| it.late_by_s()),
                 "label": {
@@ -185,15 +187,23 @@ fn list(jobs: Vec<JobSummary>, as_json: bool) -> Result<()> {
         let is_late = job.metadata.statement.as_ref().is_some_and(|it| it.late_by_s().is_some());
         let state = format!("{}{}", state_name(job.state), if is_late { " late" } else { "" });
         let progress = format!("{:.0}%", job.progress * 100.0);
-        vec![job.id.to_string(), state, progress, duration(job.seconds), String::new()]
+        let priority =
+            Some(job.metadata.priority).filter(|&it| it != Priority::Normal).map(|it| format!("({it})"));
+        let owner = Vec::from_iter(
+            job.metadata.user.as_deref().map(|it| one_line(it, USER_WIDTH)).into_iter().chain(priority),
+        );
+        vec![job.id.to_string(), state, progress, duration(job.seconds), owner.join(" "), String::new()]
     });
-    let mut grid = TextTable::new(&["job", "state", ">progress", ">time", "sql"], rows);
+    let mut grid = TextTable::new(&["job", "state", ">progress", ">time", "user", "sql"], rows);
     let room =
         (screen_width().saturating_sub(grid.width()) + "sql".len()).clamp(SQL_WIDTHS[0], SQL_WIDTHS[1]);
     for (row, job) in grid.rows.iter_mut().zip(jobs) {
-        let words =
-            job.sql.split(|c: char| c.is_whitespace() || c.is_control()).filter(|word| !word.is_empty());
-        row[4] = console::truncate_str(&words.collect::<Vec<_>>().join(" "), room, "…").into();
+        row[5] = one_line(&job.sql, room);
     }
     Ok(print(grid.draw(screen_width()))?)
+}
+
+fn one_line(text: &str, width: usize) -> String {
+    let words = text.split(|c: char| c.is_whitespace() || c.is_control()).filter(|word| !word.is_empty());
+    console::truncate_str(&words.collect::<Vec<_>>().join(" "), width, "…").into()
 }

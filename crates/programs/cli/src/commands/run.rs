@@ -36,7 +36,8 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     let name = JobIdentity::new(args.request_id.as_deref());
     let DeliveryArgs { deadline, output, .. } = &args.delivery;
     let output = output.as_deref().filter(|_| !args.temporary_output);
-    let tracker = StatementTracker::new(name, args.request_id.as_deref(), deadline.map(Into::into), output);
+    let tracker = StatementTracker::new(name, args.request_id.as_deref(), deadline.map(Into::into), output)
+        .for_user(user_name().as_deref(), args.priority);
     tracker.set_sql(args.sql.as_deref().unwrap_or_default());
     tracker.set_table(args.save.as_deref());
     let monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery))?;
@@ -72,6 +73,11 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         events::Event::Succeeded { plan: plan.as_deref() }.emit();
     }
     Ok(())
+}
+
+/// The cluster's keys name nobody, so this is only a label.
+fn user_name() -> Option<String> {
+    std::env::var("USER").ok().filter(|name| !name.is_empty())
 }
 
 /// Runs one statement.
@@ -129,7 +135,8 @@ impl QueryRun<'_> {
             let mut run = QueryRun {
                 args: self.args,
                 name,
-                tracker: StatementTracker::new(name, None, monitor.deadline().map(Into::into), None),
+                tracker: StatementTracker::new(name, None, monitor.deadline().map(Into::into), None)
+                    .for_user(user_name().as_deref(), self.args.priority),
                 is_recorded: true,
                 client: None,
                 monitor,

@@ -1,29 +1,20 @@
-//! Admission control, which decides whether a job is refused, queued or started, and how long it may stay
-//! open.
+//! Admission control, which decides whether a job is refused, and how long it may stay open.
 //!
 //! Admission depends on free disk. Space that running jobs and recently ended jobs hold counts as available,
-//! because they will release it. It also depends on the memory that the jobs' schedulers take on the leader.
+//! because they will release it. The [`Queue`] decides when an accepted job starts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_memory::WorkerBudget;
-use tidewater_scheduler::JobScheduler;
 use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
 
+use super::queue::Queue;
 use super::running::{RunningJob, RunningJobs};
 use crate::catalog::{CatalogCommand, OpenJob, refusal};
 use crate::context::ControlContext;
 use crate::leader::sessions::Sessions;
 use crate::protocol::CatalogVersion;
 
-const MAX_RUNNING: usize = 32;
-/// The schedulers of the large jobs may together take this fraction of the smallest memory cap.
-const LARGE_JOBS_SHARE_OF_CAP: u64 = 3;
-/// A job is small if its scheduler takes at most this fraction. [`MAX_RUNNING`] of those take an eighth.
-const SMALL_JOB_SHARE_OF_CAP: u64 = 256;
-/// A small job also has at most this fraction of the finished tasks that the workers can hold.
-const SMALL_JOB_SHARE_OF_TASKS: u64 = 128;
 /// A job that has been queued this long, and has never started, fails.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The start of a job is logged only once it is this old, so that a short job costs no further entry.
@@ -46,10 +37,7 @@ pub(super) struct Admission {
     short_of_disk: BTreeMap<JobId, Duration>,
     /// When a job last ended, and the disk space that will be free once its runs are deleted.
     last_cleanup: Option<(Duration, ByteCount)>,
-    /// The estimated memory of each open job's scheduler, and the number of its tasks.
-    job_sizes: BTreeMap<JobId, (ByteCount, u64)>,
-    /// The queued jobs that did not fit on the disks when the queue was last reviewed.
-    waiting_for_disk: BTreeSet<JobId>,
+    pub queue: Queue,
     /// The position of the latest [`CatalogCommand::RecordAges`].
     ages_logged_at: CatalogVersion,
     /// The position of the latest [`CatalogCommand::RecordStarts`].
@@ -93,65 +81,6 @@ impl Admission {
             )));
         }
         Ok(())
-    }
-
-    /// Returns the queued jobs that fit beside the running ones. A small job may overtake a large one, but the oldest
-    /// job that is not held always runs, so none starves.
-    pub fn startable<'a>(
-        &mut self,
-        cx: &'a ControlContext,
-        sessions: &Sessions,
-        running: &RunningJobs,
-    ) -> Vec<&'a OpenJob> {
-        let mut open: Vec<&OpenJob> =
-            cx.catalog.jobs.all_open().filter(|open| !open.is_from_old_release()).collect();
-        if open.len() == running.len() {
-            return Vec::new();
-        }
-        open.sort_by_key(|open| open.accepted);
-        if open.len() > 1 {
-            self.keep_those_with_memory(cx, &mut open);
-        }
-        let reserved = running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
-        let mut free = sessions.free_disk(cx).0.saturating_sub(reserved.sum::<f64>() as u64);
-        let mut admitted = Vec::new();
-        self.waiting_for_disk.clear();
-        open.retain(|open| !running.get(&open.job.id).is_some_and(|job| job.crowding.is_held()));
-        for (rank, open) in open.into_iter().enumerate() {
-            if open.job.disk.0 > free {
-                self.waiting_for_disk.insert(open.job.id);
-            }
-            let fits = rank == 0 || (open.job.disk.0 <= free && running.len() + admitted.len() < MAX_RUNNING);
-            if fits && !running.contains_key(&open.job.id) {
-                free = free.saturating_sub(open.job.disk.0);
-                admitted.push(open);
-            }
-        }
-        admitted
-    }
-
-    /// Keeps the small jobs, and the oldest large jobs that fit together in the memory of the leader and of the workers.
-    /// An older job counts even
-    /// if it is queued, so that no younger one has taken its memory when its turn comes.
-    fn keep_those_with_memory(&mut self, cx: &ControlContext, oldest_first: &mut Vec<&OpenJob>) {
-        self.job_sizes.retain(|&id, _| cx.catalog.jobs.open(id).is_some());
-        let cap = cx.catalog.members.smallest_cap();
-        let max_tasks = WorkerBudget::max_finished_tasks(cap, cx.worker_count());
-        let mut total_bytes = 0;
-        let mut total_tasks = 0;
-        oldest_first.retain(|open| {
-            let (ByteCount(bytes), tasks) = *self
-                .job_sizes
-                .entry(open.job.id)
-                .or_insert_with(|| JobScheduler::estimate_size(&open.plan(), cx.workers()));
-            if bytes <= cap.0 / SMALL_JOB_SHARE_OF_CAP && tasks <= max_tasks / SMALL_JOB_SHARE_OF_TASKS {
-                return true;
-            }
-            let is_first = total_tasks == 0;
-            total_bytes += bytes;
-            total_tasks += tasks;
-            is_first || (total_bytes <= cap.0 / LARGE_JOBS_SHARE_OF_CAP && total_tasks <= max_tasks)
-        });
     }
 
     /// Remembers how much disk an ending job will release. Call it while the job is still in `running`.
@@ -199,7 +128,7 @@ impl Admission {
         let Some(bound) = running.get(&open.job.id).map(max_age).or(open.max_age) else {
             let message = || {
                 let seconds = age.as_secs();
-                if self.waiting_for_disk.contains(&open.job.id) {
+                if self.queue.waiting_for_disk.contains(&open.job.id) {
                     format!("the job waited {seconds} s for {} of free disk", open.job.disk)
                 } else {
                     let count = running.len();

@@ -10,10 +10,13 @@ mod crowding;
 mod exclusions;
 mod link_check;
 mod losses;
+mod pools;
+mod queue;
 mod running;
 mod sharing;
 mod waiters;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
@@ -22,8 +25,8 @@ use std::time::Duration;
 use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, RedoneReport, TaskError, TaskOutput,
-    WorkerId,
+    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, Priority, RedoneReport, TaskError,
+    TaskOutput, WorkerId,
 };
 
 use self::admission::Admission;
@@ -33,6 +36,7 @@ use self::crashes::CrashReports;
 use self::exclusions::Exclusions;
 use self::link_check::LinkCheck;
 use self::losses::LossHistory;
+use self::pools::Pools;
 use self::running::{RunningJob, RunningJobs, saves};
 use self::waiters::Waiters;
 use super::sessions::{Session, Sessions, busy_heartbeat_interval};
@@ -61,6 +65,7 @@ pub(super) struct JobManager {
     pub crash_reports: CrashReports,
     pub link_check: LinkCheck,
     admission: Admission,
+    pools: Pools,
     waiters: Waiters,
     losses: LossHistory,
 }
@@ -210,9 +215,15 @@ impl JobManager {
     }
 
     /// Refuses a submission for now if the queue has no room for it. Its client then waits, and asks again.
-    pub fn check_turn(&mut self, cx: &ControlContext, id: JobId, plan: PlanSize) -> Result<(), Failure> {
+    pub fn check_turn(
+        &mut self,
+        cx: &ControlContext,
+        id: JobId,
+        priority: Priority,
+        plan: PlanSize,
+    ) -> Result<(), Failure> {
         let must_be_small = self.running.values().any(|job| job.crowding.keeps_large_plans_out());
-        self.waiters.check_turn(cx, id, plan, must_be_small)
+        self.waiters.check_turn(cx, id, priority, plan, must_be_small)
     }
 
     /// Drops a job whose end has been committed.
@@ -384,7 +395,8 @@ impl JobManager {
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
-        sharing::rebalance(&mut self.jobs_that_may_start_tasks(), cx.uptime);
+        self.running.iter_mut().for_each(|(&id, job)| sharing::choose_lane(job, cx.age(id)));
+        sharing::rebalance(&mut self.pools, &mut may_start_tasks(&mut self.running, &self.ending), cx.uptime);
         self.record_redone(cx);
         self.running.iter().for_each(|(&id, job)| self.exclusions.sync(id, &job.schedule, cx.uptime));
         let overdue = cx
@@ -446,6 +458,7 @@ impl JobManager {
             self.admit(cx, sessions);
         }
         self.apply_scheduler_actions(cx, sessions);
+        sharing::update_pools(&mut self.pools, &may_start_tasks(&mut self.running, &self.ending), cx.uptime);
         while sessions.has_room_for_tasks()
             && let Some(worker) = self.offers.pop_first()
         {
@@ -461,7 +474,7 @@ impl JobManager {
     }
 
     fn admit(&mut self, cx: &ControlContext, sessions: &Sessions) {
-        for open in self.admission.startable(cx, sessions, &self.running) {
+        for open in self.admission.queue.startable(cx, sessions, &self.running) {
             self.start(cx, sessions, open);
         }
         self.record_crowds(cx);
@@ -485,7 +498,7 @@ impl JobManager {
                 } else if !is_up {
                     schedule.worker_lost(worker, cx.uptime);
                 } else if sessions.is_stopping(worker) || cx.catalog.members.is_draining(worker) {
-announce_leaving(cx, &mut schedule, worker);
+                    announce_leaving(cx, &mut schedule, worker);
                 } else if takes_no_tasks(cx, sessions, worker) {
                     schedule.worker_draining(worker, cx.uptime);
                 } else {
@@ -494,7 +507,7 @@ announce_leaving(cx, &mut schedule, worker);
             }
             self.losses.apply(&mut schedule, cx.worker_count(), cx.uptime);
             crashes::replay(cx, open, &mut schedule);
-RunningJob::new(cx, sessions, open, schedule, awaited)
+            RunningJob::new(cx, sessions, open, &plan, schedule, awaited)
         })
     }
 
@@ -525,11 +538,6 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         }
     }
 
-    fn jobs_that_may_start_tasks(&mut self) -> Vec<&mut RunningJob> {
-        let open = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
-        open.map(|(_, job)| job).filter(|job| !job.crowding.is_held()).collect()
-    }
-
     /// Fills a worker's slots. A job that runs alone may also queue a task behind each, to hide the round
     /// trip. With several jobs it queues none, because it would delay a small job that needs the next
     /// free slot.
@@ -539,17 +547,20 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
         };
         let slots = tidewater_memory::slots(member) as usize;
         let room = if self.running.len() == 1 { 2 * slots } else { slots };
-        let mut jobs = self.jobs_that_may_start_tasks();
+        let mut jobs = may_start_tasks(&mut self.running, &self.ending);
         while let Some(session) = sessions.get_mut(worker).filter(|session| session.is_ready())
             && let busy = session.attempts.len() + session.stopping.len()
             && busy < room
-            && let Some(next) = (0..jobs.len()).min_by_key(|&at| sharing::rank(jobs[at]))
         {
-            let job = &mut *jobs[next];
-            let Some(mut task) = job.schedule.next_task(worker, busy >= slots, cx.uptime) else {
-                jobs.swap_remove(next);
-                continue;
+            jobs.sort_by_cached_key(|job| Reverse(sharing::rank(&self.pools, job)));
+            let (job, mut task) = loop {
+                let Some(job) = jobs.last_mut() else { return };
+                match job.schedule.next_task(worker, busy >= slots, cx.uptime) {
+                    Some(task) => break (job, task),
+                    None => jobs.pop(),
+                };
             };
+            self.pools.count_attempts(job.share.pool, 1.0);
             tracing::trace!(job = %task.job, attempt = %task.attempt, %worker, stage = task.stage.0, fragment = ?task.fragment, "attempt assigned");
             job.attempts += 1;
             job.share.attempt_started(cx.uptime);
@@ -568,6 +579,11 @@ RunningJob::new(cx, sessions, open, schedule, awaited)
             );
         }
     }
+}
+
+fn may_start_tasks<'a>(running: &'a mut RunningJobs, ending: &BTreeSet<JobId>) -> Vec<&'a mut RunningJob> {
+    let open = running.iter_mut().filter(|(id, _)| !ending.contains(id));
+    open.map(|(_, job)| job).filter(|job| !job.crowding.is_held()).collect()
 }
 
 /// A leader that is drained keeps its runs, and so stays until its jobs end. Its departure would restart every attempt.

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_scheduler::{CompletedJob, JobScheduler};
-use tidewater_types::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport, WorkerId};
+use tidewater_types::{
+    ByteCount, Failure, JobId, JobPlan, JobReport, RedoneReport, SlowWorkerReport, WorkerId,
+};
 
 use super::crowding::Crowding;
-use super::sharing::Share;
+use super::sharing::{self, Share};
 use crate::catalog::{OpenJob, listing};
 use crate::context::ControlContext;
 use crate::history::{AttemptCounts, Timeline};
@@ -53,11 +55,13 @@ impl RunningJob {
         cx: &ControlContext,
         sessions: &Sessions,
         open: &OpenJob,
+        plan: &JobPlan,
         schedule: JobScheduler,
         awaited: Vec<WorkerId>,
     ) -> Self {
         let id = open.job.id;
         let mut job = Self {
+            share: Share::new(&open.job.metadata, plan, schedule.usable_slots(), cx.uptime),
             schedule,
             awaited,
             accepted: open.accepted,
@@ -70,11 +74,11 @@ impl RunningJob {
             timed_from: cx.age(id),
             earlier_counts: AttemptCounts::default(),
             earlier_timeline: Timeline::default(),
-            share: Share::new(cx.uptime),
             slow_workers: Vec::new(),
             crowding: Crowding::default(),
             time_behind_others: Duration::ZERO,
         };
+        sharing::choose_lane(&mut job, cx.age(id));
         job.sync_slow_workers(cx, sessions, cx.age(id).as_secs_f64());
         job
     }

@@ -1,7 +1,7 @@
 //! The submissions that have found the queue full, and whose clients keep asking.
 //!
-//! They get room in the order in which they first asked, or a job that needs most of the queue would never get it. Small
-//! plans may overtake, as long as all of them together keep no waiter out. A plan that waits here takes no memory on
+//! They get room by priority, and then in the order in which they first asked, or a job that needs most of the queue would
+//! never get it. Small plans may overtake, as long as all of them together keep no waiter out. A plan that waits here takes no memory on
 //! the workers. A new leader starts with no waiters.
 //!
 //! The leader is not told when a client gives up, and one that starts again has a new id. So room is kept only for a
@@ -9,8 +9,9 @@
 
 use std::time::Duration;
 
-use tidewater_types::{Failure, JobId};
+use tidewater_types::{Failure, JobId, Priority};
 
+use super::queue::MAX_TIME_OVERTAKEN;
 use crate::catalog::PlanSize;
 use crate::context::ControlContext;
 
@@ -25,13 +26,14 @@ const MAX_SMALL_PLANS: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Waiters {
-    oldest_first: Vec<Waiter>,
+    in_order: Vec<Waiter>,
     /// Since when there has been room for whichever waiter was first, although none of them has asked for it.
     unclaimed_since: Option<Duration>,
 }
 
 struct Waiter {
     id: JobId,
+    priority: Priority,
     plan: PlanSize,
     first_asked_at: Duration,
     asked_at: Duration,
@@ -50,33 +52,42 @@ impl Waiters {
         &mut self,
         cx: &ControlContext,
         id: JobId,
+        priority: Priority,
         plan: PlanSize,
         must_be_small: bool,
     ) -> Result<(), Failure> {
         let jobs = &cx.catalog.jobs;
-        self.oldest_first.retain(|waiter| cx.uptime < waiter.asked_at + RETENTION && !jobs.knows(waiter.id));
-        let place = self.oldest_first.iter().position(|waiter| waiter.id == id);
+        self.in_order.retain(|waiter| cx.uptime < waiter.asked_at + RETENTION && !jobs.knows(waiter.id));
+        let place = self.in_order.iter().position(|waiter| waiter.id == id);
+        let stays_ahead = |waiter: &Waiter| {
+            waiter.priority >= priority || cx.uptime >= waiter.first_asked_at + MAX_TIME_OVERTAKEN
+        };
+        let new_place = self.in_order.iter().rposition(stays_ahead).map_or(0, |last| last + 1);
         // A plan that has partly arrived has had its turn, and takes room already.
-        let earlier = if jobs.staged(id).is_empty() { self.plans_ahead(cx, place) } else { Vec::new() };
+        let earlier = if jobs.staged(id).is_empty() {
+            self.plans_ahead(cx, place.unwrap_or(new_place))
+        } else {
+            Vec::new()
+        };
         let together = [&earlier[..], &[plan]].concat();
         let leaves_room =
             |other: &PlanSize| other.bytes + MAX_SMALL_PLAN_BYTES <= plan.room_for_plans.as_usize();
         let may_overtake = is_small(cx, plan) && earlier.iter().all(leaves_room);
         let has_turn = (may_overtake || !must_be_small)
             && jobs.has_room_for(id, if may_overtake { &together[earlier.len()..] } else { &together });
-        let first_asked_at = place.map_or(cx.uptime, |place| self.oldest_first[place].first_asked_at);
-        let waiter = Waiter { id, plan, first_asked_at, asked_at: cx.uptime };
+        let first_asked_at = place.map_or(cx.uptime, |place| self.in_order[place].first_asked_at);
+        let waiter = Waiter { id, priority, plan, first_asked_at, asked_at: cx.uptime };
         match place {
-            Some(place) => self.oldest_first[place] = waiter,
-            None if !has_turn && self.oldest_first.len() < MAX_WAITERS => self.oldest_first.push(waiter),
+            Some(place) => self.in_order[place] = waiter,
+            None if !has_turn && self.in_order.len() < MAX_WAITERS => self.in_order.insert(new_place, waiter),
             None => {}
         }
         if has_turn { Ok(()) } else { Err(jobs.queue_full(id)) }
     }
 
-    /// Returns the plans for which a submission must leave room. It has a `place` if it is a waiter.
-    fn plans_ahead(&mut self, cx: &ControlContext, place: Option<usize>) -> Vec<PlanSize> {
-        let earlier = &self.oldest_first[..place.unwrap_or(self.oldest_first.len())];
+    /// Returns the plans for which a submission at this place must leave room.
+    fn plans_ahead(&mut self, cx: &ControlContext, place: usize) -> Vec<PlanSize> {
+        let earlier = &self.in_order[..place];
         let earlier = Vec::from_iter(earlier.iter().filter(|waiter| waiter.has_asked_again()));
         let is_unclaimed =
             earlier.first().is_some_and(|first| cx.catalog.jobs.has_room_for(first.id, &[first.plan]));

@@ -16,6 +16,8 @@ final class Settings private (lookUp: String => Option[String]) {
 
   def credentials: Option[String] = get("credentials")
 
+  def priority: Option[String] = get("priority")
+
   def stagingDir: Option[String] = get("stagingDir")
 
   def binary: Option[String] = get("binary")

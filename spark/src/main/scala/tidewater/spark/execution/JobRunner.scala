@@ -73,7 +73,7 @@ private final class JobRunner(session: SparkSession, sql: String, files: FileLis
       s"--file=$query",
       s"--table=t=@$fileList",
       s"--report=$report",
-      s"--output=${FileList.location(result)}")
+      s"--output=${FileList.location(result)}") ++ settings.priority.map(it => s"--priority=$it")
     val command = Binary(context.getConf).command(arguments ++ connection.arguments, connection.isEmbedded)
     val client = command.redirectErrorStream(true).redirectOutput(messageFile.toFile).start()
     try {

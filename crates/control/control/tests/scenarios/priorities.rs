@@ -1,0 +1,106 @@
+//! Priorities, deadlines, and the places for running jobs.
+
+use tidewater_control::protocol::{ClientReply, ClientRequest, JobSubmission};
+use tidewater_types::{JobId, JobMetadata, JobPlan, JobState, Priority};
+
+use crate::client::plan;
+use crate::cluster::{SECOND, TestCluster};
+
+fn cluster_of(workers: usize) -> TestCluster {
+    let mut cluster = TestCluster::new(workers);
+    cluster.cancels_at_once = true;
+    cluster
+}
+
+fn submit_with(cluster: &mut TestCluster, plan: JobPlan, metadata: JobMetadata) -> JobId {
+    let submission = JobSubmission { metadata, ..cluster.submission(plan) };
+    assert_eq!(cluster.request(ClientRequest::Submit(submission.clone())), ClientReply::Done);
+    submission.id
+}
+
+fn at(priority: Priority) -> JobMetadata {
+    JobMetadata { priority, ..JobMetadata::default() }
+}
+
+#[test]
+fn a_job_of_high_priority_is_barely_slowed_by_a_crowd_that_still_gets_answers() {
+    for (splits, task_ms) in [(600, 100), (60, 2000)] {
+        let mut cluster = cluster_of(6);
+        let large = cluster.submit(plan(splits, task_ms, None));
+        let alone = cluster.finish(large).seconds;
+        let mut small = [(); 20].map(|()| cluster.submit(plan(1, 5, None)));
+        let large = submit_with(&mut cluster, plan(splits, task_ms, None), at(Priority::High));
+        while !cluster.report(ClientRequest::Job(large)).state.has_ended() {
+            for job in &mut small {
+                let report = cluster.report(ClientRequest::Job(*job));
+                assert!(report.seconds < 2.0, "beside tasks of {task_ms} ms");
+                if report.state.has_ended() {
+                    cluster.request(ClientRequest::Release(*job));
+                    *job = cluster.submit(plan(1, 5, None));
+                }
+            }
+        }
+        let seconds = cluster.finish(large).seconds;
+        assert!(seconds < 1.3 * alone, "{seconds} s against {alone} s");
+    }
+}
+
+#[test]
+fn a_job_of_high_priority_neither_queues_behind_long_jobs_nor_waits_for_their_tasks() {
+    let mut cluster = cluster_of(6);
+    (0..40).for_each(|_| _ = cluster.submit(plan(100, 60_000, None)));
+    cluster.run_for(10 * SECOND);
+    // It takes 10 s alone.
+    let important = submit_with(&mut cluster, plan(200, 300, None), at(Priority::High));
+    let seconds = cluster.finish(important).seconds;
+    assert!(seconds < 15.0, "{seconds}");
+}
+
+#[test]
+fn a_job_of_low_priority_gets_its_least_share() {
+    for workers in [1, 6] {
+        let mut cluster = cluster_of(workers);
+        submit_with(&mut cluster, plan(8000, 100, None), at(Priority::High));
+        cluster.submit(plan(8000, 100, None));
+        // It has 4 s of work for each slot.
+        let low = submit_with(&mut cluster, plan(40 * workers as u64 - 4, 100, None), at(Priority::Low));
+        let seconds = cluster.finish(low).seconds;
+        assert!((60.0..85.0).contains(&seconds), "{seconds} s on {workers} workers");
+    }
+}
+
+#[test]
+fn a_job_goes_first_only_if_it_would_miss_its_deadline() {
+    let seconds_if_due_in = |due_s: u64| {
+        let mut cluster = cluster_of(6);
+        (0..5).for_each(|_| _ = cluster.submit(plan(5000, 200, None)));
+        cluster.run_for(5 * SECOND);
+        let metadata =
+            JobMetadata { submitted_ms: 7000, due_ms: Some(7000 + 1000 * due_s), ..JobMetadata::default() };
+        // It takes 20 s alone.
+        let job = submit_with(&mut cluster, plan(600, 200, None), metadata);
+        cluster.finish(job).seconds
+    };
+    assert!(seconds_if_due_in(30) < 30.0);
+    assert!(seconds_if_due_in(60) < 60.0);
+    assert!(seconds_if_due_in(3600) > 90.0);
+}
+
+#[test]
+fn a_short_query_does_not_queue_behind_long_jobs() {
+    let mut cluster = cluster_of(6);
+    let long = [(); 40].map(|()| cluster.submit(plan(100, 300, None)));
+    cluster.run_for(10 * SECOND);
+    let short = cluster.submit(plan(1, 5, None));
+    assert!(cluster.finish(short).seconds < 1.0);
+    assert_eq!(cluster.report(ClientRequest::Job(long[39])).state, JobState::Queued);
+}
+
+#[test]
+fn more_jobs_run_on_a_larger_cluster() {
+    let mut cluster = cluster_of(45);
+    let jobs = [(); 50].map(|()| cluster.submit(plan(200, 10_000, None)));
+    cluster.run_for(SECOND);
+    let states = jobs.map(|job| cluster.report(ClientRequest::Job(job)).state);
+    assert_eq!(states.iter().filter(|&&state| state == JobState::Running).count(), 45);
+}
