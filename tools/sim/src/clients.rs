@@ -38,7 +38,7 @@ pub struct Client {
 /// A table version on which the client holds a lease.
 pub struct Opened {
     pub manifest: TableManifest,
-    version: CatalogVersion,
+    pub version: CatalogVersion,
     reader: ReaderId,
     safe_until: Duration,
 }

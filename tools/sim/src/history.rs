@@ -1,6 +1,6 @@
 //! The history of the clients' requests and replies, and of the files that they created.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +20,8 @@ pub struct History {
     pub lost_races: Vec<(JobId, Duration)>,
     /// The inserts and compactions, which have their own table and their own checks.
     pub writes: BTreeMap<JobId, Write>,
+    /// The small queries, which also have their own checks.
+    pub queries: BTreeSet<JobId>,
 }
 
 pub struct FileRecord {

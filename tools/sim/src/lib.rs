@@ -7,7 +7,8 @@
 //! - `machine` and `network` model the machines and their links. `world` runs the processes on them.
 //! - `marker` models the restart marker.
 //! - `engine` runs attempts on runs with checkable contents, and stores files.
-//! - `clients` submit, retry, cancel, upload, read and drop. `inserts` adds clients that insert and compact.
+//! - `clients` submit, retry, cancel, upload, read and drop. `inserts` adds clients that insert and compact,
+//!   and `queries` those that run small queries.
 //! - `faults` crashes, pauses, partitions, wipes and corrupts, and `poison` makes tasks crash their workers.
 //! - `elastic` replaces elastic workers, with and without notice, and loses any share of them at once.
 //! - `slow` slows down processors, disks and links, and `meters` derives each worker's load from its attempts.
@@ -40,6 +41,7 @@ mod member_turnover;
 mod meters;
 mod network;
 mod poison;
+mod queries;
 mod random_stages;
 mod recorder;
 mod scenario;

@@ -177,6 +177,8 @@ pub struct Process {
     pub attempts: BTreeMap<(JobId, AttemptId), Rc<Cell<bool>>>,
     pub activities: BTreeMap<(JobId, AttemptId), Activity>,
     pub runs: BTreeMap<(JobId, AttemptId), Run>,
+    /// The files of unlogged jobs.
+    pub transient_files: BTreeMap<FileId, JobId>,
     pub dead: BTreeSet<WorkerId>,
     pub membership: Option<Arc<Membership>>,
     pub elastic_peers: ElasticPeers,

@@ -273,6 +273,7 @@ impl World {
             attempts: BTreeMap::new(),
             activities: BTreeMap::new(),
             runs: BTreeMap::new(),
+            transient_files: BTreeMap::new(),
             dead: BTreeSet::new(),
             membership: None,
             elastic_peers: Default::default(),
@@ -469,7 +470,10 @@ impl World {
                 self.operations.push((pid, Operation::CopyRun(job, run, holder)))
             }
             ControlAction::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),
-            ControlAction::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),
+            ControlAction::DropJob(job) => {
+                process.runs.retain(|(of, _), _| *of != job || keeps_runs);
+                process.transient_files.retain(|_, of| *of != job);
+            }
             ControlAction::FetchReplica(file) => self.operations.push((pid, Operation::Fetch(file))),
             ControlAction::CheckRuns { job, runs } => {
                 self.operations.push((pid, Operation::CheckRuns(job, runs)))
@@ -566,6 +570,9 @@ impl World {
 
     /// Returns whether the replica is intact. Its holder learns of corruption only through such a read.
     pub fn read_replica(&mut self, at: usize, file: FileId) -> bool {
+        if self.machines[at].process.as_ref().is_some_and(|it| it.transient_files.contains_key(&file)) {
+            return true;
+        }
         let is_intact = self.machines.has_intact_replica(at, file);
         if !is_intact && self.machines[at].disk.files.contains_key(&file) {
             self.deliver(at, ControlEvent::FileDamaged(file));

@@ -64,7 +64,8 @@ impl PlanEstimates {
 pub struct OutputDestination {
     /// The table to save to. Without one, the result is kept under the job's id until it is fetched.
     pub table: Option<String>,
-    /// The number of replicas of each file. A cluster with fewer failure domains stores one replica in each.
+    /// The number of replicas of each file. A cluster with fewer failure domains stores one replica in each. The
+    /// leader sets it to zero for a job that it does not log, whose files stay with their writers and are not fsynced.
     pub replicas: u8,
     pub mode: SaveMode,
     /// What a [`SaveMode::Swap`] removes.

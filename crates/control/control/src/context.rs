@@ -9,7 +9,7 @@ use tidewater_consensus::{Consensus, ReadId};
 use tidewater_types::format::{self, Build, FormatError};
 use tidewater_types::{ClusterId, Failure, JobId, Member, WorkerId};
 
-use crate::catalog::{Catalog, CatalogCommand, OpenJob, refusal};
+use crate::catalog::{Catalog, CatalogCommand, Jobs, OpenJob, Statements, Unlogged, refusal};
 use crate::event::{CallId, ControlAction};
 use crate::job_copies::JobCopies;
 use crate::known_jobs::KnownJobs;
@@ -47,7 +47,8 @@ pub(crate) struct ControlContext {
     /// The workers that are known from outside the log. The leader has the live elastic workers here, and an elastic
     /// worker has its leader.
     pub roster: BTreeMap<WorkerId, Member>,
-    /// Only an elastic worker has any.
+    /// Only the leader has any.
+    pub unlogged: Unlogged,
     pub job_copies: JobCopies,
     pub recent_joins: RecentJoins,
     /// Wall clocks are not trusted, so every worker times every open job. Any later leader then knows the
@@ -82,6 +83,7 @@ impl ControlContext {
             consensus,
             catalog: Catalog::default(),
             roster: BTreeMap::new(),
+            unlogged: Unlogged::default(),
             job_copies: JobCopies::default(),
             recent_joins: RecentJoins::default(),
             job_clocks: BTreeMap::new(),
@@ -123,7 +125,20 @@ impl ControlContext {
     }
 
     pub fn known_jobs(&self) -> &dyn KnownJobs {
-        if self.me.is_elastic() { &self.job_copies } else { &self.catalog }
+        self
+    }
+
+    /// The records in the log, and then those outside it.
+    pub fn records(&self) -> [(&Jobs, &Statements); 2] {
+        [(&self.catalog.jobs, &self.catalog.statements), (&self.unlogged.jobs, &self.unlogged.statements)]
+    }
+
+    pub fn open_job(&self, id: JobId) -> Option<&OpenJob> {
+        self.catalog.jobs.open(id).or_else(|| self.unlogged.jobs.open(id))
+    }
+
+    pub fn open_jobs(&self) -> impl Iterator<Item = &OpenJob> {
+        self.catalog.jobs.all_open().chain(self.unlogged.jobs.all_open())
     }
 
     pub fn act(&mut self, action: ControlAction) {
@@ -206,7 +221,7 @@ impl ControlContext {
     /// Keeps a clock for each open job, and advances any that is behind the age recorded in the log.
     pub fn update_job_clocks(&mut self) {
         let clock = |open: &OpenJob| JobClock { age: self.age(open.job.id).max(open.age), at: self.now };
-        self.job_clocks = self.catalog.jobs.all_open().map(|open| (open.job.id, clock(open))).collect();
+        self.job_clocks = self.open_jobs().map(|open| (open.job.id, clock(open))).collect();
     }
 }
 

@@ -1,4 +1,5 @@
-//! An elastic worker's copies of the open jobs that it has been given tasks of.
+//! A worker's copies of the jobs that it has been given tasks of, and cannot read in a log. For an elastic worker that is
+//! every job, and for a member the unlogged ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -54,6 +55,10 @@ impl JobCopies {
         self.0.retain(|&job, _| keep(job));
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = JobId> {
+        self.0.keys().copied()
+    }
+
     pub fn clock(&self, job: JobId) -> Option<&JobClock> {
         self.0.get(&job).map(|copy| &copy.clock)
     }
@@ -73,8 +78,8 @@ impl KnownJobs for JobCopies {
         self.0.values().map(|copy| ByteCount(copy.plan_bytes as u64)).sum()
     }
 
-    fn are_several(&self) -> bool {
-        self.0.len() > 1
+    fn count(&self) -> usize {
+        self.0.len()
     }
 
     fn is_crash_suspect(&self, job: JobId, task: TaskKey) -> bool {

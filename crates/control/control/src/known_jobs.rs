@@ -1,5 +1,5 @@
-//! What the worker role needs to know of the open jobs. A member reads it in its catalog, and an elastic worker in its
-//! [copies](crate::job_copies).
+//! What the worker role needs to know of the open jobs. It has [copies](crate::job_copies) of those that are not in its
+//! catalog.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidewater_types::{ByteCount, FileId, JobId, JobPlan, TaskKey, WorkerId};
 
 use crate::catalog::Catalog;
+use crate::context::ControlContext;
 use crate::protocol::CatalogVersion;
 
 pub(crate) trait KnownJobs {
@@ -19,8 +20,8 @@ pub(crate) trait KnownJobs {
     /// The size of all the plans that this worker holds.
     fn plan_bytes(&self) -> ByteCount;
 
-    /// Whether tasks of more than one job may send this worker requests.
-    fn are_several(&self) -> bool;
+    /// The number of jobs whose tasks may send this worker requests.
+    fn count(&self) -> usize;
 
     fn is_crash_suspect(&self, job: JobId, task: TaskKey) -> bool;
 
@@ -41,8 +42,8 @@ impl KnownJobs for Catalog {
         self.jobs.plan_bytes()
     }
 
-    fn are_several(&self) -> bool {
-        self.jobs.all_open().nth(1).is_some()
+    fn count(&self) -> usize {
+        self.jobs.all_open().count()
     }
 
     fn is_crash_suspect(&self, job: JobId, task: TaskKey) -> bool {
@@ -50,6 +51,36 @@ impl KnownJobs for Catalog {
     }
 
     fn moved_files(&self, job: JobId, plan: &JobPlan) -> BTreeMap<FileId, Vec<WorkerId>> {
-        self.moved_input(job, plan)
+        self.jobs.open(job).map(|open| self.moved_input(open, plan)).unwrap_or_default()
+    }
+}
+
+fn source_of(cx: &ControlContext, job: JobId) -> &dyn KnownJobs {
+    if cx.me.is_elastic() || cx.job_copies.clock(job).is_some() { &cx.job_copies } else { &cx.catalog }
+}
+
+impl KnownJobs for ControlContext {
+    fn has_caught_up_with(&self, job: JobId, accepted: CatalogVersion) -> bool {
+        source_of(self, job).has_caught_up_with(job, accepted)
+    }
+
+    fn plan(&self, job: JobId, accepted: CatalogVersion) -> Option<&Bytes> {
+        source_of(self, job).plan(job, accepted)
+    }
+
+    fn plan_bytes(&self) -> ByteCount {
+        self.catalog.plan_bytes() + self.job_copies.plan_bytes()
+    }
+
+    fn count(&self) -> usize {
+        self.catalog.count() + self.job_copies.count()
+    }
+
+    fn is_crash_suspect(&self, job: JobId, task: TaskKey) -> bool {
+        source_of(self, job).is_crash_suspect(job, task)
+    }
+
+    fn moved_files(&self, job: JobId, plan: &JobPlan) -> BTreeMap<FileId, Vec<WorkerId>> {
+        source_of(self, job).moved_files(job, plan)
     }
 }

@@ -304,7 +304,7 @@ impl ControlPlane {
             }
         }
         let cx = &mut self.cx;
-        cx.consensus.set_busy(cx.catalog.jobs.all_open().next().is_some());
+        cx.consensus.set_busy(cx.known_jobs().count() > 0);
         let version = cx.consensus.cluster_version();
         // Large plans take memory from the tasks only while their jobs are open, so the snapshot must not keep them longer.
         let plans = cx.catalog.jobs.plan_bytes();
@@ -417,6 +417,7 @@ impl ControlPlane {
         if let Some(deposed) = self.leader.take() {
             deposed.step_down(cx, earlier_term);
             cx.table_changes.clear();
+            cx.unlogged = Default::default();
         }
         if leader == Some(cx.me) {
             tracing::info!(term, "leading");

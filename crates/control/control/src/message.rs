@@ -99,7 +99,7 @@ pub(crate) struct PlanPart {
     pub offset: usize,
 }
 
-/// What an elastic worker is told of a job before its first task of it in a session.
+/// What a worker is told of a job that is not in its catalog, before its first task of it in a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct JobBrief {
     pub id: JobId,
@@ -249,6 +249,10 @@ pub(crate) enum WorkerCommand {
     /// Answers [`WorkerEvent::LookUpPeers`]. A peer that has no address is dead.
     PeersFound(Arc<[(WorkerId, Option<String>)]>),
     Elastic(ElasticCommand),
+    /// This and the next two maintain the worker's [copies](crate::job_copies).
+    Job(Arc<JobBrief>),
+    JobUpdate(Arc<JobUpdate>),
+    JobEnded(JobId),
     /// Lists all the files that are being moved to the worker from their last holders, which are stopping.
     Hurry(Vec<FileId>),
 }
@@ -257,9 +261,6 @@ pub(crate) enum WorkerCommand {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ElasticCommand {
     Membership(Arc<Membership>),
-    Job(Arc<JobBrief>),
-    JobUpdate(Arc<JobUpdate>),
-    JobEnded(JobId),
     /// The crash of this incarnation need not be reported again.
     CrashLogged(u64),
     /// An operator has drained the worker.
@@ -275,7 +276,7 @@ impl WorkerCommand {
                 task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes()).sum()
             }
             Self::PeersFound(peers) => ENTRY_BYTES * peers.len(),
-            Self::Elastic(ElasticCommand::JobUpdate(update)) => ENTRY_BYTES * update.moved_files.len(),
+            Self::JobUpdate(update) => ENTRY_BYTES * update.moved_files.len(),
             _ => 0,
         }
     }

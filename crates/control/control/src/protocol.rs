@@ -30,6 +30,9 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// No request or reply is larger than this when encoded.
 pub const MAX_MESSAGE_BYTES: usize = WorkerBudget::CLIENT_FRAMES.0 as usize;
 
+/// A job with a larger plan is always logged.
+pub const MAX_UNLOGGED_PLAN_SIZE: ByteCount = ByteCount::kib(64);
+
 /// The longest name of a [`Statement`]'s table or output that the cluster keeps.
 pub const MAX_DESTINATION_BYTES: usize = 255;
 
@@ -107,6 +110,9 @@ pub enum ClientRequest {
     Affiliation,
     /// Asks a worker that belongs to no cluster to found one. Returns [`ClientReply::Affiliation`] at once.
     Found(FoundingRequest),
+    /// Like [`ClientRequest::Submit`], for a small query whose plan lists its files. The leader may run it without a log
+    /// entry or replicas. Any fault may then make the cluster forget the job or its result, and the client must start again.
+    SubmitQuery(JobSubmission),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,6 +145,8 @@ pub enum ClientReply {
     Statement(Option<Box<Statement>>),
     Overview(Overview),
     Affiliation(Affiliation),
+    /// Answers [`ClientRequest::Open`] for a result that has no replicas. It stays for a lease, or until it is released.
+    UnloggedResult(TableManifest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -337,4 +345,15 @@ pub fn is_short_of_disk(refusal: &Failure) -> bool {
 /// try can take effect either. The start of the message must stay the same in every release.
 pub fn is_upload_given_up(refusal: &Failure) -> bool {
     refusal.kind == FailureKind::Faults && refusal.message.starts_with("the commit was given up")
+}
+
+const LOST_QUERY: &str = "the cluster has lost the query";
+
+/// The failure of a [`ClientRequest::SubmitQuery`] that should run again through the log.
+pub fn lost_query(cause: impl std::fmt::Display) -> Failure {
+    Failure::new(FailureKind::Faults, format!("{LOST_QUERY}: {cause}"))
+}
+
+pub fn is_lost_query(failure: &Failure) -> bool {
+    failure.kind == FailureKind::Faults && failure.message.contains(LOST_QUERY)
 }

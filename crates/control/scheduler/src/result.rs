@@ -2,7 +2,7 @@
 //!
 //! Both kinds get the same number of replicas. The result needs two to survive, and a materialized file needs one.
 //! A result that is not saved needs only one while the live members are a majority and all in one failure domain.
-//! Elastic workers write such files, but hold none.
+//! Elastic workers write such files, but hold only those of a job that wants no replicas.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -49,7 +49,7 @@ impl ResultTracker {
             last_stage,
             files: BTreeMap::new(),
             replicas_wanted: usize::from(destination.replicas)
-                .max(1 + usize::from(destination.table.is_some())),
+                .max(2 * usize::from(destination.table.is_some())),
             is_saved: destination.table.is_some(),
             placement: None,
             has_two_domains: false,
@@ -83,6 +83,15 @@ impl ResultTracker {
 
     pub fn is_holder(&self, worker: WorkerId) -> bool {
         self.files.values().flatten().any(|file| file.holders.contains(&worker))
+    }
+
+    /// Removes the files that a job without replicas has on this worker, and returns their tasks.
+    pub fn remove_unreplicated(&mut self, worker: WorkerId) -> Vec<TaskId> {
+        if self.replicas_wanted > 0 {
+            return Vec::new();
+        }
+        let lost = self.files.extract_if(.., |_, files| files.iter().any(|file| file.holders == [worker]));
+        lost.map(|(task, _)| task).collect()
     }
 
     /// Removes a file together with the others of its task, and returns that task. It is `None` if no task wrote it.
@@ -194,8 +203,9 @@ fn is_live_member(worker: &WorkerInfo) -> bool {
 
 /// Removes dead holders from the files, and returns whether each file is still in enough failure domains.
 fn retain_live_replicas(workers: &Workers, files: &mut [StoredFile], needs_two: bool) -> bool {
-    let alive =
-        |id: WorkerId| workers.find(id).map(|worker| &workers[worker]).filter(|it| is_live_member(it));
+    let alive = |id: WorkerId| {
+        workers.find(id).map(|worker| &workers[worker]).filter(|it| it.state().holds_replicas())
+    };
     files.iter_mut().all(|file| {
         file.holders.retain(|&id| alive(id).is_some());
         let domain_names: BTreeSet<_> =

@@ -303,6 +303,10 @@ impl JobScheduler {
             return;
         };
         transitions::suspect(&mut self.execution, worker, now);
+        let tasks = self.result.remove_unreplicated(self.execution.workers[worker].id);
+        if !tasks.is_empty() {
+            lineage::invalidate(&mut self.execution, tasks, now);
+        }
     }
 
     /// Records that a suspected worker has been heard from, and has not restarted.
@@ -322,7 +326,8 @@ impl JobScheduler {
             self.adoption.forget_holder(worker);
             self.copier.worker_lost(worker);
             self.faults.worker_lost(worker);
-            if !self.execution.workers[worker].id.is_elastic() {
+            let id = self.execution.workers[worker].id;
+            if !id.is_elastic() || self.result.is_holder(id) {
                 self.recompute_unreplicated_results(now);
             }
         }

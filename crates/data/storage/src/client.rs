@@ -23,7 +23,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_rpc::{Backoff, Connection, Dialer, IO_TIMEOUT, Service};
 use tidewater_sys::{ALIGN, DirectFile, align_down};
-use tidewater_types::{FileId, TaskError, WorkerId};
+use tidewater_types::{FileId, StoredFile, TaskError, WorkerId};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -93,6 +93,13 @@ impl ReplicaClient {
             upload.confirm(&self.dialer).await
         });
         try_join_all(uploads.collect::<Vec<_>>()).await.map(drop)
+    }
+
+    /// Reads a small file whole.
+    pub async fn download(&self, file: &StoredFile) -> Result<Vec<u8>, TaskError> {
+        let mut bytes = vec![0; file.size.as_usize()];
+        self.read(&mut Candidates::new(file.id, &file.holders), 0, &mut bytes).await?;
+        Ok(bytes)
     }
 
     /// Fills the buffer with the file's bytes from `offset` on.

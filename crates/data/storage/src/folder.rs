@@ -63,6 +63,8 @@ pub(crate) struct ReplicaFolder {
     /// order.
     inventory: Mutex<BTreeMap<FileId, ReplicaStatus>>,
     on_change: Box<dyn Fn(ReplicaEvent) + Send + Sync>,
+    /// The files of jobs that want no replicas. They keep their temporary names, and are not in the inventory.
+    transient: Mutex<BTreeMap<FileId, (ReplicaMeta, PathBuf)>>,
 }
 
 impl ReplicaFolder {
@@ -100,6 +102,7 @@ impl ReplicaFolder {
             is_suspect: AtomicBool::new(false),
             inventory: Mutex::new(inventory),
             on_change,
+            transient: Mutex::default(),
         }))
     }
 
@@ -117,7 +120,13 @@ impl ReplicaFolder {
     }
 
     pub fn find(&self, id: FileId) -> Option<ReplicaStatus> {
-        self.inventory.lock().get(&id).copied()
+        let transient = || Some(ReplicaStatus { meta: self.transient.lock().get(&id)?.0, is_damaged: false });
+        self.inventory.lock().get(&id).copied().or_else(transient)
+    }
+
+    pub fn delete_transient(&self, owner: JobId) {
+        let files = Vec::from_iter(self.transient.lock().extract_if(.., |_, (meta, _)| meta.owner == owner));
+        files.into_iter().for_each(|(_, (_, path))| _ = fs::remove_file(path));
     }
 
     /// Reports the deletion only once the file is gone. The last one is fsynced, because it can end a drain, and a
@@ -158,7 +167,8 @@ impl ReplicaFolder {
     }
 
     pub fn locate(&self, meta: ReplicaMeta) -> LocalReplica {
-        LocalReplica { path: self.path_of(meta), file: meta.id, size: meta.size }
+        let transient = self.transient.lock().get(&meta.id).map(|(_, path)| path.clone());
+        LocalReplica { path: transient.unwrap_or_else(|| self.path_of(meta)), file: meta.id, size: meta.size }
     }
 
     /// Call it after every page of a damaged replica has been verified.
@@ -206,6 +216,11 @@ pub(crate) struct TempReplica {
 }
 
 impl TempReplica {
+    /// Makes the finished file readable until its job is dropped or the process ends.
+    pub fn keep_transient(mut self, meta: ReplicaMeta) {
+        self.replicas.transient.lock().insert(meta.id, (meta, std::mem::take(&mut self.path)));
+    }
+
     /// Makes the finished replica durable and adds it to the inventory. It replaces any earlier replica of the
     /// file.
     pub fn commit(self, meta: ReplicaMeta) -> io::Result<()> {

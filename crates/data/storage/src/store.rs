@@ -173,11 +173,37 @@ impl ReplicaStore {
             self.replicas.clone(),
             self.replica_client.clone(),
             job,
-            targets,
+            Some(targets),
             Arc::new(is_dropped),
             memory,
             cancel,
         )
+    }
+
+    /// Creates a file that has no replica, is not fsynced, and lasts until [`Self::drop_job`]. It blocks.
+    pub fn create_transient(
+        &self,
+        job: JobId,
+        memory: usize,
+        cancel: &CancellationToken,
+    ) -> Result<ReplicatedWriter, TaskError> {
+        /// Such a file is expected to be small.
+        const MAX_MEMORY: usize = 1 << 20;
+        let client = self.replica_client.clone();
+        ReplicatedWriter::new(
+            self.replicas.clone(),
+            client,
+            job,
+            None,
+            Arc::new(|_| false),
+            memory.min(MAX_MEMORY),
+            cancel,
+        )
+    }
+
+    /// Removes a job's transient files. It blocks.
+    pub fn drop_job(&self, job: JobId) {
+        self.replicas.delete_transient(job);
     }
 
     /// Copies a file from its holders and fsyncs it, unless this worker already has a replica whose every page it can read.
@@ -304,6 +330,8 @@ impl ReplicaStore {
                 StoreRequest::Read { file, bytes } => {
                     Box::pin(self.serve_read(&mut connection, file, bytes)).await
                 }
+                // Nothing would ever delete a replica that was stored here.
+                StoreRequest::Upload(_) if self.replica_client.dialer.worker_id().is_elastic() => return,
                 StoreRequest::Upload(meta) => Box::pin(self.serve_upload(&mut connection, meta)).await,
                 StoreRequest::Verify { file, offset } => {
                     Box::pin(self.serve_verify(&mut connection, file, offset)).await

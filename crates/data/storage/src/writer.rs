@@ -7,7 +7,7 @@
 //! The buffers belong to the task, so a holder that stalls delays no other transfer. When the leader finds a holder
 //! lost, the writer goes on with the others, and repair adds the missing replica after the commit.
 //!
-//! An elastic worker stores no files, so it only sends.
+//! An elastic worker stores no replicas, so it only sends. A *transient* file has none, and stays with any writer.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -49,6 +49,7 @@ pub struct ReplicatedWriter {
     is_dropped: IsDropped,
     cancel: CancellationToken,
     temp: Option<TempReplica>,
+    is_transient: bool,
     /// This is `None` once replication has failed.
     buffer: Option<PageBuffer>,
     filled: usize,
@@ -72,13 +73,14 @@ impl ReplicatedWriter {
         replicas: Arc<ReplicaFolder>,
         replica_client: ReplicaClient,
         owner: JobId,
-        targets: &[WorkerId],
+        targets: Option<&[WorkerId]>,
         is_dropped: IsDropped,
         memory: usize,
         cancel: &CancellationToken,
     ) -> Result<Self, TaskError> {
         let meta = ReplicaMeta { id: FileId(rand::random()), owner, size: ByteCount(0) };
-        let local_holder = Some(replica_client.dialer.worker_id()).filter(|me| !me.is_elastic());
+        let local_holder =
+            Some(replica_client.dialer.worker_id()).filter(|me| targets.is_none() || !me.is_elastic());
         let created = local_holder.map(|_| replicas.create_temp(meta.id, Some(owner)));
         let (temp, replica) = created.transpose().map_err(local)?.unzip();
         let (full, pieces) = mpsc::channel(BUFFERS);
@@ -90,7 +92,7 @@ impl ReplicatedWriter {
         }
         let replication = {
             let replica_client = replica_client.clone();
-            let targets = targets.to_vec();
+            let targets = targets.unwrap_or_default().to_vec();
             let cancel = cancel.clone();
             let is_dropped = is_dropped.clone();
             async move {
@@ -109,6 +111,7 @@ impl ReplicatedWriter {
             is_dropped,
             cancel: cancel.clone(),
             temp,
+            is_transient: targets.is_none(),
             buffer: empty.try_recv().ok(),
             filled: 0,
             full,
@@ -131,9 +134,28 @@ impl ReplicatedWriter {
     /// A failure may leave replicas behind. They carry the job's id, so they are deleted when the job ends.
     pub fn save(mut self, rows: u64) -> Result<StoredFile, TaskError> {
         self.submit_buffer(true);
-        let Self { replicas, replica_client, meta, is_dropped, cancel, temp, replication, .. } = self;
+        let Self {
+            replicas,
+            replica_client,
+            meta,
+            is_dropped,
+            cancel,
+            mut temp,
+            is_transient,
+            replication,
+            ..
+        } = self;
         let uploads = replica_client.runtime.block_on(replication).unwrap_or(Err(TaskError::Cancelled))?;
         let local_holder = temp.is_some().then(|| replica_client.dialer.worker_id());
+        if let Some(file) = temp.take_if(|_| is_transient) {
+            file.keep_transient(meta);
+            return Ok(StoredFile {
+                id: meta.id,
+                size: meta.size,
+                rows,
+                holders: Vec::from_iter(local_holder),
+            });
+        }
         let confirm = |upload: Upload| (upload.peer(), upload.confirm(&replica_client.dialer));
         let confirming = on_each_target(uploads.into_iter().map(confirm).collect(), &is_dropped);
         let (committed, confirmed) = replica_client.runtime.block_on(async {

@@ -68,7 +68,6 @@ pub(crate) struct Server {
     client_data_limiter: ConnectionLimiter,
     frame_memory_bytes: usize,
     cap: ByteCount,
-    is_elastic: bool,
     must_unmap_code: bool,
     /// One permit for each byte, shared by all connections. A client must first get the same number from one of the
     /// next two semaphores, which are smaller, so some memory always remains for peers.
@@ -104,7 +103,6 @@ impl Server {
             client_data_limiter: ConnectionLimiter::new(limits.client_data),
             frame_memory_bytes: frame_memory,
             cap,
-            is_elastic: me.id.is_elastic(),
             must_unmap_code: budget.must_unmap_code,
             frame_memory: Semaphore::new(frame_memory),
             request_memory: Semaphore::new(MAX_MESSAGE_BYTES),
@@ -135,8 +133,6 @@ impl Server {
             Service::Control => spawn_on(here, incoming, |it| log_errors(self.serve_peer(it))),
             Service::Client => spawn_on(here, incoming, |it| log_errors(self.serve_client(it))),
             Service::Shuffle => spawn_on(data, incoming, |it| self.executors.serve(it)),
-            // Nothing would ever delete a file that was stored here.
-            Service::Store if self.is_elastic => {}
             Service::Store => spawn_on(data, incoming, |it| self.store.serve(it)),
             Service::Export => spawn_on(data, incoming, |it| log_errors(self.exports.serve(it))),
         }

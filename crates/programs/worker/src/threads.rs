@@ -272,6 +272,7 @@ impl ThreadContext {
             CleanupTask::DropRun(job, attempt) => self.executors.drop_run(job, attempt),
             CleanupTask::DropJob(job) => {
                 self.executors.drop_job(job);
+                self.store.drop_job(job);
                 process::release_free_memory();
             }
             CleanupTask::DeleteFiles(files) => {

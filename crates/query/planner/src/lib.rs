@@ -74,6 +74,7 @@ pub struct PlannedJob {
     pub estimate: CostEstimate,
     /// The disk that the job needs however unlike the sample its input is.
     pub min_disk: ByteCount,
+    pub estimated_result_size: ByteCount,
 }
 
 /// Plans a job. This function blocks, because it reads a sample of each input.
@@ -147,7 +148,8 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     plan.room_for_plans = resources.room_for_plans(&plan);
     let tables = job.inputs.iter().chain(&job.side_inputs).map(|it| job.draft.scans[it.scan].read.table);
     let min_disk = ByteCount(min_disk(&job, &flows).min(disk) as u64);
-    Ok(PlannedJob { explanation, plan, tables: tables.collect(), estimate, min_disk })
+    let estimated_result_size = ByteCount(job.file_bytes(job.stages.len() - 1) as u64);
+    Ok(PlannedJob { explanation, plan, tables: tables.collect(), estimate, min_disk, estimated_result_size })
 }
 
 /// A sample bounds neither how many rows pass a filter or a join, nor how many groups there are. So only the rows that an

@@ -169,12 +169,14 @@ impl Jobs {
 
     /// Whether all these plans fit in the queue together. The chunks that `id` has staged belong to one of them.
     pub fn has_room_for(&self, id: JobId, new: &[PlanSize]) -> bool {
+        self.open.len() + new.len() <= MAX_OPEN_JOBS && self.has_memory_for(id, new)
+    }
+
+    pub fn has_memory_for(&self, id: JobId, new: &[PlanSize]) -> bool {
         let held = self.plan_bytes().as_usize() - self.staged(id).len();
         let total = held + new.iter().map(|plan| plan.bytes).sum::<usize>();
         let mut plans = self.all_open().map(OpenJob::plan_size).chain(new.iter().copied());
-        self.open.len() + new.len() <= MAX_OPEN_JOBS
-            && total <= MAX_OPEN_PLAN_BYTES
-            && plans.all(|plan| total - plan.bytes <= plan.room_for_plans.as_usize())
+        total <= MAX_OPEN_PLAN_BYTES && plans.all(|plan| total - plan.bytes <= plan.room_for_plans.as_usize())
     }
 
     /// See [`crate::protocol::is_queue_full`].

@@ -14,6 +14,7 @@ mod past_writes;
 mod statements;
 mod swaps;
 mod tables;
+mod unlogged;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
 pub(crate) use self::statements::{Statements, bounded};
 pub(crate) use self::tables::{FileRef, ReplicaMove, TableFile, TableStatus, TableVersion, Tables};
+pub(crate) use self::unlogged::Unlogged;
 use crate::protocol::{CatalogVersion, ClientReply, RequestFingerprint};
 
 /// Unnamed results may always take the catalog's budget divided by this. That is part of format version 11.
@@ -185,9 +187,9 @@ impl Catalog {
     /// Returns the input files of an open job that have holders which its plan does not list.
     ///
     /// A plan may name a table or a file any number of times, so this drops each repetition as soon as it meets it.
-    pub fn moved_input(&self, job: JobId, plan: &JobPlan) -> BTreeMap<FileId, Vec<WorkerId>> {
+    pub fn moved_input(&self, open: &OpenJob, plan: &JobPlan) -> BTreeMap<FileId, Vec<WorkerId>> {
         let mut versions = BTreeSet::<CatalogVersion>::new();
-        versions.extend(self.jobs.open(job).into_iter().flat_map(|open| open.job.reads.iter().flatten()));
+        versions.extend(open.job.reads.iter().flatten());
         let mut files =
             Vec::from_iter(versions.into_iter().flat_map(|version| self.tables.files_of(version)));
         if files.is_empty() {

@@ -52,7 +52,7 @@ impl Leases {
         version: CatalogVersion,
         reader: ReaderId,
     ) -> Result<bool, Failure> {
-        if cx.catalog.tables.get(version).is_none() || self.forgetting.contains(&version) {
+        if !self.can_keep(cx, version) {
             return Ok(false);
         }
         if self.readers.len() >= MAX_LEASES && !self.readers.contains_key(&(version, reader)) {
@@ -60,6 +60,11 @@ impl Leases {
         }
         self.readers.insert((version, reader), cx.uptime + LEASE_DURATION);
         Ok(true)
+    }
+
+    /// Whether the version exists, and its purge has not been proposed.
+    pub fn can_keep(&self, cx: &ControlContext, version: CatalogVersion) -> bool {
+        cx.catalog.tables.get(version).is_some() && !self.forgetting.contains(&version)
     }
 
     pub fn close(&mut self, version: CatalogVersion, reader: ReaderId) {
@@ -86,20 +91,28 @@ impl Leases {
         }
         self.expire_versions(cx);
         self.expire_statements(cx);
+        cx.unlogged.expire_results(now);
     }
 
     /// Ends the statements that wait only for a client which has fallen silent.
     fn expire_statements(&mut self, cx: &mut ControlContext) {
-        let waiting = || cx.catalog.statements.iter().filter(|it| it.state == StatementState::InClient);
+        let all = || cx.catalog.statements.iter().chain(cx.unlogged.statements.iter());
+        let waiting = || all().filter(|it| it.state == StatementState::InClient);
         let expiry = |id| self.statements.get(&id).copied().unwrap_or(cx.uptime + LEASE_DURATION);
         self.statements = waiting().map(|it| (it.id, expiry(it.id))).collect();
         let is_abandoned = |it: &&Statement| {
-            cx.uptime >= self.statements[&it.id] && !it.jobs.iter().any(|&job| cx.catalog.jobs.is_open(job))
+            cx.uptime >= self.statements[&it.id] && !it.jobs.iter().any(|&job| cx.open_job(job).is_some())
         };
         for statement in Vec::from_iter(waiting().filter(is_abandoned).cloned()) {
             let state =
                 StatementState::Unknown("its client was killed or cut off before it confirmed that".into());
-            cx.propose(&CatalogCommand::RecordStatement(Statement { state, ..statement }.into()));
+            let statement = Statement { state, ..statement };
+            if cx.unlogged.statements.find(statement.id).is_some() {
+                cx.unlogged.record_statement(statement.clone());
+            }
+            if cx.catalog.statements.find(statement.id).is_some() {
+                cx.propose(&CatalogCommand::RecordStatement(statement.into()));
+            }
         }
     }
 
@@ -136,17 +149,18 @@ impl Leases {
     /// Returns the footprint of the retired versions that nobody is known to need, and that will soon be purged.
     pub fn purgeable_footprint(&self, cx: &ControlContext) -> ByteCount {
         let retired = cx.catalog.tables.iter().filter(|(_, table)| table.status == TableStatus::Retired);
-        let is_used = |version| self.has_reader(version) || cx.catalog.jobs.pins(version);
+        let is_used = |version| self.has_reader(cx, version) || cx.catalog.jobs.pins(version);
         let heirs = cx.catalog.tables.heirs(is_used);
         let unused = retired.filter(|&(version, _)| !is_used(version) && !heirs.contains(&version));
         ByteCount(unused.map(|(_, table)| table.footprint() as u64).sum())
     }
 
     fn may_be_read(&self, cx: &ControlContext, version: CatalogVersion) -> bool {
-        (version <= self.inherited.0 && cx.uptime < self.inherited.1) || self.has_reader(version)
+        (version <= self.inherited.0 && cx.uptime < self.inherited.1) || self.has_reader(cx, version)
     }
 
-    fn has_reader(&self, version: CatalogVersion) -> bool {
+    fn has_reader(&self, cx: &ControlContext, version: CatalogVersion) -> bool {
         self.readers.range((version, ReaderId(0))..=(version, ReaderId(u64::MAX))).next().is_some()
+            || cx.unlogged.jobs.pins(version)
     }
 }

@@ -23,6 +23,7 @@ mod reports;
 mod requests;
 mod sessions;
 mod slow;
+mod unlogged;
 mod upgrade;
 mod waiting;
 
@@ -186,11 +187,13 @@ impl Leader {
                 self.jobs.mark_queue_dirty();
             }
             CatalogChange::JobEnded(id) => {
-                reports::log_end(&cx.catalog, *id);
+                reports::log_end(cx, *id);
                 self.jobs.ended(cx, &self.sessions, *id);
-                self.sessions.job_ended(*id);
                 self.waiting.job_ended(cx, *id);
-                self.repair.mark_dirty();
+                if !cx.unlogged.has_result(*id) {
+                    self.sessions.job_ended(*id);
+                    self.repair.mark_dirty();
+                }
             }
             CatalogChange::Draining(worker) => {
                 self.placement.invalidate();
@@ -301,14 +304,26 @@ impl Leader {
         }
         if self.sync_deadline.is_none() {
             self.jobs.review_coordinators(cx, &self.sessions);
-            let (waiting, mut handler) = self.clients();
-            waiting.serve_turns(cx, &mut handler);
-            self.jobs.advance(cx, &mut self.sessions);
+            self.serve_and_schedule(cx);
             let (waiting, mut handler) = self.clients();
             waiting.publish_uploads(cx, &mut handler);
             self.waiting.answer_barriers(cx, &self.sessions);
         }
         self.sessions.flush(cx);
+    }
+
+    fn serve_and_schedule(&mut self, cx: &mut ControlContext) {
+        loop {
+            let (waiting, mut handler) = self.clients();
+            waiting.serve_turns(cx, &mut handler);
+            self.jobs.advance(cx, &mut self.sessions);
+            cx.unlogged.released.drain(..).for_each(|job| self.sessions.job_ended(job));
+            if cx.unlogged.changes.is_empty() {
+                return;
+            }
+            cx.update_job_clocks();
+            mem::take(&mut cx.unlogged.changes).iter().for_each(|change| self.catalog_changed(cx, change));
+        }
     }
 
     fn clients(&mut self) -> (&mut PendingRequests, RequestHandler<'_>) {
@@ -341,6 +356,9 @@ impl Leader {
         session_id: SessionId,
         event: WorkerEvent,
     ) {
+        if let WorkerEvent::Crashed(report) = &event {
+            self.clients().1.give_up_unlogged_suspects(cx, report);
+        }
         match event {
             WorkerEvent::ExistingOutput { job, accepted, output } => {
                 if cx.catalog.jobs.open(job).is_some_and(|open| open.accepted == accepted) {

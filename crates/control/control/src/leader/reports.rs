@@ -8,20 +8,21 @@ use tidewater_types::{
 
 use super::jobs::JobManager;
 use super::sessions::Sessions;
-use crate::catalog::{Catalog, TableFile};
+use crate::catalog::{Jobs, Statements, TableFile};
 use crate::context::ControlContext;
 use crate::protocol::{ClusterStatus, JobSummary, Overview, TableSummary, WorkerLiveness, WorkerStatus};
 
 /// Returns the report of an ended job. Once the report has been evicted, it has only the outcome and the
 /// output.
-pub(super) fn ended_job(catalog: &Catalog, id: JobId) -> Option<JobReport> {
-    if catalog.jobs.is_open(id) {
+pub(super) fn ended_job(cx: &ControlContext, id: JobId) -> Option<JobReport> {
+    let (jobs, _) = cx.records().into_iter().find(|(jobs, _)| jobs.knows(id))?;
+    if jobs.is_open(id) {
         return None;
     }
-    if let Some(ended) = catalog.jobs.ended().rev().find(|ended| ended.id == id) {
+    if let Some(ended) = jobs.ended().rev().find(|ended| ended.id == id) {
         return Some(crate::decode_from_log(&ended.report));
     }
-    let outcome = catalog.jobs.outcome(id)?;
+    let outcome = jobs.outcome(id)?;
     Some(JobReport {
         id: id.to_string(),
         state: final_state(outcome.is_ok()),
@@ -29,15 +30,15 @@ pub(super) fn ended_job(catalog: &Catalog, id: JobId) -> Option<JobReport> {
         error: outcome
             .err()
             .map(|kind| Failure::new(kind, "it failed too long ago for the cause to be kept")),
-        output: catalog.jobs.output(id)?,
+        output: jobs.output(id)?,
         forgotten: true,
         ..JobReport::default()
     })
 }
 
 /// Writes a job's end to the worker's log. Call it only after the commit, because a proposal may be lost.
-pub(super) fn log_end(catalog: &Catalog, id: JobId) {
-    let Some(JobReport { error, seconds, input, output, .. }) = ended_job(catalog, id) else { return };
+pub(super) fn log_end(cx: &ControlContext, id: JobId) {
+    let Some(JobReport { error, seconds, input, output, .. }) = ended_job(cx, id) else { return };
     match error {
         None => {
             tracing::info!(job = %id, seconds, input_rows = input.rows, output_rows = output.rows, "job succeeded")
@@ -46,8 +47,33 @@ pub(super) fn log_end(catalog: &Catalog, id: JobId) {
     }
 }
 
-pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
-    let ended = cx.catalog.jobs.ended().map(|ended| JobSummary {
+/// Lists the ended jobs and then the open ones. The unlogged jobs are merged in by their clients' clocks.
+pub(super) fn jobs(cx: &ControlContext, manager: &JobManager) -> Vec<JobSummary> {
+    let [logged, unlogged] = cx.records().map(|records| summaries(cx, manager, records));
+    let position = |job: &JobSummary| match job.state.has_ended() {
+        true => (false, job.metadata.submitted_ms.saturating_add((job.seconds * 1e3) as u64)),
+        false => (true, job.metadata.submitted_ms),
+    };
+    let mut unlogged = unlogged.into_iter().peekable();
+    let mut all = Vec::new();
+    for job in logged {
+        all.extend(std::iter::from_fn(|| unlogged.next_if(|next| position(next) < position(&job))));
+        all.push(job);
+    }
+    all.extend(unlogged);
+    all
+}
+
+pub(super) fn statement(cx: &ControlContext, id: JobId) -> Option<Box<Statement>> {
+    cx.records().into_iter().find_map(|(jobs, statements)| known_statement(jobs, statements.find(id), id))
+}
+
+fn summaries(
+    cx: &ControlContext,
+    manager: &JobManager,
+    (jobs, statements): (&Jobs, &Statements),
+) -> Vec<JobSummary> {
+    let ended = jobs.ended().map(|ended| JobSummary {
         id: ended.id,
         state: final_state(ended.outcome.is_ok()),
         progress: ended.progress,
@@ -56,32 +82,32 @@ pub(super) fn jobs(cx: &ControlContext, jobs: &JobManager) -> Vec<JobSummary> {
         table: ended.table.clone(),
         metadata: ended.metadata.clone(),
     });
-    let mut open: Vec<_> = cx.catalog.jobs.all_open().collect();
+    let mut open: Vec<_> = jobs.all_open().collect();
     open.sort_by_key(|open| open.accepted);
     let open = open.into_iter().map(|open| {
         let id = open.job.id;
         let sql = open.job.sql.clone();
-        let (state, progress) = jobs.progress(cx, id);
+        let (state, progress) = manager.progress(cx, id);
         let table = open.job.destination.table.clone();
         let metadata = open.job.metadata.clone();
         JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql, table, metadata }
     });
-    let statements = cx.catalog.statements.iter().flat_map(|it| it.jobs.iter().map(move |&job| (job, it)));
+    let statements = statements.iter().flat_map(|it| it.jobs.iter().map(move |&job| (job, it)));
     let statements = BTreeMap::from_iter(statements);
     let with_statement = |mut job: JobSummary| {
-        job.metadata.statement = statement(&cx.catalog, statements.get(&job.id).copied(), job.id);
+        job.metadata.statement = known_statement(jobs, statements.get(&job.id).copied(), job.id);
         job
     };
     ended.chain(open).map(with_statement).collect()
 }
 
 /// Returns what is known of a job's statement, given its record if that has been kept.
-pub(super) fn statement(catalog: &Catalog, record: Option<&Statement>, job: JobId) -> Option<Box<Statement>> {
+fn known_statement(jobs: &Jobs, record: Option<&Statement>, job: JobId) -> Option<Box<Statement>> {
     let evicted = || {
         let state = StatementState::Unknown(
             "its client never confirmed that, and the cause is no longer kept".into(),
         );
-        catalog.jobs.is_undelivered(job).then(|| Statement { jobs: vec![job], ..Statement::new(job, state) })
+        jobs.is_undelivered(job).then(|| Statement { jobs: vec![job], ..Statement::new(job, state) })
     };
     record.cloned().or_else(evicted).map(Box::new)
 }
@@ -89,7 +115,8 @@ pub(super) fn statement(catalog: &Catalog, record: Option<&Statement>, job: JobI
 pub(super) fn overview(cx: &ControlContext, manager: &JobManager) -> Overview {
     let mut jobs = jobs(cx, manager);
     let listed = BTreeSet::from_iter(jobs.iter().map(|job| job.id));
-    let unlisted = cx.catalog.statements.iter().filter(|it| !it.jobs.iter().any(|job| listed.contains(job)));
+    let statements = cx.catalog.statements.iter().chain(cx.unlogged.statements.iter());
+    let unlisted = statements.filter(|it| !it.jobs.iter().any(|job| listed.contains(job)));
     jobs.extend(unlisted.map(|statement| {
         let JobReport { progress, seconds, sql, .. } = StatementReport::without_job(statement).report;
         let metadata = statement.clone().into_metadata(statement.started_ms);

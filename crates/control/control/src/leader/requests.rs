@@ -18,7 +18,7 @@ use super::leases::Leases;
 use super::placement::PlacementCache;
 use super::replica_check::ReplicaCheck;
 use super::sessions::Sessions;
-use super::{chunked_proposal, reports, upgrade};
+use super::{chunked_proposal, reports, unlogged, upgrade};
 use crate::catalog::{Catalog, CatalogCommand, MAX_REPLICAS, NewJob, PlanSize, bounded, listing, refusal};
 use crate::context::ControlContext;
 use crate::message::{ElasticCommand, WorkerCommand};
@@ -86,7 +86,16 @@ impl RequestHandler<'_> {
             ClientRequest::Affiliation | ClientRequest::Found(_) => {
                 unreachable!("the control plane answers these at every worker")
             }
-            ClientRequest::Submit(submission) => self.submit(cx, submission, is_submitting(submission.id))?,
+            ClientRequest::Submit(submission) | ClientRequest::SubmitQuery(submission) => {
+                let is_submitting = is_submitting(submission.id);
+                let may_skip_log = matches!(request, ClientRequest::SubmitQuery(_)) && !is_submitting;
+                if cx.unlogged.jobs.knows(submission.id)
+                    || (may_skip_log && self.accept_unlogged(cx, submission))
+                {
+                    return Ok(RequestAction::Reply(ClientReply::Done));
+                }
+                self.submit(cx, submission, is_submitting)?
+            }
             ClientRequest::CheckRetry { id, fingerprint } => {
                 match cx.catalog.check_retry(*id, Some(fingerprint))? {
                     true => RequestAction::Reply(ClientReply::Done),
@@ -109,12 +118,22 @@ impl RequestHandler<'_> {
             ClientRequest::Overview => {
                 RequestAction::Reply(ClientReply::Overview(reports::overview(cx, self.jobs)))
             }
-            &ClientRequest::Statement(id) => RequestAction::IfCurrent(ClientReply::Statement(
-                reports::statement(&cx.catalog, cx.catalog.statements.find(id), id),
-            )),
+            &ClientRequest::Statement(id) => {
+                RequestAction::IfCurrent(ClientReply::Statement(reports::statement(cx, id)))
+            }
             ClientRequest::RecordStatement(told) => {
                 let told = bounded(told);
                 self.leases.renew_statement(cx, told.id);
+                if !unlogged::needs_log(cx, &told) {
+                    // A later leader may have the statement's job in its log, unless this one ran it.
+                    let action = if cx.unlogged.jobs.knows(told.id) {
+                        RequestAction::Reply
+                    } else {
+                        RequestAction::IfCurrent
+                    };
+                    cx.unlogged.record_statement(told);
+                    return Ok(action(ClientReply::Done));
+                }
                 match cx.catalog.statements.is_news(&told, &cx.catalog.jobs) {
                     true => propose(cx, &CatalogCommand::RecordStatement(told.into()), None, None),
                     false if told.has_ended() => RequestAction::IfCurrent(ClientReply::Done),
@@ -127,6 +146,11 @@ impl RequestHandler<'_> {
             ClientRequest::Tables => {
                 RequestAction::IfCurrent(ClientReply::Tables(reports::tables(cx, self.sessions)))
             }
+            &ClientRequest::Open { what: ReadTarget::Result(job), .. }
+                if let Some(manifest) = cx.unlogged.open_result(job, cx.uptime) =>
+            {
+                RequestAction::Reply(ClientReply::UnloggedResult(manifest))
+            }
             ClientRequest::Open { what, reader } => RequestAction::IfCurrent(self.open(cx, what, *reader)?),
             &ClientRequest::Renew { version, reader } => match self.leases.hold(cx, version, reader)? {
                 true => RequestAction::Reply(ClientReply::Done),
@@ -134,6 +158,10 @@ impl RequestHandler<'_> {
             },
             &ClientRequest::Close { version, reader } => {
                 self.leases.close(version, reader);
+                RequestAction::Reply(ClientReply::Done)
+            }
+            &ClientRequest::Release(job) if cx.unlogged.jobs.knows(job) => {
+                cx.unlogged.release(job);
                 RequestAction::Reply(ClientReply::Done)
             }
             &ClientRequest::Release(job) => propose(cx, &CatalogCommand::Release(job), None, None),
@@ -217,7 +245,7 @@ impl RequestHandler<'_> {
             Err(_) if is_submitting => return Ok(RequestAction::Busy),
             checked => checked?,
         };
-        let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref metadata } = submission;
+        let &JobSubmission { id, ref plan, ref metadata, .. } = submission;
         if !is_submitting {
             if plan.destination.table.is_some() {
                 cx.catalog.members.check_failure_domains()?;
@@ -262,24 +290,7 @@ impl RequestHandler<'_> {
         if let Some(next) = chunked_proposal::next(cx, id, &encoded) {
             return Ok(propose(cx, &next, Some(id), Some(ClientRequest::Submit(submission.clone()))));
         }
-        let job = NewJob {
-            id,
-            fingerprint: fingerprint.clone(),
-            as_of,
-            reads: reads.clone(),
-            sql: listed(&plan.sql),
-            metadata: JobMetadata {
-                request_id: metadata.request_id.as_deref().map(listed),
-                statement: metadata.statement.as_deref().map(|told| bounded(told).into()),
-                user: metadata.user.as_deref().map(listed),
-                ..*metadata
-            },
-            destination: plan.destination.clone(),
-            disk: plan.peak_disk,
-            room_for_plans: plan.room_for_plans,
-            plan: Bytes::new(),
-        };
-        let command = CatalogCommand::Accept(job, chunked_proposal::last(cx, id, &encoded));
+        let command = CatalogCommand::Accept(new_job(submission), chunked_proposal::last(cx, id, &encoded));
         Ok(propose(cx, &command, Some(id), None))
     }
 
@@ -322,11 +333,14 @@ impl RequestHandler<'_> {
         request: &ClientRequest,
         is_submitting: bool,
     ) -> RequestAction {
-        if let Some(mut report) = reports::ended_job(&cx.catalog, id) {
+        if let Some(mut report) = reports::ended_job(cx, id) {
             self.jobs.worker_lists.restore_into(id, &mut report);
-            return RequestAction::Reply(ClientReply::Job(Box::new(report)));
+            // An unlogged job may have failed only because this leader is cut off.
+            let is_in_doubt = report.error.is_some() && cx.unlogged.jobs.knows(id);
+            let action = if is_in_doubt { RequestAction::IfCurrent } else { RequestAction::Reply };
+            return action(ClientReply::Job(Box::new(report)));
         }
-        if cx.catalog.jobs.open(id).is_none() {
+        if cx.open_job(id).is_none() {
             return if is_submitting {
                 RequestAction::Busy
             } else {
@@ -471,9 +485,31 @@ pub(super) fn propose(
     })
 }
 
+/// Returns the job's record, without its plan.
+pub(super) fn new_job(submission: &JobSubmission) -> NewJob {
+    let &JobSubmission { id, ref fingerprint, as_of, ref reads, ref plan, ref metadata } = submission;
+    NewJob {
+        id,
+        fingerprint: fingerprint.clone(),
+        as_of,
+        reads: reads.clone(),
+        sql: listed(&plan.sql),
+        metadata: JobMetadata {
+            request_id: metadata.request_id.as_deref().map(listed),
+            statement: metadata.statement.as_deref().map(|told| bounded(told).into()),
+            user: metadata.user.as_deref().map(listed),
+            ..*metadata
+        },
+        destination: plan.destination.clone(),
+        disk: plan.peak_disk,
+        room_for_plans: plan.room_for_plans,
+        plan: Bytes::new(),
+    }
+}
+
 /// Keeps a plan out of the log if it is malformed, or if applying its entry or scheduling it would take too much memory.
 /// Returns the plan as the catalog would hold it, with the files of the tables that it names.
-fn check_submission(
+pub(super) fn check_submission(
     cx: &ControlContext,
     JobSubmission { plan, reads, .. }: &JobSubmission,
 ) -> Result<JobPlan, Failure> {

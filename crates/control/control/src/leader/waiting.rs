@@ -226,7 +226,7 @@ fn listed_items(reply: &ClientReply) -> usize {
         ClientReply::Jobs(jobs) => jobs.len(),
         ClientReply::Overview(overview) => overview.jobs.len(),
         ClientReply::Tables(tables) => tables.iter().map(|table| 1 + table.files as usize).sum(),
-        ClientReply::Opened { manifest, .. } => manifest.files.len(),
+        ClientReply::Opened { manifest, .. } | ClientReply::UnloggedResult(manifest) => manifest.files.len(),
         ClientReply::Copysets(copysets) => copysets.len(),
         ClientReply::NotLeader { .. }
         | ClientReply::Refused(_)

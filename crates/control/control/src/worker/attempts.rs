@@ -83,8 +83,9 @@ impl LocalAttempts {
     pub fn begin_session(&mut self, cx: &mut ControlContext, events: &mut Channel<WorkerEvent>) {
         self.waiting.clear();
         self.cancel_running(cx, |_| true);
-        // The leader will announce the end only of the jobs that are reported here.
-        cx.job_copies.retain(|job| self.jobs.contains_key(&job));
+        // The leader will announce the end only of the jobs that an elastic worker reports here.
+        cx.job_copies.retain(|job| cx.me.is_elastic() && self.jobs.contains_key(&job));
+        self.drop_ended_jobs(cx);
         for (&job, LocalJob { accepted, outputs, counts, timeline, .. }) in &self.jobs {
             for output in outputs.values().cloned() {
                 events.push(WorkerEvent::ExistingOutput { job, accepted: *accepted, output });

@@ -15,11 +15,17 @@ const MAX_UNREPORTED: usize = 4;
 pub(super) struct CrashReporter {
     note: CrashNote,
     has_changed: bool,
+    /// The log knows nothing of an unlogged job, so each report is sent at least once.
+    has_had_session: bool,
 }
 
 impl CrashReporter {
     pub fn new(incarnation: u64) -> Self {
-        Self { note: CrashNote { incarnation, ..CrashNote::default() }, has_changed: false }
+        Self {
+            note: CrashNote { incarnation, ..CrashNote::default() },
+            has_changed: false,
+            has_had_session: false,
+        }
     }
 
     /// Reads the previous process's note. A note that cannot be decoded is ignored.
@@ -39,7 +45,8 @@ impl CrashReporter {
 
     /// Repeats each report in every session until it is in the log, because a leader may die before logging
     /// it.
-    pub fn begin_session(&self, events: &mut Channel<WorkerEvent>) {
+    pub fn begin_session(&mut self, events: &mut Channel<WorkerEvent>) {
+        self.has_had_session = true;
         self.note.unreported.iter().cloned().for_each(|report| events.push(WorkerEvent::Crashed(report)));
     }
 
@@ -53,8 +60,8 @@ impl CrashReporter {
     pub fn update(&mut self, cx: &mut ControlContext, running: Vec<Suspect>) {
         let note = &mut self.note;
         let unreported = note.unreported.len();
-        note.unreported.retain(|report| !report.is_logged(&cx.catalog));
-        let has_several_jobs = !running.is_empty() && cx.known_jobs().are_several();
+        note.unreported.retain(|report| !self.has_had_session || !report.is_logged(&cx.catalog));
+        let has_several_jobs = !running.is_empty() && cx.known_jobs().count() > 1;
         let has_changed = std::mem::take(&mut self.has_changed)
             || note.unreported.len() != unreported
             || (&note.running, note.has_several_jobs) != (&running, has_several_jobs);

@@ -151,6 +151,24 @@ impl Worker {
                     self.handle_elastic_command(cx, command)
                 }
                 WorkerCommand::Elastic(_) => {}
+                WorkerCommand::Job(brief) => {
+                    cx.job_copies.insert(&brief, cx.now);
+                    update_queries(cx);
+                    // It may replace an earlier job of the same id.
+                    self.attempts.drop_ended_jobs(cx);
+                    self.attempts.files_moved();
+                    if !cx.known_jobs().has_caught_up_with(brief.id, brief.accepted) {
+                        self.plans.fetch(cx, &brief, &self.down);
+                    }
+                }
+                WorkerCommand::JobUpdate(update) => {
+                    cx.job_copies.update(Arc::unwrap_or_clone(update));
+                    self.attempts.files_moved();
+                }
+                WorkerCommand::JobEnded(ended) => {
+                    cx.job_copies.retain(|job| job != ended);
+                    self.attempts.drop_ended_jobs(cx);
+                }
             }
         }
     }
@@ -160,23 +178,6 @@ impl Worker {
             ElasticCommand::Membership(membership) => {
                 cx.catalog.set_membership(membership.clone());
                 cx.act(ControlAction::Membership(membership));
-            }
-            ElasticCommand::Job(brief) => {
-                cx.job_copies.insert(&brief, cx.now);
-                // It may replace an earlier job of the same id.
-                self.attempts.drop_ended_jobs(cx);
-                self.attempts.files_moved();
-                if !cx.known_jobs().has_caught_up_with(brief.id, brief.accepted) {
-                    self.plans.fetch(cx, &brief, &self.down);
-                }
-            }
-            ElasticCommand::JobUpdate(update) => {
-                cx.job_copies.update(Arc::unwrap_or_clone(update));
-                self.attempts.files_moved();
-            }
-            ElasticCommand::JobEnded(ended) => {
-                cx.job_copies.retain(|job| job != ended);
-                self.attempts.drop_ended_jobs(cx);
             }
             ElasticCommand::CrashLogged(incarnation) => self.crashes.forget(incarnation),
             ElasticCommand::Drain => {
@@ -407,5 +408,7 @@ impl Worker {
 
 fn update_queries(cx: &mut ControlContext) {
     let queries = cx.catalog.jobs.all_open().filter(|open| open.job.destination.table.is_none());
-    cx.act(ControlAction::UpdateQueries(queries.map(|open| open.job.id).collect()));
+    cx.act(ControlAction::UpdateQueries(
+        queries.map(|open| open.job.id).chain(cx.job_copies.ids()).collect(),
+    ));
 }

@@ -18,4 +18,5 @@ mod statements;
 mod stops;
 mod swaps;
 mod tables;
+mod unlogged;
 mod upgrades;

@@ -13,7 +13,7 @@ use tidewater_shuffle::{AttemptHandle, MapOutputStats, ShuffleFetcher};
 use tidewater_storage::ReplicatedWriter;
 use tidewater_sys::{CancellationToken, DirectFile, SharedMemory, SharedSlice};
 use tidewater_types::{
-    Coverage, Failure, FileLocation, InputFile, StoredFile, TaskDescription, TaskError, TaskStats,
+    Coverage, Failure, FileLocation, InputFile, JobPlan, StoredFile, TaskDescription, TaskError, TaskStats,
 };
 
 use super::pool::ExecutorPool;
@@ -30,6 +30,7 @@ pub struct AttemptOutput {
 
 pub struct AttemptSession<'a> {
     worker: &'a ExecutorPool,
+    plan: &'a JobPlan,
     task: &'a TaskDescription,
     attempt: &'a AttemptHandle,
     shared: SharedMemory,
@@ -61,12 +62,14 @@ fn encode<T: Serialize>(answer: Result<T, TaskError>) -> Vec<u8> {
 impl<'a> AttemptSession<'a> {
     pub fn new(
         worker: &'a ExecutorPool,
+        plan: &'a JobPlan,
         task: &'a TaskDescription,
         attempt: &'a AttemptHandle,
         shared: SharedMemory,
     ) -> Self {
         Self {
             worker,
+            plan,
             task,
             attempt,
             files: TableFileReader::new(worker, shared.clone(), &attempt.cancel),
@@ -184,6 +187,11 @@ impl<'a> AttemptSession<'a> {
 
     fn create_result_file(&mut self, memory: usize) -> Result<(), TaskError> {
         require(self.open_file.is_none())?;
+        if self.plan.destination.replicas == 0 {
+            self.open_file =
+                Some(self.worker.store.create_transient(self.task.job, memory, &self.attempt.cancel)?);
+            return Ok(());
+        }
         let redirects = self.attempt.redirects.clone();
         self.open_file = Some(self.worker.store.create(
             self.task.job,

@@ -164,7 +164,7 @@ impl TaskSlot {
         let recall = executor.loan.as_ref().map(|loan| loan.recall.clone()).unwrap_or_default();
         let handle = &AttemptHandle { cancel: handle.cancel.or(&recall), ..handle.clone() };
         let worker = &*self.worker;
-        let mut session = AttemptSession::new(worker, task, handle, executor.shared_memory().clone());
+        let mut session = AttemptSession::new(worker, plan, task, handle, executor.shared_memory().clone());
         let mut outcome =
             executor.run(plan, task, budget, limit, &handle.cancel, |call| session.answer(call));
         if recall.is_cancelled() {

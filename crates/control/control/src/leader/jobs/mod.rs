@@ -222,8 +222,13 @@ impl JobManager {
         priority: Priority,
         plan: PlanSize,
     ) -> Result<(), Failure> {
-        let must_be_small = self.running.values().any(|job| job.crowding.keeps_large_plans_out());
+        let must_be_small = self.is_short_of_memory();
         self.waiters.check_turn(cx, id, priority, plan, must_be_small)
+    }
+
+    /// Whether a job needs the memory that further plans would take.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.running.values().any(|job| job.crowding.keeps_large_plans_out())
     }
 
     /// Drops a job whose end has been committed.
@@ -382,6 +387,12 @@ impl JobManager {
         self.running.get(&id).inspect(|job| self.exclusions.sync(id, &job.schedule, cx.uptime));
         let mut report = self.report(cx, sessions, id);
         self.worker_lists.take_from(id, &mut report);
+        if cx.unlogged.jobs.is_open(id) {
+            let result = outcome.as_ref().ok().map(|finished| finished.manifest.clone());
+            let ending = completion::build(cx, id, report, outcome);
+            cx.unlogged.end(id, &ending, result, cx.uptime);
+            return self.ending.insert(id);
+        }
         let ending = completion::build(cx, id, report, outcome);
         cx.propose(&CatalogCommand::End { id, ending }).is_some() && self.ending.insert(id)
     }
@@ -400,9 +411,7 @@ impl JobManager {
         self.record_redone(cx);
         self.running.iter().for_each(|(&id, job)| self.exclusions.sync(id, &job.schedule, cx.uptime));
         let overdue = cx
-            .catalog
-            .jobs
-            .all_open()
+            .open_jobs()
             .filter_map(|open| Some((open.job.id, self.admission.overdue(cx, &self.running, open)?)));
         for (id, failure) in overdue.collect::<Vec<_>>() {
             self.end(cx, sessions, id, Err(failure));
@@ -416,11 +425,13 @@ impl JobManager {
         let records = |job: &RunningJob| {
             WorkerBudget::finished_tasks_as_plans(job.counts().attempts as usize / workers)
         };
-        let all = cx.catalog.jobs.plan_bytes() + self.running.values().map(records).sum();
+        let all = cx.catalog.jobs.plan_bytes()
+            + cx.unlogged.plan_bytes()
+            + self.running.values().map(records).sum();
         let is_any = WorkerBudget::are_plans_charged(all);
         let Some(worker) = is_any.then(|| crowding::typical_worker(cx)).flatten() else { return };
         for (&id, job) in &mut self.running {
-            let own = cx.catalog.jobs.open(id).map_or(0, |open| open.job.plan.len());
+            let own = cx.open_job(id).map_or(0, |open| open.job.plan.len());
             if crowding::is_crowded(worker, ByteCount(own as u64) + records(job), all) {
                 job.crowding.record_crowd(cx.uptime);
             }
@@ -429,8 +440,8 @@ impl JobManager {
 
     /// Lets the held jobs run again. If all the running jobs are held, one of them must try beside the others' plans.
     fn release_held_jobs(&mut self, cx: &ControlContext) {
-        let mut is_futile = cx.catalog.jobs.all_open().nth(1).is_some()
-            && self.running.values().all(|job| job.crowding.is_held());
+        let mut is_futile =
+            cx.open_jobs().nth(1).is_some() && self.running.values().all(|job| job.crowding.is_held());
         for job in self.running.values_mut().filter(|job| job.crowding.is_held()) {
             // An attempt that is still running has the smaller budget.
             if job.attempts == 0 && job.crowding.release(is_futile, cx.uptime) {
@@ -487,7 +498,7 @@ impl JobManager {
             let plan = open.plan();
             let mut schedule =
                 JobScheduler::new(id, cx.term as u32, plan.clone(), cx.workers(), cx.uptime);
-            for (file, holders) in cx.catalog.moved_input(id, &plan) {
+            for (file, holders) in cx.catalog.moved_input(open, &plan) {
                 schedule.file_moved(file, &holders, cx.uptime);
             }
             let mut awaited = Vec::new();

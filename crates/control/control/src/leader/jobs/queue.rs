@@ -73,7 +73,7 @@ impl Queue {
         sessions: &Sessions,
         running: &RunningJobs,
     ) -> Vec<&'a OpenJob> {
-        let mut open = Vec::from_iter(cx.catalog.jobs.all_open().filter(|open| !open.is_from_old_release()));
+        let mut open = Vec::from_iter(cx.open_jobs().filter(|open| !open.is_from_old_release()));
         if open.len() == running.len() {
             return Vec::new();
         } else if open.len() == 1 {
@@ -89,7 +89,10 @@ impl Queue {
         });
         self.keep_those_with_memory(cx, running, &mut open);
         open.retain(|open| !running.get(&open.job.id).is_some_and(|job| job.crowding.is_held()));
-        let oldest = open.iter().min_by_key(|open| open.accepted).map(|open| open.job.id);
+        let oldest = open
+            .iter()
+            .min_by_key(|open| (open.accepted, Reverse(cx.age(open.job.id))))
+            .map(|open| open.job.id);
         let reserved = running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
         let mut free = sessions.free_disk(cx).0.saturating_sub(reserved.sum::<f64>() as u64);
         let mut places_taken = BTreeMap::<_, usize>::new();
@@ -114,7 +117,7 @@ impl Queue {
     }
 
     fn update_demands(&mut self, cx: &ControlContext, open: &[&OpenJob], slots: usize) {
-        self.demands.retain(|&id, _| cx.catalog.jobs.open(id).is_some());
+        self.demands.retain(|&id, _| cx.open_job(id).is_some());
         for open in open {
             self.demands.entry(open.job.id).or_insert_with(|| {
                 let plan = open.plan();

@@ -152,7 +152,9 @@ impl RunningJob {
         id: JobId,
     ) -> Option<Result<CompletedJob, Failure>> {
         let outcome = self.schedule.outcome()?;
-        if let (Ok(finished), None) = (outcome, &self.replica_check) {
+        if let (Ok(finished), None) = (outcome, &self.replica_check)
+            && cx.catalog.jobs.is_open(id)
+        {
             if cx.catalog.version < self.last_chunk {
                 return None;
             }

@@ -1,4 +1,4 @@
-//! What each elastic worker has been told of each open job. Only the workers that get a job's tasks hear of it.
+//! What each worker has been told of the open jobs that are not in its catalog. Only the workers that get a job's tasks hear of it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,9 +8,9 @@ use tidewater_types::{FileId, JobId, WorkerId};
 
 use crate::catalog::OpenJob;
 use crate::context::ControlContext;
-use crate::message::{ElasticCommand, JobBrief, JobUpdate};
+use crate::message::{JobBrief, JobUpdate, WorkerCommand};
 
-/// A larger plan is not part of the brief, and the worker fetches it.
+/// A larger plan that is in the log is not part of the brief, and the worker fetches it.
 const MAX_INCLUDED_PLAN_BYTES: usize = 16 << 10;
 /// How many workers fetch a plan from each that has it.
 const PLAN_FAN_OUT: usize = 8;
@@ -40,17 +40,17 @@ impl Briefings {
         cx: &ControlContext,
         worker: WorkerId,
         open: &OpenJob,
-    ) -> Vec<ElasticCommand> {
+    ) -> Vec<WorkerCommand> {
         let job = self.of(cx, open);
         let current = Told { moves: job.moves.len(), crashes: open.crashes.iter().count() };
         let earlier = job.told.insert(worker, Some(current)).flatten();
         let mut commands = Vec::new();
         if earlier.is_none() {
-            commands.push(ElasticCommand::Job(Arc::new(job.brief(cx, worker, open))));
+            commands.push(WorkerCommand::Job(Arc::new(job.brief(cx, worker, open))));
         }
         let earlier = earlier.unwrap_or_default();
         if earlier != current {
-            commands.push(ElasticCommand::JobUpdate(Arc::new(JobUpdate {
+            commands.push(WorkerCommand::JobUpdate(Arc::new(JobUpdate {
                 id: open.job.id,
                 moved_files: job.moves[earlier.moves..].to_vec(),
                 crash_suspects: open.crashes.iter().skip(earlier.crashes).map(|crash| crash.task).collect(),
@@ -67,7 +67,7 @@ impl Briefings {
     /// A worker hears of the move with its next task. A running task can still read the replicas that have not moved.
     pub fn file_moved(&mut self, cx: &ControlContext, file: FileId, holders: &[WorkerId]) {
         let reads_tables =
-            |id| cx.catalog.jobs.open(id).is_some_and(|open| open.job.reads.iter().any(Option::is_some));
+            |id| cx.open_job(id).is_some_and(|open| open.job.reads.iter().any(Option::is_some));
         for (_, job) in self.0.iter_mut().filter(|&(&id, _)| reads_tables(id)) {
             job.moves.push((file, holders.to_vec()));
         }
@@ -85,7 +85,7 @@ impl Briefings {
     fn of(&mut self, cx: &ControlContext, open: &OpenJob) -> &mut JobBriefings {
         self.0.entry(open.job.id).or_insert_with(|| {
             let reads_tables = open.job.reads.iter().any(Option::is_some);
-            let moved = reads_tables.then(|| cx.catalog.moved_input(open.job.id, &open.plan()));
+            let moved = reads_tables.then(|| cx.catalog.moved_input(open, &open.plan()));
             JobBriefings {
                 told: BTreeMap::new(),
                 tree: Vec::new(),
@@ -98,7 +98,7 @@ impl Briefings {
 impl JobBriefings {
     fn brief(&mut self, cx: &ControlContext, worker: WorkerId, open: &OpenJob) -> JobBrief {
         let plan = &open.job.plan;
-        let is_included = plan.len() <= MAX_INCLUDED_PLAN_BYTES;
+        let is_included = plan.len() <= MAX_INCLUDED_PLAN_BYTES || cx.unlogged.jobs.is_open(open.job.id);
         let parent = (self.tree.len() / PLAN_FAN_OUT).checked_sub(1).and_then(|at| cx.worker(self.tree[at]));
         self.tree.extend((!is_included).then_some(worker));
         JobBrief {

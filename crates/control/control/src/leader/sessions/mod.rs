@@ -283,20 +283,21 @@ impl Sessions {
         }
     }
 
-    /// Tells an elastic worker what it does not know yet of an open job. This must precede each of its tasks.
+    /// Tells a worker what it cannot read in its log of an open job. This must precede each of its tasks.
     pub fn brief(&mut self, cx: &ControlContext, worker: WorkerId, job: JobId) {
-        if let Some(open) = cx.catalog.jobs.open(job).filter(|_| worker.is_elastic()) {
+        if let Some(open) = cx.open_job(job).filter(|_| worker.is_elastic() || cx.unlogged.jobs.is_open(job))
+        {
             for command in self.briefings.catch_up(cx, worker, open) {
-                self.send(worker, WorkerCommand::Elastic(command));
+                self.send(worker, command);
             }
         }
     }
 
     /// Handles an elastic worker's report that it has kept a job from an earlier session.
     pub fn record_kept_job(&mut self, cx: &ControlContext, worker: WorkerId, job: JobId) {
-        match cx.catalog.jobs.open(job) {
+        match cx.open_job(job) {
             Some(open) => self.briefings.record_holder(cx, worker, open),
-            None => self.send(worker, WorkerCommand::Elastic(ElasticCommand::JobEnded(job))),
+            None => self.send(worker, WorkerCommand::JobEnded(job)),
         }
     }
 
@@ -306,7 +307,7 @@ impl Sessions {
             session.sources = RepeatedSources::default();
         }
         for worker in self.briefings.job_ended(job) {
-            self.send(worker, WorkerCommand::Elastic(ElasticCommand::JobEnded(job)));
+            self.send(worker, WorkerCommand::JobEnded(job));
         }
     }
 
