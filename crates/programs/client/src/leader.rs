@@ -39,7 +39,7 @@ const SEARCH_BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_
 const LEADER_RECHECK_DELAY: Duration = WATCH_TIMEOUT.saturating_mul(3);
 /// The list of members is fetched again when it is this old, so that some of them still run when the leader is lost.
 const MAX_MEMBER_LIST_AGE: Duration = Duration::from_secs(10);
-const MAX_IDLE_CONNECTIONS: usize = 8;
+const MAX_IDLE_CONNECTIONS: usize = 48;
 /// How long to wait for the handshake of a seed address that is not a member of the cluster that answered.
 const UNKNOWN_ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long to wait for a seed address that is a member. A silent member is probably dead or paused, and this

@@ -28,6 +28,7 @@ mod planner;
 mod provenance;
 mod publication;
 mod query;
+mod small_query;
 mod snapshot;
 mod statement;
 mod table_files;
@@ -44,7 +45,8 @@ pub use founding::InitializedCluster;
 pub use options::JobOptions;
 pub use output::{ExportSummary, OutputLocation, OutputOptions, OutputRequest};
 pub use planner::{
-    Explanation, PLANNER_ARGUMENT, ParameterMessage, Planner, PlannerLimits, bind_parameters, planner_main,
+    Explanation, PLANNER_ARGUMENT, ParameterMessage, Planner, PlannerLimits, PlannerPool, bind_parameters,
+    planner_main,
 };
 pub use provenance::PathInput;
 pub use publication::{PendingPublication, PublicationRecord, PublicationState};
@@ -54,7 +56,7 @@ pub use statement::{CheckedQuery, LocalResult, PlanningTarget, QueryStep};
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     ClusterStatus, InputFingerprint, JobSummary, MIN_MEMBERS_TO_RESIZE, Overview, ReadTarget,
-    RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, listed,
+    RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, is_lost_query, listed, lost_query,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::{ExplainMode, StatementKind, split_script};

@@ -50,6 +50,8 @@ pub struct PreparedJob {
     pub(crate) statement: Option<(StatementTracker, bool)>,
     /// These keep the files of cluster tables until the job has pinned them.
     pub(crate) snapshots: Vec<TableSnapshot>,
+    /// Whether the cluster may run it without its log, and so forget it.
+    pub may_skip_log: bool,
 }
 
 impl PreparedJob {
@@ -70,6 +72,7 @@ impl PreparedJob {
             as_of: client.cluster().await?.as_of,
             statement: None,
             snapshots: Vec::new(),
+            may_skip_log: false,
         })
     }
 
@@ -85,7 +88,16 @@ impl PreparedJob {
         on_wait: impl FnMut(Duration),
         cancelled: impl Future<Output = ()>,
     ) -> Result<()> {
-        let Self { mut plan, min_disk, mut reads, fingerprint, as_of, statement, mut snapshots } = self;
+        let Self {
+            mut plan,
+            min_disk,
+            mut reads,
+            fingerprint,
+            as_of,
+            statement,
+            mut snapshots,
+            may_skip_log,
+        } = self;
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
         plan.destination.mode = mode_to_send(plan.destination.table.as_deref(), plan.destination.mode);
         let fingerprint = name.repeatable.then(|| fingerprint.into());
@@ -95,7 +107,8 @@ impl PreparedJob {
             None => JobMetadata { submitted_ms, ..JobMetadata::default() },
         };
         let submission = JobSubmission { id: name.id, fingerprint, as_of, reads, plan, metadata };
-        submit_when_there_is_room(client, submission, min_disk, on_wait, cancelled).await?;
+        let as_request = if may_skip_log { ClientRequest::SubmitQuery } else { ClientRequest::Submit };
+        submit_when_there_is_room(client, as_request, submission, min_disk, on_wait, cancelled).await?;
         if let Some((tracker, needs_client)) = statement {
             tracker.follow_job(client, needs_client);
         }
@@ -106,6 +119,7 @@ impl PreparedJob {
 
 async fn submit_when_there_is_room(
     client: &Client,
+    as_request: fn(JobSubmission) -> ClientRequest,
     mut submission: JobSubmission,
     min_disk: ByteCount,
     mut on_wait: impl FnMut(Duration),
@@ -116,7 +130,7 @@ async fn submit_when_there_is_room(
     let mut renewed = started;
     let mut is_in_doubt = false;
     let refusal = loop {
-        let request = ClientRequest::Submit(submission.clone());
+        let request = as_request(submission.clone());
         match client.leader.call_noting_doubt(&request, &mut is_in_doubt).await {
             Ok(ClientReply::Done) => return Ok(()),
             Ok(_) => return Err(unexpected_reply()),

@@ -16,8 +16,9 @@ use tidewater_types::{Failure, InputFormat, StoredFile, TableManifest, TableStat
 use crate::lease::Lease;
 use crate::table_names::find;
 use crate::upload::READER_MEMORY_PER_COLUMN;
-use crate::{Client, Result, no_table, unexpected_reply};
+use crate::{Client, Result, no_table, small_query, unexpected_reply};
 
+pub(crate) const RESULT_IS_GONE: &str = "has been fetched or replaced, or has expired";
 const READER_MEMORY: usize = 64 << 20;
 
 /// One version of a table, or a job's result. A lease keeps its files until the snapshot is closed or
@@ -32,6 +33,7 @@ pub struct TableSnapshot {
     manifest: TableManifest,
     schema: SchemaRef,
     pub(crate) lease: Lease,
+    opener: Arc<dyn FileOpener>,
 }
 
 impl TableSnapshot {
@@ -39,8 +41,7 @@ impl TableSnapshot {
         Self::try_open(client, what.clone()).await?.ok_or_else(|| match what {
             ReadTarget::Table(name) => no_table(&name),
             ReadTarget::Result(id) => {
-                Failure::data(format!("the result of job {id} has been fetched or replaced, or has expired"))
-                    .into()
+                Failure::data(format!("the result of job {id} {RESULT_IS_GONE}")).into()
             }
         })
     }
@@ -62,22 +63,39 @@ impl TableSnapshot {
     async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {
         let name = if let ReadTarget::Table(name) = &what { Some(name.clone()) } else { None };
         let reader = ReaderId(rand::random());
-        let (version, manifest) = match client.leader.call(&ClientRequest::Open { what, reader }).await? {
-            ClientReply::Opened { version, manifest } => (version, manifest),
-            ClientReply::NotFound => return Ok(None),
+        let request = ClientRequest::Open { what: what.clone(), reader };
+        let (version, manifest, lease, opener) = match (client.leader.call(&request).await?, what) {
+            (ClientReply::Opened { version, manifest }, _) => {
+                let lease = Lease::start(
+                    client,
+                    ClientRequest::Renew { version, reader },
+                    ClientRequest::Close { version, reader },
+                );
+                // The members are fetched after the manifest, so that the address of every replica is known.
+                client.cluster().await?;
+                (version, manifest, lease, client.file_opener() as _)
+            }
+            (ClientReply::UnloggedResult(manifest), ReadTarget::Result(job)) => {
+                let lease = Lease::start(client, request, ClientRequest::Release(job));
+                let opener = small_query::download(client, &manifest).await?;
+                (CatalogVersion::default(), manifest, lease, opener)
+            }
+            (ClientReply::NotFound, _) => return Ok(None),
             _ => return Err(unexpected_reply()),
         };
-        let lease = Lease::start(
-            client,
-            ClientRequest::Renew { version, reader },
-            ClientRequest::Close { version, reader },
-        );
-        // The members are fetched after the manifest, so that the address of every replica is known.
-        client.cluster().await?;
         // Release 0.2.0 stored the null type, and then inserted files that have an INT in its place.
         let schema = without_null_types(&*decode_schema(&manifest.schema)?);
         let is_from_a_query = name.is_none();
-        Ok(Some(Self { client: client.clone(), version, name, is_from_a_query, manifest, schema, lease }))
+        Ok(Some(Self {
+            client: client.clone(),
+            version,
+            name,
+            is_from_a_query,
+            manifest,
+            schema,
+            lease,
+            opener,
+        }))
     }
 
     /// Opens the cluster table with this exact name, or else the only one that has it in another case.
@@ -108,7 +126,7 @@ impl TableSnapshot {
 
     /// Returns the rows in order. The iterator blocks, so do not drive it on the runtime's own threads.
     pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
-        read(self.source(), None, self.client.file_opener()).map(|batch| Ok(batch?))
+        read(self.source(), None, self.opener.clone()).map(|batch| Ok(batch?))
     }
 
     pub(crate) fn source(&self) -> InputTable {

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use tidewater_control::protocol::{ClientRequest, LEASE_DURATION, MAX_DESTINATION_BYTES, listed};
 use tidewater_s3::without_passwords;
-use tidewater_types::{JobId, Priority, Statement, StatementState, abbreviated};
+use tidewater_types::{Failure, FailureKind, JobId, Priority, Statement, StatementState, abbreviated};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -70,8 +70,10 @@ impl StatementTracker {
         self
     }
 
-    /// Returns a tracker for the same statement when it starts again, after a job has failed.
-    pub fn restarted(&self, id: JobId) -> Self {
+    /// Returns a tracker for the same statement when it starts again, after a job has failed or was lost.
+    pub async fn restarted(&self, client: &Client, id: JobId) -> Self {
+        let replaced = Failure::new(FailureKind::Cancelled, format!("the statement runs again as job {id}"));
+        _ = self.end(client, StatementState::Failed(replaced)).await;
         let statement = Statement { id, state: StatementState::InClient, ..self.current() };
         Self(Arc::new(Mutex::new(Tracked {
             statement,

@@ -2,34 +2,37 @@
 //!
 //! The gateway is an ordinary, stateless client of the cluster. It can be restarted at any time, and several
 //! can serve one cluster. One port speaks Arrow Flight SQL (`flight`), and the other HTTP (`web`). Both
-//! require the same [`BearerToken`], and use the same accept loop (`listen`).
+//! require the token of one of the [`Users`], and use the same accept loop (`listen`).
 
 mod flight;
 mod listen;
 mod token;
+mod users;
 mod web;
 
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tidewater_client::{Client, PlannerLimits, QueryEnvironment};
-use tidewater_types::JobReport;
+use tidewater_client::{Client, PlannerPool, QueryEnvironment};
+use tidewater_types::{JobReport, Priority};
 
 use listen::ConnectionLimits;
 pub use listen::GatewayListener;
 pub use token::BearerToken;
+pub use users::{User, Users};
 
 pub struct Gateway {
     pub client: Client,
-    pub token: BearerToken,
+    pub users: Users,
     /// The external tables, and where their files may be.
     pub environment: QueryEnvironment,
-    /// Whether to refuse the statements that change tables.
-    pub is_read_only: bool,
+    /// The priority of a statement that asks for none, unless its user's highest is lower.
+    pub priority: Priority,
     /// The limit on concurrent Flight SQL queries. A query counts from planning until its last row is read.
     pub max_queries: u16,
-    /// The limits of the child process that plans each query and runs its local part.
-    pub planner_limits: PlannerLimits,
+    /// How many queries may wait for long jobs without counting towards `max_queries`.
+    pub max_long_queries: u16,
+    pub planners: PlannerPool,
     /// Formats a job's report, so that EXPLAIN ANALYZE reads as it does on the command line.
     pub describe: fn(&JobReport) -> String,
 }
@@ -45,10 +48,10 @@ impl Gateway {
             flight.serve(
                 flight::router(gateway.clone(), queries.clone()),
                 ConnectionLimits::FLIGHT,
-                &gateway.token,
+                &gateway.users,
                 stop.clone()
             ),
-            http.serve(web::router(gateway.clone()), ConnectionLimits::WEB, &gateway.token, stop)
+            http.serve(web::router(gateway.clone()), ConnectionLimits::WEB, &gateway.users, stop)
         );
         queries.stop().await;
     }

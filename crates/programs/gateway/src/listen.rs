@@ -1,8 +1,8 @@
 //! The accept loop of one port. gRPC runs over HTTP/2, so both ports share this code and its limits.
 //!
-//! A connection is unauthenticated until one of its requests has carried the token. When the port is full,
-//! the oldest unauthenticated connection is closed. So idle or slow connections, as in a Slowloris attack,
-//! cannot lock clients out or interrupt a query.
+//! A connection is unauthenticated until one of its requests has carried a token. When the port has too
+//! many such connections, the oldest is closed. So idle or slow connections, as in a Slowloris attack,
+//! cannot lock clients out or interrupt a query. A request with a token gets its user as an extension.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -25,15 +25,16 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
-use crate::{BearerToken, flight};
+use crate::{Users, flight};
 
-/// The limit for each port. If all connections are authenticated, further ones wait to be accepted. Both
-/// ports together stay within 1,024 open files.
-const MAX_CONNECTIONS: usize = 256;
+const MAX_UNAUTHENTICATED: usize = 256;
+/// A new connection has this long to authenticate before it can be closed for another, so a crowd that arrives at once
+/// only waits.
+const AUTHENTICATION_GRACE: Duration = Duration::from_millis(100);
 /// How long a peer has to begin, to finish a request's headers, or to answer a ping.
 const PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client whose machine has vanished never closes its connection, so HTTP/2 pings detect it.
@@ -46,6 +47,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Anyone can make each connection hold this many requests with headers of this size, so their product must be small.
 #[derive(Clone, Copy)]
 pub(crate) struct ConnectionLimits {
+    /// Further connections wait to be accepted.
+    connections: usize,
     requests: u32,
     header_bytes: u32,
     /// A request without the token gets `refusal` if it has at least this many headers. Each takes about 200 bytes.
@@ -55,11 +58,17 @@ pub(crate) struct ConnectionLimits {
 
 impl ConnectionLimits {
     /// A driver runs many queries on one connection. The size is the usual limit of gRPC. Every call needs the token.
-    pub const FLIGHT: Self =
-        Self { requests: 64, header_bytes: 8 << 10, refused_headers: 0, refusal: flight::refusal };
+    pub const FLIGHT: Self = Self {
+        connections: 4096,
+        requests: 64,
+        header_bytes: 8 << 10,
+        refused_headers: 0,
+        refusal: flight::refusal,
+    };
     /// A browser sends the cookies of every port of the host, and queues any further requests. It keeps at most 180
     /// cookies for a host, and may send each as a header.
     pub const WEB: Self = Self {
+        connections: 512,
         requests: 4,
         header_bytes: 32 << 10,
         refused_headers: 256,
@@ -77,7 +86,7 @@ pub struct GatewayListener {
 struct ConnectionState {
     router: Router,
     limits: ConnectionLimits,
-    token: BearerToken,
+    users: Users,
     is_authenticated: Arc<AtomicBool>,
     /// When the sender is dropped, the connection accepts no new requests.
     stopping: watch::Receiver<()>,
@@ -107,35 +116,41 @@ impl GatewayListener {
         self,
         router: Router,
         limits: ConnectionLimits,
-        token: &BearerToken,
+        users: &Users,
         stop: impl Future<Output = ()>,
     ) {
         let mut stop = pin!(stop);
         let mut connections = JoinSet::new();
         let stopping = watch::Sender::new(());
-        let mut unauthenticated = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
+        let mut unauthenticated = VecDeque::<(Arc<AtomicBool>, AbortHandle, Instant)>::new();
+        let max_connections =
+            limits.connections.min(tidewater_sys::process::open_file_limit() / 4).max(MAX_UNAUTHENTICATED);
         loop {
             unauthenticated
-                .retain(|(is_authenticated, task)| !is_authenticated.load(Relaxed) && !task.is_finished());
-            if connections.len() == MAX_CONNECTIONS
-                && let Some((_, oldest)) = unauthenticated.pop_front()
-            {
-                oldest.abort();
-            }
+                .retain(|(is_authenticated, task, _)| !is_authenticated.load(Relaxed) && !task.is_finished());
+            let is_full =
+                connections.len() >= max_connections || unauthenticated.len() >= MAX_UNAUTHENTICATED;
+            let eviction =
+                unauthenticated.front().filter(|_| is_full).map(|(.., since)| *since + AUTHENTICATION_GRACE);
             tokio::select! {
                 () = &mut stop => break,
                 Some(_) = connections.join_next() => {}
-                accepted = self.socket.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+                () = sleep_until(eviction.unwrap_or_else(Instant::now)), if eviction.is_some() => {
+                    let oldest = unauthenticated.pop_front().filter(|(is_authenticated, ..)| !is_authenticated.load(Relaxed));
+                    oldest.inspect(|(_, task, _)| task.abort());
+                }
+                accepted = self.socket.accept(), if !is_full => match accepted {
                     Ok((stream, _)) => {
                         let is_authenticated = Arc::<AtomicBool>::default();
                         let state = ConnectionState {
                             router: router.clone(),
                             limits,
-                            token: token.clone(),
+                            users: users.clone(),
                             is_authenticated: is_authenticated.clone(),
                             stopping: stopping.subscribe(),
                         };
-                        unauthenticated.push_back((is_authenticated, connections.spawn(handshake(stream, self.tls.clone(), state))));
+                        let task = connections.spawn(handshake(stream, self.tls.clone(), state));
+                        unauthenticated.push_back((is_authenticated, task, Instant::now()));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
@@ -166,10 +181,11 @@ async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     state: ConnectionState,
 ) {
-    let ConnectionState { router, limits, token, is_authenticated, mut stopping } = state;
+    let ConnectionState { router, limits, users, is_authenticated, mut stopping } = state;
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |request: hyper::Request<Incoming>| {
-        let has_token = token.authenticates(request.headers());
+    let service = service_fn(move |mut request: hyper::Request<Incoming>| {
+        let user = users.authenticate(request.headers());
+        let has_token = user.map(|user| request.extensions_mut().insert(user)).is_some();
         is_authenticated.fetch_or(has_token, Relaxed);
         // The router would keep the request until its task runs, and a flood starts thousands of tasks at once.
         if !has_token && request.headers().len() >= limits.refused_headers {

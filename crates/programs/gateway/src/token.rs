@@ -1,10 +1,9 @@
-//! The gateway's bearer token. It is read from a file, so that process lists do not show it, and it does not
-//! implement `Debug`, so that logs do not either.
+//! A bearer token. It is read from a file, so that process lists do not show it, and it does not implement `Debug`, so
+//! that logs do not either.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use aws_lc_rs::hmac;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, HeaderValue};
 use base64::Engine;
@@ -25,13 +24,21 @@ impl BearerToken {
             ))
         };
         let text = std::fs::read_to_string(path).map_err(|error| refuse(&error.to_string()))?;
+        Self::new(&text).map_err(refuse)
+    }
+
+    pub fn new(text: &str) -> Result<Self, &'static str> {
         match text.trim() {
-            "" => Err(refuse("it is empty")),
+            "" => Err("it is empty"),
             token if token.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) => {
                 Ok(Self(token.into()))
             }
-            _ => Err(refuse("a token is one line of plain ASCII")),
+            _ => Err("a token is one line of plain ASCII"),
         }
+    }
+
+    pub(crate) fn equals(&self, other: &Self) -> bool {
+        self.matches(other.0.as_bytes())
     }
 
     /// Compares in constant time, so that timing does not reveal how much of `offered` is right.
@@ -39,23 +46,16 @@ impl BearerToken {
         self.0.as_bytes().ct_eq(offered).into()
     }
 
-    /// Returns the HMAC-SHA256 of a message, with the token as the key.
-    pub(crate) fn sign(&self, message: &str) -> String {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes());
-        STANDARD_NO_PAD.encode(hmac::sign(&key, message.as_bytes()))
-    }
-
     pub(crate) fn as_bearer(&self) -> HeaderValue {
         let mut value = HeaderValue::try_from(format!("Bearer {}", self.0)).expect("plain ASCII");
         value.set_sensitive(true);
         value
     }
+}
 
-    /// Whether a request has the token: as a bearer token, or as the password of any user.
-    pub fn authenticates(&self, headers: &HeaderMap) -> bool {
-        let offers = headers.get_all(AUTHORIZATION).iter();
-        offers.filter_map(|offer| secret_in(offer.to_str().ok()?)).any(|secret| self.matches(&secret))
-    }
+/// Returns what a request offers as a token: a bearer token, or the password of any user name.
+pub(crate) fn offered_tokens(headers: &HeaderMap) -> impl Iterator<Item = Vec<u8>> {
+    headers.get_all(AUTHORIZATION).iter().filter_map(|offer| secret_in(offer.to_str().ok()?))
 }
 
 fn secret_in(authorization: &str) -> Option<Vec<u8>> {
@@ -78,8 +78,8 @@ mod tests {
     #[test]
     fn only_the_whole_token_authenticates() {
         let authenticates = |offer: &str| {
-            BearerToken("se:cret".into())
-                .authenticates(&HeaderMap::from_iter([(AUTHORIZATION, offer.parse().unwrap())]))
+            let headers = HeaderMap::from_iter([(AUTHORIZATION, offer.parse().unwrap())]);
+            offered_tokens(&headers).any(|offered| BearerToken("se:cret".into()).matches(&offered))
         };
         for offer in ["Bearer se:cret", "bearer  se:cret", "Basic YW5uOnNlOmNyZXQ=", "Basic YW5uOnNlOmNyZXQ"]
         {
@@ -90,6 +90,6 @@ mod tests {
         {
             assert!(!authenticates(offer), "{offer}");
         }
-        assert!(!BearerToken("secret".into()).authenticates(&HeaderMap::new()));
+        assert_eq!(offered_tokens(&HeaderMap::new()).count(), 0);
     }
 }

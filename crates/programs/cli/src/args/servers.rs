@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, value_parser};
-use tidewater_types::{ByteCount, ClusterId};
+use tidewater_types::{ByteCount, ClusterId, Priority};
 
 use super::logging::LoggingArgs;
 use super::security::ListenerArgs;
@@ -28,6 +28,12 @@ pub struct ServeArgs {
     /// credentials folder]
     #[arg(long, value_name = "FILE", env = "TIDEWATER_TOKEN_FILE")]
     pub token_file: Option<PathBuf>,
+    /// A TOML file with a table for each user, which has a `token`, and may have `may_write` and `max_priority`
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_USERS_FILE")]
+    pub users_file: Option<PathBuf>,
+    /// The priority of the statements that ask for none: low, normal or high
+    #[arg(long, value_name = "PRIORITY", env = "TIDEWATER_PRIORITY", default_value_t)]
+    pub priority: Priority,
     #[command(flatten)]
     pub listener: ListenerArgs,
     /// Also serve a file, a folder, a glob or a lake table, in s3:// or at a path that every worker
@@ -38,7 +44,11 @@ pub struct ServeArgs {
     #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
     pub max_queries: u16,
-    /// Refuse CREATE TABLE, INSERT INTO and DROP TABLE
+    /// How many queries may wait for jobs of over 2 s without counting towards --max-queries
+    #[arg(long, value_name = "N", env = "TIDEWATER_MAX_LONG_QUERIES", default_value_t = 128)]
+    #[arg(value_parser = value_parser!(u16).range(0..=256))]
+    pub max_long_queries: u16,
+    /// Refuse every statement that writes, whoever sends it
     #[arg(long, env = "TIDEWATER_READ_ONLY")]
     pub read_only: bool,
     #[command(flatten)]

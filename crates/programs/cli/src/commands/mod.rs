@@ -13,6 +13,7 @@ pub mod run;
 pub mod scans;
 pub mod serve;
 pub mod table;
+mod users;
 
 use std::io::{self, BufWriter};
 use std::path::Path;

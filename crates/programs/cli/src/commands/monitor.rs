@@ -56,6 +56,7 @@ pub struct JobMonitor {
     intermediate_report: Option<JobReport>,
     /// Whether this client has listed the job's input itself, after it checked the output.
     has_listed_input: bool,
+    may_be_unlogged: bool,
 }
 
 impl JobMonitor {
@@ -81,6 +82,7 @@ impl JobMonitor {
             has_final_job: true,
             intermediate_report: None,
             has_listed_input: false,
+            may_be_unlogged: false,
         };
         monitor.delivery.report.as_deref().map_or(Ok(()), check_report_path)?;
         // This also replaces an earlier job's report, which must not be mistaken for this job's.
@@ -251,6 +253,7 @@ impl JobMonitor {
         interrupts: &Interrupts,
     ) -> Result<()> {
         let Some(prepared) = prepared else { return Ok(()) };
+        self.may_be_unlogged = prepared.may_skip_log;
         let mut next_note = Duration::ZERO;
         let on_wait = |waited: Duration| {
             if waited >= next_note {
@@ -318,7 +321,10 @@ impl JobMonitor {
                     next.await?
                 }
             };
-            let heard = heard.ok_or_else(|| Error::Unknown("the cluster has forgotten the job".into()))?;
+            let heard = heard.ok_or_else(|| match self.may_be_unlogged {
+                true => tidewater_client::lost_query("its leader has changed").into(),
+                false => Error::Unknown("the cluster has forgotten the job".into()),
+            })?;
             // A new leader may report less progress, because it does not count work that was lost with the
             // old one.
             self.report = JobReport { progress: heard.progress.max(self.report.progress), ..heard };

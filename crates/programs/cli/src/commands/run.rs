@@ -303,7 +303,8 @@ impl QueryRun<'_> {
                 Err(Error::Failed(failure)) if query.can_restart_after(&failure) => failure,
                 outcome => return outcome,
             };
-            let has_failed_job = self.monitor.report().state == JobState::Failed;
+            let has_failed_job =
+                self.monitor.report().state == JobState::Failed || query.has_lost_job(&failure);
             let is_printing = self.has_begun_rows && self.monitor.format().is_some();
             // A request id keeps the outcome of its job.
             if is_printing
@@ -315,7 +316,7 @@ impl QueryRun<'_> {
             note(format!("Nothing was published, so the statement starts again: {failure}"));
             if has_failed_job {
                 self.name = JobIdentity::new(None);
-                self.tracker = self.tracker.restarted(self.name.id);
+                self.tracker = self.tracker.restarted(client, self.name.id).await;
                 interrupts.guard(self.monitor.restart(self.name.id, query)).await?;
                 self.tell_monitor_the_time_zone();
             }
@@ -367,6 +368,13 @@ impl QueryRun<'_> {
         }
         if !query.has_jobs() {
             self.tracker.start(client);
+        }
+        if !(self.args.detach
+            || self.name.repeatable
+            || self.monitor.has_output()
+            || self.monitor.deadline().is_some())
+        {
+            query.allow_unlogged_job();
         }
         while !self.is_retry {
             match interrupts.guard(with_spinner(PLANNING, query.advance(client, &options))).await? {

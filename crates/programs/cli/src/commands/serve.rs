@@ -3,10 +3,9 @@
 use std::io::Write;
 use std::net::SocketAddr;
 
-use tidewater_client::QueryEnvironment;
-use tidewater_client::check_table_names;
-use tidewater_gateway::{BearerToken, Gateway, GatewayListener};
-use tidewater_rpc::credentials::{self, GATEWAY_FILE, TOKEN_FILE};
+use tidewater_client::{PlannerPool, QueryEnvironment, check_table_names};
+use tidewater_gateway::{Gateway, GatewayListener};
+use tidewater_rpc::credentials::{self, GATEWAY_FILE};
 use tidewater_types::Failure;
 use tidewater_worker::QueuedStderr;
 use tokio::signal::unix::{SignalKind, signal};
@@ -20,7 +19,8 @@ use crate::terminal::report::describe_within;
 pub async fn serve(args: ServeArgs) -> Result<()> {
     args.logging.start();
     check_table_names(&args.tables)?;
-    let token = read_token(&args)?;
+    let users = super::users::read(&args)?;
+    tidewater_sys::process::raise_open_file_limit();
     let client = ClusterLocation::of(&args.cluster)?.connect(
         args.pin,
         &args.listener.access.keys,
@@ -30,7 +30,11 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     let http = listen(&args, args.http).await?;
     // The gateway reads only the tables that its operator has named, so any path is allowed by default.
     let allowed = args.listener.access.allowed(true)?;
-    let allowed = args.token_file.iter().fold(allowed, |allowed, path| allowed.deny_secret(path));
+    let allowed = args
+        .token_file
+        .iter()
+        .chain(&args.users_file)
+        .fold(allowed, |allowed, path| allowed.deny_secret(path));
     allowed.resolve_in_background();
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -46,15 +50,16 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     let describe = |report: &_| describe_within(report, usize::MAX);
     let gateway = Gateway {
         client: client.clone(),
-        token,
+        users,
         environment: QueryEnvironment {
             paths: args.tables,
             allowed,
             time_zone: args.planning.time_zone.clone(),
         },
-        is_read_only: args.read_only,
+        priority: args.priority,
+        max_long_queries: args.max_long_queries,
         max_queries: args.max_queries,
-        planner_limits: args.planning.limits(crate::args::PlanningArgs::GATEWAY_MEMORY),
+        planners: PlannerPool::new(args.planning.limits(crate::args::PlanningArgs::GATEWAY_MEMORY)),
         describe,
     };
     // The gateway starts even while its cluster is down, so wrong addresses may be detected only later.
@@ -63,14 +68,6 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         Err(error) = client.check_addresses() => return Err(error.into()),
     }
     Ok(QueuedStderr.flush()?)
-}
-
-fn read_token(args: &ServeArgs) -> Result<BearerToken, Failure> {
-    let usual = args.listener.access.keys.credentials.as_ref().map(|folder| folder.join(TOKEN_FILE));
-    let path = args.token_file.clone().or(usual);
-    let path = path.ok_or_else(|| Failure::invalid("give --token-file, or --credentials with a token"))?;
-    let token = BearerToken::read(&path)?;
-    credentials::read_secret(&path).map(|_| token)
 }
 
 /// Binds an address, with TLS if the credentials include the gateway's certificate.

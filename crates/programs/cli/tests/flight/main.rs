@@ -56,6 +56,55 @@ fn a_small_result_that_is_not_fetched_holds_no_permit_and_is_kept() {
 }
 
 #[test]
+fn each_user_has_a_token_a_right_to_write_and_a_highest_priority() {
+    let users = tempfile::NamedTempFile::new().unwrap();
+    let text = "[ann]\ntoken = 'token-of-ann'\n[night]\ntoken = 'token-of-night'\nmay_write = true\nmax_priority = 'high'\n\
+                [guest]\ntoken = 'token-of-guest'\nmax_priority = 'low'";
+    std::fs::write(&users, text).unwrap();
+    let gateway = check(1, &["--users-file", users.path().to_str().unwrap()], "sharing", "users");
+    assert!(!gateway.log().contains("token-of"));
+}
+
+#[test]
+fn a_bad_file_of_users_is_refused_without_showing_a_token() {
+    let users = tempfile::NamedTempFile::new().unwrap();
+    for (text, words) in [
+        ("[ann]\ntoken = secret-of-ann", "line 2 is not valid"),
+        ("[ann]\ntoken = 'secret-of-ann'\nmay_wirte = true", "line 3 is not valid"),
+        ("ann = 'secret-of-ann'", "line 1 is not valid"),
+        ("[ann]\ntoken = 'secret-of-ann'\n[bob]\ntoken = 'secret-of-ann'", "ann and bob have the same token"),
+        ("[ann]\ntoken = ''", "it is empty"),
+        ("", "it has no users"),
+    ] {
+        std::fs::write(&users, text).unwrap();
+        let serve =
+            common::tidewater(&["serve", "--cluster=absent", "--users-file", users.path().to_str().unwrap()]);
+        assert!(!serve.stderr.contains("secret-of"));
+        serve.ended_with(2, words);
+    }
+}
+
+#[test]
+fn a_short_query_does_not_wait_for_long_ones_at_the_gateway() {
+    check(3, &["--max-queries", "1"], "sharing", "overtaking");
+}
+
+#[test]
+fn small_queries_start_no_planner_and_see_every_change() {
+    check(3, &[], "sharing", "freshness");
+}
+
+#[test]
+fn a_small_query_whose_result_is_large_runs_again_with_replicas() {
+    check(3, &[], "sharing", "surprise");
+}
+
+#[test]
+fn small_queries_are_exact_and_fresh_while_leaders_and_workers_die_and_pause() {
+    check(5, &[], "sharing", "faults");
+}
+
+#[test]
 fn the_example_runs() {
     check(3, &[], "reading", "example");
 }
@@ -67,7 +116,7 @@ fn what_is_refused_says_why() {
 
 #[test]
 fn a_job_ends_with_its_client_or_its_gateway() {
-    let mut gateway = check(3, &["--max-queries", "1"], "lifetimes", "cancelling");
+    let mut gateway = check(3, &["--max-queries", "1", "--max-long-queries", "0"], "lifetimes", "cancelling");
     assert_eq!(gateway.stop(), Some(0));
 }
 

@@ -26,7 +26,8 @@ def planners():
 
 
 def check_recovery(connection):
-    eventually("the planner to end", lambda: not planners())
+    # An idle planner may be kept for the next query.
+    eventually("the planner to end", lambda: len(ticks := planners()) <= 1 and sum(ticks) <= 50)
     assert_equal(rows(connection, "SELECT count(*) FROM outside"), [(1,)])
 
 

@@ -33,6 +33,7 @@ fn serve(mut socket: UnixStream) -> io::Result<()> {
         socket: Mutex::new(socket.try_clone()?),
         next_read_id: AtomicU64::new(0),
         pending_reads: Mutex::default(),
+        tails: TailCache::default(),
     });
     let (steps, pending_steps) = mpsc::channel::<(PlannerStep, ByteCount)>();
     let step_parent = parent.clone();
@@ -70,22 +71,24 @@ fn run_step(
         PlannerStep::CountParameters { sql } => reply(Placeholders::find(&sql).map(|found| found.values())),
         PlannerStep::BindParameters { sql, messages } => reply(bind_parameters(&sql, &messages)),
         PlannerStep::DescribePath { path, allowed } => reply(describe_path(&path, allowed)),
-        PlannerStep::Bind(request) => reply(
-            PlannerSession::bind(
-                request,
-                Arc::new(ParentFileOpener { parent: parent.clone(), tails: Arc::default() }),
-            )
-            .map(|(new, statement)| {
-                *session = Some(new);
-                statement
-            }),
-        ),
+        PlannerStep::Bind(request) => {
+            reply(PlannerSession::bind(request, Arc::new(ParentFileOpener { parent: parent.clone() })).map(
+                |(new, statement)| {
+                    *session = Some(new);
+                    statement
+                },
+            ))
+        }
         PlannerStep::FingerprintOutside { table, path, output } => {
             reply(bound.map(|session| session.fingerprint_outside(table, &path, &output)))
         }
         PlannerStep::Explain(request) => reply(bound.and_then(|session| session.explain(&request))),
         PlannerStep::Advance(request) => reply(bound.and_then(|session| session.advance(&request, memory))),
         PlannerStep::AddResult(result) => reply(bound.and_then(|session| session.add_result(&result))),
+        PlannerStep::Reset => {
+            *session = None;
+            reply(Ok(()))
+        }
         PlannerStep::NextRows => reply(bound.and_then(PlannerSession::next_rows)),
     }
 }
@@ -96,6 +99,7 @@ struct Parent {
     socket: Mutex<UnixStream>,
     next_read_id: AtomicU64,
     pending_reads: Mutex<HashMap<u64, mpsc::Sender<ReadOutcome>>>,
+    tails: TailCache,
 }
 
 impl Parent {
@@ -116,22 +120,16 @@ impl Parent {
 /// Opens the files of a cluster table.
 struct ParentFileOpener {
     parent: Arc<Parent>,
-    tails: Arc<TailCache>,
 }
 
 impl FileOpener for ParentFileOpener {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        Ok(Arc::new(ParentFile {
-            parent: self.parent.clone(),
-            tails: self.tails.clone(),
-            file: file.clone(),
-        }))
+        Ok(Arc::new(ParentFile { parent: self.parent.clone(), file: file.clone() }))
     }
 }
 
 struct ParentFile {
     parent: Arc<Parent>,
-    tails: Arc<TailCache>,
     file: InputFile,
 }
 
@@ -139,7 +137,7 @@ impl ReadAt for ParentFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
         let filled = DirectFile::position_in_buffer(&bytes);
         let read = || self.parent.read(self.file.clone(), bytes.clone());
-        buffer[filled.clone()].copy_from_slice(&self.tails.get_or_read(&self.file, &bytes, read)?);
+        buffer[filled.clone()].copy_from_slice(&self.parent.tails.get_or_read(&self.file, &bytes, read)?);
         Ok(filled)
     }
 

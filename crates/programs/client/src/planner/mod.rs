@@ -11,6 +11,7 @@
 
 mod child;
 mod parameters;
+mod pool;
 mod process;
 mod protocol;
 mod session;
@@ -32,6 +33,7 @@ use tokio::time::timeout;
 
 pub use self::child::main as planner_main;
 pub use self::parameters::{ParameterMessage, bind_parameters};
+pub use self::pool::PlannerPool;
 use self::process::PlannerProcess;
 pub use self::protocol::Explanation;
 pub(crate) use self::protocol::{
@@ -54,10 +56,11 @@ pub struct PlannerLimits {
 }
 
 /// Plans one query. Clones share the process and the limits, and the process ends when the last clone is
-/// dropped.
+/// dropped, or goes back to its pool.
 #[derive(Clone)]
 pub struct Planner {
     limits: PlannerLimits,
+    pool: Option<PlannerPool>,
     state: Arc<Mutex<PlannerState>>,
 }
 
@@ -67,17 +70,31 @@ struct PlannerState {
     time_left: Duration,
     /// Opens the files of a cluster table for the child.
     table_files: Option<Arc<dyn FileOpener>>,
+    pool: Option<PlannerPool>,
+}
+
+impl Drop for PlannerState {
+    fn drop(&mut self) {
+        if let Some((pool, process)) = self.pool.as_ref().zip(self.idle.take()) {
+            pool.give_back(process);
+        }
+    }
 }
 
 impl Planner {
     pub fn new(limits: PlannerLimits) -> Self {
-        let state = PlannerState { idle: None, time_left: limits.timeout, table_files: None };
-        Self { limits, state: Arc::new(Mutex::new(state)) }
+        Self::with_pool(limits, None)
+    }
+
+    fn with_pool(limits: PlannerLimits, pool: Option<PlannerPool>) -> Self {
+        let state =
+            PlannerState { idle: None, time_left: limits.timeout, table_files: None, pool: pool.clone() };
+        Self { limits, pool, state: Arc::new(Mutex::new(state)) }
     }
 
     /// Returns a planner with the same limits, and with no statement.
     pub(crate) fn renewed(&self) -> Self {
-        Self::new(self.limits)
+        Self::with_pool(self.limits, self.pool.clone())
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -152,7 +169,8 @@ impl Planner {
     async fn run<T: DeserializeOwned>(&self, step: PlannerStep) -> Result<T> {
         let mut state = self.state.lock().await;
         // This future owns the process while it works, so that dropping the future kills it.
-        let mut process = state.idle.take().map_or_else(|| PlannerProcess::start(self.limits.memory), Ok)?;
+        let idle = state.idle.take().or_else(|| self.pool.as_ref()?.take());
+        let mut process = idle.map_or_else(|| PlannerProcess::start(self.limits.memory), Ok)?;
         let started = Instant::now();
         let reply = timeout(state.time_left, process.run(step, state.table_files.clone())).await;
         state.time_left = state.time_left.saturating_sub(started.elapsed());

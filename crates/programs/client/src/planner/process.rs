@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_datasource::FileOpener;
 use tidewater_sys::child::{self, CapturedStderr, ChildFailure};
+use tidewater_sys::process::ResidentMemory;
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::{ByteCount, Failure, FailureKind, InputFile};
 use tokio::io::AsyncWriteExt;
@@ -27,6 +28,8 @@ pub struct PlannerProcess {
     /// The reads of table files that are in progress. The child reads ahead, so a read can outlast a step.
     /// Each of its threads waits for its own read, which bounds their number.
     reads: JoinSet<io::Result<Vec<u8>>>,
+    /// It is kept for the reads that outlast a statement.
+    table_files: Option<Arc<dyn FileOpener>>,
 }
 
 impl PlannerProcess {
@@ -35,9 +38,24 @@ impl PlannerProcess {
             let (command, socket, stderr) = child::command(PLANNER_ARGUMENT)?;
             socket.set_nonblocking(true)?;
             let child = Command::from(command).kill_on_drop(true).spawn()?;
-            Ok(Self { child, socket: UnixStream::from_std(socket)?, stderr, memory, reads: JoinSet::new() })
+            Ok(Self {
+                child,
+                socket: UnixStream::from_std(socket)?,
+                stderr,
+                memory,
+                reads: JoinSet::new(),
+                table_files: None,
+            })
         };
         start().map_err(|error: io::Error| Failure::internal(format!("cannot start the planner: {error}")))
+    }
+
+    pub fn if_alive(mut self) -> Option<Self> {
+        matches!(self.child.try_wait(), Ok(None)).then_some(self)
+    }
+
+    pub fn private_memory(&self) -> ByteCount {
+        ByteCount(self.child.id().map_or(0, |pid| ResidentMemory::of(pid).anonymous))
     }
 
     /// Runs a step and returns its encoded outcome. After an error, the process is dead.
@@ -46,17 +64,14 @@ impl PlannerProcess {
         step: PlannerStep,
         table_files: Option<Arc<dyn FileOpener>>,
     ) -> Result<Bytes, Failure> {
-        match self.exchange(step, table_files).await {
+        self.table_files = table_files.or(self.table_files.take());
+        match self.exchange(step).await {
             Ok(reply) => Ok(reply),
             Err(error) => Err(self.explain_death(error).await),
         }
     }
 
-    async fn exchange(
-        &mut self,
-        step: PlannerStep,
-        table_files: Option<Arc<dyn FileOpener>>,
-    ) -> io::Result<Bytes> {
+    async fn exchange(&mut self, step: PlannerStep) -> io::Result<Bytes> {
         let (mut reader, mut writer) = self.socket.split();
         writer.write_all(&child::encode(&ToChild::Run { step, memory: self.memory })?).await?;
         loop {
@@ -72,7 +87,8 @@ impl PlannerProcess {
             match message {
                 ToParent::Finished(reply) => return Ok(reply),
                 ToParent::Read { id, file, bytes } => {
-                    let open = table_files.clone().ok_or_else(|| io::Error::other("an unexpected read"))?;
+                    let open =
+                        self.table_files.clone().ok_or_else(|| io::Error::other("an unexpected read"))?;
                     self.reads.spawn_blocking(move || answer_read(&*open, id, &file, bytes));
                 }
             }

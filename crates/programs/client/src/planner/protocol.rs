@@ -41,16 +41,32 @@ pub enum ToParent {
 /// Each step is sent by the method of [`super::Planner`] that has its name.
 #[derive(Serialize, Deserialize)]
 pub enum PlannerStep {
-    Summarize { sql: String },
-    CountParameters { sql: String },
-    BindParameters { sql: String, messages: Vec<ParameterMessage> },
-    DescribePath { path: String, allowed: AllowedPaths },
+    Summarize {
+        sql: String,
+    },
+    CountParameters {
+        sql: String,
+    },
+    BindParameters {
+        sql: String,
+        messages: Vec<ParameterMessage>,
+    },
+    DescribePath {
+        path: String,
+        allowed: AllowedPaths,
+    },
     Bind(BindRequest),
-    FingerprintOutside { table: usize, path: String, output: String },
+    FingerprintOutside {
+        table: usize,
+        path: String,
+        output: String,
+    },
     Explain(Box<JobRequest>),
     Advance(Box<JobRequest>),
     AddResult(StoredTable),
     NextRows,
+    /// Forgets the statement, so that the process can take another.
+    Reset,
 }
 
 #[derive(Serialize, Deserialize)]

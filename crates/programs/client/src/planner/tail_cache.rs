@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_types::{FileId, FileLocation, InputFile, TaskError};
 
-const MAX_TAILS: usize = 16;
+const MAX_TAILS: usize = 64;
 const MAX_TAIL_BYTES: u64 = 64 << 10;
 
 type SharedRead = Arc<OnceLock<Result<Bytes, TaskError>>>;

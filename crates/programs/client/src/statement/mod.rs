@@ -46,6 +46,8 @@ pub struct CheckedQuery {
     result_files: Vec<FileId>,
     restarts: u32,
     needs_job: bool,
+    /// See [`Self::allow_unlogged_job`]. It becomes false if the job is too large for that.
+    may_skip_log: bool,
     /// What the earlier statements of its script have read.
     earlier_inputs: Vec<PathInput>,
     planner: Planner,
@@ -86,6 +88,7 @@ impl CheckedQuery {
             result_files: Vec::new(),
             restarts: 0,
             needs_job: false,
+            may_skip_log: false,
             earlier_inputs: Vec::new(),
             planner,
         })

@@ -1,15 +1,16 @@
 //! Takes a bound statement from one job to the next.
 
-use tidewater_control::protocol::ReadTarget;
+use tidewater_control::protocol::{ReadTarget, is_lost_query};
 use tidewater_datasource::decode_schema;
-use tidewater_sql::ExplainMode;
+use tidewater_sql::{ExplainMode, StatementKind};
 use tidewater_types::{Failure, JobId, JobInput, OutputDestination, QuorumRisk, TableManifest, TaskError};
 
 use super::{CheckedQuery, LocalResult, PlanningTarget, QueryTable};
 use crate::planner::{Explanation, JobRequest, PlannerProgress};
 use crate::provenance::with_inputs;
+use crate::snapshot::RESULT_IS_GONE;
 use crate::upload::upload_rows;
-use crate::{Client, JobOptions, PreparedJob, Result, TableSnapshot};
+use crate::{Client, JobOptions, PreparedJob, Result, TableSnapshot, small_query};
 
 /// How often a statement starts again because the holders of an intermediate result were lost.
 const MAX_RESTARTS: u32 = 2;
@@ -34,6 +35,22 @@ impl CheckedQuery {
     /// Plans the job for workers that need not exist, and describes it.
     pub async fn explain(&self, target: PlanningTarget, options: &JobOptions) -> Result<Explanation> {
         self.guard(self.planner.explain(self.request(target, options)?)).await
+    }
+
+    /// Lets the cluster run a small query without its log and without replicas. The caller must wait for the rows, and
+    /// [restart](Self::restart) the statement if its job [is lost](Self::has_lost_job).
+    pub fn allow_unlogged_job(&mut self) {
+        self.may_skip_log =
+            self.restarts == 0 && *self.kind() == StatementKind::Query && !self.bound().has_prerequisite;
+    }
+
+    /// Gives up the planner process while a query's final job runs.
+    pub fn release_planner(&mut self) {
+        self.planner = self.planner.renewed();
+    }
+
+    pub fn has_lost_job(&self, failure: &Failure) -> bool {
+        self.may_skip_log && (is_lost_query(failure) || failure.message.ends_with(RESULT_IS_GONE))
     }
 
     /// Starts a statement that has no jobs.
@@ -71,6 +88,7 @@ impl CheckedQuery {
                 }
             }
             PlannerProgress::Job { planned, is_final } => {
+                self.may_skip_log &= small_query::is_small(&planned);
                 let snapshot = |table: usize| self.tables[table].snapshot();
                 let (mut plan, tables) = (planned.plan, planned.tables);
                 if is_final {
@@ -89,7 +107,8 @@ impl CheckedQuery {
                 }
                 // The leader can list a cluster table's files itself, which keeps the plan small. But it would
                 // include those of later inserts, and the jobs of one statement must all read the same rows.
-                if !self.bound().has_prerequisite {
+                // Without the log, a deposed leader might leave out those of earlier ones.
+                if !self.bound().has_prerequisite && !self.may_skip_log {
                     let stored = plan.all_inputs_mut().zip(&reads).filter(|(_, version)| version.is_some());
                     stored.for_each(|(input, _)| input.files = Default::default());
                 }
@@ -100,6 +119,7 @@ impl CheckedQuery {
                     fingerprint: self.fingerprint(options),
                     as_of,
                     statement: None,
+                    may_skip_log: self.may_skip_log,
                     snapshots: if is_final { self.take_snapshots() } else { Vec::new() },
                 };
                 if is_final { QueryStep::FinalJob(job) } else { QueryStep::IntermediateJob(job) }
@@ -119,12 +139,13 @@ impl CheckedQuery {
         outcome
     }
 
-    /// Whether [`Self::restart`] may get past the failure: an intermediate result was lost, or an input file was touched,
+    /// Whether [`Self::restart`] may get past the failure: its job or an intermediate result was lost, or an input file was touched,
     /// as by `chmod`. A failure has no field for its file, but names it.
     pub fn can_restart_after(&self, failure: &Failure) -> bool {
         let unreadable = |&file| TaskError::FileUnreadable { file, detail: String::new() }.to_string();
         self.restarts < MAX_RESTARTS
             && (tidewater_datasource::is_touched_file(failure)
+                || self.has_lost_job(failure)
                 || self.result_files.iter().map(unreadable).any(|text| failure.message.contains(&text)))
     }
 

@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::{Command, CommandGetTables};
-use tidewater_client::{Error, Planner};
+use tidewater_client::Error;
 use tidewater_sql::{CATALOG, SCHEMA};
 use tonic::Status;
 
@@ -22,12 +22,12 @@ pub fn schema(command: Command) -> Result<SchemaRef, Status> {
     Ok(batch(command, &[], false)?.schema())
 }
 
-pub async fn answer(gateway: &Gateway, command: Command) -> Result<RecordBatch, Status> {
+pub async fn answer(gateway: &Gateway, user: &crate::User, command: Command) -> Result<RecordBatch, Status> {
     let tables = match &command {
         Command::CommandGetTables(request) => tables(gateway, request).await?,
         _ => Vec::new(),
     };
-    batch(command, &tables, gateway.is_read_only)
+    batch(command, &tables, !user.may_write)
 }
 
 /// The tables whose names match, with their columns if those were asked for.
@@ -43,7 +43,7 @@ async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(St
         if request.include_schema
             && list(request.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
         {
-            let planner = Planner::new(gateway.planner_limits);
+            let planner = gateway.planners.planner();
             match gateway.environment.table_schema(&gateway.client, &entry.0, &planner).await {
                 Ok(schema) => entry.1 = schema,
                 // A table that was just dropped, or whose files are missing, must not hide the others.

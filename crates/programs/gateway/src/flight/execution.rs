@@ -7,14 +7,16 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use futures::FutureExt;
 use tidewater_client::{
-    CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, Planner, PlanningTarget,
+    CheckedQuery, Client, Error, ExplainMode, JobIdentity, JobOptions, LocalResult, PlanningTarget,
     PreparedJob, QueryStep, ReadTarget, Result, StatementKind, StatementTracker, TableSnapshot,
 };
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState, OutputDestination};
 use tokio::runtime::Handle;
 
-use super::writes::StatementCall;
+use super::caller::{Caller, StatementCall, only_reads};
+use super::turns::Turn;
 use crate::Gateway;
 
 /// With three replicas, a download survives the loss of any two workers.
@@ -38,15 +40,15 @@ pub struct JobGuard {
     is_cleaned_up: bool,
 }
 
-/// Parses a statement, and refuses one that this gateway never runs. Dropping the future stops the planning.
-async fn check(gateway: &Gateway, sql: String) -> Result<CheckedQuery> {
-    let query =
-        CheckedQuery::check(sql, gateway.environment.clone(), Planner::new(gateway.planner_limits)).await?;
+/// Parses a statement, and refuses one that this caller may not run. Dropping the future stops the planning.
+async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<CheckedQuery> {
+    let query = CheckedQuery::check(sql, gateway.environment.clone(), gateway.planners.planner()).await?;
     if let StatementKind::SetTimeZone(_) = query.kind() {
         return Err(Failure::invalid("the gateway keeps no sessions: start it with --time-zone").into());
     }
-    if gateway.is_read_only && query.kind().target().is_some() {
-        return Err(Failure::invalid("this gateway is read-only").into());
+    if !caller.user.may_write && !only_reads(query.kind()) {
+        let whose = caller.user.name.as_ref().map(|name| format!(" for {name}")).unwrap_or_default();
+        return Err(Failure::invalid(format!("this gateway is read-only{whose}")).into());
     }
     Ok(query)
 }
@@ -54,8 +56,8 @@ async fn check(gateway: &Gateway, sql: String) -> Result<CheckedQuery> {
 /// Returns the columns of a statement's result, and runs nothing. One that changes a table has none, which is
 /// how JDBC recognizes an update. An INSERT is given a column that it never returns, so that JDBC sends a single one
 /// as a query. As an update it could not be told from a batch, and would be refused.
-pub async fn describe(gateway: &Gateway, sql: String) -> Result<SchemaRef> {
-    let mut query = check(gateway, sql).await?;
+pub async fn describe(gateway: &Gateway, caller: &Caller, sql: String) -> Result<SchemaRef> {
+    let mut query = check(gateway, caller, sql).await?;
     query.bind(Some(&gateway.client)).await?;
     let schema = match query.explain_mode() {
         ExplainMode::No if matches!(query.kind(), StatementKind::Insert { .. }) => {
@@ -75,21 +77,25 @@ pub async fn execute(
     gateway: &Gateway,
     mut call: StatementCall,
     job: &mut JobGuard,
+    turn: &mut Turn,
     tracked: &mut Option<StatementTracker>,
     abandoned: impl Future<Output = ()>,
 ) -> Result<QueryResult> {
     let client = &gateway.client;
     let mut abandoned = std::pin::pin!(abandoned);
     let mut final_job = JobIdentity::new(None);
-    let mut tracker = StatementTracker::new(final_job, None, None, None);
+    let mut tracker = StatementTracker::new(final_job, None, None, None)
+        .for_user(call.caller.user.name.as_deref(), call.caller.priority);
     tracker.set_sql(&call.sql);
-    let mut query = cancellable(&mut abandoned, check(gateway, std::mem::take(&mut call.sql))).await?;
+    let mut query =
+        cancellable(&mut abandoned, check(gateway, &call.caller, std::mem::take(&mut call.sql))).await?;
     call.check(query.kind(), query.explain_mode())?;
     // Connection pools send `SELECT 1` all day, and it must not need the cluster.
     *tracked = (query.has_tables() && query.explain_mode() != ExplainMode::Plan).then(|| tracker.clone());
     let bound = cancellable(&mut abandoned, query.bind(Some(client))).await;
     tracker.set_table(query.written_table());
     bound?;
+    query.allow_unlogged_job();
     let destination = OutputDestination::new(None, RESULT_REPLICAS);
     let options = JobOptions { destination, overrides: Default::default() };
     let explain = query.explain_mode();
@@ -134,13 +140,17 @@ pub async fn execute(
         if is_final {
             job.name = final_job;
         }
+        if is_final && only_reads(query.kind()) {
+            query.release_planner();
+        }
         let prepared = prepared.of_statement(&tracker, !changes_table);
-        let report = match job.run(client, prepared, changes_table, &mut abandoned).await {
+        let report = match job.run(client, prepared, changes_table, turn, &mut abandoned).await {
             Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
             Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
+                cancellable(&mut abandoned, turn.resume().map(Ok)).await?;
                 *job = JobGuard::new();
                 final_job = JobIdentity::new(None);
-                tracker = tracked.insert(tracker.restarted(final_job.id)).clone();
+                tracker = tracked.insert(tracker.restarted(client, final_job.id).await).clone();
                 cancellable(&mut abandoned, query.restart(client)).await?;
                 continue;
             }
@@ -207,6 +217,7 @@ impl JobGuard {
         client: &Client,
         prepared: PreparedJob,
         changes_table: bool,
+        turn: &mut Turn,
         mut abandoned: impl Future<Output = ()> + Unpin,
     ) -> Result<JobReport> {
         cancellable(&mut abandoned, async { Ok(()) }).await?;
@@ -220,19 +231,16 @@ impl JobGuard {
         };
         prepared.submit(client, self.name, on_wait, &mut abandoned).await?;
         tracing::info!(job = %self.name.id, "job submitted for a Flight SQL client");
-        cancellable(abandoned, self.follow(client, changes_table)).await
+        cancellable(abandoned, turn.follow(self.follow(client, changes_table))).await
     }
 
     /// The cluster bounds every job's time, and the client each wait for the leader.
     async fn follow(&mut self, client: &Client, changes_table: bool) -> Result<JobReport> {
         let id = self.name.id;
         loop {
-            let forgotten = || {
-                let message = format!("the cluster has forgotten job {id}");
-                match changes_table {
-                    true => Error::CommitUnknown(message),
-                    false => Failure::new(FailureKind::Faults, message).into(),
-                }
+            let forgotten = || match changes_table {
+                true => Error::CommitUnknown(format!("the cluster has forgotten job {id}")),
+                false => tidewater_client::lost_query(format!("no leader knows of job {id}")).into(),
             };
             let report = client.watch(id).await?.ok_or_else(forgotten)?;
             self.state = Some(report.state);

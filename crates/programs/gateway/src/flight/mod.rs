@@ -8,11 +8,12 @@
 //!   rows, so its ticket is a constant.
 //! - For a metadata request, the ticket is the request itself (`catalog`).
 //! - A prepared statement's handle contains its text, so only the client stores it (`prepared`).
-//! - A write commits at once, so its connection must have asked for that (`writes`).
+//! - A write commits at once, so its connection must have asked for that (`caller`).
 //!
 //! Left out: bulk ingestion, transactions, sessions and Substrait.
 
 mod budget;
+mod caller;
 mod catalog;
 mod download;
 mod execution;
@@ -20,7 +21,7 @@ mod prepared;
 mod queries;
 mod sql_info;
 mod status;
-mod writes;
+mod turns;
 
 use std::sync::Arc;
 
@@ -42,14 +43,13 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use prost::bytes::Bytes;
 use tonic::service::Routes;
-use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
 use self::budget::{RequestBudget, Reservation};
+use self::caller::{Caller, StatementCall};
 use self::prepared::PutRequest;
 pub use self::queries::QueryRegistry;
 use self::status::{internal, malformed, unsupported};
-use self::writes::{StatementCall, asks_for_auto_commit};
 use crate::Gateway;
 
 /// A prepared statement's handle may hold the longest SQL text twice.
@@ -69,16 +69,11 @@ struct FlightSql {
     queries: Arc<QueryRegistry>,
 }
 
-/// Every call needs the token, and is refused before its body is read.
+/// The listener refuses a call without a token, before its body is read.
 pub fn router(gateway: Arc<Gateway>, queries: Arc<QueryRegistry>) -> Router {
-    let token = gateway.token.clone();
-    let guard = move |request: Request<()>| match token.authenticates(request.metadata().as_ref()) {
-        true => Ok(request),
-        false => Err(unauthenticated()),
-    };
     let budget = RequestBudget::new(gateway.max_queries);
     let server = FlightServiceServer::new(FlightSql { gateway, queries });
-    Routes::new(InterceptedService::new(server.max_decoding_message_size(MAX_REQUEST_BYTES), guard))
+    Routes::new(server.max_decoding_message_size(MAX_REQUEST_BYTES))
         .into_axum_router()
         .layer(middleware::from_fn_with_state(budget, budget::reserve))
 }
@@ -105,20 +100,20 @@ impl FlightService for FlightSql {
     type ListActionsStream = Replies<ActionType>;
 
     /// A client that came with a password expects a bearer token for its later calls.
-    async fn handshake(&self, _: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
+    async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
+        let caller = Caller::of(&request, self.gateway.priority)?;
         let mut response = replies([HandshakeResponse::default()]);
-        response.metadata_mut().as_mut().insert(AUTHORIZATION, self.gateway.token.as_bearer());
+        response.metadata_mut().as_mut().insert(AUTHORIZATION, caller.user.token.as_bearer());
         Ok(response)
     }
 
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
-        let has_auto_commit = asks_for_auto_commit(request.metadata());
+        let caller = Caller::of(&request, self.gateway.priority)?;
         let descriptor = request.into_inner();
         let command = decode_command(&descriptor.cmd)?;
-        let (schema, ticket, rows) = match sql_in(&self.queries, &command).await? {
+        let (schema, ticket, rows) = match sql_in(&self.queries, &caller, &command).await? {
             Some(sql) => {
-                let offer =
-                    self.queries.run(StatementCall { sql, has_auto_commit, may_be_batch: false }).await?;
+                let offer = self.queries.run(StatementCall { sql, caller, may_be_batch: false }).await?;
                 let ticket = TicketStatementQuery { statement_handle: offer.ticket };
                 (offer.schema, packed(&ticket), offer.rows)
             }
@@ -132,23 +127,25 @@ impl FlightService for FlightSql {
     }
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+        let caller = Caller::of(&request, self.gateway.priority)?;
         let command = decode_command(&request.get_ref().cmd)?;
-        let schema = match sql_in(&self.queries, &command).await? {
-            Some(sql) => self.queries.describe(sql).await?,
+        let schema = match sql_in(&self.queries, &caller, &command).await? {
+            Some(sql) => self.queries.describe(&caller, sql).await?,
             None => catalog::schema(command)?,
         };
         Ok(Response::new(SchemaResult { schema: encoded(&schema)? }))
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        let caller = Caller::of(&request, self.gateway.priority)?;
         Ok(match decode_command(&request.get_ref().ticket)? {
             Command::TicketStatementQuery(ticket) => {
                 let (schema, batches) = self.queries.fetch(&ticket.statement_handle)?;
                 flight_stream(schema, batches)
             }
             command => {
-                let _permit = self.queries.admit().await;
-                let batch = catalog::answer(&self.gateway, command).await?;
+                let _turn = self.queries.admit(&caller).await;
+                let batch = catalog::answer(&self.gateway, &caller.user, command).await?;
                 flight_stream(batch.schema(), stream::iter([Ok(batch)]))
             }
         })
@@ -156,12 +153,12 @@ impl FlightService for FlightSql {
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
         let reservation = reservation_of(&request)?;
-        let has_auto_commit = asks_for_auto_commit(request.metadata());
-        let bind_values = |sql, messages| self.queries.bind_parameters(sql, messages);
+        let caller = Caller::of(&request, self.gateway.priority)?;
+        let bind_values = |sql, messages| self.queries.bind_parameters(&caller, sql, messages);
         let metadata = match prepared::bind(request.into_inner(), bind_values).await? {
             PutRequest::Bound(handle) => handle.encode_to_vec(),
             PutRequest::Update { sql, may_be_batch } => {
-                let call = StatementCall { sql, has_auto_commit, may_be_batch };
+                let call = StatementCall { sql, caller, may_be_batch };
                 let record_count = self.queries.update(call).await?.map_or(-1, |rows| rows as i64);
                 DoPutUpdateResult { record_count }.encode_to_vec()
             }
@@ -171,11 +168,12 @@ impl FlightService for FlightSql {
     }
 
     async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+        let caller = Caller::of(&request, self.gateway.priority)?;
         let reservation = reservation_of(&request)?;
         let Action { r#type: action, body } = request.into_inner();
         match action.as_str() {
             PREPARE => {
-                let statement = prepared::create(&self.queries, &body, &reservation).await?;
+                let statement = prepared::create(&self.queries, &caller, &body, &reservation).await?;
                 Ok(replies([arrow_flight::Result::new(packed(&statement))]))
             }
             CLOSE_PREPARED => Ok(replies([])),
@@ -215,11 +213,15 @@ fn decode_command(bytes: &[u8]) -> Result<Command, Status> {
     Command::try_from(command).map_err(malformed)
 }
 
-async fn sql_in(queries: &QueryRegistry, command: &Command) -> Result<Option<String>, Status> {
+async fn sql_in(
+    queries: &QueryRegistry,
+    caller: &Caller,
+    command: &Command,
+) -> Result<Option<String>, Status> {
     match command {
         Command::CommandStatementQuery(statement) => Ok(Some(statement.query.clone())),
         Command::CommandPreparedStatementQuery(statement) => {
-            prepared::sql_of(queries, statement).await.map(Some)
+            prepared::sql_of(queries, caller, statement).await.map(Some)
         }
         _ => Ok(None),
     }

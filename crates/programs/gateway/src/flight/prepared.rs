@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::budget::Reservation;
+use super::caller::Caller;
 use super::status::{malformed, unsupported};
 use super::{QueryRegistry, decode_command, encoded};
 
@@ -40,18 +41,19 @@ struct Handle {
 /// Refuses bad SQL, unless it has placeholders: the types of their values decide what it means.
 pub async fn create(
     queries: &QueryRegistry,
+    caller: &Caller,
     request: &[u8],
     reservation: &Reservation,
 ) -> Result<ActionCreatePreparedStatementResult, Status> {
     let request = Any::decode(request).map_err(malformed)?.unpack().map_err(malformed)?;
     let ActionCreatePreparedStatementRequest { query: sql, .. } =
         request.ok_or_else(|| malformed("it names no statement to prepare"))?;
-    let values = queries.count_parameters(&sql).await?;
+    let values = queries.count_parameters(caller, &sql).await?;
     reservation.grow(values * SCHEMA_BYTES_PER_PARAMETER)?;
     let parameter = |number| Field::new(format!("${number}"), DataType::Null, true);
     Ok(ActionCreatePreparedStatementResult {
         dataset_schema: match values {
-            0 => encoded(&*queries.describe(sql.clone()).await?)?,
+            0 => encoded(&*queries.describe(caller, sql.clone()).await?)?,
             _ => Default::default(),
         },
         parameter_schema: encoded(&Schema::new((1..=values).map(parameter).collect::<Vec<_>>()))?,
@@ -105,11 +107,12 @@ pub async fn bind<F: Future<Output = Result<String, Status>>>(
 
 pub async fn sql_of(
     queries: &QueryRegistry,
+    caller: &Caller,
     statement: &CommandPreparedStatementQuery,
 ) -> Result<String, Status> {
     match decode_handle(&statement.prepared_statement_handle)? {
         Handle { bound: Some(sql), .. } => Ok(sql),
-        Handle { written, .. } => queries.bind_parameters(written, Vec::new()).await,
+        Handle { written, .. } => queries.bind_parameters(caller, written, Vec::new()).await,
     }
 }
 

@@ -1,9 +1,8 @@
 //! The registry of running queries.
 //!
 //! Each query has its own task, which outlives the calls that it answers. A call may be dropped at any
-//! moment, and the task then still cancels the job and releases the result. The task holds a semaphore permit
-//! until it has read its last row, which bounds the gateway's memory and the number of its child processes. Further
-//! queries wait for a permit in the order of their arrival.
+//! moment, and the task then still cancels the job and releases the result. The task holds a [`Turn`] until it has read
+//! its last row.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,16 +12,17 @@ use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use prost::bytes::Bytes;
-use tidewater_client::{Error, ParameterMessage, Planner, Result, run_blocking};
+use tidewater_client::{Error, ParameterMessage, Result, run_blocking};
 use tidewater_types::StatementState;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
+use super::caller::{Caller, StatementCall};
 use super::download::{self, Rows};
 use super::execution::{self, JobGuard, QueryResult};
 use super::status::{internal, status};
-use super::writes::StatementCall;
+use super::turns::{Turn, Turns};
 use crate::Gateway;
 
 /// The rows that may wait for their clients after their queries have given up their permits. A driver does not say that
@@ -44,7 +44,7 @@ const CLEANUP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct QueryRegistry {
     gateway: Arc<Gateway>,
-    permits: Arc<Semaphore>,
+    turns: Arc<Turns>,
     pending_cleanups: Semaphore,
     buffered_bytes: Arc<Semaphore>,
     /// The results that have not been fetched yet, by ticket.
@@ -60,18 +60,18 @@ pub struct ReadyResult {
     pub rows: Option<u64>,
 }
 
-type Caller = oneshot::Sender<Result<ReadyResult>>;
+type WaitingCall = oneshot::Sender<Result<ReadyResult>>;
 
 struct RunningQuery {
     job: JobGuard,
-    /// One of the registry's `permits`, or once every row has been read, a part of its `buffered_bytes`.
-    permit: OwnedSemaphorePermit,
+    /// Once every row has been read, it holds a part of the registry's `buffered_bytes` instead.
+    turn: Turn,
 }
 
 impl QueryRegistry {
     pub fn new(gateway: Arc<Gateway>) -> Arc<Self> {
         Arc::new(Self {
-            permits: Arc::new(Semaphore::new(gateway.max_queries.into())),
+            turns: Turns::new(gateway.max_queries, gateway.max_long_queries),
             pending_cleanups: Semaphore::new(MAX_PENDING_CLEANUPS),
             buffered_bytes: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
             unfetched: Mutex::default(),
@@ -80,41 +80,41 @@ impl QueryRegistry {
         })
     }
 
-    /// Waits for as long as the client does. The limits on connections and requests bound the number of waiters.
-    pub async fn admit(&self) -> OwnedSemaphorePermit {
-        self.permits.clone().acquire_owned().await.expect("it is never closed")
+    pub async fn admit(&self, caller: &Caller) -> Turn {
+        self.turns.take(caller.priority).await
     }
 
-    pub async fn count_parameters(&self, sql: &str) -> Result<usize, Status> {
+    pub async fn count_parameters(&self, caller: &Caller, sql: &str) -> Result<usize, Status> {
         if !may_have_placeholders(sql) {
             return Ok(0);
         }
-        let _permit = self.admit().await;
-        Planner::new(self.gateway.planner_limits).count_parameters(sql.into()).await.map_err(status)
+        let _turn = self.admit(caller).await;
+        self.gateway.planners.planner().count_parameters(sql.into()).await.map_err(status)
     }
 
     pub async fn bind_parameters(
         &self,
+        caller: &Caller,
         sql: String,
         messages: Vec<ParameterMessage>,
     ) -> Result<String, Status> {
         if messages.is_empty() && !may_have_placeholders(&sql) {
             return Ok(sql);
         }
-        let _permit = self.admit().await;
-        Planner::new(self.gateway.planner_limits).bind_parameters(sql, messages).await.map_err(status)
+        let _turn = self.admit(caller).await;
+        self.gateway.planners.planner().bind_parameters(sql, messages).await.map_err(status)
     }
 
-    pub async fn describe(&self, sql: String) -> Result<SchemaRef, Status> {
-        let _permit = self.admit().await;
-        execution::describe(&self.gateway, sql).await.map_err(status)
+    pub async fn describe(&self, caller: &Caller, sql: String) -> Result<SchemaRef, Status> {
+        let _turn = self.admit(caller).await;
+        execution::describe(&self.gateway, caller, sql).await.map_err(status)
     }
 
     /// Runs a query until its rows are ready. Dropping the future cancels the query.
     pub async fn run(self: &Arc<Self>, call: StatementCall) -> Result<ReadyResult, Status> {
-        let permit = self.admit().await;
+        let turn = self.admit(&call.caller).await;
         let (caller, offered) = oneshot::channel();
-        tokio::spawn(self.clone().execute(call, caller, permit));
+        tokio::spawn(self.clone().execute(call, caller, turn));
         offered.await.map_err(internal)?.map_err(status)
     }
 
@@ -144,14 +144,15 @@ impl QueryRegistry {
         let _ = timeout(SHUTDOWN_TIMEOUT, self.tasks.closed()).await;
     }
 
-    async fn execute(self: Arc<Self>, call: StatementCall, mut caller: Caller, permit: OwnedSemaphorePermit) {
+    async fn execute(self: Arc<Self>, call: StatementCall, mut caller: WaitingCall, turn: Turn) {
         let task = self.tasks.subscribe();
-        let mut query = RunningQuery { job: JobGuard::new(), permit };
+        let mut query = RunningQuery { job: JobGuard::new(), turn };
         let mut tracker = None;
         let outcome = match execution::execute(
             &self.gateway,
             call,
             &mut query.job,
+            &mut query.turn,
             &mut tracker,
             caller.closed(),
         )
@@ -164,7 +165,7 @@ impl QueryRegistry {
                 Err(error)
             }
         };
-        let RunningQuery { job, permit } = query;
+        let RunningQuery { job, turn } = query;
         if let Err(error) = &outcome {
             tracing::info!(job = job.id().map(tracing::field::display), %error, "a Flight SQL query ended early");
         }
@@ -178,7 +179,7 @@ impl QueryRegistry {
                 tracing::warn!(%error, "the cluster could not be told that a result was delivered");
             }
         }
-        drop((permit, task));
+        drop((turn, task));
         if job.needs_cleanup() {
             self.retry_cleanup(job).await;
         }
@@ -196,7 +197,7 @@ impl QueryRegistry {
     }
 
     /// Gives the caller a ticket, and returns when the rows have been fetched or abandoned.
-    async fn offer(&self, answer: QueryResult, caller: Caller, query: &mut RunningQuery) -> Result<()> {
+    async fn offer(&self, answer: QueryResult, caller: WaitingCall, query: &mut RunningQuery) -> Result<()> {
         let schema = answer.schema();
         if let QueryResult::Updated(rows) = answer {
             let ticket = Bytes::from_static(EMPTY_RESULT_TICKET);
@@ -230,7 +231,7 @@ impl QueryRegistry {
         answer.close().await;
         query.job.end(&self.gateway.client).await;
         if let Ok(buffered) = self.buffered_bytes.clone().try_acquire_many_owned(bytes) {
-            query.permit = buffered;
+            query.turn.exchange_for(buffered);
         }
         delivery.await
     }

@@ -2,7 +2,7 @@
 //! cookie.
 //!
 //! A browser sends its cookies to every port of a host, so the cookie must not be the token. It is a random number, and is
-//! accepted only on this read-only port. The gateway keeps its sessions in memory, so signing out ends a session for
+//! accepted only on this port. The gateway keeps its sessions in memory, so signing out ends a session for
 //! every copy of its cookie, and a restart ends them all.
 
 use std::collections::{HashSet, VecDeque};
@@ -22,13 +22,14 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 
-use crate::BearerToken;
+use crate::{User, Users};
 
 const SIGN_OUT: &str = "/sign-out";
 const SESSION_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// A further sign-in ends the oldest session.
 const MAX_SESSIONS: usize = 4096;
-/// `SameSite=Lax` lets a link in an alert open the job instead of the form. No GET request changes anything.
+/// `SameSite=Lax` lets a link in an alert open the job instead of the form. No GET request changes anything,
+/// and a browser lets no other origin send a DELETE.
 const COOKIE_ATTRIBUTES: &str = "Path=/; HttpOnly; SameSite=Lax";
 const COOKIE_NAME: &str = "tidewater_session=";
 
@@ -49,56 +50,76 @@ struct SignIn {
 }
 
 pub struct Sessions {
-    token: BearerToken,
-    /// The signature of each session's cookie, so that comparing one reveals nothing, with its expiry. Oldest first.
-    open: Mutex<VecDeque<(String, Instant)>>,
+    users: Users,
+    /// Oldest first.
+    open: Mutex<VecDeque<Session>>,
+}
+
+struct Session {
+    /// The hash of its cookie, so that comparing one reveals nothing.
+    hash: Vec<u8>,
+    expiry: Instant,
+    user: Arc<User>,
+}
+
+fn hash(cookie: &str) -> Vec<u8> {
+    digest(&SHA256, cookie.as_bytes()).as_ref().into()
 }
 
 impl Sessions {
-    pub fn new(token: BearerToken) -> Arc<Self> {
-        Arc::new(Self { token, open: Mutex::default() })
+    pub fn new(users: Users) -> Arc<Self> {
+        Arc::new(Self { users, open: Mutex::default() })
     }
 
     /// Returns the value for the cookie.
-    fn begin(&self, now: Instant) -> String {
+    fn begin(&self, user: Arc<User>, now: Instant) -> String {
         let session = format!("{:032x}", rand::random::<u128>());
         let mut open = self.open.lock();
         if open.len() == MAX_SESSIONS {
             open.pop_front();
         }
-        open.push_back((self.token.sign(&session), now + SESSION_LIFETIME));
+        open.push_back(Session { hash: hash(&session), expiry: now + SESSION_LIFETIME, user });
         session
     }
 
-    fn is_open(&self, headers: &HeaderMap, now: Instant) -> bool {
+    fn user_of(&self, headers: &HeaderMap, now: Instant) -> Option<Arc<User>> {
         let offered = self.offered(headers);
-        self.open.lock().iter().any(|(signature, expiry)| now < *expiry && offered.contains(signature))
+        self.open
+            .lock()
+            .iter()
+            .find(|it| now < it.expiry && offered.contains(&it.hash))
+            .map(|it| it.user.clone())
     }
 
     fn end(&self, headers: &HeaderMap) {
         let offered = self.offered(headers);
-        self.open.lock().retain(|(signature, _)| !offered.contains(signature));
+        self.open.lock().retain(|session| !offered.contains(&session.hash));
     }
 
-    fn offered(&self, headers: &HeaderMap) -> HashSet<String> {
+    fn offered(&self, headers: &HeaderMap) -> HashSet<Vec<u8>> {
         let cookies = headers.get_all(COOKIE).iter().filter_map(|header| header.to_str().ok());
         let offers =
             cookies.flat_map(|all| all.split(';')).filter_map(|it| it.trim().strip_prefix(COOKIE_NAME));
-        offers.map(|offer| self.token.sign(offer)).collect()
+        offers.map(hash).collect()
     }
 }
 
 /// The form is posted to whatever address showed it, so that a link to a job survives signing in.
-pub async fn authenticate(State(sessions): State<Arc<Sessions>>, request: Request, next: Next) -> Response {
+pub async fn authenticate(
+    State(sessions): State<Arc<Sessions>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let signed_in = sessions.user_of(request.headers(), Instant::now());
+    let has_session = signed_in.map(|user| request.extensions_mut().insert(user)).is_some();
     let headers = request.headers();
-    let has_session = sessions.is_open(headers, Instant::now());
     if request.method() == Method::POST && request.uri().path() == SIGN_OUT && has_session {
         sessions.end(headers);
         ([(SET_COOKIE, format!("{COOKIE_NAME}; Max-Age=0; {COOKIE_ATTRIBUTES}"))], Redirect::to("/"))
             .into_response()
     } else if request.method() == Method::POST {
         sign_in(&sessions, request).await
-    } else if has_session || sessions.token.authenticates(headers) {
+    } else if request.extensions().get::<Arc<User>>().is_some() {
         next.run(request).await
     } else if header_contains(headers, ACCEPT, "text/html") {
         form("")
@@ -115,11 +136,11 @@ async fn sign_in(sessions: &Sessions, request: Request) -> Response {
     let Ok(offer) = Form::<SignIn>::from_request(only_the_form(request).await, &()).await else {
         return form("");
     };
-    if !sessions.token.matches(offer.token.trim().as_bytes()) {
+    let Some(user) = sessions.users.with_token(offer.token.trim().as_bytes()) else {
         tracing::warn!("refused a sign-in with the wrong token");
         return form("That is not this gateway’s token.");
-    }
-    let session = sessions.begin(Instant::now());
+    };
+    let session = sessions.begin(user, Instant::now());
     let cookie = format!(
         "{COOKIE_NAME}{session}; Max-Age={}; {COOKIE_ATTRIBUTES}{secure}",
         SESSION_LIFETIME.as_secs()
@@ -160,27 +181,26 @@ pub fn header_contains(headers: &HeaderMap, name: HeaderName, word: &str) -> boo
 mod tests {
     use super::*;
 
-    fn token(text: &str) -> BearerToken {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, text).unwrap();
-        BearerToken::read(file.path()).unwrap()
-    }
-
     #[test]
     fn a_session_cannot_be_forged_or_prolonged() {
-        let token = token("our-token-of-some-length");
-        let [ours, theirs] = [(); 2].map(|()| Sessions::new(token.clone()));
+        let token = crate::BearerToken::new("our-token-of-some-length").unwrap();
+        let users =
+            Users::new(vec![User { name: None, token, may_write: true, max_priority: Default::default() }])
+                .unwrap();
+        let user = || users.with_token(b"our-token-of-some-length").unwrap();
+        let [ours, theirs] = [(); 2].map(|()| Sessions::new(users.clone()));
+        let is_open = |headers: &HeaderMap, now| ours.user_of(headers, now).is_some();
         let with = |session: &str| {
             HeaderMap::from_iter([(COOKIE, format!("other=1; {COOKIE_NAME}{session}").parse().unwrap())])
         };
         let now = Instant::now();
-        let [first, second] = [(); 2].map(|()| with(&ours.begin(now)));
-        assert!(ours.is_open(&first, now + SESSION_LIFETIME / 2));
-        assert!(!ours.is_open(&first, now + SESSION_LIFETIME));
-        for garbage in ["", ".", "our-token-of-some-length", &theirs.begin(now)] {
-            assert!(!ours.is_open(&with(garbage), now), "{garbage}");
+        let [first, second] = [(); 2].map(|()| with(&ours.begin(user(), now)));
+        assert!(is_open(&first, now + SESSION_LIFETIME / 2));
+        assert!(!is_open(&first, now + SESSION_LIFETIME));
+        for garbage in ["", ".", "our-token-of-some-length", &theirs.begin(user(), now)] {
+            assert!(!is_open(&with(garbage), now), "{garbage}");
         }
         ours.end(&first);
-        assert!(!ours.is_open(&first, now) && ours.is_open(&second, now));
+        assert!(!is_open(&first, now) && is_open(&second, now));
     }
 }

@@ -73,7 +73,7 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/metrics", get(scrape))
         .fallback((StatusCode::NOT_FOUND, "there is nothing here: the page is at /\n"))
         // Whatever is routed above this line needs the token, and only the probes are below it.
-        .layer(middleware::from_fn_with_state(auth::Sessions::new(gateway.token.clone()), auth::authenticate))
+        .layer(middleware::from_fn_with_state(auth::Sessions::new(gateway.users.clone()), auth::authenticate))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(readiness))
         .layer(RequestBodyLimitLayer::new(MAX_BODY_BYTES))

@@ -22,7 +22,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(800);
 /// Tables are also polled as soon as a job has saved one.
 const TABLE_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// This matches the size of the client's connection pool.
 const MAX_CONCURRENT_REPORTS: usize = 8;
 const MAX_CONCURRENT_PROBES: usize = 128;
 

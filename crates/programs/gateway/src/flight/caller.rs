@@ -1,0 +1,81 @@
+//! Who makes a call, with which priority, and whether it may change a table.
+//!
+//! Every write commits at once. The ADBC and JDBC drivers do not tell the gateway whether their user expects that, and
+//! their `rollback()` returns without sending anything. So a connection must ask for auto-commit with a header.
+
+use std::sync::Arc;
+
+use tidewater_client::{ExplainMode, StatementKind};
+use tidewater_types::{Failure, Priority};
+use tonic::{Request, Status};
+
+use crate::User;
+
+const AUTO_COMMIT_HEADER: &str = "tidewater-autocommit";
+const PRIORITY_HEADER: &str = "tidewater-priority";
+
+#[derive(Clone)]
+pub struct Caller {
+    pub user: Arc<User>,
+    pub priority: Priority,
+    has_auto_commit: bool,
+}
+
+/// A statement to run, and how it was sent.
+pub struct StatementCall {
+    pub sql: String,
+    pub caller: Caller,
+    /// Whether this is a prepared update without parameters. A driver sends a batch of those as one execution, and does
+    /// not say how many the batch had.
+    pub may_be_batch: bool,
+}
+
+impl Caller {
+    pub fn of<T>(request: &Request<T>, default_priority: Priority) -> Result<Self, Status> {
+        let user: Arc<User> = request.extensions().get().cloned().ok_or_else(super::unauthenticated)?;
+        let header = |name| request.metadata().get(name).map(|value| value.to_str().unwrap_or_default());
+        let priority = match header(PRIORITY_HEADER) {
+            Some(text) => {
+                text.parse().map_err(|why| Status::invalid_argument(format!("{PRIORITY_HEADER}: {why}")))?
+            }
+            None => default_priority.min(user.max_priority),
+        };
+        if priority > user.max_priority {
+            return Err(Status::permission_denied(format!(
+                "this token's highest priority is {}",
+                user.max_priority
+            )));
+        }
+        let has_auto_commit =
+            header(AUTO_COMMIT_HEADER).is_some_and(|value| value.eq_ignore_ascii_case("true"));
+        Ok(Self { user, priority, has_auto_commit })
+    }
+}
+
+/// A kind of statement counts as a write until it is listed here.
+pub fn only_reads(kind: &StatementKind) -> bool {
+    matches!(kind, StatementKind::Query | StatementKind::Describe | StatementKind::ShowTables)
+}
+
+impl StatementCall {
+    pub fn check(&self, kind: &StatementKind, explain: ExplainMode) -> Result<(), Failure> {
+        if only_reads(kind) || explain == ExplainMode::Plan {
+            return Ok(());
+        }
+        if !self.caller.has_auto_commit {
+            return Err(Failure::invalid(format!(
+                "nothing was written. A write commits at once and rollback() cannot undo it, so the connection must \
+                 ask for that with the header `{AUTO_COMMIT_HEADER}: true`. With ADBC, add \
+                 \"adbc.flight.sql.rpc.call_header.{AUTO_COMMIT_HEADER}\": \"true\" to db_kwargs. With JDBC, add \
+                 {AUTO_COMMIT_HEADER}=true to the URL's parameters"
+            )));
+        }
+        if self.may_be_batch && matches!(kind, StatementKind::Insert { .. }) {
+            return Err(Failure::invalid(
+                "nothing was inserted. A prepared INSERT without parameters cannot run as an update, because the \
+                 driver does not say how many times a batch repeats it. With ADBC or JDBC, call execute() for each insert",
+            ));
+        }
+        Ok(())
+    }
+}
