@@ -89,10 +89,10 @@ if $is_new; then
         [[ ! -e $folder ]] || sync "$folder"
     done
 fi
-if [[ -e $totals/$marker || -e $staged ]]; then
-    # An export appears whole or not at all, so one that is there is done.
+if [[ -e $totals/$marker || -e $staged/$marker ]]; then
     rollup "$try"
 else
+    # If a killed run has left its export, this writes nothing, and tells the cluster that the statement has succeeded.
     rollup "$try" --output "$staged"
 fi
 if [[ ! -e $totals/$marker ]]; then

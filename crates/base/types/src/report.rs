@@ -64,11 +64,12 @@ impl JobReport {
     /// Below this progress, an estimate of the remaining time would be misleading.
     const MIN_PROGRESS_FOR_ESTIMATE: f64 = 0.03;
 
-    /// Estimates the remaining time of a running job.
+    /// Estimates the remaining time of a running job. Its time in the queue says nothing of its speed.
     pub fn seconds_left(&self) -> Option<f64> {
         let can_estimate =
             self.state == JobState::Running && self.progress >= Self::MIN_PROGRESS_FOR_ESTIMATE;
-        can_estimate.then(|| self.seconds * (1.0 - self.progress) / self.progress)
+        can_estimate
+            .then(|| (self.seconds - self.timed_from_s).max(0.0) * (1.0 - self.progress) / self.progress)
     }
 }
 

@@ -59,7 +59,7 @@ pub use tidewater_control::protocol::{
     RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, is_lost_query, listed, lost_query,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
-pub use tidewater_sql::{ExplainMode, StatementKind, split_script};
+pub use tidewater_sql::{ExplainMode, StatementKind, split_script, sql_type_name};
 pub use tracker::StatementTracker;
 pub use upload::upload_files;
 

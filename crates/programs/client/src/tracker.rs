@@ -104,6 +104,11 @@ impl StatementTracker {
         }
     }
 
+    /// Call this if an earlier attempt at the request has delivered its result, and may have died before it could say so.
+    pub fn speak_for_earlier_attempt(&self) {
+        self.0.lock().has_shared_id = false;
+    }
+
     /// Call this once the cluster has accepted a job of the statement, as submitting one does. `needs_client` is false if
     /// that job does all the rest.
     pub fn follow_job(&self, client: &Client, needs_client: bool) {

@@ -50,6 +50,7 @@ use tidewater_types::{ByteCount, Failure};
 
 pub use self::column_uses::column_uses;
 pub use self::functions::ScalarFunction;
+pub use self::names::sql_type_name;
 pub use self::origins::ColumnOrigins;
 pub use self::parse::{CATALOG, MAX_SQL_BYTES, SCHEMA};
 pub use self::statement::{

@@ -422,6 +422,7 @@ impl QueryRun<'_> {
 
     fn skip_published_request(&mut self) -> Result<()> {
         PUBLICATION.record_published();
+        self.tracker.speak_for_earlier_attempt();
         self.monitor.expect_no_final_job();
         self.monitor.succeed_locally(None);
         note("This request has written its output before, so nothing new runs.");

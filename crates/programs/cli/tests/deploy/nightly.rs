@@ -63,7 +63,7 @@ impl NightlySetup {
             .as_array()
             .unwrap()
             .iter()
-            .map(|job| job["job_state"].clone())
+            .map(|job| job["state"].clone())
             .collect()
     }
 

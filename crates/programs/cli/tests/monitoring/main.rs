@@ -15,7 +15,11 @@ fn throttled_cluster(mut environment: Vec<(&'static str, String)>) -> Cluster {
 
 /// Runs a Python file beside this one, with a gateway in front of the cluster.
 fn drive(module: &str, cluster: &Cluster) {
-    let gateway = Gateway::start(cluster, &[]);
+    drive_with(module, cluster, &[]);
+}
+
+fn drive_with(module: &str, cluster: &Cluster, arguments: &[&str]) {
+    let gateway = Gateway::start(cluster, arguments);
     let status = gateway.python(cluster, "monitoring", &format!("import {module}")).status().unwrap();
     assert!(status.success(), "{module}.py failed");
     assert!(!gateway.log().contains(TOKEN));
@@ -36,6 +40,15 @@ fn the_page_follows_a_bad_night() {
 #[test]
 fn no_statement_is_shown_as_a_success_before_its_result_is_delivered() {
     drive("outcomes", &Cluster::start(3));
+}
+
+#[test]
+fn the_page_finds_draws_and_cancels_statements_and_shows_columns() {
+    let cluster = Cluster::start(3);
+    let users = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&users, "['<b>ann']\ntoken = 'token-of-ann'").unwrap();
+    let [trips, gone] = ["trips", "gone"].map(|name| format!("--table={name}={}.csv", cluster.path(name)));
+    drive_with("team", &cluster, &["--users-file", users.path().to_str().unwrap(), &trips, &gone]);
 }
 
 #[test]

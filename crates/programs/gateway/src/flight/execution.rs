@@ -87,6 +87,8 @@ pub async fn execute(
     let mut tracker = StatementTracker::new(final_job, None, None, None)
         .for_user(call.caller.user.name.as_deref(), call.caller.priority);
     tracker.set_sql(&call.sql);
+    // A statement that is refused is listed too.
+    *tracked = Some(tracker.clone());
     let mut query =
         cancellable(&mut abandoned, check(gateway, &call.caller, std::mem::take(&mut call.sql))).await?;
     call.check(query.kind(), query.explain_mode())?;

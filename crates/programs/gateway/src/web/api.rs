@@ -21,6 +21,7 @@ use tidewater_types::Alert;
 use super::auth::header_contains;
 use super::poller::ClusterPoller;
 use super::view::{ClusterView, JobView, STALE_AFTER, WorkerHealth};
+use crate::Gateway;
 
 /// Requests within this time share one response, so that open pages do not take threads from queries.
 const CACHE_LIFETIME: Duration = Duration::from_millis(250);
@@ -31,12 +32,14 @@ pub struct OverviewCache(Mutex<Option<(Instant, Json)>>);
 
 pub async fn overview(
     State(poller): State<Arc<ClusterPoller>>,
+    Extension(gateway): Extension<Arc<Gateway>>,
     Extension(cache): Extension<Arc<OverviewCache>>,
     headers: HeaderMap,
 ) -> Response {
     let mut latest = cache.0.lock();
     latest.take_if(|(made, _)| made.elapsed() > CACHE_LIFETIME);
-    let (_, json) = latest.get_or_insert_with(|| (Instant::now(), Json::new(&describe(&poller.view()))));
+    let (_, json) =
+        latest.get_or_insert_with(|| (Instant::now(), Json::new(&describe(&poller.view(), &gateway))));
     json.clone().respond(&headers)
 }
 
@@ -55,7 +58,7 @@ pub async fn job(
     }
 }
 
-fn describe(view: &ClusterView) -> Value {
+fn describe(view: &ClusterView, gateway: &Gateway) -> Value {
     let with_stages = |job: &JobView| {
         let mut job_summary = job_summary(job);
         job_summary["stages"] = json!(job.report().map_or(&[][..], |report| &report.stages));
@@ -73,6 +76,7 @@ fn describe(view: &ClusterView) -> Value {
         "ended": Value::from_iter(view.ended.iter().rev().map(|job| job_summary(job))),
         "unwritten": Value::from_iter(view.alerts.iter().rev().map(alert)),
         "tables": Value::from_iter(view.tables.iter().map(table)),
+        "external_tables": Value::from_iter(gateway.environment.paths.iter().map(|(name, _)| name.as_str())),
     })
 }
 
@@ -91,6 +95,8 @@ fn job_summary(job: &JobView) -> Value {
         "statement": job.statement().map(|statement| statement.id.to_string()),
         "is_last_job": job.statement().is_none_or(|statement| statement.listed_id() == *id || statement.id == *id),
         "is_in_client": !state.has_ended() && job.statement().is_some_and(|it| it.jobs.is_empty() || job.finished_work().is_some()),
+        "user": metadata.user,
+        "priority": metadata.priority,
         "request_id": metadata.request_id,
         "submitted_ms": metadata.submitted_ms,
         "due_ms": metadata.due_ms,

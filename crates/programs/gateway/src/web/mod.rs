@@ -1,10 +1,10 @@
 //! The HTTP port: the monitoring page, its JSON API, Prometheus metrics and health probes.
 //!
-//! No HTTP request reaches the cluster. One task (`poller`) polls the leader about once a second, and every
-//! route answers from the cached result and reports its age. So open pages put no load on the leader, and the
+//! One task (`poller`) polls the leader about once a second, and every
+//! route but those of `requests` answers from the cached result and reports its age. So open pages put no load on the leader, and the
 //! page still works while there is no leader.
 //!
-//! The page is read-only. Its static files in `page/` are compiled in, and it may load nothing from other
+//! The page's static files in `page/` are compiled in, and it may load nothing from other
 //! origins.
 
 mod api;
@@ -12,6 +12,7 @@ mod auth;
 mod autoscaling;
 mod metrics;
 mod poller;
+mod requests;
 mod view;
 
 use std::sync::Arc;
@@ -45,7 +46,7 @@ const HTML: &str = "text/html; charset=utf-8";
 const CSS: &str = "text/css; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 15] = [
     ("/", HTML, include_str!("page/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("page/icon.svg")),
     ("/theme.css", CSS, include_str!("page/theme.css")),
@@ -57,6 +58,8 @@ const FILES: [(&str, &str, &str); 13] = [
     ("/alerts.js", SCRIPT, include_str!("page/alerts.js")),
     ("/overview.js", SCRIPT, include_str!("page/overview.js")),
     ("/job.js", SCRIPT, include_str!("page/job.js")),
+    ("/graph.js", SCRIPT, include_str!("page/graph.js")),
+    ("/actions.js", SCRIPT, include_str!("page/actions.js")),
     ("/stages.js", SCRIPT, include_str!("page/stages.js")),
     ("/workers.js", SCRIPT, include_str!("page/workers.js")),
 ];
@@ -69,7 +72,9 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
     let header = |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     files
         .route("/api/overview", get(api::overview).layer(Extension(Arc::<api::OverviewCache>::default())))
-        .route("/api/jobs/{id}", get(api::job))
+        .route("/api/jobs/{id}", get(api::job).delete(requests::cancel))
+        .route("/api/columns", get(requests::columns))
+        .layer(Extension(gateway.clone()))
         .route("/metrics", get(scrape))
         .fallback((StatusCode::NOT_FOUND, "there is nothing here: the page is at /\n"))
         // Whatever is routed above this line needs the token, and only the probes are below it.

@@ -354,7 +354,7 @@ impl JobManager {
     pub fn progress(&self, cx: &ControlContext, id: JobId) -> (JobState, f64) {
         self.running
             .get(&id)
-            .map_or((JobState::Queued, 0.0), |job| (JobState::Running, job.schedule.progress_at(cx.age(id))))
+            .map_or((JobState::Queued, 0.0), |job| (JobState::Running, job.progress(cx.age(id))))
     }
 
     /// Returns the report of an open job.

@@ -119,6 +119,12 @@ impl RunningJob {
         }
     }
 
+    /// The plan's estimate is of the time since the job left the queue.
+    pub fn progress(&self, age: Duration) -> f64 {
+        let queued = if self.earlier_counts.attempts == 0 { self.timed_from } else { Duration::ZERO };
+        self.schedule.progress_at(age.saturating_sub(queued))
+    }
+
     pub fn report(&self) -> JobReport {
         let timed_from_s = self.timed_from.as_secs_f64();
         let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };

@@ -135,7 +135,7 @@ pub(super) fn update_pools(pools: &mut Pools, jobs: &[&mut RunningJob], now: Dur
 pub(super) fn choose_lane(job: &mut RunningJob, age: Duration) {
     job.share.usable_slots = job.schedule.usable_slots();
     let Share { pool, deadline, slot_time, .. } = job.share;
-    let is_near = |it: Deadline| it.is_near(age, job.schedule.progress_at(age), pool.lane == Lane::Urgent);
+    let is_near = |it: Deadline| it.is_near(age, job.progress(age), pool.lane == Lane::Urgent);
     let is_short = slot_time < MAX_SHORT_SLOT_TIME
         && (slot_time <= crate::TICK || size_in_slot_seconds(job) < MAX_SHORT_SLOT_TIME.as_secs_f64());
     job.share.pool.lane = match deadline.is_some_and(is_near) {

@@ -1,6 +1,7 @@
 // The page of one job: its deadline, its stages, and its failures.
 
 import { along, card, facts, h, meter } from './dom.js';
+import { graph } from './graph.js';
 import { stages } from './stages.js';
 import { isOpen, outlook } from './alerts.js';
 import { workerMap } from './workers.js';
@@ -31,15 +32,28 @@ export function jobPage(cluster, job, report, choices) {
   const hasRun = report?.stages.length > 0;
   return [
     back,
-    h('section.card.job', headline(job, cluster), job.error && h('p.error', job.error.message), deadlineBar(job, cluster), hasRun && figures(report), otherJobs(cluster, job)),
+    h('section.card.job', headline(job, cluster), job.error && h('p.error', job.error.message), deadlineBar(job, cluster), hasRun && figures(report), otherJobs(cluster, job),
+      isOpen(job) && !job.is_in_client && cancelling(job, choices)),
     alertAdvice(cluster, job.id),
     hasRun && stages(job, report),
     h('div.columns',
-      h('div.column', workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql)),
+      h('div.column', hasRun && graph(job, report), workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql)),
         report?.plan && card('sql.plan', 'Plan', h('small', 'as EXPLAIN gives it'), h('pre', report.plan))),
       hasRun && h('div.column', losses(report), excludedWorkers(report), slowWorkers(report), slowestTasks(report), hotKeys(report), receipt(report))),
   ];
 }
+
+function cancelling({ id }, { confirming, cancellations }) {
+  const asked = cancellations.get(id);
+  if (asked && !asked.error) return h('div.cancel', h('small', 'Cancelling…'));
+  const controls = confirming !== id ? h('button', { 'data-choice': 'confirming', value: id }, 'Cancel this job…') : [
+    h('button', { 'data-choice': 'confirming', value: '' }, 'Let it run'),
+    h('button.bad', { 'data-action': 'cancel', value: id }, 'Cancel it, and lose its work'),
+  ];
+  return h('div.cancel', controls, asked && h('span.bad', { role: 'alert' }, asked.error));
+}
+
+export const owner = ({ user, priority }) => [user, priority !== 'normal' && `${priority} priority`].filter(Boolean).join(', ');
 
 export function stateBadge({ state, error }) {
   const word = error?.kind === 'cancelled' ? 'cancelled' : state;
@@ -54,7 +68,7 @@ export function headline(job, cluster) {
   const left = job.is_in_client ? 'in its client, not delivered yet'
     : job.seconds_left != null && !cluster.isStale && `about ${duration(Math.ceil(job.seconds_left))} left`;
   return h('div.headline',
-    h('div', h('h3', h('span', jobName(job)), stateBadge(job)), h('small', h('code', job.id), job.table && ` · saves ${job.table}`, job.output && ` · writes ${job.output}`)),
+    h('div', h('h3', h('span', jobName(job)), stateBadge(job)), h('small', h('code', job.id), owner(job) && ` · ${owner(job)}`, job.table && ` · saves ${job.table}`, job.output && ` · writes ${job.output}`)),
     h('div.standing',
       h('strong', isOpen(job) ? percent(job.progress) : duration(job.seconds)),
       h('span', left, left && margin && ' · ', margin && h('b', { class: isLate ? 'bad' : 'good' }, margin))));

@@ -3,6 +3,7 @@
 // Rendering never waits for a response. Stale data must look stale, so its age is recomputed every second,
 // whatever has happened to the requests.
 
+import { actions } from './actions.js';
 import { h, patch } from './dom.js';
 import { jobPage, unknownJobPage } from './job.js';
 import { overview } from './overview.js';
@@ -19,8 +20,8 @@ let report = null;
 let isPolling = false;
 /** The start of the current run of unanswered polls. */
 let pollingSince = null;
-/** The user's selections, keyed by each button's `data-choice`. */
-const choices = {};
+/** The user's selections, keyed by each button's `data-choice`, and the answers to their actions. */
+const choices = { cancellations: new Map(), columns: new Map() };
 /** Whether the URL names a worker that has not been scrolled to yet. */
 let mustShowWorker = true;
 
@@ -82,10 +83,15 @@ function draw() {
   const page = job ? jobPage(cluster, job, report?.id === job.id ? report : null, choices)
     : jobId() ? unknownJobPage(cluster, jobId()) : overview(statements(cluster), choices);
   const isOld = cluster.isStale || cluster.age_s > 2 * cluster.stale_after_s;
+  const wasSearching = document.activeElement?.matches('.search');
   patch(document.querySelector('main'), [
     h('div.stack', (cluster.isStale || !jobId()) && banner(all, choices)),
     cluster.age_s != null && h('div.stack', { class: isOld ? 'stale' : null }, page),
   ]);
+  // The box is made anew when the cards above it change.
+  const search = document.querySelector('.search');
+  if (search && search.value !== (choices.search ?? '')) search.value = choices.search;
+  if (wasSearching) search?.focus({ preventScroll: true });
   const freshness = !isOld ? `Live · ${clock(cluster.now_ms, cluster.now_ms)}`
     : cluster.age_s == null ? 'No data' : `Stale · ${duration(Math.round(cluster.age_s))} old`;
   patch(document.querySelector('#freshness'), [h('span.badge', { class: isOld ? 'down' : 'live' }, freshness)]);
@@ -103,6 +109,14 @@ function choose(button) {
 }
 
 addEventListener('click', event => choose(event.target.closest('[data-choice]')));
+addEventListener('click', event => {
+  const button = event.target.closest('[data-action]');
+  if (button) actions[button.dataset.action](button.value, choices, draw).then(draw);
+});
+addEventListener('input', ({ target }) => {
+  choices.search = target.value;
+  draw();
+});
 addEventListener('mousemove', event => choose(event.target.closest?.('button.worker')));
 // The whole map is a single Tab stop, and the arrow keys move between its workers.
 addEventListener('keydown', ({ target, key }) => {
@@ -113,6 +127,7 @@ addEventListener('keydown', ({ target, key }) => {
 });
 addEventListener('hashchange', () => {
   scrollTo(0, 0);
+  choices.confirming = null;
   mustShowWorker = true;
   draw();
   poll();

@@ -1,7 +1,7 @@
 // The front page: the open jobs, the workers, the jobs that have ended, and the tables.
 
 import { card, h, meter, tabs } from './dom.js';
-import { headline, deadlineBar, stateBadge } from './job.js';
+import { headline, deadlineBar, owner, stateBadge } from './job.js';
 import { phase } from './stages.js';
 import { isOpen, outlook } from './alerts.js';
 import { workerMap } from './workers.js';
@@ -9,12 +9,13 @@ import { bytes, clock, count, duration, jobName, number, roughly } from './forma
 
 /** Open jobs beyond this number are shown as rows of the list. */
 const MAX_CARDS = 3;
+const PRIORITIES = ['high', 'normal', 'low'];
 const FIRST_ROWS = 8;
 const FILTERS = { All: () => true, Saves: job => job.table ?? job.output, Failed: job => job.state === 'failed' && job.error?.kind !== 'cancelled' };
 
 export function overview(cluster, choices) {
   const due = job => job.due_ms ?? Number.MAX_VALUE;
-  const open = [...cluster.open].sort((a, b) => due(a) - due(b));
+  const open = [...cluster.open].sort((a, b) => due(a) - due(b) || PRIORITIES.indexOf(a.priority) - PRIORITIES.indexOf(b.priority));
   return [
     open.slice(0, MAX_CARDS).map(job => openJob(job, cluster)),
     h('div.columns',
@@ -33,21 +34,42 @@ function jobs(all, { now_ms }, choices) {
   const filter = choices.jobs ?? 'All';
   const row = job => {
     const { isLate, margin } = outlook(job, now_ms);
-    const remarks = [isLate && margin && h('b.bad', margin), job.lost_workers > 0 && h('b.warn', `lost ${count(job.lost_workers, 'worker')}`)];
+    const remarks = [owner(job) && h('b', owner(job)), isLate && margin && h('b.bad', margin), job.lost_workers > 0 && h('b.warn', `lost ${count(job.lost_workers, 'worker')}`)];
     return h('a.row', { href: `#job/${job.id}` },
       h('span.name', h('b', jobName(job)), stateBadge(job)),
       h('span.figure', duration(job.seconds)),
       h('small', remarks, job.error && job.error.kind !== 'cancelled' ? job.error.message : h('code', job.sql)),
       h('small.figure', clock(job.submitted_ms, now_ms)));
   };
-  return card('jobs', all.some(isOpen) ? 'Other jobs' : 'Past jobs', tabs('jobs', Object.keys(FILTERS), filter), list('allJobs', all.filter(FILTERS[filter]), row, choices));
+  return card('jobs', all.some(isOpen) ? 'Other jobs' : 'Past jobs', tabs('jobs', Object.keys(FILTERS), filter),
+    h('input.search', { type: 'search', placeholder: 'Search by user, SQL, table or id', 'aria-label': 'Search the jobs' }),
+    list('allJobs', all.filter(FILTERS[filter]).filter(job => matches(job, choices.search ?? '')), row, choices));
 }
 
-function tables({ tables }, choices) {
-  const row = ({ name, rows, bytes: size, copies }) => h('div.row',
-    h('span.name', h('b', name)),
-    h('small.figure', `${roughly(rows)} rows · ${bytes(size)} · `, h('span', { class: copies < 2 ? 'bad' : null }, count(copies, 'copy', 'copies'))));
-  return card('tables', 'Tables', null, list('allTables', tables, row, choices));
+function matches(job, search) {
+  const text = [job.id, owner(job), job.sql, job.table, job.output, job.request_id].join(' ').toLowerCase();
+  return search.toLowerCase().split(/\s+/).every(word => text.includes(word));
+}
+
+function tables({ tables, external_tables: external }, choices) {
+  const size = ({ rows, bytes: stored, copies }) =>
+    [`${roughly(rows)} rows · ${bytes(stored)} · `, h('span', { class: copies < 2 ? 'bad' : null }, count(copies, 'copy', 'copies'))];
+  const row = table => {
+    const isHidden = table.rows != null && external.includes(table.name);
+    const answer = !isHidden && choices.columns.get(table.name);
+    return h('div',
+      h('button.row', { 'data-action': isHidden ? null : 'columns', value: table.name, 'aria-expanded': Boolean(answer) },
+        h('span.name', h('b', table.name), isHidden && h('small', 'hidden by an external table')),
+        h('small.figure', table.rows == null ? 'external' : size(table))),
+      answer && columns(answer));
+  };
+  return card('tables', 'Tables', h('small', 'Select one for its columns'),
+    list('allTables', [...external.map(name => ({ name })), ...tables], row, choices));
+}
+
+function columns({ text, error }) {
+  if (!text) return error ? h('p.error', error) : h('small', 'Reading…');
+  return h('ul.fields', JSON.parse(text).map(({ name, type }) => h('li', h('code', name), h('small', type))));
 }
 
 function list(choice, things, row, choices) {

@@ -25,7 +25,7 @@ export function stages(job, report) {
 
 function exchanges(all) {
   return all.flatMap((stage, at) => {
-    if (at === 0 || isMerge(stage)) return [];
+    if (!stage.inputs.length || isMerge(stage)) return [];
     const merges = all.filter(other => isMerge(other) && other.name.startsWith(`${stage.name} `));
     const shape = !merges.length ? 'direct' : `a ${merges[0].parts > 1 ? 'grid' : 'tree'} of ${merges.length + 1} levels, fan-in ${merges[0].fan_in},`;
     return `${stage.name}: ${shape} to ${count(stage.parts, 'range')}`;
@@ -59,7 +59,7 @@ function dotsOf({ batches, parts }) {
 function tree(all) {
   const rows = model(all);
   const links = rows.map((row, at) => {
-    if (!row.reads) return null;
+    if (!row.reads || !all[at].inputs.includes(at - 1)) return null;
     const feeds = (from, to) => from.part === Math.floor((to.part * row.reads.parts) / row.parts)
       && to.batch === Math.floor((from.batch * row.batches) / row.reads.batches);
     const curves = dotsOf(row).flatMap(to => dotsOf(row.reads).filter(from => feeds(from, to))
