@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import json
 import os
 import signal
 import socket
@@ -207,3 +208,11 @@ def test_a_cluster_of_another_version_is_refused():
         with pytest.raises(tw.IncompatibleClusterError, match="version 200") as raised:
             tw.connect("%s:%d" % server.getsockname())
     assert not raised.value.retryable
+
+
+def test_a_query_has_its_own_priority_or_that_of_its_connection(cluster, trips):
+    connection = tw.connect(cluster.folder, priority="low")
+    for options, priority in [({}, "low"), ({"priority": "high"}, "high")]:
+        job = connection.sql(FARES, trips, **options).report["id"]
+        listed = json.loads(cluster.command("job", "list", "--json"))
+        assert [it["priority"] for it in listed if it["id"] == job] == [priority]

@@ -81,3 +81,9 @@ def test_cancelling_in_spark_cancels_the_job(spark, cluster, tmp_path):
         assert running_jobs() == []
     assert "cancelled" in str(cluster.json("job", "show", job)["error"]).lower()
     check(spark, COUNT)
+
+
+def test_jobs_have_the_priority_of_their_session(spark, cluster):
+    with configured(spark, {"spark.tidewater.priority": "high"}):
+        spark.sql(COUNT).collect()
+    assert cluster.json("job", "list")[-1]["priority"] == "high"
