@@ -63,6 +63,8 @@ impl JobReport {
     pub const MAX_PLAN_BYTES: usize = 4096;
     /// Below this progress, an estimate of the remaining time would be misleading.
     const MIN_PROGRESS_FOR_ESTIMATE: f64 = 0.03;
+    /// There is no estimate either once no task has ended for this long, and for twice the time that would be left.
+    const MIN_STALL_S: f64 = 5.0;
 
     /// Estimates the remaining time of a running job. Its time in the queue says nothing of its speed.
     pub fn seconds_left(&self) -> Option<f64> {
@@ -274,4 +276,19 @@ pub struct ExchangeCoverageReport {
     pub name: String,
     pub ranges: u32,
     pub pieces: u32,
+}
+
+#[test]
+fn a_forecast_leaves_out_the_queue_and_is_withheld_while_the_job_stalls() {
+    let stages = vec![StageReport { ended_s: 9.0, ..StageReport::default() }];
+    let job = JobReport {
+        state: JobState::Running,
+        progress: 0.5,
+        seconds: 70.0,
+        timed_from_s: 60.0,
+        stages,
+        ..JobReport::default()
+    };
+    assert_eq!(job.seconds_left(), Some(10.0));
+    assert_eq!(JobReport { progress: 0.98, seconds: 80.0, ..job }.seconds_left(), None);
 }

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use tidewater_batch::{Rows, Sink, SizeLimit, Workspace, batch_of, hash_rows};
 use tidewater_datasource::{FileOpener, InputTable};
 use tidewater_expr::{ColumnDef, NamedExpr, RowEvaluator, schema_of};
-use tidewater_types::{ByteCount, Failure, TaskError};
+use tidewater_types::{ByteCount, Failure, InputFormat, TaskError};
 
 use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
 
@@ -20,6 +20,24 @@ const MAX_GROWTH: usize = 2;
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
 const OPERATOR_MEMORY: usize = 128 << 20;
 pub const PIECE: SizeLimit = SizeLimit { rows: 4096, bytes: 1 << 20 };
+/// Analysing a sampled row costs far more than a worker's pass over it, so only this fraction of a small table is sampled.
+const SMALL_TABLE_SHARE: usize = 32;
+const MIN_SMALL_TABLE_ROWS: usize = 4096;
+const MAX_SMALL_TABLE_SIZE: ByteCount = ByteCount::mib(32);
+
+/// Returns the most rows that are worth sampling. The number is rounded down, so the sample that finds it is often enough.
+pub fn worthwhile_rows(
+    table: &InputTable,
+    columns: &[ColumnDef],
+    open: &dyn FileOpener,
+) -> Result<usize, Failure> {
+    if table.size() > MAX_SMALL_TABLE_SIZE || table.format != InputFormat::Parquet {
+        return Ok(usize::MAX);
+    }
+    let rows =
+        crate::cached_sample(table, &schema_of(columns), MIN_SMALL_TABLE_ROWS, open)?.estimated_rows as usize;
+    Ok(1 << (rows / SMALL_TABLE_SHARE).max(MIN_SMALL_TABLE_ROWS).ilog2())
+}
 
 /// Some of the rows of a relation.
 #[derive(Clone, Default)]
@@ -64,7 +82,7 @@ impl RowSample {
         scale: f64,
     ) -> Result<(Self, InputEstimate), Failure> {
         let wanted = wanted.max(MIN_ROWS_PER_TABLE);
-        let sample = tidewater_datasource::sample(table, &schema_of(columns), wanted, open)?;
+        let sample = crate::cached_sample(table, &schema_of(columns), wanted, open)?;
         let total_rows = sample.estimated_rows as f64 * scale;
         let rows = Self { batches: sample.batches, total_rows, ignores_filter: false };
         let estimate = InputEstimate {

@@ -19,6 +19,7 @@ mod overrides;
 mod range_bounds;
 mod resources;
 mod sample;
+mod sample_cache;
 mod shape;
 mod strategy;
 mod text;
@@ -36,6 +37,7 @@ use tidewater_types::{
 
 pub use cost::CostEstimate;
 pub use overrides::PlanOverrides;
+pub use sample_cache::cached_sample;
 
 use crate::explain::PlanDescription;
 use crate::job::{PlannedInput, StagedJob};

@@ -7,7 +7,7 @@ use tidewater_types::{ByteCount, Failure, IoLimits};
 pub const MAX_LEVELS: u32 = 16;
 
 /// Settings that replace the planner's own choices.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlanOverrides {
     pub fan_in: Option<u32>,
     pub levels: Option<u32>,

@@ -279,7 +279,7 @@ impl BoundTable {
     fn estimated_rows(&self) -> Option<u64> {
         let no_columns = Arc::new(arrow::datatypes::Schema::empty());
         let table = Some(&self.table).filter(|table| table.format == InputFormat::Parquet)?;
-        Some(tidewater_datasource::sample(table, &no_columns, 1, &*self.opener).ok()?.estimated_rows)
+        Some(tidewater_planner::cached_sample(table, &no_columns, 1, &*self.opener).ok()?.estimated_rows)
     }
 }
 

@@ -218,6 +218,12 @@ impl Cutter<'_> {
             query.nodes[..node].iter().filter(|it| matches!(it.relation, Relation::Scan { .. }));
         let table = tables[earlier_scans.count()].clone();
         self.resources.check_scan(&table, &read.columns, &**open)?;
+        // A join can make much of little, and a plan that is overridden or scaled is not a small one.
+        let has_join = query.nodes.iter().any(|it| matches!(it.relation, Relation::Join { .. }));
+        let rows = match has_join || self.request.overrides != Default::default() {
+            true => rows,
+            false => rows.min(crate::input_sample::worthwhile_rows(&table, columns, &**open)?),
+        };
         let (sample, estimate) =
             RowSample::scan(&table, columns, &**open, rows.min(self.max_sample_rows), scale)?;
         let flow = Flow::new(Source::Table(self.job.scans.len()), columns, name, sample);

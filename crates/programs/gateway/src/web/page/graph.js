@@ -42,15 +42,18 @@ function edge(from, to) {
   return h('path', { d: `M${x1} ${y1}C${x1} ${middle} ${x2} ${middle} ${x2} ${to.y}` });
 }
 
-function box(stage, { x, y }, job, { seconds, timed_from_s: from }) {
+function box(stage, { x, y }, job, { seconds, stages, timed_from_s: from }) {
   const end = stage.running ? seconds - from : stage.ended_s;
   const slowest = stage.slowest_tasks[0]?.seconds;
   const ratio = slowest / stage.mean_task_s;
   const isSkewed = ratio >= SKEW.ratio && slowest - stage.mean_task_s >= SKEW.seconds;
+  // Some stages of an aggregation do not count their rows.
+  const inputBytes = stage.inputs.reduce((sum, input) => sum + stages[input].run_bytes, 0);
+  const read = stage.rows || !inputBytes ? `${roughly(stage.rows)} rows` : bytes(inputBytes);
   const style = `left: ${x}px; top: ${y}px; width: ${BOX.width}px; height: ${BOX.height}px`;
   return h('div.node', { style, class: job.state === 'running' ? phase(stage) : null },
     h('b', { title: stage.name }, stage.name),
     meter(stage.done / stage.tasks),
-    h('small', `${roughly(stage.rows)} rows in · ${duration(Math.max(0, end - stage.started_s))}`),
+    h('small', `${read} in · ${duration(Math.max(0, end - stage.started_s))}`),
     h('small', `${bytes(stage.spilled_bytes)} spilled · `, h('span', { class: isSkewed ? 'bad' : null }, `skew ${ratio ? ratio.toFixed(1) : '–'}`)));
 }

@@ -20,7 +20,7 @@ const SCALES = {
 
 /** With a job's report, it can also show how evenly that job's data was spread. */
 export function workerMap(cluster, choices, report) {
-  const scales = { Health: null, ...SCALES, ...received(report) };
+  const scales = { Health: null, ...SCALES, ...traffic(report, 'Received', 'received_bytes'), ...traffic(report, 'Spilled', 'spilled_bytes') };
   const name = choices.map in scales ? choices.map : 'Health';
   const scale = scales[name];
   const workers = cluster.workers.map(worker => ({ ...worker, health: health(worker) }));
@@ -48,10 +48,10 @@ export function workerMap(cluster, choices, report) {
 /** With no leader, all that is known of a worker is whether it answers the gateway. */
 const health = worker => (worker.answers == null ? worker.health : worker.answers ? 'up' : 'down');
 
-function received(report) {
-  const all = new Map(report?.workers.map(worker => [worker.id, worker.received_bytes]));
+function traffic(report, name, field) {
+  const all = new Map(report?.workers.map(worker => [worker.id, worker[field]]));
   const most = Math.max(0, ...all.values());
-  return most ? { Received: { share: it => (all.get(it.id) ?? 0) / most, of: `of ${bytes(most)}` } } : {};
+  return most ? { [name]: { share: it => (all.get(it.id) ?? 0) / most, of: `of ${bytes(most)}` } } : {};
 }
 
 function mostNotable(workers, scale, cluster) {
