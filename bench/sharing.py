@@ -2,8 +2,8 @@
 
     python bench/sharing.py target/release/tidewater OLD/tidewater --folder /data/sharing
 
-The workers, the gateway and the analysts share the cores that this process may use. The analysts never pause, and their
-queries have random constants. It needs duckdb, pyarrow and adbc-driver-flightsql. The exit code is 1 if an answer is wrong.
+The workers and the gateway share --cores cores, and the analysts get the others. They never pause, and their queries have
+random constants. It needs duckdb, pyarrow and adbc-driver-flightsql. The exit code is 1 if an answer is wrong.
 """
 
 import argparse
@@ -80,11 +80,15 @@ class Bench:
     binary: Path
     folder: Path
     answers: Answers
+    cores: list[int]
     url: str = ""
     is_any_wrong: bool = False
 
+    def command(self, *words: object) -> list[str]:
+        return list(map(str, ["taskset", "-c", ",".join(map(str, self.cores)), self.binary, *words]))
+
     def call(self, *words: object) -> str:
-        command = list(map(str, [self.binary, *words]))
+        command = self.command(*words)
         environment = os.environ | {"TIDEWATER_CLUSTER": "cluster"}
         done = subprocess.run(command, cwd=self.folder, env=environment, capture_output=True, text=True, check=False)
         if done.returncode != 0:
@@ -102,7 +106,7 @@ class Bench:
             self.call("cluster", "up", "--workers", workers, "--memory", memory, "--cores=1")
             self.call("table", "put", "small", "../small")
             log = stack.enter_context((self.folder / "gateway.log").open("w"))
-            gateway = subprocess.Popen([self.binary, *serve], cwd=self.folder, stdout=subprocess.PIPE, stderr=log)
+            gateway = subprocess.Popen(self.command(*serve), cwd=self.folder, stdout=subprocess.PIPE, stderr=log)
             stack.callback(stack.enter_context(gateway).kill)
             assert gateway.stdout
             self.url = gateway.stdout.readline().split()[1].decode()
@@ -170,7 +174,9 @@ class Bench:
             print(f"  which is {crowded / alone:.2f} times its time alone")
             self.check_rollup(database)
         if "loss" in cases:
-            self.beside(20, "the rollup beside 20 analysts, losing a worker", lambda: self.rollup_losing_a_worker(alone / 2))
+            self.beside(
+                20, "the rollup beside 20 analysts, losing a worker", lambda: self.rollup_losing_a_worker(alone / 2)
+            )
             self.check_rollup(database)
 
 
@@ -181,12 +187,14 @@ def main() -> bool:
     parser.add_argument("--folder", type=Path, required=True)
     parser.add_argument("--rows", type=int, default=96_000_000, help="of the rollup's input")
     parser.add_argument("--workers", type=int, default=6)
+    parser.add_argument("--cores", type=int, default=6)
     parser.add_argument("--memory", default="256MiB")
     parser.add_argument("--cases", nargs="+", choices=cases, default=cases)
     options = parser.parse_args()
+    cores = sorted(os.sched_getaffinity(0))
     is_any_wrong = False
     with tempfile.TemporaryDirectory(dir=options.folder.resolve()) as folder:
-        generator = Bench(options.binaries[0].resolve(), Path(folder), {})
+        generator = Bench(options.binaries[0].resolve(), Path(folder), {}, cores)
         database = duckdb.connect(config={"temp_directory": folder})
         database.execute("SET enable_progress_bar = false")
         for table, rows in [("small", SMALL_ROWS), ("scans", 1 if options.cases == ["idle"] else options.rows)]:
@@ -195,10 +203,11 @@ def main() -> bool:
         database.execute(f"CREATE TABLE totals AS {generator.call('scans', 'sql')}")
         texts = [query.format(constant) for query in QUERIES for constant in range(0, 1000, 10)]
         answers = {sql: database.execute(sql).fetchall() for sql in texts}
+        os.sched_setaffinity(0, cores[options.cores :] or cores)
         for binary in options.binaries:
             print(binary, flush=True)
             with tempfile.TemporaryDirectory(dir=folder) as own:
-                bench = Bench(binary.resolve(), Path(own), answers)
+                bench = Bench(binary.resolve(), Path(own), answers, cores[: options.cores])
                 with bench.running(options.workers, options.memory):
                     bench.run_cases(options.cases, database)
                 is_any_wrong |= bench.is_any_wrong

@@ -70,8 +70,11 @@ impl JobReport {
     pub fn seconds_left(&self) -> Option<f64> {
         let can_estimate =
             self.state == JobState::Running && self.progress >= Self::MIN_PROGRESS_FOR_ESTIMATE;
-        can_estimate
-            .then(|| (self.seconds - self.timed_from_s).max(0.0) * (1.0 - self.progress) / self.progress)
+        let running_s = (self.seconds - self.timed_from_s).max(0.0);
+        let left_s = running_s * (1.0 - self.progress) / self.progress;
+        let quiet_s = running_s - self.stages.iter().map(|stage| stage.ended_s).fold(0.0, f64::max);
+        let is_stalled = quiet_s > Self::MIN_STALL_S.max(2.0 * left_s);
+        (can_estimate && !is_stalled).then_some(left_s)
     }
 }
 

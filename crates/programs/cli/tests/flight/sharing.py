@@ -9,13 +9,26 @@ from pathlib import Path
 
 import duckdb
 from adbc_driver_flightsql import dbapi
-from fixture import AUTO_COMMIT, GATEWAY_PID, URI, assert_equal, connect, raises, rows, write_outside
+from fixture import (
+    AUTO_COMMIT,
+    GATEWAY_PID,
+    URI,
+    assert_equal,
+    connect,
+    raises,
+    rows,
+    write_outside,
+)
 from harness import ask, eventually, tidewater
 from lifetimes import ENDLESS, running_job, write_endless
 
 
 def connect_as(name, priority=None):
-    options = {"username": "ignored", "password": f"token-of-{name}", AUTO_COMMIT: "true"}
+    options = {
+        "username": "ignored",
+        "password": f"token-of-{name}",
+        AUTO_COMMIT: "true",
+    }
     if priority:
         options["adbc.flight.sql.rpc.call_header.tidewater-priority"] = priority
     return dbapi.connect(URI, db_kwargs=options, autocommit=True)
@@ -25,17 +38,30 @@ def users():
     with connect_as("night") as night:
         rows(night, "CREATE TABLE t AS SELECT 1 AS n")
     with connect_as("ann") as ann:
-        writes = ["INSERT INTO t VALUES (2)", "DROP TABLE t", "CREATE TABLE u AS SELECT 1 AS n"]
+        writes = [
+            "INSERT INTO t VALUES (2)",
+            "DROP TABLE t",
+            "CREATE TABLE u AS SELECT 1 AS n",
+        ]
         for sql in [*writes, f"EXPLAIN ANALYZE {writes[0]}"]:
             with raises(dbapi.Error, "read-only for ann"):
                 rows(ann, sql)
-    cases = [("ann", None, "normal"), ("ann", "low", "low"), ("night", "high", "high"), ("guest", None, "low")]
+    cases = [
+        ("ann", None, "normal"),
+        ("ann", "low", "low"),
+        ("night", "high", "high"),
+        ("guest", None, "low"),
+    ]
     for name, asked, given in cases:
         with connect_as(name, asked) as connection:
             assert_equal(rows(connection, "SELECT count(DISTINCT n) FROM t"), [(1,)])
         job = ask("job", "list")[-1]
         assert_equal((job["user"], job["priority"]), (name, given))
-    refused = [("ann", "high", "highest priority is normal"), ("ann", "top", "low, normal or high"), ("eve", None, "token")]
+    refused = [
+        ("ann", "high", "highest priority is normal"),
+        ("ann", "top", "low, normal or high"),
+        ("eve", None, "token"),
+    ]
     for name, priority, words in refused:
         with raises(dbapi.Error, words), connect_as(name, priority) as connection:
             rows(connection, "SELECT 1")
@@ -45,7 +71,12 @@ def users():
 
 def overtaking():
     write_endless()
-    with connect() as connection, connect() as other, connection.cursor() as cursor, ThreadPoolExecutor() as thread:
+    with (
+        connect() as connection,
+        connect() as other,
+        connection.cursor() as cursor,
+        ThreadPoolExecutor() as thread,
+    ):
         query = thread.submit(cursor.execute, ENDLESS)
         running_job()
         assert_equal(rows(other, "SELECT 1"), [(1,)])
@@ -54,7 +85,11 @@ def overtaking():
 
 
 def planner_ids():
-    return {pid for file in Path(f"/proc/{GATEWAY_PID}/task").glob("*/children") for pid in file.read_text().split()}
+    return {
+        pid
+        for file in Path(f"/proc/{GATEWAY_PID}/task").glob("*/children")
+        for pid in file.read_text().split()
+    }
 
 
 def freshness():
@@ -76,12 +111,23 @@ def freshness():
 def surprise():
     # The sample misses the last rows of the row group, which are the only long ones.
     noise = "array_to_string(list_transform(range(400), lambda part: md5((1000 * i + part)::VARCHAR)), '')"
-    write_outside(f"SELECT i AS n, CASE WHEN i > 2000000 THEN {noise} ELSE '' END AS text FROM range(2002000) AS t(i)")
+    write_outside(
+        f"SELECT i AS n, CASE WHEN i > 2000000 THEN {noise} ELSE '' END AS text FROM range(2002000) AS t(i)"
+    )
     sql = "SELECT n, text FROM outside WHERE n % 1000 = 0 OR text <> '' ORDER BY n"
     with connect() as connection:
         assert_equal(rows(connection, sql), duckdb.sql(sql).fetchall())
-    assert_equal(len(tidewater("run", sql, "--format=csv").splitlines()), 1 + len(duckdb.sql(sql)))
-    assert_equal([ask("job", "show", job["id"])["output"]["copies"] for job in ask("job", "list")], [1, 3, 1, 3])
+    assert_equal(
+        len(tidewater("run", sql, "--format=csv").splitlines()),
+        1 + len(duckdb.sql(sql)),
+    )
+    assert_equal(
+        [
+            ask("job", "show", job["id"])["output"]["copies"]
+            for job in ask("job", "list")
+        ],
+        [1, 3, 1, 3],
+    )
 
 
 def faults():
@@ -94,8 +140,14 @@ def faults():
         with connect() as connection:
             while not is_over.is_set():
                 at_least = confirmed[0]
-                [(count, total)] = rows(connection, "SELECT count(DISTINCT n), sum(n) FROM t WHERE n > 0")
-                assert count >= at_least and (total or 0) == count * (count + 1) // 2, (at_least, count, total)
+                [(count, total)] = rows(
+                    connection, "SELECT count(DISTINCT n), sum(n) FROM t WHERE n > 0"
+                )
+                assert count >= at_least and (total or 0) == count * (count + 1) // 2, (
+                    at_least,
+                    count,
+                    total,
+                )
                 answers += 1
         return answers
 
@@ -111,14 +163,24 @@ def faults():
             for is_leader in [True, False]:
                 for fault in [signal.SIGKILL, signal.SIGSTOP]:
                     insert()
-                    victim = next(it["pid"] for it in ask("cluster", "status")["workers"] if it["leader"] == is_leader)
+                    victim = next(
+                        it["pid"]
+                        for it in ask("cluster", "status")["workers"]
+                        if it["leader"] == is_leader
+                    )
                     os.kill(victim, fault)
                     insert()
                     time.sleep(2)
                     if fault == signal.SIGSTOP:
                         os.kill(victim, signal.SIGCONT)
                     tidewater("cluster", "up")
-                    eventually("all workers", lambda: {it["state"] for it in ask("cluster", "status")["workers"]} == {"up"})
+                    eventually(
+                        "all workers",
+                        lambda: (
+                            {it["state"] for it in ask("cluster", "status")["workers"]}
+                            == {"up"}
+                        ),
+                    )
         finally:
             is_over.set()
         assert all(analyst.result() > 0 for analyst in analysts)

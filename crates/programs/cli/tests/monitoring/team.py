@@ -18,7 +18,10 @@ def tables_show_their_columns(page):
     for table in [ODD_NAME, "trips"]:
         page.click(f'.tables button[value="{table}"]')
         page.wait_for(".fields", "city")
-        assert [line.split() for line in page.texts(".fields li")] == [["city", "STRING"], ["fare", "BIGINT"]]
+        assert [line.split() for line in page.texts(".fields li")] == [
+            ["city", "STRING"],
+            ["fare", "BIGINT"],
+        ]
         page.click(f'.tables button[value="{table}"]')
         eventually("the columns to fold", lambda: not page.texts(".fields"))
     page.click(".tables button[value=gone]")
@@ -36,10 +39,16 @@ def a_job_is_found_and_its_graph_is_drawn(page):
     stages = ask("job", "show", ask("job", "list")[-1]["id"])["stages"]
     assert page.texts(".node b") == [stage["name"] for stage in stages]
     assert max(len(stage["inputs"]) for stage in stages) == 2
-    assert len(page.texts(".canvas path")) == sum(len(stage["inputs"]) for stage in stages)
+    assert len(page.texts(".canvas path")) == sum(
+        len(stage["inputs"]) for stage in stages
+    )
     boxes = [node.rect for node in page.find_elements("css selector", ".node")]
     assert len({(box["x"], box["y"]) for box in boxes}) == len(stages)
-    assert all(boxes[source]["y"] < boxes[at]["y"] for at, stage in enumerate(stages) for source in stage["inputs"])
+    assert all(
+        boxes[source]["y"] < boxes[at]["y"]
+        for at, stage in enumerate(stages)
+        for source in stage["inputs"]
+    )
     assert all("spilled" in text and "skew" in text for text in page.texts(".node"))
     page.emulate(360, 800, "dark")
     assert page.execute_script("return document.documentElement.scrollWidth") <= 360
@@ -56,12 +65,18 @@ def cancel(page, job):
 def a_reader_cancels_only_her_own_jobs(page):
     def ask_as_ann():
         bearer = {"adbc.flight.sql.authorization_header": "Bearer token-of-ann"}
-        with dbapi.connect(os.environ["FLIGHT_URL"], bearer, autocommit=True) as ann, ann.cursor() as cursor:
+        with (
+            dbapi.connect(os.environ["FLIGHT_URL"], bearer, autocommit=True) as ann,
+            ann.cursor() as cursor,
+        ):
             cursor.execute(ENDLESS)
 
     others = tidewater("run", ENDLESS, TRIPS, "--detach")
     query = ThreadPoolExecutor().submit(ask_as_ann)
-    [own] = eventually("her job", lambda: [job["id"] for job in ask("job", "list") if job["user"] == "<b>ann"])
+    [own] = eventually(
+        "her job",
+        lambda: [job["id"] for job in ask("job", "list") if job["user"] == "<b>ann"],
+    )
     cancel(page, own)
     page.wait_for(".headline .badge", "cancelled")
     page.wait_for(".headline", "<b>ann")

@@ -146,11 +146,18 @@ pub async fn execute(
             query.release_planner();
         }
         let prepared = prepared.of_statement(&tracker, !changes_table);
-        let report = match job.run(client, prepared, changes_table, turn, &mut abandoned).await {
+        let mut outcome = job.run(client, prepared, changes_table, turn, &mut abandoned).await;
+        if outcome.is_ok() && explain == ExplainMode::No && is_final && !is_update {
+            match TableSnapshot::open(client, ReadTarget::Result(job.name.id)).await {
+                Ok(result) => return Ok(QueryResult::Stored(result.into())),
+                Err(error) => outcome = Err(error),
+            }
+        }
+        let report = match outcome {
             Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
             Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
                 cancellable(&mut abandoned, turn.resume().map(Ok)).await?;
-                *job = JobGuard::new();
+                std::mem::replace(job, JobGuard::new()).end(client).await;
                 final_job = JobIdentity::new(None);
                 tracker = tracked.insert(tracker.restarted(client, final_job.id).await).clone();
                 cancellable(&mut abandoned, query.restart(client)).await?;
@@ -160,9 +167,6 @@ pub async fn execute(
         };
         if explain != ExplainMode::No {
             text.push((gateway.describe)(&report));
-        } else if is_final && !is_update {
-            let result = TableSnapshot::open(client, ReadTarget::Result(job.name.id)).await?;
-            return Ok(QueryResult::Stored(result.into()));
         }
         if is_final {
             if is_update {
