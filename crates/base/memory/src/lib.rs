@@ -14,9 +14,9 @@
 //! Every fraction that decides which component gets memory is defined here. The other crates receive a number of
 //! bytes, and stay within it by spilling. They only report the sizes of their own data structures.
 //!
-//! The division is static, with four exceptions. The plans of open jobs reduce the tasks' budgets. A large request
+//! The division is static, with three exceptions. The plans of open jobs reduce the tasks' budgets. A large request
 //! from a client borrows one slot's memory. A task that has run out of memory twice borrows the memory of the other
-//! slots and of the runs. A small worker [lends](WorkerBudget::loan) its idle reserves to its task, until it needs them.
+//! slots and of the runs.
 
 mod download;
 mod pool;

@@ -84,17 +84,6 @@ impl OperatorBudgets {
         if self.rows > 0 { self.rows / 10 * 9 } else { self.table / 8 }
     }
 
-    /// Adds borrowed memory to the budgets of a task that counts distinct values. Longer spans mean fewer disk reads.
-    pub fn with_longer_spans(self, loan: usize) -> Self {
-        let rows = if self.rows > 0 { loan / 4 * 3 } else { 0 };
-        Self { rows: self.rows + rows, input: self.input + loan - rows, ..self }
-    }
-
-    /// Returns the size of a shuffle buffer with borrowed memory. Its layouts may take another eighth of its size.
-    pub fn buffer_with_loan(buffer: usize, loan: usize) -> usize {
-        buffer + loan / 9 * 8
-    }
-
     /// Returns the part of `result` that buffers the written file. The encoder emits a whole row group at once, and a
     /// buffer for most of one lets the task continue meanwhile.
     pub fn result_output_buffer(&self) -> usize {

@@ -137,9 +137,6 @@ impl WorkerBudget {
     /// The limit on all large replies that wait to be read. A reply above this size reserves the whole limit.
     pub const CLIENT_REPLIES: ByteCount = ByteCount::mib(2);
 
-    /// Frames may take this much without recalling the [loan](Self::loan).
-    pub const UNLENT_FRAMES: ByteCount = ByteCount::kib(1536);
-
     /// The catalog must fit one snapshot message, whatever the cap. This is about 1.5 million files.
     pub const MAX_CATALOG_SIZE: ByteCount = ByteCount::mib(56);
 
@@ -157,11 +154,6 @@ impl WorkerBudget {
     const MAX_TLS_BUFFERS: u64 = 320 << 20;
     /// Enough for the resident code of a worker, and of executors that have evaluated every kind of expression.
     const ALL_CODE_BYTES: u64 = 32 << 20;
-    /// The pages of code that a worker and its executor run during a job, apart from the query's functions and
-    /// [`Self::WORKER_CODE_BYTES`].
-    const RUNNING_CODE_BYTES: u64 = 6 << 20;
-    /// The code that only the worker runs, together with what the kernel maps around it.
-    const WORKER_CODE_BYTES: u64 = 3 << 20;
     /// A smaller cap cannot spare [`Self::ALL_CODE_BYTES`].
     const MIN_CAP_FOR_ALL_CODE: u64 = 2 << 30;
     /// A worker gets another slot only if every slot then has at least this much.
@@ -248,29 +240,14 @@ impl WorkerBudget {
     /// Moves the memory for the code that only the worker runs out of the tasks' budgets, if `process` is too small for
     /// it. Tasks then have smaller buffers. The limits on a query are derived from the budget without this.
     pub fn reserve_for_worker_code(self) -> Self {
+        const WORKER_CODE_BYTES: u64 = 3 << 20;
         if self.task_headroom.0 > 0 {
             // An encrypted worker has set aside enough for a flood, which otherwise pays for this code. Its tasks are
             // too small to lose more of their limit.
-            let headroom = self.task_headroom.0 + Self::WORKER_CODE_BYTES / u64::from(self.slots);
+            let headroom = self.task_headroom.0 + WORKER_CODE_BYTES / u64::from(self.slots);
             return Self { task_headroom: ByteCount(headroom), ..self };
         }
-        self.take_from_tasks(if self.must_unmap_code { Self::WORKER_CODE_BYTES } else { 0 })
-    }
-
-    /// Returns the most that a small worker's only task may borrow, in addition to its budget.
-    ///
-    /// It is most of the memory for frames, which can be idle only if just the code that runs is resident. Even then,
-    /// that code needs the memory of [`Self::reserve_for_worker_code`].
-    pub fn max_loan(&self) -> ByteCount {
-        let reserves = self.frames.0 - Self::UNLENT_FRAMES.0;
-        ByteCount(if self.slots == 1 && self.is_tight() { reserves } else { 0 })
-    }
-
-    /// Returns the loan of a worker whose process has this much `private` memory. One that has outgrown its own budgets,
-    /// as a busy leader can, lends nothing.
-    pub fn loan(&self, private: ByteCount) -> ByteCount {
-        let own = self.process + self.serving + self.store + self.runs;
-        if private.0 + Self::RUNNING_CODE_BYTES <= own.0 { self.max_loan() } else { ByteCount(0) }
+        self.take_from_tasks(if self.must_unmap_code { WORKER_CODE_BYTES } else { 0 })
     }
 
     /// Returns the budget for the first try of a task. It is never less than [`Self::reduced_task`].

@@ -362,6 +362,4 @@ pub struct WorkerResources {
     pub rss: ByteCount,
     pub peak_rss: ByteCount,
     pub io_limits: IoLimits,
-    /// Whether its kernel lets it lend idle memory to a task.
-    pub can_lend: bool,
 }

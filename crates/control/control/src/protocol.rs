@@ -235,8 +235,6 @@ pub struct WorkerStatus {
     /// The size of the file system that holds the worker's data folder.
     pub disk_size: ByteCount,
     pub io_limits: IoLimits,
-    /// Whether its kernel lets it lend idle memory to a task.
-    pub can_lend: bool,
     /// The number of attempts that are running or queued on the worker.
     pub attempts: u32,
     /// Whether the worker has fallen silent, so that jobs have begun to redo its work.

@@ -23,7 +23,7 @@ use tidewater_sys::process;
 use tidewater_types::format::{self, FormatError, decode_untrusted};
 use tidewater_types::{ByteCount, Failure, Member, WorkerId};
 use tokio::runtime::Handle;
-use tokio::sync::{RwLockReadGuard, Semaphore, SemaphorePermit, mpsc, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 
 use crate::export::ExportService;
 
@@ -45,14 +45,11 @@ const _: () = assert!(
 #[allow(clippy::large_enum_variant, reason = "it is boxed in the queue")]
 pub(crate) enum Inbound {
     /// A peer's message, and the memory reservation that lasts until the driver has handled it.
-    Peer(ControlMessage, FrameMemory<'static>),
+    Peer(ControlMessage, SemaphorePermit<'static>),
     Client(ClientRequest, oneshot::Sender<ClientReply>),
     /// A health check. The reply is the reason why this worker is not ready, if there is one.
     Probe(oneshot::Sender<Option<&'static str>>),
 }
-
-/// Memory for one frame, of which no task has borrowed any.
-pub(crate) type FrameMemory<'a> = (SemaphorePermit<'a>, Option<RwLockReadGuard<'a, ()>>);
 
 pub(crate) struct Server {
     inbound: mpsc::Sender<Box<Inbound>>,
@@ -143,7 +140,6 @@ impl Server {
             connection.next_length(MAX_CONSENSUS_MESSAGE_BYTES.min(self.frame_memory_bytes)).await?
         {
             let frame_memory = connection.reserve_memory(&self.frame_memory, size).await?;
-            let frame_memory = self.recall_loan_for(frame_memory).await?;
             self.make_room_for(size);
             let frame = connection.receive_reserved(size, &[&self.frame_memory]).await?;
             let call =
@@ -166,10 +162,9 @@ impl Server {
             };
             let frame_memory = [&self.reply_memory, &self.frame_memory]
                 .map(|frame_memory| frame_memory.try_acquire_many(permits));
-            let [Ok(_share), Ok(frame_memory)] = frame_memory else {
+            if frame_memory.iter().any(Result::is_err) {
                 return Err(net_error(NetErrorKind::TooSlow));
-            };
-            let _frame_memory = self.recall_loan_for(frame_memory).await?;
+            }
             connection.send(&[&reply]).await?;
         }
         Ok(())
@@ -184,9 +179,8 @@ impl Server {
         let decoded_size = if size > SMALL_FRAME_BYTES { size * REQUEST_GROWTH } else { 0 };
         let _share =
             connection.reserve_memory(&self.request_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
-        let frame_memory =
+        let _frame_memory =
             connection.reserve_memory(&self.frame_memory, decoded_size.min(MAX_MESSAGE_BYTES)).await?;
-        let _frame_memory = self.recall_loan_for(frame_memory).await?;
         self.make_room_for(size);
         let frame = connection.receive_reserved(size, &[&self.request_memory, &self.frame_memory]).await?;
         // A valid request is mostly strings and long integers, so it has at most one value for every two bytes.
@@ -223,21 +217,6 @@ impl Server {
             format::encode_oldest(&ClientReply::Refused(Failure::invalid(why)))
         };
         Ok(reply.map(|reply| format::encode(connection.version(), &reply).unwrap_or_else(too_old)))
-    }
-
-    /// Takes back the memory that a task has borrowed, if the frames need it now that `reserved` is among them.
-    async fn recall_loan_for<'a>(
-        &'a self,
-        reserved: SemaphorePermit<'a>,
-    ) -> Result<FrameMemory<'a>, NetError> {
-        let used = self.frame_memory_bytes - self.frame_memory.available_permits();
-        if reserved.num_permits() == 0 || used <= WorkerBudget::UNLENT_FRAMES.as_usize() {
-            return Ok((reserved, None));
-        }
-        // The future is boxed, so that an idle connection takes little memory.
-        let recalled =
-            Box::pin(tokio::time::timeout(tidewater_rpc::IO_TIMEOUT, self.executors.lender().recall()));
-        Ok((reserved, Some(recalled.await.map_err(|_| net_error(NetErrorKind::TooSlow))?)))
     }
 
     fn make_room_for(&self, frame_bytes: usize) {

@@ -296,7 +296,6 @@ impl ThreadContext {
             rss: memory.now,
             peak_rss: memory.peak,
             io_limits: self.io_limits,
-            can_lend: process::maps_single_pages(),
         };
         send_event(&self.events, ControlEvent::Resources(vitals));
     }

@@ -30,11 +30,6 @@ pub trait WorkerServices {
     /// Starts a file of the result, with `memory` bytes of buffers for writing it and its replicas.
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError>;
 
-    /// Returns the memory that the worker has lent to the attempt, beyond its budgets. Only the first caller gets any.
-    fn take_loan(&self) -> usize {
-        0
-    }
-
     /// Returns the task of the same job that this executor is likely to run next, if one is queued yet. It is only a
     /// hint for reading ahead: that task may be cancelled, or may run in another slot.
     fn next_task(&self) -> Option<TaskDescription> {

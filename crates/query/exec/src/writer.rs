@@ -40,7 +40,6 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
         let buckets = context.buckets(level, ranges);
         let sub_buckets = context.sub_buckets(level);
         let codebook = context.output_codebook(level);
-        let memory = OperatorBudgets::buffer_with_loan(memory, attempt.services.take_loan());
         let partitioner = HashPartitioner::new(buckets.subdivided(sub_buckets), memory, codebook);
         let whole_buckets = (sub_buckets > 1).then(|| buckets.clone());
         let writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);

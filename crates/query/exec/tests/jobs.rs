@@ -68,7 +68,6 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
         cores: 1,
     };
     let request = PlanRequest {
-        can_lend: true,
         sql,
         query,
         tables: &tables,

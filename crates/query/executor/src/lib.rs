@@ -25,6 +25,4 @@ pub use child::{ExecutorAllocator, Extension, main};
 pub use protocol::ARGUMENT;
 pub use tidewater_exec::WorkerServices;
 pub use tidewater_shuffle::AttemptHandle;
-pub use worker::{
-    ExecutorPool, ExecutorPoolConfig, Lender, MemoryUsage, ResourceUsage, SlotMemory, TaskSlot,
-};
+pub use worker::{ExecutorPool, ExecutorPoolConfig, MemoryUsage, ResourceUsage, SlotMemory, TaskSlot};

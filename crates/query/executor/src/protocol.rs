@@ -22,8 +22,6 @@ pub const ARGUMENT: &str = "executor";
 pub struct ExecutorSetup {
     /// The worker's memory plan when it holds no job's plan.
     pub memory: WorkerBudget,
-    /// Memory that each task may use in addition to its budget and its limit.
-    pub loan: ByteCount,
     pub allowed: AllowedPaths,
     /// A folder for temporary files, which the worker removes when the executor ends.
     pub temp_dir: PathBuf,

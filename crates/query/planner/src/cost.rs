@@ -138,8 +138,6 @@ pub struct ClusterModel {
     pub memory: ByteCount,
     /// The memory that each worker has for keeping runs off its disk.
     pub run_memory: ByteCount,
-    /// The memory that a task can usually borrow. A plan must also run well without it.
-    pub loan: ByteCount,
     pub io_limits: IoLimits,
     pub shares_one_host: bool,
     /// Merge tasks are made this many times larger than is fastest, so that the job does not have too many.

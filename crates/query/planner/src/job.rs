@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use tidewater_datasource::{FileOpener, build_input};
-use tidewater_memory::{OperatorBudgets, TaskBudget};
+use tidewater_memory::TaskBudget;
 use tidewater_physical_plan::{
     AggregationPlan, Branch, ExchangeContent, ExchangeKind, Operator, PhysicalPlan, Routing, SinkKind,
     Source, SourceKind, Stage, stage_budget,
@@ -27,8 +27,6 @@ const WHOLE_FILES: ByteCount = tidewater_types::MAX_FILE_SIZE;
 const ASSUMED_PRODUCERS_PER_SLOT: u32 = 3;
 /// Each task writes files of its own, so a stage that writes files has splits that are this many times larger.
 const FILE_SPLIT_GROWTH: u64 = 4;
-/// Splits differ by a row group, and a full buffer has gaps, so a spill is planned to take this share of the buffer.
-const SPILL_FILL: f64 = 0.8;
 
 pub struct StagedJob {
     pub cluster: ClusterModel,
@@ -145,36 +143,6 @@ impl StagedJob {
             }
         }
         stages.into_iter().collect()
-    }
-
-    /// Resizes splits to a whole number of spills. A small worker cannot merge its spills in memory, so each task's short
-    /// last spill would take as many disk reads as a full one.
-    pub fn fit_splits_to_spills(
-        &mut self,
-        flows: &[ExchangeFlow],
-        open: &dyn FileOpener,
-    ) -> Result<(), Failure> {
-        if self.cluster.loan.0 == 0 || self.physical.reads_object_store {
-            return Ok(());
-        }
-        for (exchange, flow) in
-            flows.iter().enumerate().filter(|(_, flow)| flow.kind == ExchangeKind::Distinct)
-        {
-            let [stage] = Vec::from_iter(self.producers(exchange))[..] else { continue };
-            let StageSource::Inputs(own) = self.stages[stage].source.clone() else { continue };
-            let tasks = f64::from(self.scan_phase(&self.inputs[own.clone()]).tasks);
-            let run_bytes =
-                flow.bytes(tasks, flow.producer.combiner as f64) * flow.compression_ratio(tasks) / tasks;
-            let buffer =
-                OperatorBudgets::buffer_with_loan(flow.producer.buffer, self.cluster.loan.as_usize());
-            let spills = run_bytes / (SPILL_FILL * buffer as f64);
-            for PlannedInput { scan, input } in self.inputs[own].iter_mut().filter(|_| spills > 1.0) {
-                let scan = &self.draft.scans[*scan];
-                let split_size = ByteCount((input.split_size.0 as f64 * spills.round() / spills) as u64);
-                *input = build_input(&scan.table, split_size.max(scan.estimate.min_split_size), open)?;
-            }
-        }
-        Ok(())
     }
 
     /// Makes the job's splits and merges this many times larger.

@@ -58,8 +58,6 @@ pub struct PlanRequest<'a> {
     pub workers: &'a [Member],
     /// The limits that the operator has stated for a typical worker.
     pub io_limits: IoLimits,
-    /// Whether most workers can lend idle memory to their tasks.
-    pub can_lend: bool,
     /// Whether the workers use TLS.
     pub is_encrypted: bool,
     pub destination: OutputDestination,
@@ -84,14 +82,11 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let overrides = request.overrides;
     overrides.check()?;
     let mut resources = Resources::new(&request)?;
-    let cluster = resources.cluster(overrides.io_limits.or(request.io_limits), request.can_lend);
+    let cluster = resources.cluster(overrides.io_limits.or(request.io_limits));
     let draft = cut::into_stages(&request, &resources, cluster)?;
     let mut job = StagedJob::new(draft, &mut resources, cluster, &*request.open, overrides)?;
 
     let (strategies, flows) = job.choose_strategies(overrides);
-    if overrides.split_size.is_none() {
-        job.fit_splits_to_spills(&flows, &*request.open)?;
-    }
     let mut shape = job.shape(&flows, overrides);
     for _ in 0..MAX_ENLARGEMENTS {
         let excess = shape.tasks() as f64 / resources.max_tasks() as f64;

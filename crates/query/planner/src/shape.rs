@@ -411,7 +411,6 @@ impl<'a> ExchangePlanner<'a> {
             is_splittable: flow.kind.is_splittable(),
             waves: None,
         };
-        let buckets_per_range = self.buckets_for_loan(buckets_per_range, ranges);
         let spec = ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets: 1 };
         let considered = Vec::new();
         PlannedExchange {
@@ -534,14 +533,6 @@ impl<'a> ExchangePlanner<'a> {
         let by_requests =
             runs.bytes / f64::from(ranges) / f64::from(self.cluster.workers) / REQUEST_COST_BYTES;
         wanted.min(by_blocks.min(by_reads).min(by_requests) / self.flow.parts.len() as f64).floor()
-    }
-
-    /// Makes a range's buckets a little smaller, if a reducer that has a loan can then read two at a time.
-    fn buckets_for_loan(self, buckets: u32, ranges: u32) -> u32 {
-        let reducer = self.flow.reducer.with_longer_spans(self.cluster.loan.as_usize());
-        let fills = ExchangeFlow { reducer, ..self.flow.clone() }.memory_fills();
-        let spans = (fills / TARGET_FILL / f64::from(ranges)).ceil() as u32;
-        if spans < buckets { buckets.max(2 * spans) } else { buckets }
     }
 
     /// The number of sub-buckets into which a merge must sort each of `buckets`, so that the reducer can count

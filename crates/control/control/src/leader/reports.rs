@@ -188,7 +188,6 @@ pub(super) fn cluster(cx: &ControlContext, sessions: &Sessions, jobs: &JobManage
             rss: resources.rss,
             disk_size: resources.disk_size,
             io_limits: resources.io_limits,
-            can_lend: resources.can_lend,
             attempts: session.map_or(0, |session| session.attempts.len() as u32),
             suspected: sessions.suspects.contains(member.id),
             slowness: sessions.slow.get(member.id),

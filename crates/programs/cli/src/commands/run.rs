@@ -243,12 +243,8 @@ impl QueryRun<'_> {
         if query.explain_mode() == ExplainMode::Plan {
             let io_limits =
                 IoLimits { link_bytes_per_s: size.network_rate.map(|rate| rate.0), ..IoLimits::default() };
-            let target = PlanningTarget {
-                workers: hypothetical_members(size),
-                io_limits,
-                can_lend: true,
-                ..Default::default()
-            };
+            let target =
+                PlanningTarget { workers: hypothetical_members(size), io_limits, ..Default::default() };
             let explanation =
                 interrupts.guard(with_spinner(PLANNING, query.explain(target, &options))).await?;
             return self.print_explanation(&explanation, ExplainMode::Plan);

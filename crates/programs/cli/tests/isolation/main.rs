@@ -9,8 +9,6 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use common::{Cluster, Running, Signal, check_workers, descendants, duckdb, eventually, is_alive, signal};
-use tidewater_control::protocol::ClientReply;
-use tidewater_rpc::Service;
 use tidewater_sys::process::cpu_time;
 
 /// Writes a table of many splits, of which only one has the bad row.
@@ -101,38 +99,6 @@ fn a_task_that_needs_more_than_its_share_gets_the_whole_workers_memory() {
         let peak = cluster.leader().peak_rss_bytes.unwrap();
         assert!((150 << 20..=256 << 20).contains(&peak), "{peak} bytes with {cores} cores");
     }
-}
-
-/// The executor is paused, so only its replacement can finish the query.
-#[test]
-fn a_large_request_takes_back_the_memory_that_a_task_borrowed_and_the_task_starts_again() {
-    tidewater_sys::process::limit_fault_around();
-    if !tidewater_sys::process::maps_single_pages() {
-        return eprintln!("skipped: without userfaultfd, a worker lends nothing");
-    }
-    let cluster = Cluster::with_memory(1, "64MiB");
-    let worker = cluster.leader();
-    let executor = eventually("an idle executor", || {
-        check_good_query(&cluster);
-        descendants(worker.pid.unwrap()).pop()
-    });
-    signal(executor, Signal::STOP);
-    std::thread::scope(|scope| {
-        let query = scope.spawn(|| check_good_query(&cluster));
-        eventually("the task to start", || {
-            let jobs = cluster.run_json(&["job", "list"]);
-            let job = jobs.as_array()?.iter().find(|job| job["state"] == "running");
-            let report = job.map(|job| cluster.run_json(&["job", "show", job["id"].as_str().unwrap()]));
-            (query.is_finished() || report?["stages"][0]["running"] == 1).then_some(())
-        });
-        tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let mut connection = cluster.dialer().connect_to(&worker.address, Service::Client).await.unwrap();
-            connection.send(&[&vec![0xff; 400 << 10]]).await.unwrap();
-            let _: ClientReply = connection.receive_message(usize::MAX).await.unwrap();
-        });
-        assert!(!is_alive(executor), "the request was read while the task still had its memory");
-    });
-    assert_eq!(cluster.count_in_logs("an attempt failed"), 0);
 }
 
 /// Returns the size of most mappings of a process's code. The pieces at the ends of a file may have other sizes.

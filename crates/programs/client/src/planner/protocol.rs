@@ -119,7 +119,6 @@ pub struct BoundStatement {
 pub struct JobRequest {
     pub workers: Vec<Member>,
     pub io_limits: IoLimits,
-    pub can_lend: bool,
     pub is_encrypted: bool,
     pub destination: OutputDestination,
     pub overrides: PlanOverrides,

@@ -266,7 +266,6 @@ impl PlannerSession {
             open: self.opener(),
             workers: &request.workers,
             io_limits: request.io_limits,
-            can_lend: request.can_lend,
             is_encrypted: request.is_encrypted,
             destination: request.destination.clone(),
             overrides: request.overrides,

@@ -88,7 +88,6 @@ pub fn request(original: &JobRequest, memory: ByteCount) -> JobRequest {
     JobRequest {
         workers: vec![worker],
         io_limits: Default::default(),
-        can_lend: false,
         is_encrypted: false,
         destination: original.destination.clone(),
         overrides: PlanOverrides { split_size: Some(MAX_FILE_SIZE), ..PlanOverrides::default() },

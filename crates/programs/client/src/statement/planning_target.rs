@@ -10,7 +10,6 @@ use crate::{Client, Result};
 pub struct PlanningTarget {
     pub workers: Vec<Member>,
     pub io_limits: IoLimits,
-    pub can_lend: bool,
     pub is_encrypted: bool,
     /// The catalog's version when the workers were listed.
     pub as_of: CatalogVersion,
@@ -27,12 +26,11 @@ impl PlanningTarget {
         let mut usable = if fast.is_empty() { slow } else { fast };
         usable.sort_by_key(|worker| worker.member.id != cluster.leader);
         let io_limits = IoLimits::median(&usable.iter().map(|worker| worker.io_limits).collect::<Vec<_>>());
-        let can_lend = 2 * usable.iter().filter(|worker| worker.can_lend).count() > usable.len();
         let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
         if workers.is_empty() {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let is_encrypted = client.leader.dialer.credentials().is_some_and(|it| it.encrypts());
-        Ok(Self { workers, io_limits, can_lend, is_encrypted, as_of: cluster.as_of })
+        Ok(Self { workers, io_limits, is_encrypted, as_of: cluster.as_of })
     }
 }

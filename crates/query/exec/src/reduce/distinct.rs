@@ -33,8 +33,7 @@ const MAX_PRESORTED_BYTES: u64 = 3 * PARTITION_BYTES;
 /// The smallest share of the buffer for one partition. With less, spills would be mostly headers.
 pub(super) const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
 
-pub fn run(mut reduce: ReduceContext) -> Result<(), TaskError> {
-    reduce.budget = reduce.budget.with_longer_spans(reduce.attempt.services.take_loan());
+pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let ReduceContext { attempt, exchange, budget, .. } = reduce;
     let grouping = &attempt.aggregation.grouping;
     let spans = reduce.spans(budget.max_span());

@@ -6,7 +6,6 @@ use arrow::datatypes::SchemaRef;
 use tidewater_batch::{Rows, SizeLimit, hash_rows};
 use tidewater_expr::relation::JoinType;
 use tidewater_expr::schema_of;
-use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{JoinPlan, Routing, RowExchange};
 use tidewater_record::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, HashPartitioner, RecordKindId};
 use tidewater_run::{Buckets, RunWriter};
@@ -42,7 +41,6 @@ impl<'a> BucketWriter<'a> {
         memory: usize,
     ) -> Result<Self, TaskError> {
         let buckets = exchange.buckets(level, ranges);
-        let memory = OperatorBudgets::buffer_with_loan(memory, attempt.services.take_loan());
         Ok(Self {
             attempt,
             partitioner: HashPartitioner::new(buckets.clone(), memory, exchange.output_codebook(level)),

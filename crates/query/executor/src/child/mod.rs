@@ -50,8 +50,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
     ExecutorAllocator::abort_on_failure();
     let shared = SharedMemory::map(&child::take_passed_file()?)?;
     tidewater_sys::DiskStats::publish_in(shared.clone());
-    let ExecutorSetup { memory, loan, allowed, temp_dir, disk_reserve } =
-        child::receive(&mut socket, usize::MAX)?;
+    let ExecutorSetup { memory, allowed, temp_dir, disk_reserve } = child::receive(&mut socket, usize::MAX)?;
     tidewater_s3::use_one_thread();
     tidewater_sys::reserve_disk(disk_reserve);
     process::configure_allocator(1, memory.retained_heap().as_usize());
@@ -93,10 +92,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
         if last_stage.replace((task.job, task.stage, limit)) != Some((task.job, task.stage, limit)) {
             // Spare pages count against the limit like any others, so they need no memory of their own.
             page_ceilings.retain(|&(job, ..), _| job == task.job);
-            retain_free_pages(
-                (limit + loan).as_usize(),
-                page_ceilings.get(&(task.job, task.stage, limit)).copied(),
-            );
+            retain_free_pages(limit.as_usize(), page_ceilings.get(&(task.job, task.stage, limit)).copied());
             if memory.must_unmap_code {
                 process::release_program_text();
             }
@@ -112,7 +108,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
         if is_new_plan {
             // This limit is provisional: the share of the program text is known only once the plan has been
             // decoded.
-            process::limit_private_memory((limit + loan).0)?;
+            process::limit_private_memory(limit.0)?;
         }
         let job = job.as_mut().expect("the first attempt comes with its plan");
         let outcome = match &job.plan.extension {
@@ -124,7 +120,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                 }
             },
             None => job.prepare(&memory, budget).and_then(|job| {
-                process::limit_private_memory((job.allocation_limit(limit) + loan).0)
+                process::limit_private_memory(job.allocation_limit(limit).0)
                     .expect("a soft limit can be changed");
                 let has_much_code = memory.must_unmap_code && job.program_text() > MUCH_PROGRAM_TEXT;
                 if memory.must_unmap_code {
@@ -137,7 +133,6 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                 if has_much_code {
                     process::release_program_text();
                 }
-                services.loan.set(loan.as_usize());
                 services.unmaps_setup_code.set(has_much_code);
                 job.run(&task, &services, &temp_dir)
             }),

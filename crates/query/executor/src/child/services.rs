@@ -33,8 +33,6 @@ pub struct RemoteServices {
     last_progress: Cell<Instant>,
     /// Whether the current task unmaps the code that built its expressions, before it runs them.
     pub unmaps_setup_code: Cell<bool>,
-    /// The borrowed memory that no operator of the current task has taken.
-    pub loan: Cell<usize>,
 }
 
 impl RemoteServices {
@@ -44,7 +42,6 @@ impl RemoteServices {
             input_files,
             last_progress: Cell::new(Instant::now()),
             unmaps_setup_code: Cell::new(false),
-            loan: Cell::new(0),
         }
     }
 }
@@ -82,10 +79,6 @@ impl WorkerServices for RemoteServices {
         self.channel.call::<()>(&ExecutorCall::CreateResultFile { memory })?;
         let writer = BufWriter::with_capacity(RESULT_BUFFER_BYTES, ResultBytes(self.channel.clone()));
         Ok(Box::new(RemoteResultFile { writer, _reservation: reservation }))
-    }
-
-    fn take_loan(&self) -> usize {
-        self.loan.take()
     }
 
     fn next_task(&self) -> Option<TaskDescription> {

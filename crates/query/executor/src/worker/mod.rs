@@ -1,6 +1,5 @@
 //! The worker's side: it starts executors, runs attempts in them, and keeps the runs that they produce.
 
-mod loan;
 mod memory;
 mod permits;
 mod pool;
@@ -14,4 +13,3 @@ pub use self::permits::SlotMemory;
 pub use self::pool::{ExecutorPool, ExecutorPoolConfig};
 pub use self::slot::TaskSlot;
 pub use self::usage::ResourceUsage;
-pub use loan::Lender;

@@ -12,11 +12,9 @@ use tidewater_rpc::{Connection, Dialer};
 use tidewater_run::RunMemory;
 use tidewater_shuffle::{RunStore, ShuffleService};
 use tidewater_storage::ReplicaStore;
-use tidewater_sys::process::{self, ResidentMemory};
 use tidewater_types::{AttemptId, ByteCount, JobId, TaskError, TaskOutput, WorkerId, format};
 use tokio::runtime::Handle;
 
-use super::loan::Lender;
 use super::memory::MemoryMonitor;
 use super::memory::MemoryUsage;
 use super::permits::SlotMemory;
@@ -43,7 +41,6 @@ pub struct ExecutorPool {
     pub(super) folder: PathBuf,
     pub(super) memory: WorkerBudget,
     pub(super) slot_memory: SlotMemory,
-    pub(super) lender: Lender,
     pub(super) run_memory: RunMemory,
     pub(super) store: Arc<ReplicaStore>,
     pub(super) allowed: AllowedPaths,
@@ -62,7 +59,7 @@ impl ExecutorPool {
     pub fn new(config: ExecutorPoolConfig) -> io::Result<Arc<Self>> {
         let ExecutorPoolConfig { folder, memory, store, allowed, dialer, runtime } = config;
         // Executors inherit this. If they set it themselves, the runtime would not recognise a stack overflow.
-        process::limit_main_stack(MAX_STACK_BYTES)?;
+        tidewater_sys::process::limit_main_stack(MAX_STACK_BYTES)?;
         if folder.exists() {
             std::fs::remove_dir_all(&folder)?;
         }
@@ -70,7 +67,6 @@ impl ExecutorPool {
         Ok(Arc::new(Self {
             memory,
             slot_memory: SlotMemory::new(memory.slots),
-            lender: Lender::default(),
             run_memory: RunMemory::with_background_eviction(memory.runs.as_usize())?,
             store,
             allowed: allowed.deny(&folder),
@@ -122,18 +118,6 @@ impl ExecutorPool {
 
     pub fn shuffle(&self) -> &ShuffleService {
         &self.shuffle
-    }
-
-    pub fn lender(&self) -> &Lender {
-        &self.lender
-    }
-
-    /// Returns how much an executor could borrow now.
-    pub(super) fn idle_memory(&self) -> ByteCount {
-        if !process::maps_single_pages() || self.memory.max_loan().0 == 0 {
-            return ByteCount(0);
-        }
-        self.memory.loan(ByteCount(ResidentMemory::of(std::process::id()).anonymous))
     }
 
     pub fn slot_memory(&self) -> &SlotMemory {

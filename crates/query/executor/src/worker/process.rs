@@ -14,7 +14,6 @@ use tidewater_sys::child::{self, CapturedStderr, ChildFailure};
 use tidewater_sys::{CancellationToken, SharedMemory, process};
 use tidewater_types::{ByteCount, JobPlan, StageId, TaskDescription, TaskError, TaskStats};
 
-use super::loan::Loan;
 use super::memory::MemoryMonitor;
 use super::usage::{Registration, UsageMonitor};
 use crate::protocol::{ARGUMENT, ExecutorCall, ExecutorSetup, Launch, LaunchTask, SharedLayout};
@@ -36,8 +35,6 @@ const THREAD_STACK_BYTES: usize = 256 << 10;
 pub enum ExecutorLoss {
     NotStarted(io::Error),
     Cancelled,
-    /// The worker needed the memory that it had lent.
-    Recalled,
     /// The task used this much processor time without progress.
     Stalled(Duration),
     OutOfMemory,
@@ -62,13 +59,11 @@ pub struct Executor {
     spare_bytes: u64,
     /// What else it kept, within the budget of that job's tasks.
     job_bytes: u64,
-    pub loan: Option<Loan>,
 }
 
 impl Executor {
     pub fn start(
         setup: &ExecutorSetup,
-        loan: Option<Loan>,
         monitor: Arc<MemoryMonitor>,
         usage_monitor: &Arc<UsageMonitor>,
     ) -> io::Result<Self> {
@@ -94,7 +89,6 @@ impl Executor {
             latest: None,
             spare_bytes: 0,
             job_bytes: 0,
-            loan,
         };
         child::send(&mut &executor.socket, setup)?;
         Ok(executor)
@@ -117,7 +111,7 @@ impl Executor {
             > self.memory.max_leftover().0
     }
 
-    pub fn holds(&self, plan: &Arc<JobPlan>) -> bool {
+    fn holds(&self, plan: &Arc<JobPlan>) -> bool {
         self.latest.as_ref().is_some_and(|(held, _)| held.as_ptr() == Arc::as_ptr(plan))
     }
 

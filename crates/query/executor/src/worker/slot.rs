@@ -23,7 +23,6 @@ const CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
 /// The runs' memory is borrowed in this many steps, between which the task can be cancelled.
 const LOAN_STEPS: usize = 32;
-const NO_LOAN: ByteCount = ByteCount(0);
 
 /// Runs one attempt at a time. Its executor is started on demand, and dies with the thread that started it.
 pub struct TaskSlot {
@@ -43,9 +42,7 @@ impl TaskSlot {
     /// Call this while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has
     /// released its memory.
     pub fn poll_idle(&mut self) -> Option<Duration> {
-        let loan = self.executor.as_ref().and_then(|executor| executor.loan.as_ref());
-        let is_recalled = loan.is_some_and(|loan| loan.recall.is_cancelled());
-        if self.idle_since.elapsed() >= IDLE_TIMEOUT || is_recalled || self.worker.slot_memory.is_claimed() {
+        if self.idle_since.elapsed() >= IDLE_TIMEOUT || self.worker.slot_memory.is_claimed() {
             self.release_memory();
         }
         self.permit.as_ref().map(|_| CLAIM_CHECK_INTERVAL)
@@ -92,26 +89,22 @@ impl TaskSlot {
         self.acquire_own_share(&handle.cancel)?;
         let mut limit = memory.task;
         let budget = first_budget(&memory, tables);
-        let mut outcome = self.launch(plan, task, budget, limit, self.worker.idle_memory(), handle);
-        if matches!(outcome, Err(ExecutorLoss::Recalled)) {
-            tracing::info!(%job, %attempt, "the worker needs the memory that a task had borrowed, so the task starts again");
-            outcome = self.launch(plan, task, budget, limit, NO_LOAN, handle);
-        }
+        let mut outcome = self.launch(plan, task, budget, limit, handle);
         if budget < memory.usual_task() && matches!(outcome, Ok(Err(TaskError::Fatal(_)))) {
             // Smaller buffers may not hold a very long record, and the catalog's size must not fail a job.
             tracing::info!(%job, %attempt, %budget, "a task failed beside a large catalog, and is retried with the usual buffers");
-            outcome = self.launch(plan, task, memory.usual_task(), limit, NO_LOAN, handle);
+            outcome = self.launch(plan, task, memory.usual_task(), limit, handle);
         }
         if let Err(ExecutorLoss::OutOfMemory) = outcome {
             // The planner's estimates were too low, or an earlier task left something in the executor.
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
-            outcome = self.launch(plan, task, memory.reduced_task(), limit, NO_LOAN, handle);
+            outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
         }
         if matches!(outcome, Err(ExecutorLoss::OutOfMemory)) && memory.has_memory_to_lend() {
             let _loans;
             (limit, _loans) = self.claim_whole_worker(memory, &handle.cancel)?;
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory again, and gets all that the worker has");
-            outcome = self.launch(plan, task, memory.reduced_task(), limit, NO_LOAN, handle);
+            outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
             self.release_memory();
         }
         outcome.map_err(|loss| to_task_error(loss, limit))?
@@ -154,23 +147,16 @@ impl TaskSlot {
         task: &TaskDescription,
         budget: ByteCount,
         limit: ByteCount,
-        max_loan: ByteCount,
         handle: &AttemptHandle,
     ) -> Result<Result<AttemptOutput, TaskError>, ExecutorLoss> {
-        if handle.cancel.is_cancelled() {
+        let cancel = &handle.cancel;
+        if cancel.is_cancelled() {
             return Err(ExecutorLoss::Cancelled);
         }
-        let mut executor = self.take_executor(Some(plan), max_loan)?;
-        let recall = executor.loan.as_ref().map(|loan| loan.recall.clone()).unwrap_or_default();
-        let handle = &AttemptHandle { cancel: handle.cancel.or(&recall), ..handle.clone() };
+        let mut executor = self.take_executor(Some(plan))?;
         let worker = &*self.worker;
         let mut session = AttemptSession::new(worker, plan, task, handle, executor.shared_memory().clone());
-        let mut outcome =
-            executor.run(plan, task, budget, limit, &handle.cancel, |call| session.answer(call));
-        if recall.is_cancelled() {
-            outcome = Err(ExecutorLoss::Recalled);
-        }
-        match outcome {
+        match executor.run(plan, task, budget, limit, cancel, |call| session.answer(call)) {
             Ok(finished) => {
                 let output = session.finish(finished);
                 // After a failure, one of the task's threads may still be making calls.
@@ -186,33 +172,20 @@ impl TaskSlot {
     }
 
     /// Returns an executor for a task of `plan`, or for an export.
-    fn take_executor(
-        &mut self,
-        plan: Option<&Arc<JobPlan>>,
-        max_loan: ByteCount,
-    ) -> Result<Executor, ExecutorLoss> {
-        self.executor.take_if(|executor| {
-            let has_wrong_loan = match &executor.loan {
-                Some(loan) => loan.bytes > max_loan || loan.recall.is_cancelled(),
-                // Within a job, what the executor has cached is worth more.
-                None => max_loan > NO_LOAN && plan.is_some_and(|plan| !executor.holds(plan)),
-            };
-            has_wrong_loan || executor.is_bloated(plan)
-        });
+    fn take_executor(&mut self, plan: Option<&Arc<JobPlan>>) -> Result<Executor, ExecutorLoss> {
+        self.executor.take_if(|executor| executor.is_bloated(plan));
         if let Some(executor) = self.executor.take().and_then(Executor::if_alive) {
             return Ok(executor);
         }
         let worker = &*self.worker;
         let temp_dir = worker.folder.join(format!("slot-{}", self.number));
-        let loan = worker.lender.lend(max_loan);
         let setup = ExecutorSetup {
             memory: worker.memory,
-            loan: loan.as_ref().map_or(NO_LOAN, |loan| loan.bytes),
             allowed: worker.allowed.clone(),
             temp_dir,
             disk_reserve: tidewater_sys::reserved_disk(),
         };
-        Executor::start(&setup, loan, worker.monitor.clone(), &worker.usage_monitor)
+        Executor::start(&setup, worker.monitor.clone(), &worker.usage_monitor)
             .map_err(ExecutorLoss::NotStarted)
     }
 
@@ -221,7 +194,7 @@ impl TaskSlot {
         self.acquire_own_share(cancel)?;
         self.executor.take_if(|executor| executor.has_run_tasks());
         let limit = self.budget_beside(*self.worker.plans.lock()).task;
-        let outcome = self.take_executor(None, NO_LOAN).and_then(|mut executor| {
+        let outcome = self.take_executor(None).and_then(|mut executor| {
             let files = TableFileReader::new(&self.worker, executor.shared_memory().clone(), cancel);
             let outcome = executor.export(task, limit, cancel, |call| files.answer(call))?;
             self.executor = outcome.is_ok().then_some(executor);
@@ -264,7 +237,7 @@ impl TaskSlot {
 /// Classifies the loss of an executor as a possible fault of the task or of this machine.
 fn to_task_error(loss: ExecutorLoss, limit: ByteCount) -> TaskError {
     match loss {
-        ExecutorLoss::Cancelled | ExecutorLoss::Recalled => TaskError::Cancelled,
+        ExecutorLoss::Cancelled => TaskError::Cancelled,
         ExecutorLoss::NotStarted(error) => {
             TaskError::Local(format!("could not start a process for the task: {error}"))
         }

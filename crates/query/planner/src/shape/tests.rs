@@ -33,7 +33,6 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits
         slots,
         memory,
         run_memory: plan.runs,
-        loan: plan.max_loan(),
         io_limits,
         shares_one_host: false,
     };
