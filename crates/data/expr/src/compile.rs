@@ -40,6 +40,7 @@ pub fn compile(scalar: &ScalarExpr, input: &Schema) -> Result<PhysicalExprRef> {
     match scalar {
         ScalarExpr::Column(position) => Ok(Arc::new(Column::new(input.field(*position).name(), *position))),
         ScalarExpr::Literal(literal) => Ok(Arc::new(Literal::new(literal.value()?))),
+        _ if let Some(by_length) = as_test_of_length(scalar) => compile(&by_length, input),
         ScalarExpr::Apply(operation, operands) => {
             let operands = operands.iter().enumerate();
             let operands =
@@ -47,6 +48,20 @@ pub fn compile(scalar: &ScalarExpr, input: &Schema) -> Result<PhysicalExprRef> {
             budgeted(operation, operands.collect::<Result<_>>()?, input)
         }
     }
+}
+
+/// Rewrites `x = ''` and `x <> ''`. The bytes of an empty constant have no valid address, and with AVX-512 `memcmp` takes
+/// about 200 ns to read nothing from such an address.
+fn as_test_of_length(scalar: &ScalarExpr) -> Option<ScalarExpr> {
+    let ScalarExpr::Apply(comparison @ Operation::Binary(symbol), operands) = scalar else { return None };
+    let is_empty = |operand: &ScalarExpr| matches!(operand, ScalarExpr::Literal(literal) if literal.value().is_ok_and(|value| value == "".into()));
+    let text = match (symbol.as_str(), &operands[..]) {
+        ("=" | "!=", [text, empty] | [empty, text]) if is_empty(empty) => text.clone(),
+        _ => return None,
+    };
+    let length = ScalarExpr::Apply(Operation::Call("octet_length".into()), vec![text]);
+    let zero = ScalarExpr::Literal(crate::Literal::new(&0_i32.into()).ok()?);
+    Some(ScalarExpr::Apply(comparison.clone(), vec![length, zero]))
 }
 
 /// Compiles an expression and checks its type, because a worker cannot trust the type that a client declared.

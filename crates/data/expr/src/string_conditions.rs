@@ -22,7 +22,7 @@ use crate::scalar::{Operation, ScalarExpr};
 
 /// Each condition takes a bit for every row and every entry. No budget counts those, so both are limited.
 const MAX_CONDITIONS: usize = 128;
-const MAX_ENTRIES: usize = 8192;
+const MAX_ENTRY_BITS: usize = 1 << 20;
 
 pub(crate) struct StringConditions {
     /// The results come after this many columns of input.
@@ -43,7 +43,8 @@ struct ColumnConditions {
 /// Each condition's results for the entries of a dictionary, which many batches in a row share.
 struct EntryResults {
     dictionary: Weak<dyn Array>,
-    results: Vec<BooleanBuffer>,
+    /// Each is a bitmap.
+    results: Vec<Vec<u64>>,
 }
 
 impl StringConditions {
@@ -90,7 +91,10 @@ impl StringConditions {
         let mut results = Vec::with_capacity(self.originals.len());
         for column in &self.columns {
             let numbers = column.conditions.iter().map(|(number, _)| *number);
-            results.extend(numbers.zip(budget::scoped(|| column.evaluate(&input[column.position]))?));
+            let max_entries = MAX_ENTRY_BITS / self.originals.len();
+            results.extend(
+                numbers.zip(budget::scoped(|| column.evaluate(&input[column.position], max_entries))?),
+            );
         }
         results.sort_unstable_by_key(|(number, _)| *number);
         Ok(results.into_iter().map(|(_, result)| result).collect())
@@ -111,9 +115,9 @@ fn compared_column(operation: &Operation, operands: &[ScalarExpr], input: &[Colu
 }
 
 impl ColumnConditions {
-    fn evaluate(&self, column: &ArrayRef) -> Result<Vec<ArrayRef>> {
+    fn evaluate(&self, column: &ArrayRef, max_entries: usize) -> Result<Vec<ArrayRef>> {
         let encoded = match column.as_dictionary_opt::<Int32Type>() {
-            Some(encoded) if (1..=MAX_ENTRIES).contains(&encoded.values().len()) => encoded,
+            Some(encoded) if (1..=max_entries).contains(&encoded.values().len()) => encoded,
             Some(_) => {
                 budget::reserve(budget::bytes_of(column)?)?;
                 return self.evaluate_each(cast(column, &DataType::Utf8)?);
@@ -126,12 +130,14 @@ impl ColumnConditions {
             Some(entries) if entries.dictionary.ptr_eq(&dictionary) => entries,
             other => {
                 let results = self.evaluate_each(encoded.values().clone())?;
-                let results = results.iter().map(|result| result.as_boolean().values().clone());
+                let results = results
+                    .iter()
+                    .map(|result| result.as_boolean().values().bit_chunks().iter_padded().collect());
                 other.insert(EntryResults { dictionary, results: results.collect() })
             }
         };
         let nulls = encoded.logical_nulls();
-        let of_rows = |of_entries: &BooleanBuffer| -> ArrayRef {
+        let of_rows = |of_entries: &Vec<u64>| -> ArrayRef {
             Arc::new(BooleanArray::new(gather(of_entries, encoded.keys().values()), nulls.clone()))
         };
         Ok(entries.results.iter().map(of_rows).collect())
@@ -144,13 +150,11 @@ impl ColumnConditions {
 }
 
 /// Gathers the bit at each key. The key of a NULL may be out of range, and then gives an arbitrary bit.
-fn gather(bits: &BooleanBuffer, keys: &[i32]) -> BooleanBuffer {
-    let mut words = [0u64; MAX_ENTRIES / 64];
-    words.iter_mut().zip(bits.bit_chunks().iter_padded()).for_each(|(word, bits)| *word = bits);
+fn gather(words: &[u64], keys: &[i32]) -> BooleanBuffer {
     // A dictionary that fits one word needs no loads, which makes this a vector loop.
-    let gathered = match bits.len() {
-        ..=64 => gather_words(keys, |_| words[0]),
-        _ => gather_words(keys, |at| words[at % words.len()]),
+    let gathered = match *words {
+        [word] => gather_words(keys, |_| word),
+        _ => gather_words(keys, |at| words[at.min(words.len() - 1)]),
     };
     BooleanBuffer::new(gathered.into(), 0, keys.len())
 }
