@@ -7,8 +7,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use tidewater_fileio::{
-    DecodedColumns, DownloadWindow, FileOpener, OpenFile, PendingTail, PruningFn, ReadPool, Result,
-    RowFilter, ScanMemory, ScanOutput, ScanStats, SliceReader,
+    DecodedColumns, DownloadWindow, FileOpener, FooterIndex, OpenFile, PendingTail, PruningFn, ReadPool,
+    Result, RowFilter, ScanMemory, ScanOutput, ScanStats, SliceReader,
 };
 use tidewater_memory::{DownloadBudget, MemoryReservation};
 use tidewater_parquet::{Footer, ParquetSlice};
@@ -53,6 +53,10 @@ pub fn scan_file(table: &InputTable, file: InputFile, memory: usize, open: Arc<d
     scan(&table.input_of([file], size), whole, table.schema.clone(), memory, open)
 }
 
+/// What the scans of one job have learnt about the footer of the last file that one of them read only a part of.
+#[derive(Default)]
+pub struct FooterCache(Option<(InputFile, FooterIndex)>);
+
 pub struct SplitScan {
     slices: SliceSequence,
     open: Arc<dyn FileOpener>,
@@ -67,6 +71,18 @@ impl SplitScan {
     /// system's temporary folder.
     pub fn with_spill_dir(mut self, folder: &Path) -> Self {
         self.slices.budget.spill_dir = folder.into();
+        self
+    }
+
+    /// Spares the scan decoding the whole footer of a large file, if an earlier scan has done so.
+    pub fn with_footer_cache(mut self, FooterCache(cached): &mut FooterCache) -> Self {
+        if let [(file, bytes)] = self.slices.pending.as_slice()
+            && *bytes != (0..file.size.0)
+        {
+            cached.take_if(|(earlier, _)| earlier != file);
+            self.slices.footer_index =
+                Some(cached.get_or_insert_with(|| (file.clone(), Arc::default())).1.clone());
+        }
         self
     }
 
@@ -190,6 +206,8 @@ pub(crate) struct SliceSequence {
     next_scan: Vec<Slice>,
     /// The next file on a disk, whose footer is read while the current one is decoded.
     next_footer: Option<PendingTail>,
+    /// The index of the only file.
+    footer_index: Option<FooterIndex>,
     logical: SchemaRef,
     partitions: PartitionColumns,
     options: ReadOptions,
@@ -220,6 +238,7 @@ impl SliceSequence {
             objects: UpcomingObjects::default(),
             next_scan: Vec::new(),
             next_footer: None,
+            footer_index: None,
             partitions: layout.partitions.clone(),
             options: layout.options.clone(),
             partition_values: Vec::new(),
@@ -297,6 +316,7 @@ impl SliceSequence {
             let slice = TextSlice::open(&opened, bytes, &in_file, self.format, &self.options, &self.budget)?;
             return Ok(Box::new(slice.with_defaults(defaults)));
         }
+        opened.footer_index = self.footer_index.take();
         self.apply_folder_defaults(file, &mut opened)?;
         let in_file = self.columns_in_file();
         let pruning = self.pruning.as_ref().map(|pruning| {

@@ -33,6 +33,7 @@ pub trait ByteStream {
         Err(unexpected_eof())
     }
 
+    #[inline]
     fn zigzag(&mut self) -> Result<i64> {
         self.varint().map(|number| (number >> 1) as i64 ^ -((number & 1) as i64))
     }
@@ -84,6 +85,11 @@ impl ByteStream for &[u8] {
     #[inline]
     fn consume(&mut self, count: usize) {
         *self = &self[count..];
+    }
+
+    #[inline]
+    fn skip(&mut self, count: usize) -> Result<()> {
+        self.split_off(..count).map(drop).ok_or_else(unexpected_eof)
     }
 }
 

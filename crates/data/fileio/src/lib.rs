@@ -24,5 +24,7 @@ pub use io_adapter::IoAdapter;
 pub use memory::{BATCH_ROWS, ScanMemory, SpillableReservation};
 pub use range_reader::{OpenFile, PendingTail, RangeReader, TAIL_BYTES};
 pub use read_pool::ReadPool;
-pub use slice::{DecodedColumns, PruningFn, RowFilter, ScanOutput, ScanStats, SliceReader};
+pub use slice::{
+    DecodedColumns, FooterIndex, FooterPart, PruningFn, RowFilter, ScanOutput, ScanStats, SliceReader,
+};
 pub use spillable::{GatherRange, SpillableBuffer};

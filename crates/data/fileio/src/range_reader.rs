@@ -21,6 +21,7 @@ use crate::error::{Result, corrupt};
 use crate::file::{FileOpener, ReadAt};
 use crate::memory::ScanMemory;
 use crate::read_pool::ReadPool;
+use crate::slice::FooterIndex;
 
 /// Larger requests than this are no faster.
 const MAX_BLOCK_BYTES: usize = 1 << 20;
@@ -59,6 +60,8 @@ impl ReadBlock {
 #[derive(Clone)]
 pub struct OpenFile {
     pub size: u64,
+    /// With this, the [`ScanStats`](crate::ScanStats) of a slice may describe only a part of the file.
+    pub footer_index: Option<FooterIndex>,
     file: Arc<dyn ReadAt>,
     pool: ReadPool,
     tail: Arc<Vec<u8>>,
@@ -73,6 +76,7 @@ impl OpenFile {
     pub fn new(file: &InputFile, open: &dyn FileOpener, pool: &ReadPool) -> Result<Self, TaskError> {
         Ok(Self {
             size: file.size.0,
+            footer_index: None,
             file: open.open(file)?,
             pool: pool.clone(),
             tail: Arc::default(),

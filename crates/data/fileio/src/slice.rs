@@ -1,5 +1,8 @@
 //! The interface that the reader of each file format implements.
 
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
 use arrow::array::{ArrayRef, RecordBatch};
 
 use crate::error::Result;
@@ -74,4 +77,18 @@ pub trait SliceReader: Send {
     fn next(&mut self, filter: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>>;
 
     fn stats(&self) -> ScanStats;
+}
+
+/// Where a file's footer describes which row groups. The reader of the first slice fills it, so that those of later slices
+/// decode only their own part of the footer.
+pub type FooterIndex = Arc<OnceLock<Vec<FooterPart>>>;
+
+/// Some row groups that are consecutive in the footer.
+pub struct FooterPart {
+    /// It contains the midpoint of each.
+    pub midpoints: Range<u64>,
+    /// The file offset at which their descriptions end.
+    pub end: u64,
+    /// The rows of this part and of all before it.
+    pub rows_so_far: u64,
 }

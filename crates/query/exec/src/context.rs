@@ -33,6 +33,7 @@ pub struct JobContext {
     pub broadcasts: RefCell<BroadcastCache>,
     /// What the last task has downloaded for the next one of its stage.
     pub read_ahead: RefCell<Option<(StageId, tidewater_datasource::ReadAhead)>>,
+    pub footers: RefCell<tidewater_datasource::FooterCache>,
     pub program_text: ByteCount,
 }
 
@@ -84,6 +85,7 @@ impl JobContext {
             exchanges,
             broadcasts: RefCell::default(),
             read_ahead: RefCell::default(),
+            footers: RefCell::default(),
             program_text: overhead.program_text(),
         }
     }

@@ -25,6 +25,7 @@ impl TableScan<'_> {
         let (columns, opener) = (schema_of(&branch.columns), attempt.services.input_files());
         let scan = tidewater_datasource::scan(input, split, columns, budget.input, opener);
         let mut scan = scan.with_spill_dir(attempt.temp_dir).with_dictionary_memory(budget.dictionaries);
+        scan = scan.with_footer_cache(&mut attempt.job.footers.borrow_mut());
         if attempt.job.budget_beside_broadcasts().is_exhausted_by(budget.input) {
             scan = scan.with_small_batches();
         }

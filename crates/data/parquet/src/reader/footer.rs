@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use tidewater_fileio::{ByteStream, OpenFile, RangeReader, Result, ScanError, ScanMemory, corrupt};
+use tidewater_fileio::{
+    ByteStream, FooterPart, OpenFile, RangeReader, Result, ScanError, ScanMemory, corrupt,
+};
 use tidewater_memory::MemoryReservation;
 
 use super::annotations::Annotations;
@@ -21,6 +23,11 @@ use super::thrift::{FieldType, ThriftReader, required};
 pub const MAGIC: &[u8; 4] = b"PAR1";
 /// About what the library allocates for each element of a schema.
 const ELEMENT_BYTES: usize = 640;
+/// This limits the index of any footer to 32 KiB.
+const MAX_INDEX_PARTS: u64 = 1024;
+/// The read-ahead for a footer of which only a part is needed.
+const INDEXED_READ_AHEAD: usize = 128 << 10;
+
 #[derive(Clone)]
 pub(super) struct ColumnChunk {
     pub bytes: Range<u64>,
@@ -79,7 +86,9 @@ impl Footer {
         };
         let start =
             (size - 8).checked_sub(length).ok_or_else(|| corrupt("its footer is longer than itself"))?;
-        let mut reader = file.reader_at(start..size - 8, budget.read_ahead / 2, budget)?;
+        let is_indexed = file.footer_index.as_ref().is_some_and(|index| index.get().is_some());
+        let read_ahead = if is_indexed && !file.is_remote() { INDEXED_READ_AHEAD } else { usize::MAX };
+        let mut reader = file.reader_at(start..size - 8, read_ahead.min(budget.read_ahead / 2), budget)?;
         let mut last = 0;
         loop {
             match reader.field(last)?.ok_or_else(|| corrupt("its footer has no schema"))? {
@@ -150,7 +159,6 @@ impl Footer {
         let mut selection =
             RowGroupSelection { chunks: vec![Vec::new(); wanted.len()], ..RowGroupSelection::default() };
         let (mut last, mut stated_rows) = (2, None);
-        let (mut chunks, mut statistics) = (Vec::new(), Vec::new());
         let mut known_orders = vec![false; wanted.len()];
         let mut has_row_groups = false;
         while let Some((id, kind)) = self.reader.field(last)? {
@@ -161,25 +169,7 @@ impl Footer {
                 (4, _) if has_row_groups => return Err(corrupt("its footer has two lists of row groups")),
                 (4, _) => {
                     has_row_groups = true;
-                    for _ in 0..self.reader.list()?.0 {
-                        statistics.clear();
-                        statistics.resize(is_needed.map_or(0, |_| self.leaves), Statistics::default());
-                        let Some((rows, middle)) = self.row_group(&mut chunks, &mut statistics)? else {
-                            continue;
-                        };
-                        let is_here = slice.contains(&middle);
-                        let is_pruned = is_here && is_needed.is_some_and(|it| !it(&statistics, rows));
-                        selection.pruned_row_groups += u64::from(is_pruned);
-                        selection.add(wanted, &chunks, rows, is_here && !is_pruned)?;
-                        let kept_bytes = selection
-                            .chunks
-                            .iter()
-                            .map(|kept| kept.capacity() * size_of::<ColumnChunk>())
-                            .sum();
-                        if kept_bytes > 2 * budget.read_ahead {
-                            return Err(budget.too_large(kept_bytes, "a list of row groups"));
-                        }
-                    }
+                    self.read_row_groups(wanted, slice, is_needed, budget, &mut selection)?;
                 }
                 (5, FieldType::LIST) => selection.calendar = Calendar::read(&mut self.reader)?,
                 (6, FieldType::BINARY) => selection.created_by = read_created_by(&mut self.reader)?,
@@ -202,18 +192,72 @@ impl Footer {
         Ok(selection)
     }
 
-    /// Reads a row group's column chunks, and their statistics unless `statistics` is empty. Returns its row count
+    /// Reads the list of row groups. It skips what the file's index shows to be outside the slice, or else fills that index.
+    fn read_row_groups(
+        &mut self,
+        wanted: &[LeafColumn],
+        slice: &Range<u64>,
+        is_needed: Option<IsNeeded>,
+        budget: &ScanMemory,
+        selection: &mut RowGroupSelection,
+    ) -> Result<()> {
+        let index = self.reader.file.footer_index.clone().unwrap_or_default();
+        let mut known_parts = index.get().into_iter().flatten();
+        let mut parts = Vec::new();
+        let mut chunks = Vec::new();
+        let mut statistics = vec![Statistics::default(); is_needed.map_or(0, |_| self.leaves)];
+        let mut needs_statistics = vec![false; self.leaves];
+        wanted.iter().for_each(|leaf| needs_statistics[leaf.index] = is_needed.is_some());
+        let count = self.reader.list()?.0;
+        let per_part = count.div_ceil(MAX_INDEX_PARTS).max(1);
+        let mut unread = self.reader.remaining();
+        for first in (0..count).step_by(per_part as usize) {
+            let is_outside =
+                |part: &&FooterPart| part.midpoints.end <= slice.start || slice.end <= part.midpoints.start;
+            if let Some(part) = known_parts.next().filter(is_outside) {
+                (unread.start, selection.file_rows) = (part.end, part.rows_so_far);
+                continue;
+            }
+            self.reader.seek(unread)?;
+            let mut midpoints = self.data.end..0;
+            for _ in 0..per_part.min(count - first) {
+                statistics.fill(Statistics::default());
+                let Some((rows, middle)) = self.row_group(&mut chunks, &mut statistics, &needs_statistics)?
+                else {
+                    continue;
+                };
+                midpoints = midpoints.start.min(middle)..midpoints.end.max(middle + 1);
+                let is_here = slice.contains(&middle);
+                let is_pruned = is_here && is_needed.is_some_and(|it| !it(&statistics, rows));
+                selection.pruned_row_groups += u64::from(is_pruned);
+                selection.add(wanted, &chunks, rows, is_here && !is_pruned)?;
+                let kept_bytes =
+                    selection.chunks.iter().map(|kept| kept.capacity() * size_of::<ColumnChunk>()).sum();
+                if kept_bytes > 2 * budget.read_ahead {
+                    return Err(budget.too_large(kept_bytes, "a list of row groups"));
+                }
+            }
+            unread = self.reader.remaining();
+            parts.push(FooterPart { midpoints, end: unread.start, rows_so_far: selection.file_rows });
+        }
+        index.get_or_init(|| parts);
+        self.reader.seek(unread)
+    }
+
+    /// Reads a row group's column chunks, and the statistics of the leaves that need them. Returns its row count
     /// and its midpoint, or `None` if it has no rows.
     fn row_group(
         &mut self,
         chunks: &mut Vec<ColumnChunkMetadata>,
         statistics: &mut [Statistics],
+        needs_statistics: &[bool],
     ) -> Result<Option<(u64, u64)>> {
         let (mut rows, leaves) = (None, self.leaves);
         chunks.clear();
         self.reader.fields(|reader, id, kind| match id {
             1 if reader.list()?.0 == leaves as u64 && chunks.is_empty() => (0..leaves).try_for_each(|leaf| {
-                buffered_column_chunk(reader, statistics.get_mut(leaf)).map(|chunk| chunks.push(chunk))
+                buffered_column_chunk(reader, statistics.get_mut(leaf).filter(|_| needs_statistics[leaf]))
+                    .map(|chunk| chunks.push(chunk))
             }),
             1 => Err(corrupt("a row group's columns are not the schema's")),
             3 => reader.zigzag().map(|count| rows = Some(count)),
@@ -303,7 +347,7 @@ impl ColumnChunkMetadata {
     }
 }
 
-/// Every split of a file decodes all of its column chunks, which is several times faster from a slice.
+/// Decoding a column chunk is several times faster from a slice.
 fn buffered_column_chunk(
     reader: &mut RangeReader,
     mut statistics: Option<&mut Statistics>,

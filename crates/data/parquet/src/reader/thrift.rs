@@ -27,7 +27,7 @@ const MAX_DEPTH: u32 = 16;
 
 pub(super) trait ThriftReader: ByteStream + Sized {
     /// Returns the id and type of a struct's next field, or `None` at its end. `last` is the previous field's id.
-    #[inline]
+    #[inline(always)]
     fn field(&mut self, last: i64) -> Result<Option<(i64, FieldType)>> {
         let [byte] = self.array()?;
         let id = match byte >> 4 {
@@ -39,6 +39,7 @@ pub(super) trait ThriftReader: ByteStream + Sized {
     }
 
     /// Reads a struct. `visit` must read or skip each field's value.
+    #[inline(always)]
     fn fields(&mut self, mut visit: impl FnMut(&mut Self, i64, FieldType) -> Result<()>) -> Result<()> {
         let mut last = 0;
         while let Some((id, kind)) = self.field(last)? {
@@ -88,14 +89,21 @@ pub(super) trait ThriftReader: ByteStream + Sized {
 
 impl<S: ByteStream> ThriftReader for S {}
 
+#[inline(always)]
 fn skip_value<S: ByteStream>(input: &mut S, kind: FieldType, depth: u32) -> Result<()> {
     match kind {
-        _ if depth > MAX_DEPTH => Err(corrupt("its metadata is nested too deeply")),
         FieldType::TRUE | FieldType::FALSE => Ok(()),
         FieldType::BYTE => input.skip(1),
         FieldType::I16 | FieldType::I32 | FieldType::I64 => input.varint().map(drop),
         FieldType::DOUBLE => input.skip(8),
         FieldType::BINARY => input.varint().and_then(|length| input.skip(length as usize)),
+        _ => skip_nested(input, kind, depth),
+    }
+}
+
+fn skip_nested<S: ByteStream>(input: &mut S, kind: FieldType, depth: u32) -> Result<()> {
+    match kind {
+        _ if depth >= MAX_DEPTH => Err(corrupt("its metadata is nested too deeply")),
         FieldType::LIST | FieldType::SET => match input.list()? {
             (length, FieldType::TRUE | FieldType::FALSE) => input.skip(length as usize),
             (length, kind) => (0..length).try_for_each(|_| skip_value(input, kind, depth + 1)),
