@@ -15,6 +15,7 @@
 mod allowed_paths;
 
 mod deletes;
+mod extremes;
 mod file_stamp;
 mod listing;
 mod merge;
