@@ -65,6 +65,8 @@ pub enum Operator {
     Head(u64),
     /// Adds a column with the hash of each row. The rows with the lowest hashes are a sample that is the same in every attempt.
     Hash,
+    /// Passes its rows on, and fails the job if there are fewer than this many.
+    AtLeast(u64),
 }
 
 /// The build side of a join, which every executor loads whole and keeps for its later tasks.
@@ -136,6 +138,7 @@ impl Operator {
             Self::Window(spec) => return spec.output_columns(&columns),
             Self::Generate { spec, kept_columns } => return spec.output_columns(&columns, *kept_columns),
             Self::Sort(spec) => columns.truncate(spec.kept_columns),
+            Self::AtLeast(_) => {}
             Self::Head(_) | Self::Hash => columns
                 .push(ColumnDef { name: "position".into(), data_type: SerializedType(DataType::Int64) }),
         }
@@ -152,7 +155,7 @@ impl Operator {
             Self::Window(spec) => spec.fits(input),
             Self::Sort(spec) => spec.fits(input),
             Self::Generate { spec, kept_columns } => spec.fits(input, *kept_columns),
-            Self::Head(_) | Self::Hash => true,
+            Self::Head(_) | Self::Hash | Self::AtLeast(_) => true,
         }
     }
 }

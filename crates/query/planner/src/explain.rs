@@ -159,6 +159,7 @@ impl PlanDescription<'_> {
                 |at: Vec<usize>| Vec::from_iter(at.iter().map(|&at| columns[at].name.as_str())).join(", ");
             lines.extend(match operator {
                 Operator::Project { .. } => None,
+                Operator::AtLeast(_) => Some("The scan has skipped the rows that the sample shows to be beyond the limit.".into()),
                 Operator::Hash => Some("It samples the rows, to divide a later sort among its tasks.".into()),
                 Operator::Join(at) => {
                     let BroadcastSize { name, rows, bytes } = &self.job.draft.broadcast_sizes[*at];

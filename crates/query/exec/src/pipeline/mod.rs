@@ -46,6 +46,7 @@ enum State<'a> {
     Head { wanted_rows: u64, next_position: i64 },
     Hash,
     Generate { spec: GenerateSpec, kept_columns: usize },
+    AtLeast { missing_rows: u64 },
 }
 
 pub fn compile_join(plan: &JoinPlan) -> Result<HashJoin, Failure> {
@@ -78,6 +79,7 @@ impl<'a> Pipeline<'a> {
                 }
                 Operator::Hash => State::Hash,
                 &Operator::Generate { spec, kept_columns } => State::Generate { spec, kept_columns },
+                &Operator::AtLeast(missing_rows) => State::AtLeast { missing_rows },
                 Operator::Window(spec) => State::Window(spec, None),
                 Operator::Sort(spec) => State::Sort(spec, None),
                 &Operator::Head(wanted_rows) => {
@@ -193,6 +195,10 @@ impl Step<'_> {
                     sink(&batch_of(count, arrays))
                 })
             }
+            State::AtLeast { missing_rows } => {
+                *missing_rows = missing_rows.saturating_sub(batch.num_rows() as u64);
+                sink(batch)
+            }
             State::Head { wanted_rows, next_position } => {
                 let count = (*wanted_rows).min(batch.num_rows() as u64);
                 let mut arrays = batch.slice(0, count as usize).columns().to_vec();
@@ -207,6 +213,11 @@ impl Step<'_> {
     fn flush(&mut self, sink: &mut Sink) -> Result<(), TaskError> {
         match &mut self.state {
             State::Project { .. } | State::Head { .. } | State::Hash | State::Generate { .. } => Ok(()),
+            State::AtLeast { missing_rows: 0 } => Ok(()),
+            State::AtLeast { .. } => Err(Failure::data(
+                "the input lacks rows that its sample had: it has changed, or has false statistics",
+            )
+            .into()),
             State::Join { prober, .. } => prober.take().map_or(Ok(()), |prober| prober.finish(sink)),
             State::Window(_, window) => window.take().map_or(Ok(()), |window| window.finish(sink)),
             State::Sort(spec, sorter) => {

@@ -9,6 +9,7 @@ mod flow;
 mod join;
 mod join_estimate;
 mod key_filter;
+mod limit_bound;
 mod sort;
 
 use std::collections::HashMap;

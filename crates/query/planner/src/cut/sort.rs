@@ -125,6 +125,7 @@ impl Cutter<'_> {
 
     fn sort_in_one_task(&mut self, mut flow: Flow, mut spec: SortSpec) -> Flow {
         let needs_exchange = flow.distribution != Distribution::OneTask || !has_room(&flow);
+        let mut check = None;
         if let Some(wanted) = spec.limit.map(|limit| (limit + spec.offset).min(i64::MAX as u64)) {
             if spec.order.is_empty() && flow.branches.iter().all(has_fixed_order) {
                 spec.order.push(SortColumn {
@@ -135,6 +136,10 @@ impl Cutter<'_> {
                 flow.push(&Operator::Head(wanted));
                 flow.columns = Operator::Head(wanted).output_columns(flow.columns, &[]);
             } else if needs_exchange {
+                if spec.order.first().is_some_and(|key| self.filter_by_sampled_bound(&mut flow, key, wanted))
+                {
+                    check = Some(Operator::AtLeast(wanted));
+                }
                 let kept_columns = flow.columns.len();
                 flow.push(&Operator::Sort(SortSpec {
                     limit: Some(wanted),
@@ -151,6 +156,7 @@ impl Cutter<'_> {
             let source = self.exchange("sort", vec![(&mut flow, Routing::Hash(Vec::new()))], None);
             flow = flow.read_from(source, Distribution::OneTask);
         }
+        check.iter().for_each(|check| flow.push(check));
         flow.push(&Operator::Sort(spec));
         flow
     }
