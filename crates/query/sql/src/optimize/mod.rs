@@ -1,13 +1,15 @@
-//! The optimizer. It makes three kinds of pass over a statement and its subplans:
+//! The optimizer. It makes four kinds of pass over a statement and its subplans:
 //!
 //! - `prune` removes the columns that nothing reads, and the operators that only compute those.
 //! - `late_columns` moves the columns that can fail above the joins and limits that do not read them.
 //! - `filters` moves each condition as far down as it may go. On the way, `joins` turns a join into a cheaper kind where a
 //!   condition allows that, `join_order` orders inner joins, `keys` makes keys of equalities that can fail, and
 //!   `windows` finds the windows of which only the first rows are needed.
+//! - `aggregates` computes once for each group what need not be computed for each row.
 //!
 //! One rule keeps the answer and the failures right: an expression that can fail never moves ahead of its guards.
 
+mod aggregates;
 mod conditions;
 mod estimate;
 mod filters;
@@ -31,5 +33,6 @@ pub fn optimize(plan: &mut Plan, estimator: &Estimator, root: &mut Rel, needed: 
         plan.subplans[subplan] = rel;
     }
     filters::push_down(plan, estimator, root);
+    aggregates::simplify(plan, root);
     prune::statement(plan, root, needed);
 }
