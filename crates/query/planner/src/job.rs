@@ -62,6 +62,7 @@ impl StagedJob {
         overrides: PlanOverrides,
     ) -> Result<Self, Failure> {
         let read_exchanges = order_exchanges(&mut draft);
+        group_files_by_holders(&mut draft);
         let mut physical = PhysicalPlan {
             stages: draft.stages.iter_mut().map(|it| std::mem::take(&mut it.stage)).collect(),
             exchanges: draft.exchanges.iter().map(|it| it.content.clone()).collect(),
@@ -350,6 +351,23 @@ fn together(phases: impl Iterator<Item = Phase>) -> Phase {
         load: all.load + phase.load,
         tasks: all.tasks.saturating_add(phase.tasks),
     })
+}
+
+/// Only adjacent files with the same holders can share a split. So a cluster table is read in the order of its files' holders,
+/// unless the order of its rows reaches the result.
+fn group_files_by_holders(draft: &mut DraftJob) {
+    let mut keeps_order = vec![false; draft.scans.len()];
+    for stage in &draft.stages {
+        for branch in &stage.stage.branches {
+            if let Source::Table(scan) = branch.source {
+                let has_head = branch.operators.iter().any(|it| matches!(it, Operator::Head(_)));
+                keeps_order[scan] |= has_head || stage.sink == StageSink::Files;
+            }
+        }
+    }
+    for (scan, _) in draft.scans.iter_mut().zip(keeps_order).filter(|(_, keeps_order)| !keeps_order) {
+        scan.table.files.sort_by(|one, other| one.holders().cmp(other.holders()));
+    }
 }
 
 /// If a branch reads one of the draft's `scans`, makes that the next of `inputs`.
