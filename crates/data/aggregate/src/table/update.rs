@@ -5,6 +5,8 @@
 //! records updates a register of sums and a register of maxima, and a wider state takes more passes. A vector that
 //! would be alone in its register, or that is mostly zero, is cheaper to update with scalar code.
 //!
+//! If the table has only one group, each vector is reduced in registers instead.
+//!
 //! A sum that overflows is recorded, and its carry is added to the next vector afterwards. So no value is lost.
 
 use arrow::buffer::ScalarBuffer;
@@ -50,11 +52,12 @@ enum Pass<'a> {
     Maximum(&'a UpdateInput),
 }
 
-/// A sum that wrapped, upwards or downwards.
+/// A sum that wrapped.
 struct Overflow {
     group: u32,
     vector: usize,
-    sign: i64,
+    /// How often, which is negative for downwards.
+    wraps: i64,
 }
 
 impl GroupTable {
@@ -63,6 +66,7 @@ impl GroupTable {
         let mut sums = Vec::new();
         let mut sparse_sums = Vec::new();
         let mut maxima = Vec::new();
+        let mut overflows = Vec::new();
         for ((vector, &op), records) in (self.schema.keys..).zip(self.schema.ops.iter()).zip(states) {
             if matches!(records, ColumnVector::Constant(word) if *word == op.identity()) {
                 continue;
@@ -71,6 +75,13 @@ impl GroupTable {
                 self.layout.offsets()[vector].position().expect("a place for each vector that is not zero");
             let source = || UpdateInput::new(vector, at, op, records, groups.len());
             match op {
+                MergeOp::Add { .. } | MergeOp::Min | MergeOp::Max if self.groups == 1 => {
+                    let held = &mut self.rows.words_mut()[at];
+                    let total = reduce(op, *held, records, groups.len());
+                    *held = total as i64;
+                    let wraps = ((total - i128::from(*held)) >> 64) as i64;
+                    overflows.extend((wraps != 0).then_some(Overflow { group: 0, vector, wraps }));
+                }
                 MergeOp::Add { .. } if looks_sparse(records) => sparse_sums.push(source()),
                 MergeOp::Add { .. } => sums.push(source()),
                 MergeOp::Min | MergeOp::Max => maxima.push(source()),
@@ -91,7 +102,6 @@ impl GroupTable {
         let mut passes = plan_passes(&sums, &maxima, width);
         passes.extend(sparse_sums.iter().map(Pass::SparseSum));
 
-        let mut overflows = Vec::new();
         for (first, groups) in (0..).step_by(STEP_ROWS).zip(groups.chunks(STEP_ROWS)) {
             let mut step =
                 UpdateStep { rows: self.rows.words_mut(), width, first, groups, overflows: &mut overflows };
@@ -101,7 +111,7 @@ impl GroupTable {
     }
 
     #[cold]
-    fn carry(&mut self, Overflow { group, vector, sign }: Overflow) {
+    fn carry(&mut self, Overflow { group, vector, wraps }: Overflow) {
         let Some(MergeOp::Add { carry }) = self.schema.op(vector) else { unreachable!("only sums wrap") };
         let next = vector + 1;
         if self.layout.offsets()[next] == RowOffset::Absent {
@@ -109,12 +119,31 @@ impl GroupTable {
         }
         let at = self.layout.offsets()[next].position().expect("the vector has just been given a place");
         let held = &mut self.rows.words_mut()[group as usize * self.layout.width() + at];
-        let (sum, wrapped) = held.overflowing_add(sign * carry);
+        let (sum, wrapped) = held.overflowing_add(wraps * carry);
         *held = sum;
         if wrapped {
-            self.carry(Overflow { group, vector: next, sign });
+            self.carry(Overflow { group, vector: next, wraps: wraps.signum() });
         }
     }
+}
+
+/// Merges a vector of `rows` records into a word as the table holds it.
+fn reduce(op: MergeOp, held: i64, records: &ColumnVector, rows: usize) -> i128 {
+    let is_sum = matches!(op, MergeOp::Add { .. });
+    if let (true, &ColumnVector::Constant(word)) = (is_sum, records) {
+        return i128::from(held) + i128::from(word) * rows as i128;
+    }
+    let (words, inversion) = (&records.words(rows)[..], inversion(Some(op)));
+    vectorized!(&mut (), |_nothing| {
+        if !is_sum {
+            return words.iter().fold(held, |held, word| held.max(word ^ inversion)).into();
+        }
+        let halves = |(high, low): (i64, i64), word: &i64| {
+            (high.wrapping_add(word >> 32), low.wrapping_add(word & 0xffff_ffff))
+        };
+        let (high, low) = words.iter().fold((0, 0), halves);
+        i128::from(held) + (i128::from(high) << 32) + i128::from(low)
+    })
 }
 
 /// Whether nearly all of a vector's first words are zero, as in a count of NULLs or an outer limb of a sum.
@@ -319,5 +348,5 @@ fn record_overflows(
 #[cold]
 #[inline(never)]
 fn record_overflow(overflows: &mut Vec<Overflow>, group: u32, source: &UpdateInput, addend: i64) {
-    overflows.push(Overflow { group, vector: source.vector, sign: addend.signum() });
+    overflows.push(Overflow { group, vector: source.vector, wraps: addend.signum() });
 }
