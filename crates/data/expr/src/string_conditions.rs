@@ -14,6 +14,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Int32Type, Schema, SchemaRef};
 use datafusion_common::{Result, ScalarValue};
 use datafusion_physical_expr::PhysicalExprRef;
+use tidewater_sys::vectorized;
 
 use crate::budget;
 use crate::compile::compile_as;
@@ -154,12 +155,19 @@ fn gather(words: &[u64], keys: &[i32]) -> BooleanBuffer {
     // A dictionary that fits one word needs no loads, which makes this a vector loop.
     let gathered = match *words {
         [word] => gather_words(keys, |_| word),
-        _ => gather_words(keys, |at| words[at.min(words.len() - 1)]),
+        _ => gather_words(keys, |at| words.get(at).copied().unwrap_or(0)),
     };
     BooleanBuffer::new(gathered.into(), 0, keys.len())
 }
 
 fn gather_words(keys: &[i32], word_at: impl Fn(usize) -> u64) -> Vec<u64> {
-    let bit = |(row, &key): (usize, &i32)| (word_at(key as usize / 64) >> (key & 63) & 1) << row;
-    keys.chunks(64).map(|keys| keys.iter().enumerate().map(bit).fold(0, |word, bit| word | bit)).collect()
+    let mut gathered = vec![0; keys.len().div_ceil(64)];
+    vectorized!(&mut gathered[..], |gathered| {
+        for (word, keys) in gathered.iter_mut().zip(keys.chunks(64)) {
+            for (row, &key) in keys.iter().enumerate() {
+                *word |= (word_at(key as u32 as usize / 64) >> (key & 63) & 1) << (row % 64);
+            }
+        }
+    });
+    gathered
 }

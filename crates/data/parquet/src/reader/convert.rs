@@ -2,6 +2,8 @@
 //!
 //! None of them rounds, truncates or wraps: a value that its column's type cannot hold is an error.
 
+use std::ops::RangeInclusive;
+
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{
     DataType, Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType, i256,
@@ -25,7 +27,7 @@ pub(super) fn each<const N: usize, T>(
 
 /// As [`each`], but stops at the first value that cannot be converted.
 #[inline]
-pub(super) fn try_each<const N: usize, T>(
+fn try_each<const N: usize, T>(
     plain: &[u8],
     out: &mut Vec<T>,
     convert: impl Fn([u8; N]) -> Result<T>,
@@ -33,19 +35,20 @@ pub(super) fn try_each<const N: usize, T>(
     plain.as_chunks().0.iter().try_for_each(|&bytes| convert(bytes).map(|value| out.push(value)))
 }
 
-/// An 8-bit or 16-bit integer, which Parquet stores in 32 bits.
+/// Appends 8-bit or 16-bit integers, which Parquet stores in 32 bits.
 #[inline]
-pub(super) fn narrow_signed<T: TryFrom<i32>>(bytes: [u8; 4]) -> Result<T> {
-    T::try_from(i32::from_le_bytes(bytes)).map_err(|_| out_of_range())
-}
-
-/// As [`narrow_signed`]. Some writers sign-extend unsigned values, so that a byte of 255 is stored as -1.
-#[inline]
-pub(super) fn narrow_unsigned<T: TryFrom<i32>>(bytes: [u8; 4]) -> Result<T> {
-    let modulus = 1 << (8 * size_of::<T>());
-    let stored = i32::from_le_bytes(bytes);
-    let value = if (-modulus / 2..0).contains(&stored) { stored + modulus } else { stored };
-    T::try_from(value).map_err(|_| out_of_range())
+pub(super) fn narrowed<T>(
+    plain: &[u8],
+    out: &mut Vec<T>,
+    valid: RangeInclusive<i32>,
+    narrow: impl Fn(i32) -> T,
+) -> Result<()> {
+    let stored = plain.as_chunks().0.iter().map(|&bytes| i32::from_le_bytes(bytes));
+    // Stopping at the first bad value would keep the loop scalar.
+    if stored.filter(|value| !valid.contains(value)).count() > 0 {
+        return Err(out_of_range());
+    }
+    each(plain, out, |bytes| narrow(i32::from_le_bytes(bytes)))
 }
 
 /// A two's complement number of at most 16 bytes.

@@ -13,9 +13,7 @@ use tidewater_fileio::{
 };
 use tidewater_sys::look_up;
 
-use super::convert::{
-    big_endian, decimal_from_bytes, each, int96_timestamps, narrow_signed, narrow_unsigned, try_each,
-};
+use super::convert::{big_endian, decimal_from_bytes, each, int96_timestamps, narrowed};
 use super::encodings::{
     SpilledDictionary, ValueBuffer, ValueEncoding, invalid_dictionary_index, plain_length,
 };
@@ -93,16 +91,17 @@ pub(super) fn value_decoder(
     Ok(match (leaf.physical, data_type) {
         (Type::BOOLEAN, _) => fixed(same, 1, |plain, _, out| each(plain, out, |[byte]| byte), scratch),
         (Type::INT32, DataType::Int8) => {
-            fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_signed::<i8>), scratch)
+            fixed(same, 4, |plain, _, out| narrowed(plain, out, -0x80..=0x7f, |it| it as i8), scratch)
         }
         (Type::INT32, DataType::Int16) => {
-            fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_signed::<i16>), scratch)
+            fixed(same, 4, |plain, _, out| narrowed(plain, out, -0x8000..=0x7fff, |it| it as i16), scratch)
         }
+        // Some writers sign-extend unsigned values, so that a byte of 255 is stored as -1.
         (Type::INT32, DataType::UInt8) => {
-            fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_unsigned::<u8>), scratch)
+            fixed(same, 4, |plain, _, out| narrowed(plain, out, -0x80..=0xff, |it| it as u8), scratch)
         }
         (Type::INT32, DataType::UInt16) => {
-            fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_unsigned::<u16>), scratch)
+            fixed(same, 4, |plain, _, out| narrowed(plain, out, -0x8000..=0xffff, |it| it as u16), scratch)
         }
         (Type::INT32 | Type::FLOAT, _) => {
             fixed(narrow(data_type, 4), 4, |plain, _, out| each(plain, out, i32::from_le_bytes), scratch)
@@ -310,8 +309,18 @@ impl ByteArrayDecoder {
     fn array(&self, ends: Vec<i32>, bytes: Vec<u8>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         let (offsets, bytes) = (OffsetBuffer::new(ends.into()), Buffer::from_vec(bytes));
         if self.is_text {
-            let text = StringArray::try_new(offsets, bytes, nulls);
-            return Ok(Arc::new(text.map_err(|_| corrupt("a string is not UTF-8"))?));
+            let splits_character =
+                |&offset: &i32| bytes.get(offset as usize).is_some_and(|byte| byte >> 6 == 0b10);
+            let is_valid = bytes.is_ascii()
+                || simdutf8::basic::from_utf8(&bytes).is_ok() && !offsets.iter().any(splits_character);
+            if !is_valid {
+                return Err(corrupt("a string is not UTF-8"));
+            }
+            let (offsets, bytes, nulls) =
+                BinaryArray::try_new(offsets, bytes, nulls).map_err(corrupt)?.into_parts();
+            // SAFETY: they are the parts of a valid array, and each value is UTF-8. Arrow's own check of text that is not
+            // ASCII takes as long as decompressing it.
+            return Ok(Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) }));
         }
         Ok(Arc::new(BinaryArray::try_new(offsets, bytes, nulls).map_err(corrupt)?))
     }
