@@ -116,8 +116,10 @@ impl StagedJob {
         let growth = if self.draft.stages[stage].sink == StageSink::Files { FILE_SPLIT_GROWTH } else { 1 };
         let bytes: ByteCount = own.clone().map(DraftScan::size).sum();
         let reads_objects = own.clone().any(|scan| scan.table.files.iter().any(|it| it.is_object_store()));
+        let read_bytes: f64 = own.clone().map(|scan| scan.estimate.column_bytes).sum();
         let rows: f64 = own.map(|scan| scan.estimate.rows).sum();
         let usual = self.cluster.split_size(ByteCount(bytes.0 * growth), rows * growth as f64, task_memory);
+        let usual = self.cluster.split_size_for_columns(usual, bytes, read_bytes, rows);
         let usual = if reads_objects { usual.max(self.cluster.min_object_split_size(bytes)) } else { usual };
         let size = |scan: &DraftScan| overrides.split_size.unwrap_or(usual.max(scan.estimate.min_split_size));
         branches.iter_mut().try_for_each(|branch| add_input(branch, &mut self.inputs, scans, open, size))

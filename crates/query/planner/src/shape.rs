@@ -108,6 +108,23 @@ impl ClusterModel {
         ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(PlanOverrides::MIN_SPLIT_SIZE.0), largest))
     }
 
+    /// Enlarges the `usual` splits of a scan that reads only `read_bytes` of its input. Short tasks combine few rows, and spend
+    /// much of their time starting.
+    pub fn split_size_for_columns(
+        self,
+        usual: ByteCount,
+        input: ByteCount,
+        read_bytes: f64,
+        rows: f64,
+    ) -> ByteCount {
+        const MIN_SPLITS_PER_SLOT: f64 = 3.0;
+        const ENOUGH_BYTES: f64 = (24 << 20) as f64;
+        const ENOUGH_ROWS: f64 = 5e6;
+        let splits = (read_bytes / ENOUGH_BYTES.min(usual.0 as f64)).max(rows / ENOUGH_ROWS);
+        let per_slot = (splits / f64::from(self.slots)).ceil().max(MIN_SPLITS_PER_SLOT);
+        usual.max(ByteCount(input.0 / (per_slot as u64 * u64::from(self.slots))))
+    }
+
     /// A task that its slot did not know of in advance waits for S3 twice, which takes as long as mapping 40 MB.
     pub fn min_object_split_size(self, input: ByteCount) -> ByteCount {
         const MIN_SPLITS_PER_SLOT: u64 = 4;
