@@ -410,7 +410,7 @@ impl<'a> ExchangePlanner<'a> {
             stored_bytes += runs.stored_bytes;
         }
 
-        let ranges = wanted_ranges.next_multiple_of(parts);
+        let ranges = self.ranges_of_full_buckets(wanted_ranges, runs).next_multiple_of(parts);
         let ways = f64::from(ranges / parts);
         let (buckets_per_range, is_one_pass) = self.buckets_for(runs, ranges, parts);
         let buckets = f64::from(buckets_per_range);
@@ -525,6 +525,20 @@ impl<'a> ExchangePlanner<'a> {
             stored_bytes: runs.stored_bytes * share,
             buffer: merger.buffer as f64,
         }
+    }
+
+    /// Adds a few ranges if each then needs one bucket fewer. Every bucket is a disk read in every spill.
+    fn ranges_of_full_buckets(self, ranges: u32, runs: RunEstimate) -> u32 {
+        let buckets = self.flow.memory_fills() / TARGET_FILL;
+        let per_range = (buckets / f64::from(ranges)).floor();
+        if self.flow.kind != ExchangeKind::Distinct
+            || per_range < 1.0
+            || self.cluster.spilled_share(runs.stored_bytes) == 0.0
+        {
+            return ranges;
+        }
+        let more = ((buckets / per_range).ceil() as u32).next_multiple_of(self.cluster.slots);
+        if more <= ranges + ranges / 5 { more } else { ranges }
     }
 
     /// The buckets in each range, and whether one fits a reducer's memory. It does not if buckets that small
