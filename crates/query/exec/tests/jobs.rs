@@ -3,6 +3,9 @@
 //! Every query runs in several ways: directly, through merge levels, in waves, in so little memory that it spills, and with each
 //! reduce task split into fragments. All must give the same rows.
 
+#[path = "jobs/scans.rs"]
+mod scans;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
@@ -11,7 +14,7 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
-use tidewater_datasource::{InputTable, PathOpener, decode_schema, resolve_table, scan_file};
+use tidewater_datasource::{FileOpener, InputTable, PathOpener, decode_schema, resolve_table, scan_file};
 use tidewater_exec::LocalJob;
 use tidewater_memory::WorkerBudget;
 use tidewater_planner::{PlanOverrides, PlanRequest};
@@ -48,6 +51,15 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
     let open = |name: &str| {
         resolve_table(folder.join(format!("{name}.csv#empty_rows=keep")).to_str().unwrap()).unwrap()
     };
+    plan_over(sql, open, Arc::new(PathOpener), overrides)
+}
+
+fn plan_over(
+    sql: &str,
+    open: impl Fn(&str) -> InputTable,
+    opener: Arc<dyn FileOpener>,
+    overrides: PlanOverrides,
+) -> JobPlan {
     let names = tidewater_sql::summarize(sql).unwrap().tables;
     let info = |name: &String| TableInfo {
         rows: None,
@@ -71,7 +83,7 @@ fn plan(sql: &str, folder: &Path, overrides: PlanOverrides) -> JobPlan {
         sql,
         query,
         tables: &tables,
-        open: Arc::new(PathOpener),
+        open: opener,
         workers: &Vec::from_iter((1..=WORKERS).map(member)),
         io_limits: Default::default(),
         is_encrypted: false,

@@ -205,3 +205,22 @@ fn a_subquery_may_follow_many_branches_of_a_case() {
     let sql = format!("SELECT sum(CASE {branches} WHEN k * 2 IN (SELECT v FROM b) THEN 1 END) FROM a");
     check(&sql, "Aggregate(NullAwareMark=(a, b))");
 }
+
+#[test]
+fn dependent_keys_and_shifted_sums_are_computed_for_each_group() {
+    let sizes = |sql: &str| {
+        inspect(&format!("WITH t AS (SELECT TRY_CAST(v AS INT) AS x, k FROM a) {sql}"), |statement| {
+            let plan = statement.plan();
+            let Relation::Aggregate { query, .. } = &plan.nodes[plan.root()].relation else {
+                panic!("{sql}")
+            };
+            (query.keys.len(), query.arguments.len())
+        })
+    };
+    assert_eq!(
+        sizes("SELECT k, k > 0, 'a', sum(x + 1), sum(2 + x), sum(x - 3) FROM t GROUP BY 1, 2, 3"),
+        (1, 1)
+    );
+    // These can overflow.
+    assert_eq!(sizes("SELECT k, k + 1, sum(k + 2), sum(k + 3) FROM t GROUP BY 1, 2"), (2, 2));
+}

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use tidewater_datasource::{PathOpener, build_input, cast_to_schema, resolve_table, scan};
+use tidewater_datasource::{FooterCache, PathOpener, build_input, cast_to_schema, resolve_table, scan};
 use tidewater_types::{ByteCount, ColumnUses, FailureKind, InputSplits, TaskError};
 
 const MEMORY: usize = 1 << 20;
@@ -36,8 +36,11 @@ fn batches(path: &Path, split_size: u64) -> Result<Vec<RecordBatch>, TaskError> 
     source.check_columns(&source.schema, &PathOpener)?;
     let input = build_input(&source, ByteCount(split_size), &PathOpener)?;
     let splits = InputSplits::new(&input);
-    let one =
-        |split| scan(&input, splits.get(&input, split), source.schema.clone(), MEMORY, Arc::new(PathOpener));
+    let mut footers = FooterCache::default();
+    let one = |split| {
+        scan(&input, splits.get(&input, split), source.schema.clone(), MEMORY, Arc::new(PathOpener))
+            .with_footer_cache(&mut footers)
+    };
     (0..splits.count()).flat_map(one).collect()
 }
 

@@ -23,7 +23,7 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use tempfile::TempDir;
-use tidewater_datasource::{PathOpener, build_input, resolve_table, scan};
+use tidewater_datasource::{FooterCache, PathOpener, build_input, resolve_table, scan};
 use tidewater_types::{ByteCount, InputSplits};
 
 use crate::{MEMORY, check_refused, read};
@@ -141,6 +141,57 @@ fn bounds_that_cannot_be_relied_on_are_not_used() {
     let bounds = Statistics::ByteArray(bounds.with_min_is_exact(false).with_max_is_exact(false));
     edit_row_groups(&path, |row_groups| set_statistics(&mut row_groups[0].columns_mut()[1], bounds));
     assert_eq!(prunable_row_groups(&path, 1), 0);
+}
+
+#[test]
+fn only_exact_and_reliable_bounds_stand_for_a_row_groups_extremes() {
+    let (_folder, path) = scratch();
+    let scanned = |column: usize| {
+        let source = resolve_table(path.to_str().unwrap()).unwrap();
+        let input = build_input(&source, ByteCount(WHOLE_FILE), &PathOpener).unwrap();
+        let columns = source.schema.project(&[column]).unwrap().into();
+        let scan =
+            scan(&input, InputSplits::new(&input).get(&input, 0), columns, MEMORY, Arc::new(PathOpener));
+        scan.with_only_extremes_of(vec![true]).next().unwrap().unwrap().column(0).clone()
+    };
+    write(&path, &two_columns(), plain());
+    assert_eq!(*scanned(0), Int64Array::from(vec![0, 399]));
+    assert_eq!(scanned(1).len(), 400);
+
+    let loose = ValueStatistics::new(Some(0), Some(1000), None, Some(0), false).with_max_is_exact(false);
+    edit_row_groups(&path, |groups| {
+        set_statistics(&mut groups[0].columns_mut()[0], Statistics::Int64(loose))
+    });
+    assert_eq!(scanned(0).len(), 400);
+    write(&path, &two_columns(), plain().set_created_by("Polars".into()));
+    assert_eq!(scanned(0).len(), 400);
+}
+
+#[test]
+fn later_splits_find_their_row_groups_among_thousands_in_any_order() {
+    let (_folder, path) = scratch();
+    let rows =
+        RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from_iter_values(0..3000)) as ArrayRef)]);
+    write(&path, &rows.unwrap(), plain().set_max_row_group_row_count(Some(1)));
+    edit_row_groups(&path, |groups| groups[500..2000].reverse());
+    let source = resolve_table(path.to_str().unwrap()).unwrap();
+    let input = build_input(&source, ByteCount(7000), &PathOpener).unwrap();
+    let splits = InputSplits::new(&input);
+    let mut footers = FooterCache::default();
+    for split in (0..splits.count()).rev() {
+        let scan =
+            || scan(&input, splits.get(&input, split), source.schema.clone(), MEMORY, Arc::new(PathOpener));
+        assert!(scan().with_footer_cache(&mut footers).map(Result::unwrap).eq(scan().map(Result::unwrap)));
+    }
+}
+
+#[test]
+fn text_must_be_utf8_in_each_value() {
+    let (_folder, path) = scratch();
+    for values in [[&b"a"[..], b"\xff"], [b"\xc3", b"\xa9"]] {
+        write_physical::<ByteArrayType>(&path, "binary x (UTF8)", &values.map(ByteArray::from), false);
+        check_refused(&path, &["not UTF-8"]);
+    }
 }
 
 #[test]
