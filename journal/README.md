@@ -107,7 +107,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Position independence and resident code](position-independence.md) | The fixed address stays in the default build but not in the container image, and only workers under 2 GiB keep unmapping their code | |
 | [Resident code that depended on how the binary was installed](large-folios.md) | Cut the program into mappings of 64 KiB, so that a page fault cannot map a whole folio. **Partly superseded** by [single-page-faults.md](single-page-faults.md) | |
 | [Starting an executor cheaply, with less resident code](single-page-faults.md) | Register the program with `userfaultfd`, so that a fault maps one page | `355b0bb` |
-| [Lending a small worker's idle memory](lending-idle-memory.md) | The task borrows the memory for large messages, and is restarted if one arrives | `d88b23f` |
+| [Lending a small worker's idle memory](lending-idle-memory.md) | The task borrowed the memory for large messages. **Removed**, because it could break the cap | `d88b23f` |
 | [Why a busy leader exceeded its cap](reply-memory.md) | Requests take turns, so that one step builds few large replies | |
 
 ## Reading input
@@ -115,6 +115,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | Subject | Decision | Commit |
 |---|---|---|
 | [Streaming Parquet pages](streaming-parquet-pages.md) | We wrote our own decoder, because one page can exceed the memory cap | `7a74232` |
+| [Reading less for short queries](reading-less.md) | Bound a sort by the sample, take extremes from statistics, index footers, and size splits by their columns | |
 | [Large compressed pages](large-compressed-pages.md) | Stream LZ4, and restart a row group when a window does not fit | `f228ba3` |
 | [How far to trust a Parquet file](trusting-parquet-files.md) | Use statistics only from listed writers, and never truncate a value | `6529ba9` |
 | [Decoding Spark's files](decoding-spark-files.md) | Make one zstd call for each page, specialise the common loops, and do less for each file | `8470aa4` |

@@ -1,5 +1,7 @@
 # Lending a small worker's idle memory
 
+**The loan has been [removed](#why-it-was-removed).**
+
 **The problem.** On eight workers of 64 MiB, the rollup's distinct stage read its runs 35 KiB at a time, while a worker peaked at 48 MiB, and
 at 43 once [only the code that runs was resident](single-page-faults.md). A read's size is a spill times a span, divided by the whole shuffle,
 so it grows with the square of a task's memory.
@@ -97,3 +99,30 @@ The worker measures itself only before each task. If it outgrows its own budgets
 | Transfers of a half or an eleventh of the window, not a third. 8 MiB for serving | None was faster, and most runs were slower |
 | Not trimming the heap between tasks | Not built. Its page faults are under 1% of the samples |
 | Lending large workers' idle task memory to their runs | Not built. An earlier trial gained 2% on workers of 1,800 MiB, whose tasks had idle memory only because their splits were small |
+
+## Why it was removed
+
+A large frame recalled the loan before it was read. But the worker's other memory, such as a leader's records, was measured only before a task. The loan had
+taken the slack that absorbs such growth, so the cap held by luck. The highest peak seen was 60.5 MiB of 64.
+
+| Way to make it safe | Verdict |
+|---|---|
+| Measure the worker every few milliseconds | Not built. It is still a race |
+| Count the worker's allocations, and kill the borrower inside the one that passes the budget | Not built. It misses fragmentation, stacks and code |
+| Give the worker an `RLIMIT_DATA` during the loan, and recall it when an allocation fails | Not built. Starting a thread would fail too, outside our allocator |
+| **No loan. Get larger reads within the task's own limit** | Chosen |
+
+We had believed that the loan gave much longer spans. With 6.2 MiB it did not: rounding left them at 12.5 MB, against 10 MB without it, and a split still took two
+spills. So the planner now adds up to a fifth more ranges if each then needs one bucket fewer, which gives 11.3 MB. The fetch window grew from 3.5 to 4.6 MiB.
+
+These are two series of alternated runs of the strict rollup, beside other work on the same disk. Every answer was exact.
+
+| | Job, seconds | Distinct stage | Disk reads | Peak |
+|---|---|---|---|---|
+| With the loan | 21.2, 20.9, 21.0 | 8.8, 8.9, 8.6 | | 49 MiB |
+| Without | 23.6, 22.7, 21.7 | 10.7, 10.0, 9.8 | | 46 MiB |
+| With the loan, later | 16.7, 16.7, 16.6 | 7.2, 6.8, 7.2 | 284,000 | 49 MiB |
+| Without, with fuller buckets and the larger window | 17.7, 17.6, 17.0 | 7.8, 7.5, 7.4 | 310,000 | 44 MiB |
+
+So on a busy disk the loan gained 7%, and gains about 4.5% over its replacement. That is the price of a cap that needs no recall, and of 350 fewer lines. The two parts of
+the replacement were not timed apart.

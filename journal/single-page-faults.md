@@ -40,10 +40,10 @@ together stop both.
 On the 48 slow workers, with a direct exchange and this change alone, a clean night fell from 16.9 s to 14.9. With a worker lost at 80% it fell from
 18.4 s to 16.1. The highest peak fell from 43.8 MiB to 39.0. Each figure is from one run, and every answer was exact.
 
-The memory that this frees is what a small worker now [lends to its task](lending-idle-memory.md).
+The memory that this frees is what a small worker for a while [lent to its task](lending-idle-memory.md).
 
 **The old way remains** for older kernels, and for seccomp profiles that deny `userfaultfd`, as the default ones of containers do. Such a
-worker starts executors as slowly as before, and lends nothing.
+worker starts executors as slowly as before.
 
 ## The executor that was replaced after each S3 task
 

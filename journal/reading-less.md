@@ -1,0 +1,49 @@
+# Reading less for short queries
+
+**The problem.** ClickBench's queries took 1.9 times as long as in DuckDB by geometric mean, and some took 30 times as long.
+
+**How it was measured.** The queries have ClickBench's shapes and numbers, on the 100 million generated rows of `bench/standard.py`. One worker had 8 cores of a busy
+machine. Each figure is the seconds of the map stage, in the best of up to three runs. Another 0.07 to 0.15 s passed outside the job.
+
+## What each change gained
+
+| Cause | Change | Query | Before | After |
+|---|---|---|---|---|
+| `x <> ''` took 200 ns for each empty value | Compare the length | 13 | 2.92 | 0.67, with the next |
+| Each of 192 tasks decoded a footer of 20,000 column chunks | An executor's first task leaves an index of at most 32 KiB | 2 | 0.34 | 0.10 |
+| Tasks of half a million rows combine little | Size splits by the columns read | 16 | 0.70, and 0.15 to group | 0.42, and 0.07 |
+| `ORDER BY` with `LIMIT` read every row | A bound from the sample | 24 | 3.18 | 0.05 |
+| `min` and `max` did too | The bounds of row groups stand for their rows | 7 | About 0.1, with the index | 0.04 |
+| Ninety sums of `x + n` | `sum(x) + n * count(x)` | 30 | 4.10 | 0.15 |
+| Keys such as `x - 1` beside `x` | Compute them for each group | 36 | 0.73, and 0.21 to group | 0.42, and 0.13, with the index |
+| Updates of one group wait for each other | Reduce them in registers | 4 | 0.28 | 0.12 |
+| UTF-8, small integers and dictionary conditions were scalar | SIMD | 26 | 0.24 | 0.13, with the larger splits |
+
+The first cause was on nobody's list, and slowed nine queries. The bytes of an empty constant have no valid address. `memcmp` reads them with a masked load, which
+the processor handles slowly if the page is missing.
+
+## Pruning for a limit
+
+| Option | Verdict |
+|---|---|
+| Tasks share their current last key, as DuckDB's threads do | Not built. A task's output would depend on timing, so a recomputed run could differ from the one that its reader had counted |
+| Each task prunes by its own last key, and reads both ends of its split first | Not built. A split of a large table has only a few row groups, so it would save little |
+| **The planner filters by the sample's `n`th key** | Chosen. Every task gets the same ordinary filter, in S3 too |
+
+A false sample could now lose rows, which no other estimate can. So the last task fails the job unless `n` rows arrive. If they do, they include the true first `n`.
+
+The sample starts at the table's first row, but its last stratum may be 6% from the end. So the latest rows of a table in time order cost up to 6% of a scan. A filter that
+fewer than `2n` sampled rows pass gets no bound.
+
+## Splits
+
+Splits of 363 MiB, two for each slot, were as fast as any for narrow columns. We chose at least three for each slot, and stop at 24 MiB of columns or 5 million rows, so that
+the tasks of a large job, and the cost of losing one, stay as they were.
+
+Small files of a cluster table shared a task only if they were adjacent and had the same holders. The planner now sorts them by their holders, unless their order reaches the result.
+
+## What was not built
+
+- **`count(*)` from the footer.** It takes 0.03 s as it is.
+- **A faster exact median.** h2o's sixth query takes 3.1 s, against DuckDB's 0.45. Written by hand with `row_number()` over a window, it took 1.5 s, and a window that only
+  brings each group together took as long. That plan sends every row, so it would lose where values repeat, and the optimizer has no sample to choose by.
