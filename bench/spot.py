@@ -157,6 +157,8 @@ def run_night(options: argparse.Namespace, night: str, seed: int, known: dict[st
         )
         fleet.dismiss()
     main = reports["totals"]
+    if options.logs:
+        (options.logs / f"{night}-{seed}.json").write_text(json.dumps(reports))
     peaks = [worker["peak_rss_bytes"] / 2**20 for report in reports.values() for worker in report["workers"]]
     return {
         "night": night,
@@ -188,7 +190,7 @@ def parse() -> argparse.Namespace:
     add("--seeds", type=int, nargs="+", default=[1], help="a night with faults runs once for each")
     add("--known", nargs="+", default=[], metavar="NIGHT=SECONDS", help="nights that need not run again")
     add("--limit-s", type=float, default=900, help="give up a statement after this long (%(default)s)")
-    add("--logs", type=Path, metavar="FOLDER", help="append the workers' logs to files here")
+    add("--logs", type=Path, metavar="FOLDER", help="keep the workers' logs and the jobs' reports here")
     add("--hosts", type=lambda text: text.split(","), help="the machines, which take the workers in turn")
     add("--index", type=int, default=0, help="this machine's position in --hosts")
     add("--at", type=float, help="when the night starts. Leave time to make the input and to start the workers")
