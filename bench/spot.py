@@ -108,7 +108,7 @@ def rollup(fleet: Fleet, name: str, rows: int, due: float) -> dict[str, Any]:
     """Runs the rollup at that time of day, and saves it under this name."""
     report = fleet.folder / f"{name}.json"
     words = ["run", fleet.call("scans", "sql"), "--table", f"scans={scans(fleet.options, rows)}"]
-    command = fleet.command(*words, "--save", name, "--report", report)
+    command = fleet.command(*words, "--save", name, "--report", report, *fleet.options.run_option)
     time.sleep(max(0, due - time.time()))
     started, client_mib = time.time(), 0
     with subprocess.Popen(command, env=fleet.environment, stderr=subprocess.DEVNULL) as client:
@@ -187,6 +187,7 @@ def parse() -> argparse.Namespace:
     add("--memory-mib", type=int, default=64, help="the cap of each (%(default)s)")
     add("--core-share", type=float, default=0.08, help="the cores of each (%(default)s)")
     add("--network-rate", default="20MB", help="the link of each to the others (%(default)s)")
+    add("--run-option", action="append", default=[], help="for `tidewater run`, as in --run-option=--levels=1")
     add("--seeds", type=int, nargs="+", default=[1], help="a night with faults runs once for each")
     add("--known", nargs="+", default=[], metavar="NIGHT=SECONDS", help="nights that need not run again")
     add("--limit-s", type=float, default=900, help="give up a statement after this long (%(default)s)")

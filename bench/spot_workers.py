@@ -51,7 +51,9 @@ class Fleet:
         for worker in range(size):
             self.start(worker)
         if options.index == 0:
-            self.call("cluster", "init", "--cluster", ",".join(map(self.address, range(FOUNDERS))))
+            founders = ",".join(map(self.address, range(FOUNDERS)))
+            # Another machine may still be making its input.
+            self.call("cluster", "init", "--cluster", founders, "--leader-timeout", f"{START_TIMEOUT_S}s")
         deadline = time.time() + START_TIMEOUT_S
         while sum(worker["state"] == "up" for worker in self.status()) < size:
             if time.time() > deadline:
@@ -82,7 +84,7 @@ class Fleet:
         flags = {
             "data": self.folder / str(worker),
             "runtime-dir": self.runtime_folder,
-            "listen": f"0.0.0.0:{FIRST_PORT + worker}" if len(set(self.hosts)) > 1 else self.address(worker),
+            "listen": self.address(worker) if self.hosts[0].startswith("127.") else f"0.0.0.0:{FIRST_PORT + worker}",
             "advertise": self.address(worker),
             "peers": self.seeds,
             "failure-domain": f"machine-{worker}",
