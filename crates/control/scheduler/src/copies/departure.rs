@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use crate::execution::Execution;
 use crate::graph::TaskGraph;
-use crate::ids::TaskId;
+use crate::ids::{TaskId, WorkerIdx};
 
 /// Nothing is recomputed to save less time than this.
 const MIN_MOVING_TIME_S: f64 = 1.0;
@@ -21,6 +22,16 @@ pub struct Departure {
 
 pub fn run_bytes(graph: &TaskGraph, task: TaskId) -> f64 {
     graph[task.stage].metrics.mean_run_bytes().max(1) as f64
+}
+
+/// Call this for a worker that has more runs than are worth moving. The runs that it is still making would be recomputed too.
+pub fn restart_maps_elsewhere(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
+    let graph = &execution.graph;
+    let makes_run = |&task: &TaskId| graph[task.stage].is_map() && !graph.writes_files(task);
+    for task in Vec::from_iter(execution.attempts.tasks_on(worker).filter(makes_run)) {
+        execution.cancel(task, worker, now);
+        execution.requeue_if_stopped(task, now);
+    }
 }
 
 impl Departure {

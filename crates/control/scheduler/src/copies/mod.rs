@@ -20,6 +20,8 @@ use crate::job::JobInfo;
 use crate::{holders, lineage, redirects};
 
 const MAX_COPIES_PER_HOLDER: usize = 3;
+/// A run of this size fills a link by itself. Several at once would all end late, and all be lost if the holder is.
+const MIN_BYTES_TO_COPY_ALONE: f64 = 4e6;
 /// This bounds the leader's memory. Runs that are accepted after that many get no copy.
 const MAX_SPARE_HOLDERS: usize = 24 << 10;
 /// A run that could not be copied to this many workers is probably corrupt, which its readers will find.
@@ -194,6 +196,9 @@ impl Copier {
         }
         let departure = self.departures.entry(holder).or_insert_with(|| Departure::new(now));
         let recomputed = departure.take_faster_to_recompute(graph, &mut unmoved, bytes_in_flight, slots, now);
+        if !recomputed.is_empty() {
+            departure::restart_maps_elsewhere(execution, holder, now);
+        }
         moved.into_iter().chain(recomputed).for_each(|task| lineage::retire(execution, task, now));
         self.outgoing.entry(holder).or_default().waiting = unmoved.into_iter().map(InputRun::of).collect();
     }
@@ -213,9 +218,12 @@ impl Copier {
 
     fn start_copies(&mut self, execution: &mut Execution, holder: WorkerIdx, now: Duration) {
         let mut outgoing = self.outgoing.remove(&holder).unwrap_or_default();
-        while outgoing.in_flight < MAX_COPIES_PER_HOLDER
-            && let Some(task) = outgoing.waiting.pop().map(|run| run.task())
-        {
+        while let Some(task) = outgoing.waiting.last().map(|run| run.task()) {
+            let is_large = departure::run_bytes(&execution.graph, task) >= MIN_BYTES_TO_COPY_ALONE;
+            if outgoing.in_flight >= if is_large { 1 } else { MAX_COPIES_PER_HOLDER } {
+                break;
+            }
+            outgoing.waiting.pop();
             if let Some((_, run)) = execution.graph.accepted(task).filter(|&(current, _)| current == holder)
                 && !self.in_flight.contains_key(&run)
                 && self.failures.get(&run).is_none_or(|&failures| failures < MAX_FAILURES_PER_RUN)
