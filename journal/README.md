@@ -145,6 +145,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 |---|---|---|
 | [Saving a large result](saving-results.md) | Send a result's replicas while it is being written. **Partly superseded** by [other-workloads.md](other-workloads.md), which encodes the sums | `f328802` |
 | [Atomic output without a rename](output-to-s3.md) | The folder has one owner, and `_SUCCESS` is written last | `f85f17f` |
+| [Writing straight to the output](direct-output.md) | Tasks stage the files, and the job commits lists of them. Partitioned rows take a quarter of the time | |
 | [The workers write the output](workers-write-output.md) | Workers stage the files, and the client commits one attempt of each. The entry also covers partitioned output | |
 | [Committing to a Delta table](delta-commits.md) | An ordinary export to a new folder, and one commit with a transaction id | |
 | [Replacing partitions](replacing-partitions.md) | One intent record that is always rolled forward, and no rewrite of a plain folder from itself. It supersedes the entries on such rewrites | |

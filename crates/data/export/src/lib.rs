@@ -13,13 +13,18 @@
 //!
 //! Every attempt puts the same rows in the file of a given name. Attempts differ at most in how they encode
 //! those rows.
+//!
+//! A job can also stage its result itself, which saves storing and reading it. See [`DirectOutput`].
 
+mod direct;
 mod length;
 mod local_time;
 mod partition;
 mod rewrite;
 mod staging;
+mod writer;
 
+use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -30,10 +35,11 @@ use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::format;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ensure_valid};
 
+pub use crate::direct::{DirectOutput, DirectWriter, Listing, MAX_LISTING_SIZE, ReachableOutput};
 pub use crate::local_time::with_time_zone;
 pub use crate::partition::{PartitionValues, check_partition_columns, with_offset_in_names};
-use crate::staging::Stager;
-pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea};
+pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea, StagingLimits};
+use crate::staging::{Place, Stager};
 
 /// The limit on an encoded [`ExportTask`], which a worker must hold while the task waits for a slot.
 pub const MAX_TASK_BYTES: usize = 256 << 10;
@@ -45,19 +51,38 @@ const COPY_BUFFER_BYTES: u64 = 4 << 20;
 const COPY_OVERHEAD_BYTES: u64 = COPY_BUFFER_BYTES + (5 << 20);
 /// The parts that fit in this are sent as fast as a disk can read them.
 const MAX_PART_MEMORY: u64 = 40 << 20;
+const MEMORY_PER_DIRTY_BYTE: usize = 5;
 
 /// Consecutive files of a result, which become one output file in each partition that they have rows for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExportTask {
-    /// The task's position in the result. File names sort by it, so they keep the order of the rows.
-    pub index: u32,
-    /// Identifies the contents of `files`.
-    pub id: FileId,
+    pub name: FileName,
     pub files: Vec<InputFile>,
     pub rows: u64,
     /// Without this, the task has one file, and copies it byte for byte.
     pub rewrite: Option<Rewrite>,
     pub staging: StagingArea,
+}
+
+/// The name of a file of the output. Names sort in the order of the rows. See [`tidewater_datasource::is_exported_file_name`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FileName {
+    /// The position in the result of the task that wrote it.
+    pub index: u32,
+    /// Tells the file from those of other results, and from the task's other files in its partition.
+    pub id: FileId,
+}
+
+impl FileName {
+    pub fn after(self, files: u64) -> Self {
+        Self { id: FileId(self.id.0.wrapping_add(files)), ..self }
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "part-{:06}-{}.parquet", self.index, self.id)
+    }
 }
 
 /// How to decode a result and encode it again.
@@ -98,16 +123,16 @@ impl ExportTask {
         self.files.iter().map(|file| file.size).sum()
     }
 
-    /// See [`tidewater_datasource::is_exported_file_name`].
-    fn file_name(&self) -> String {
-        format!("part-{:06}-{}.parquet", self.index, self.id)
-    }
-
     /// Runs one attempt on this thread.
     pub fn run(&self, context: &ExportContext) -> ExportOutcome {
-        let stager = Stager::open(&self.staging, context)?;
+        let for_copy = context.memory.0.saturating_sub(COPY_OVERHEAD_BYTES).min(MAX_PART_MEMORY) as usize;
+        let stager = Place::open(&self.staging, context.allowed)?.with_limits(StagingLimits {
+            dirty_bytes: context.memory.as_usize() / MEMORY_PER_DIRTY_BYTE,
+            upload_memory: if self.rewrite.is_some() { 0 } else { for_copy },
+            temp_dir: context.temp_dir.into(),
+        });
         let files = match &self.rewrite {
-            Some(rewrite) => rewrite::run(self, rewrite, &stager, context)?,
+            Some(rewrite) => rewrite::run(self, rewrite, stager, context)?,
             None => vec![self.copy(&stager, context)?],
         };
         ensure_valid(
@@ -121,8 +146,7 @@ impl ExportTask {
         ensure_valid(self.files.len() == 1, "a copy has one file")?;
         let size = self.files[0].size.0;
         let source = context.opener.open(&self.files[0])?;
-        let part_memory = context.memory.0.saturating_sub(COPY_OVERHEAD_BYTES).min(MAX_PART_MEMORY);
-        let mut writer = stager.create(self.file_name(), self.size())?.with_memory(part_memory as usize);
+        let mut writer = stager.create(self.name.to_string(), self.size(), 1)?;
         let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&(0..size.min(COPY_BUFFER_BYTES))));
         for start in (0..size).step_by(COPY_BUFFER_BYTES as usize) {
             let filled = source.read(start..size.min(start + COPY_BUFFER_BYTES), &mut buffer)?;

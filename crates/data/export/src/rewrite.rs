@@ -1,63 +1,85 @@
 //! Decodes a task's files, and writes their rows again with other types or in partitions.
 //!
-//! As in Spark's `FileFormatWriter`, the rows are first sorted by their partition, so that only one file is open at a
-//! time. Memory therefore does not grow with the number of partitions. The sort is stable.
+//! Each partition gets one file, whatever the memory. The rows of those that do not fit beside the first ones are sorted by
+//! their partition, and written afterwards. The sort is stable.
 
 use arrow::array::{Array, ArrayRef, BinaryArray, BinaryBuilder, RecordBatch};
-use arrow::compute::{CastOptions, cast_with_options, partition};
+use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, SchemaRef};
 use arrow::error::ArrowError;
-use tidewater_datasource::{InputTable, ResultWriter, cast_to_schema, decode_schema, scan_file};
+use tidewater_datasource::{InputTable, cast_to_schema, decode_schema, scan_file};
 use tidewater_expr::{decimal_to_float, float_to_decimal};
 use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, InputFile, InputFormat, TaskError, ensure_valid};
 
 use crate::length::fit_to_length;
-use crate::partition::{PartitionValues, folder_name, format_value};
-use crate::staging::{StagedWriter, Stager};
-use crate::{ExportContext, ExportOutcome, ExportTask, Rewrite, StagedFile, local_time};
+use crate::staging::Stager;
+use crate::writer::{PartitionedWriter, internal, take_rows};
+use crate::{ExportContext, ExportOutcome, ExportTask, Rewrite, local_time};
 
 /// The reader, the sorter and the writer each get the memory divided by this. The rest is for batches in flight, and
 /// for the part of an upload or the dirty pages of a file.
 const MEMORY_SHARES: usize = 5;
 
+/// A [`Rewrite`] that has been decoded and checked.
+pub(crate) struct Conversion {
+    result_schema: SchemaRef,
+    schema: SchemaRef,
+    pub keys: Vec<usize>,
+}
+
+impl Conversion {
+    pub fn new(rewrite: &Rewrite) -> Result<Self, TaskError> {
+        let result_schema = decode_schema(&rewrite.result_schema)?;
+        let schema = decode_schema(&rewrite.output_schema)?;
+        let keys = rewrite.partition_columns.clone();
+        let columns = schema.fields().len();
+        ensure_valid(columns == result_schema.fields().len(), "its schemas differ in length")?;
+        ensure_valid(keys.iter().all(|&key| key < columns), "a partition column does not exist")?;
+        Ok(Self { result_schema, schema, keys })
+    }
+
+    pub fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch, Failure> {
+        cast_exactly(&cast_to_schema(rows, &self.result_schema)?, &self.schema)
+    }
+}
+
 pub(crate) fn run(
     task: &ExportTask,
     rewrite: &Rewrite,
-    stager: &Stager,
+    stager: Stager,
     context: &ExportContext,
 ) -> ExportOutcome {
-    let result_schema = decode_schema(&rewrite.result_schema)?;
-    let schema = decode_schema(&rewrite.output_schema)?;
-    let keys = &rewrite.partition_columns;
-    let columns = schema.fields().len();
-    ensure_valid(columns == result_schema.fields().len(), "its schemas differ in length")?;
-    ensure_valid(keys.iter().all(|&key| key < columns), "a partition column does not exist")?;
-
+    let conversion = Conversion::new(rewrite)?;
+    let Conversion { result_schema, schema, keys } = &conversion;
     let memory = context.memory.as_usize() / MEMORY_SHARES;
-    let mut batches =
-        task.files.iter().flat_map(|file| read(file, &result_schema, memory, context)).map(|batch| {
-            (context.report_progress)()?;
-            Ok::<_, TaskError>(cast_exactly(&cast_to_schema(&batch?, &result_schema)?, &schema)?)
-        });
-    let mut output = PartitionedWriter { task, keys, stager, memory, open: None, staged: Vec::new() };
-    if keys.is_empty() {
-        // A result with no rows still gets a file, which tells readers its columns.
-        output.write_to(PartitionValues::new(), &RecordBatch::new_empty(schema.clone()))?;
-        batches.try_for_each(|batch| output.write_to(PartitionValues::new(), &batch?))?;
-        return output.finish();
-    }
+    let name = task.name;
+    let mut output =
+        PartitionedWriter::new(stager, keys.clone(), memory, task.size(), move || name.to_string());
+    // A result with no rows and no partitions still gets a file, which tells readers its columns.
+    output.write(&RecordBatch::new_empty(schema.clone()))?;
 
     let mut sorter = ExternalSorter::new(None, memory, context.temp_dir, || _ = (context.report_progress)());
-    let mut rows = 0;
-    for batch in batches {
-        let batch = batch?;
-        sorter.push(&sort_keys(&batch, keys, rows)?, &tidewater_sort::encode(&batch)?)?;
-        rows += batch.num_rows() as u64;
-    }
-    for sorted in sorter.finish()? {
+    let mut sorted_rows = 0;
+    for batch in task.files.iter().flat_map(|file| read(file, result_schema, memory, context)) {
         (context.report_progress)()?;
-        output.write_sorted(&tidewater_sort::decode(schema.clone(), &sorted?.1)?)?;
+        let batch = conversion.apply(&batch?)?;
+        let refused = output.write(&batch)?;
+        if !refused.is_empty() {
+            let rest = take_rows(&batch, refused)?;
+            sorter.push(&sort_keys(&rest, keys, sorted_rows)?, &tidewater_sort::encode(&rest)?)?;
+            sorted_rows += rest.num_rows() as u64;
+        }
+    }
+    output.close_files(|_| true)?;
+    for sorted in sorter.finish()? {
+        let mut rest = tidewater_sort::decode(schema.clone(), &sorted?.1)?;
+        while rest.num_rows() > 0 {
+            (context.report_progress)()?;
+            rest = take_rows(&rest, output.write(&rest)?)?;
+            // The partitions before a refused row are complete.
+            output.close_files(|file| rest.num_rows() > 0 || file.idle_rows > 0)?;
+        }
     }
     output.finish()
 }
@@ -139,69 +161,4 @@ fn cast_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef, String> {
 /// so invents digits that the cast back does not reveal.
 fn is_float_to_decimal(from: &DataType, to: &DataType) -> bool {
     matches!((from, to), (DataType::Float32 | DataType::Float64, DataType::Decimal128(..)))
-}
-
-fn internal(error: ArrowError) -> Failure {
-    Failure::internal(format!("cannot partition the result: {error}"))
-}
-
-/// Writes one file for each partition. The rows of a partition must arrive together.
-struct PartitionedWriter<'a> {
-    task: &'a ExportTask,
-    keys: &'a [usize],
-    stager: &'a Stager,
-    memory: usize,
-    open: Option<OpenPart>,
-    staged: Vec<StagedFile>,
-}
-
-struct OpenPart {
-    partition: PartitionValues,
-    writer: ResultWriter<StagedWriter>,
-    rows: u64,
-}
-
-impl PartitionedWriter<'_> {
-    fn write_sorted(&mut self, batch: &RecordBatch) -> Result<(), TaskError> {
-        let keys: Vec<_> = self.keys.iter().map(|&key| batch.column(key).clone()).collect();
-        for rows in partition(&keys).map_err(internal)?.ranges() {
-            let values = keys.iter().map(|column| format_value(column, rows.start));
-            let values = values.collect::<Result<_, _>>().map_err(|error| {
-                Failure::data(format!("a partition value cannot be written as text: {error}"))
-            })?;
-            self.write_to(values, &batch.slice(rows.start, rows.len()))?;
-        }
-        Ok(())
-    }
-
-    fn write_to(&mut self, partition: PartitionValues, batch: &RecordBatch) -> Result<(), TaskError> {
-        let stored: Vec<_> = (0..batch.num_columns()).filter(|column| !self.keys.contains(column)).collect();
-        let rows = batch.project(&stored).map_err(internal)?;
-        if self.open.as_ref().is_none_or(|open| open.partition != partition) {
-            self.close()?;
-            let mut path = String::new();
-            for (&key, value) in self.keys.iter().zip(&partition) {
-                path += &folder_name(batch.schema_ref().field(key), value.as_deref())?;
-                path.push('/');
-            }
-            let file = self.stager.create(path + &self.task.file_name(), self.task.size())?;
-            let writer = ResultWriter::new(file, rows.schema(), self.memory)?;
-            self.open = Some(OpenPart { partition, writer, rows: 0 });
-        }
-        let open = self.open.as_mut().expect("a file was just opened");
-        open.rows += rows.num_rows() as u64;
-        open.writer.write(&rows)
-    }
-
-    fn close(&mut self) -> Result<(), TaskError> {
-        if let Some(OpenPart { partition, writer, rows }) = self.open.take() {
-            self.staged.push(writer.finish()?.finish(partition, rows)?);
-        }
-        Ok(())
-    }
-
-    fn finish(mut self) -> ExportOutcome {
-        self.close()?;
-        Ok(self.staged)
-    }
 }

@@ -5,26 +5,24 @@
 //! both see the same storage. It never overwrites a file, and never makes one visible.
 
 use std::fs::{File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use rustix::fs::{Advice, Mode, OFlags};
+use rustix::fs::{Access, Advice, AtFlags, Mode, OFlags};
 use serde::{Deserialize, Serialize};
-use tidewater_datasource::STARTED_MARKER;
+use tidewater_datasource::{AllowedPaths, STARTED_MARKER};
 use tidewater_s3::{MultipartWriter, S3Url};
 use tidewater_types::{ByteCount, Failure, TaskError};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{ExportContext, PartitionValues, StagedFile};
+use crate::{FileName, PartitionValues, StagedFile};
 
 /// The start of the name of a staging folder.
 pub const STAGING_PREFIX: &str = ".tidewater-staged-";
 /// The start of the name of a file in a staging folder.
 pub const ATTEMPT_PREFIX: &str = "attempt-";
-/// Dirty pages count against a worker's cgroup, so a file is flushed each time they reach its memory divided by this.
-const MEMORY_PER_DIRTY_BYTE: u64 = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StagingArea {
@@ -32,6 +30,9 @@ pub enum StagingArea {
     Folder(PathBuf),
     /// The URL of the output's own folder, which has a `_STARTED` marker.
     S3(String),
+    /// The URL of a folder that is claimed only once the job has succeeded. Until then, an upload that the client has begun
+    /// and never completes stands for the marker.
+    UnclaimedS3 { url: String, name: FileName, upload: String },
 }
 
 /// Where the bytes of a staged file are.
@@ -59,57 +60,88 @@ impl StagedData {
     }
 }
 
+/// What the files that one attempt has open may use together.
+pub struct StagingLimits {
+    /// Dirty pages count against a worker's cgroup, so files are flushed before they have more than this.
+    pub dirty_bytes: usize,
+    /// An upload sends as many parts at once as fit in this, and at least one.
+    pub upload_memory: usize,
+    pub temp_dir: PathBuf,
+}
+
 /// A staging area that this process may write to.
-pub(crate) enum Stager {
-    Folder { folder: Arc<File>, max_dirty_bytes: u64 },
+pub(crate) struct Stager {
+    place: Place,
+    limits: StagingLimits,
+}
+
+#[derive(Clone)]
+pub(crate) enum Place {
+    Folder(Arc<File>),
     S3(S3Url),
 }
 
-impl Stager {
-    pub fn open(area: &StagingArea, context: &ExportContext) -> Result<Self, TaskError> {
+impl Place {
+    pub fn open(area: &StagingArea, allowed: &AllowedPaths) -> Result<Self, TaskError> {
         let unusable = || {
             let message = "the output folder is not mounted there, or is not under --allow-path";
             TaskError::UnsuitableWorker(Failure::data(message))
         };
+        let allowed_folder = |url: &str| {
+            let is_allowed = |folder: &S3Url| allowed.allows_object(&folder.join(STARTED_MARKER).to_string());
+            S3Url::parse(url)?.filter(is_allowed).ok_or_else(unusable)
+        };
         match area {
             StagingArea::Folder(path) => {
-                let (folder, real_path) = context.allowed.open_folder(path).ok_or_else(unusable)?;
-                let name = real_path.file_name().unwrap_or_default().to_string_lossy();
-                let max_dirty_bytes = context.memory.0 / MEMORY_PER_DIRTY_BYTE;
-                let stager = Self::Folder { folder: Arc::new(folder), max_dirty_bytes };
-                name.starts_with(STAGING_PREFIX).then_some(stager).ok_or_else(unusable)
-            }
-            StagingArea::S3(url) => {
-                let marker = S3Url::parse(url)?.ok_or_else(unusable)?.join(STARTED_MARKER);
-                if !context.allowed.allows_object(&marker.to_string()) {
+                let (folder, real_path) = allowed.open_folder(path).ok_or_else(unusable)?;
+                if !real_path.file_name().unwrap_or_default().to_string_lossy().starts_with(STAGING_PREFIX) {
                     return Err(unusable());
                 }
-                marker.head()?;
-                Ok(Self::S3(S3Url::parse(url)?.ok_or_else(unusable)?))
+                rustix::fs::accessat(&folder, ".", Access::WRITE_OK, AtFlags::empty())
+                    .map_err(|error| write_error(error.into()))?;
+                Ok(Self::Folder(folder.into()))
+            }
+            StagingArea::S3(url) => {
+                let folder = allowed_folder(url)?;
+                folder.join(STARTED_MARKER).head()?;
+                Ok(Self::S3(folder))
+            }
+            StagingArea::UnclaimedS3 { url, name, upload } => {
+                let folder = allowed_folder(url)?;
+                folder.join(&name.to_string()).probe_upload(upload)?;
+                Ok(Self::S3(folder))
             }
         }
     }
 
-    /// Starts the file that is to be published at `path` within the output.
-    pub fn create(&self, path: String, expected: ByteCount) -> Result<StagedWriter, TaskError> {
-        let sink = match self {
-            Self::Folder { folder, max_dirty_bytes } => {
+    pub fn with_limits(self, limits: StagingLimits) -> Stager {
+        Stager { place: self, limits }
+    }
+}
+
+impl Stager {
+    /// Starts the file that is to be published at `path` within the output, as one of this many `open_files`.
+    pub fn create(
+        &self,
+        path: String,
+        expected: ByteCount,
+        open_files: usize,
+    ) -> Result<StagedWriter, TaskError> {
+        let max_dirty_bytes = self.limits.dirty_bytes / open_files;
+        let sink = match &self.place {
+            Place::Folder(folder) => {
                 let attempt = rand::random();
                 let file = create_new(folder, &StagedData::file_name(attempt)).map_err(write_error)?;
                 // Not every file system has owners and modes.
                 let _ = share_like(&file, folder);
-                Sink::File(StagingFile {
-                    folder: folder.clone(),
-                    file,
-                    attempt,
-                    hasher: Box::default(),
-                    dirty_bytes: 0,
-                    max_dirty_bytes: *max_dirty_bytes,
-                })
+                Sink::File { folder: folder.clone(), file, attempt, hasher: Box::default() }
             }
-            Self::S3(folder) => Sink::Upload(folder.join_path(&path)?.start_upload()?.expecting(expected.0)),
+            Place::S3(folder) => {
+                let upload = folder.join_path(&path)?.start_upload()?.expecting(expected.0);
+                Sink::Upload { upload: upload.with_memory(self.limits.upload_memory), spool: None }
+            }
         };
-        Ok(StagedWriter { path, size: 0, sink })
+        Ok(StagedWriter { path, size: 0, sink, dirty_bytes: 0, max_dirty_bytes })
     }
 }
 
@@ -117,69 +149,96 @@ pub(crate) struct StagedWriter {
     path: String,
     size: u64,
     sink: Sink,
+    dirty_bytes: usize,
+    max_dirty_bytes: usize,
 }
 
 enum Sink {
-    File(StagingFile),
-    Upload(MultipartWriter),
+    File {
+        folder: Arc<File>,
+        file: File,
+        attempt: u64,
+        hasher: Box<Xxh3>,
+    },
+    /// The spool has the bytes that follow the upload's, up to its current position.
+    Upload {
+        upload: MultipartWriter,
+        spool: Option<File>,
+    },
 }
 
-struct StagingFile {
-    folder: Arc<File>,
-    file: File,
-    attempt: u64,
-    hasher: Box<Xxh3>,
-    dirty_bytes: u64,
-    max_dirty_bytes: u64,
-}
+impl StagedWriter {
+    /// Makes an upload collect its next parts in a temporary file. It then takes memory only while it sends them, so any
+    /// number of uploads can be open.
+    pub fn spooled(mut self, stager: &Stager) -> Result<Self, TaskError> {
+        if let Sink::Upload { spool, .. } = &mut self.sink {
+            *spool = Some(tempfile::tempfile_in(&stager.limits.temp_dir).map_err(spool_error)?);
+        }
+        Ok(self)
+    }
 
-impl StagingFile {
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.hasher.update(bytes);
-        self.file.write_all(bytes)?;
-        self.dirty_bytes += bytes.len() as u64;
-        if self.dirty_bytes >= self.max_dirty_bytes {
-            self.file.sync_data()?;
-            let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+    pub fn append(&mut self, mut bytes: &[u8]) -> Result<(), TaskError> {
+        self.dirty_bytes += bytes.len();
+        let file = match &mut self.sink {
+            Sink::File { file, hasher, .. } => {
+                hasher.update(bytes);
+                file.write_all(bytes).map_err(write_error)?;
+                Some(file)
+            }
+            Sink::Upload { upload, spool: None } => upload.append(bytes).map(|()| None)?,
+            Sink::Upload { upload, spool: Some(spool) } => {
+                let capacity = upload.bytes_sent_at_once() as u64;
+                while let Some(last) = bytes.split_off(..(capacity - self.size % capacity) as usize) {
+                    self.size += last.len() as u64;
+                    spool.write_all(last).map_err(spool_error)?;
+                    drain(spool, upload)?;
+                    upload.flush()?;
+                }
+                spool.write_all(bytes).map_err(spool_error)?;
+                Some(spool).filter(|_| capacity > self.max_dirty_bytes as u64)
+            }
+        };
+        self.size += bytes.len() as u64;
+        if let Some(file) = file.filter(|_| self.dirty_bytes >= self.max_dirty_bytes) {
+            file.sync_data().map_err(write_error)?;
+            let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
             self.dirty_bytes = 0;
         }
         Ok(())
     }
 
-    fn finish(self) -> io::Result<StagedData> {
-        self.file.sync_all()?;
-        create_new(&self.folder, &StagedData::checksum_name(self.attempt, self.hasher.digest()))?;
-        Ok(StagedData::File { attempt: self.attempt })
-    }
-}
-
-impl StagedWriter {
-    /// Lets an upload send as many parts at once as fit in this memory.
-    pub fn with_memory(self, bytes: usize) -> Self {
-        match self.sink {
-            Sink::Upload(upload) => Self { sink: Sink::Upload(upload.with_memory(bytes)), ..self },
-            Sink::File(_) => self,
-        }
-    }
-
-    pub fn append(&mut self, bytes: &[u8]) -> Result<(), TaskError> {
-        self.size += bytes.len() as u64;
-        match &mut self.sink {
-            Sink::File(file) => file.append(bytes).map_err(write_error),
-            Sink::Upload(upload) => Ok(upload.append(bytes)?),
-        }
-    }
-
     pub fn finish(self, partition: PartitionValues, rows: u64) -> Result<StagedFile, TaskError> {
         let data = match self.sink {
-            Sink::File(file) => file.finish().map_err(write_error)?,
-            Sink::Upload(upload) => {
+            Sink::File { folder, file, attempt, hasher } => {
+                file.sync_all().map_err(write_error)?;
+                create_new(&folder, &StagedData::checksum_name(attempt, hasher.digest()))
+                    .map_err(write_error)?;
+                StagedData::File { attempt }
+            }
+            Sink::Upload { mut upload, spool } => {
+                spool.map_or(Ok(()), |mut spool| drain(&mut spool, &mut upload))?;
                 let (id, parts) = upload.finish()?;
                 StagedData::Upload { id, parts }
             }
         };
         Ok(StagedFile { path: self.path, partition, rows, size: ByteCount(self.size), data })
     }
+}
+
+fn drain(spool: &mut File, upload: &mut MultipartWriter) -> Result<(), TaskError> {
+    const BUFFER_BYTES: usize = 128 << 10;
+    let length = spool.stream_position().map_err(spool_error)? as usize;
+    let mut buffer = vec![0; BUFFER_BYTES];
+    for start in (0..length).step_by(BUFFER_BYTES) {
+        let chunk = &mut buffer[..BUFFER_BYTES.min(length - start)];
+        spool.read_exact_at(chunk, start as u64).map_err(spool_error)?;
+        upload.append(chunk)?;
+    }
+    spool.rewind().map_err(spool_error)
+}
+
+fn spool_error(error: io::Error) -> TaskError {
+    TaskError::Local(format!("cannot keep a part of an upload in a temporary file: {error}"))
 }
 
 impl Write for StagedWriter {

@@ -84,6 +84,14 @@ impl S3Url {
         })
     }
 
+    /// Fails unless this process can add parts to the upload, which is useless afterwards.
+    pub fn probe_upload(&self, id: &String) -> Result<()> {
+        // Some stores refuse concurrent requests for one part.
+        let part = std::process::id() as usize % MAX_PARTS;
+        let put = async |store: AmazonS3| store.put_part(&self.key, id, part, "probe".into()).await;
+        self.call(TransferDirection::Upload, put).map(drop)
+    }
+
     /// Makes an upload's object appear, unless it exists. The arguments come from [`MultipartWriter::finish`].
     pub fn complete_upload(&self, id: &String, parts: &[String]) -> Result<()> {
         let parts = parts.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
@@ -108,7 +116,7 @@ impl S3Url {
             // Some stores answer for an upload that has ended as they do for a missing permission. Aborting a new
             // upload tells the two apart.
             Err(error) if error.kind == S3ErrorKind::Rejected => {
-                let probe = self.start_upload()?.id.take().expect("it is not finished");
+                let probe = self.start_upload()?.leave_open();
                 self.send_abort(&probe)
             }
             outcome => outcome,
@@ -141,6 +149,13 @@ pub struct MultipartWriter {
 }
 
 impl MultipartWriter {
+    pub const MIN_MEMORY: usize = PART_BYTES;
+
+    /// Returns the upload's id, and neither sends a part nor aborts it.
+    pub fn leave_open(mut self) -> String {
+        self.id.take().expect("it is not finished")
+    }
+
     /// Makes the parts large enough for an object of twice this size. Call it before [`Self::append`].
     pub fn expecting(mut self, bytes: u64) -> Self {
         self.part_bytes = part_bytes_for(bytes);
@@ -165,6 +180,18 @@ impl MultipartWriter {
             bytes = later;
         }
         Ok(())
+    }
+
+    pub fn bytes_sent_at_once(&self) -> usize {
+        (self.memory / self.part_bytes).max(1) * self.part_bytes
+    }
+
+    /// Sends every part that is full, and so frees its memory.
+    pub fn flush(&mut self) -> Result<()> {
+        if self.buffer.len() == self.part_bytes {
+            self.send_part()?;
+        }
+        self.wait_until_sending(0)
     }
 
     /// Sends the last part, and returns the upload's id and the ETags of its parts.

@@ -43,7 +43,7 @@ pub use environment::{QueryEnvironment, UTC, time_zone_of};
 pub use error::{Error, Result, run_blocking};
 pub use founding::InitializedCluster;
 pub use options::JobOptions;
-pub use output::{ExportSummary, OutputLocation, OutputOptions, OutputRequest};
+pub use output::{ExportSummary, JobStaging, OutputLocation, OutputOptions, OutputRequest};
 pub use planner::{
     Explanation, PLANNER_ARGUMENT, ParameterMessage, Planner, PlannerLimits, PlannerPool, bind_parameters,
     planner_main,

@@ -112,6 +112,11 @@ pub(crate) fn with_inputs(schema: Bytes, inputs: &[PathInput]) -> Bytes {
     [&schema, &record[..], &(record.len() as u32).to_le_bytes(), MARK].concat().into()
 }
 
+/// Gives an encoded schema the record that `other` has.
+pub(crate) fn with_inputs_of(schema: Bytes, other: &[u8]) -> Bytes {
+    with_inputs(schema, &inputs_after(other).unwrap_or_default())
+}
+
 /// The result of a job from a client of 0.2.0 has no record.
 fn inputs_after(schema: &[u8]) -> Option<Vec<PathInput>> {
     let (rest, length) = schema.strip_suffix(MARK)?.split_last_chunk()?;

@@ -43,6 +43,7 @@ pub struct PreparedJob {
     pub(crate) plan: JobPlan,
     /// The job may be refused only for lack of this much disk. The plan has an estimate, which may be far too high.
     pub(crate) min_disk: ByteCount,
+    pub(crate) suits_direct_output: bool,
     /// The version of each of the plan's inputs that is a cluster table.
     pub(crate) reads: Vec<Option<CatalogVersion>>,
     pub(crate) fingerprint: RequestFingerprint,
@@ -68,6 +69,7 @@ impl PreparedJob {
             fingerprint: fingerprint(&plan.sql, &[], InputFingerprint::Absent, &options),
             reads: vec![None; plan.inputs.len()],
             min_disk: plan.peak_disk,
+            suits_direct_output: false,
             plan,
             as_of: client.cluster().await?.as_of,
             statement: None,
@@ -97,6 +99,7 @@ impl PreparedJob {
             statement,
             mut snapshots,
             may_skip_log,
+            ..
         } = self;
         snapshots.extend(store_long_lists(client, &mut plan, &mut reads).await?);
         plan.destination.mode = mode_to_send(plan.destination.table.as_deref(), plan.destination.mode);

@@ -10,6 +10,7 @@ use tidewater_datasource::{
     FileOpener, InputTable, SplitScan, cast_to_schema, decode_schema, prefetch_files, scan_file,
     without_null_types,
 };
+use tidewater_export::DirectOutput;
 use tidewater_expr::PruningPredicate;
 use tidewater_types::{Failure, InputFormat, StoredFile, TableManifest, TableState, TaskError};
 
@@ -30,6 +31,8 @@ pub struct TableSnapshot {
     pub(crate) name: Option<String>,
     /// Whether all files are known to have been written for one query.
     pub(crate) is_from_a_query: bool,
+    /// If this is present, some files may list staged files in place of rows.
+    pub(crate) direct: Option<DirectOutput>,
     manifest: TableManifest,
     schema: SchemaRef,
     pub(crate) lease: Lease,
@@ -83,14 +86,17 @@ impl TableSnapshot {
             (ClientReply::NotFound, _) => return Ok(None),
             _ => return Err(unexpected_reply()),
         };
+        let mut schema = decode_schema(&manifest.schema)?.as_ref().clone();
+        let direct = DirectOutput::remove_from(&mut schema)?.filter(|_| name.is_none());
         // Release 0.2.0 stored the null type, and then inserted files that have an INT in its place.
-        let schema = without_null_types(&*decode_schema(&manifest.schema)?);
+        let schema = without_null_types(&schema);
         let is_from_a_query = name.is_none();
         Ok(Some(Self {
             client: client.clone(),
             version,
             name,
             is_from_a_query,
+            direct,
             manifest,
             schema,
             lease,
@@ -126,7 +132,8 @@ impl TableSnapshot {
 
     /// Returns the rows in order. The iterator blocks, so do not drive it on the runtime's own threads.
     pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
-        read(self.source(), None, self.opener.clone()).map(|batch| Ok(batch?))
+        let refusal = self.direct.as_ref().map(|_| Err(crate::output::not_stored()));
+        refusal.into_iter().chain(read(self.source(), None, self.opener.clone())).map(|batch| Ok(batch?))
     }
 
     pub(crate) fn source(&self) -> InputTable {

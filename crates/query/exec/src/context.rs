@@ -18,6 +18,7 @@ use tidewater_types::{
     StageSource, StoredFile, TaskDescription, TaskError,
 };
 
+use crate::direct::OutputAccess;
 use crate::exchange::ExchangeContext;
 use crate::pipeline::BroadcastCache;
 use crate::services::{InputStats, WorkerServices};
@@ -34,6 +35,7 @@ pub struct JobContext {
     /// What the last task has downloaded for the next one of its stage.
     pub read_ahead: RefCell<Option<(StageId, tidewater_datasource::ReadAhead)>>,
     pub footers: RefCell<tidewater_datasource::FooterCache>,
+    pub output_access: OutputAccess,
     pub program_text: ByteCount,
 }
 
@@ -86,6 +88,7 @@ impl JobContext {
             broadcasts: RefCell::default(),
             read_ahead: RefCell::default(),
             footers: RefCell::default(),
+            output_access: OutputAccess::default(),
             program_text: overhead.program_text(),
         }
     }

@@ -1,9 +1,12 @@
-//! Writes a task's rows as Parquet files, each of which is saved with its replicas.
+//! Writes a task's rows as Parquet files, each of which is saved with its replicas, or else straight to the job's output.
+
+use std::io::Write;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_batch::{MAX_BATCH_ROWS, RowSizes, SizeLimit};
 use tidewater_datasource::{ResultWriter, decode_schema};
+use tidewater_export::DirectWriter;
 use tidewater_expr::ColumnDef;
 use tidewater_memory::OperatorBudgets;
 use tidewater_types::{TaskError, ensure_valid};
@@ -16,6 +19,7 @@ use crate::services::ResultFile;
 const ROW_GROUPS_PER_FILE: usize = 64;
 /// The writer decodes a batch's dictionaries, which can make it far larger. So it gets this much at a time.
 const PIECE: SizeLimit = SizeLimit { rows: MAX_BATCH_ROWS, bytes: 512 << 10 };
+const LISTING_BUFFER_BYTES: usize = 512 << 10;
 
 pub struct FileWriter<'a> {
     attempt: &'a TaskContext<'a>,
@@ -24,6 +28,8 @@ pub struct FileWriter<'a> {
     schema: SchemaRef,
     /// The columns of the rows, if the files are for later stages and not the result.
     materialized: Option<Vec<ColumnDef>>,
+    /// While this is present, the rows go there.
+    direct: Option<DirectWriter>,
     open: Option<OpenFile>,
 }
 
@@ -43,7 +49,15 @@ impl<'a> FileWriter<'a> {
         };
         let fits = schema.fields().len() == columns.len() && !columns.is_empty();
         ensure_valid(fits, "its files do not fit their rows")?;
-        Ok(Self { attempt, budget, schema, materialized: (!is_result).then_some(columns), open: None })
+        let direct = attempt.job.output_access.writer(attempt, &schema, budget)?;
+        Ok(Self {
+            attempt,
+            budget,
+            schema,
+            materialized: (!is_result).then_some(columns),
+            direct,
+            open: None,
+        })
     }
 
     pub fn write(&mut self, rows: &RecordBatch) -> Result<(), TaskError> {
@@ -58,6 +72,23 @@ impl<'a> FileWriter<'a> {
     }
 
     fn write_piece(&mut self, rows: &RecordBatch, bytes: usize) -> Result<(), TaskError> {
+        let Some(direct) = &mut self.direct else { return self.store(rows, bytes) };
+        let refused = direct.write(rows).inspect_err(|_| self.attempt.job.output_access.give_up())?;
+        refused.map_or(Ok(()), |rows| self.save_listing().and_then(|()| self.store(&rows, bytes)))
+    }
+
+    fn save_listing(&mut self) -> Result<(), TaskError> {
+        let finished = self.direct.take().map(DirectWriter::finish).transpose();
+        let listing = finished.inspect_err(|_| self.attempt.job.output_access.give_up())?;
+        let Some(listing) = listing.filter(|listing| !listing.files.is_empty()) else { return Ok(()) };
+        let bytes = listing.encode()?;
+        let mut file = self.attempt.services.create_result_file(LISTING_BUFFER_BYTES)?;
+        file.write_all(&bytes)
+            .map_err(|error| TaskError::Local(format!("cannot write the result: {error}")))?;
+        file.save(listing.files.iter().map(|file| file.rows).sum())
+    }
+
+    fn store(&mut self, rows: &RecordBatch, bytes: usize) -> Result<(), TaskError> {
         let memory = self.budget.result_writer();
         let file = match &mut self.open {
             Some(file) => file,
@@ -80,6 +111,7 @@ impl<'a> FileWriter<'a> {
     }
 
     pub fn finish(mut self) -> Result<(), TaskError> {
+        self.save_listing()?;
         self.save()
     }
 }

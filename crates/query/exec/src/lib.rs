@@ -26,6 +26,7 @@
 //! reaches the rest of the cluster only through [`WorkerServices`].
 
 mod context;
+mod direct;
 mod exchange;
 mod files;
 mod local;

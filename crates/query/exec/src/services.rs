@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidewater_datasource::FileOpener;
+use tidewater_datasource::{AllowedPaths, FileOpener};
 use tidewater_run::{Buckets, SpillSink};
 use tidewater_types::{AttemptId, TaskDescription, TaskError, WorkerId};
 
@@ -26,6 +26,11 @@ pub trait WorkerServices {
 
     /// Starts the attempt's output run. Returns the path of its file, and the sink for its spills.
     fn create_run(&self, buckets: Buckets) -> Result<(PathBuf, Box<dyn SpillSink + '_>), TaskError>;
+
+    /// Returns where the task may stage files of the job's output, if anywhere.
+    fn output_paths(&self, _uses_s3: bool) -> Option<&AllowedPaths> {
+        None
+    }
 
     /// Starts a file of the result, with `memory` bytes of buffers for writing it and its replicas.
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError>;

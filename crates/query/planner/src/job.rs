@@ -27,6 +27,10 @@ const WHOLE_FILES: ByteCount = tidewater_types::MAX_FILE_SIZE;
 const ASSUMED_PRODUCERS_PER_SLOT: u32 = 3;
 /// Each task writes files of its own, so a stage that writes files has splits that are this many times larger.
 const FILE_SPLIT_GROWTH: u64 = 4;
+/// A smaller result costs little to store and export.
+const MIN_DIRECT_OUTPUT: ByteCount = ByteCount::mib(16);
+/// If tasks write less than this, their files are better combined by an export.
+const MIN_DIRECT_TASK_OUTPUT: ByteCount = ByteCount::mib(2);
 
 pub struct StagedJob {
     pub cluster: ClusterModel,
@@ -315,6 +319,13 @@ impl StagedJob {
             Some((_, sample)) => sample.result_bytes(),
             None => self.draft.stages[stage].file_bytes,
         }
+    }
+
+    /// An aggregation's result is always stored, since it is small beside the work that it would take to compute it again.
+    pub fn suits_direct_output(&self, shape: &JobShape) -> bool {
+        let last = self.stages.len() - 1;
+        let least = MIN_DIRECT_OUTPUT.0.max(MIN_DIRECT_TASK_OUTPUT.0 * u64::from(shape.phases[last].tasks));
+        !self.physical.aggregations.iter().any(|plan| plan.is_last) && self.file_bytes(last) >= least as f64
     }
 
     pub fn estimate(&self, shape: &JobShape) -> CostEstimate {

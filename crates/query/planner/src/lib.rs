@@ -75,6 +75,8 @@ pub struct PlannedJob {
     /// The disk that the job needs however unlike the sample its input is.
     pub min_disk: ByteCount,
     pub estimated_result_size: ByteCount,
+    /// Whether the tasks should write the result straight to its output, if it has one.
+    pub suits_direct_output: bool,
 }
 
 /// Plans a job. This function blocks, because it reads a sample of each input.
@@ -146,7 +148,15 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let tables = job.inputs.iter().chain(&job.side_inputs).map(|it| job.draft.scans[it.scan].read.table);
     let min_disk = ByteCount(min_disk(&job, &flows).min(disk) as u64);
     let estimated_result_size = ByteCount(job.file_bytes(job.stages.len() - 1) as u64);
-    Ok(PlannedJob { explanation, plan, tables: tables.collect(), estimate, min_disk, estimated_result_size })
+    Ok(PlannedJob {
+        explanation,
+        plan,
+        tables: tables.collect(),
+        estimate,
+        min_disk,
+        estimated_result_size,
+        suits_direct_output: job.suits_direct_output(&shape),
+    })
 }
 
 /// A sample bounds neither how many rows pass a filter or a join, nor how many groups there are. So only the rows that an

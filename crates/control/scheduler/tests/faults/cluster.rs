@@ -103,6 +103,8 @@ pub struct SimCluster {
     pub has_oversize_tasks: bool,
     /// The size of the runs of maps and merges. Those of reduce tasks are always 1 MiB.
     pub map_run_bytes: ByteCount,
+    /// How long a copy takes at least.
+    pub copy_ms: u64,
     /// The holder and the target of each copy that has been made.
     pub copies: Vec<[usize; 2]>,
     /// How often a merge was told to end without some sources.
@@ -163,6 +165,7 @@ impl SimCluster {
             corrupts_files: false,
             has_oversize_tasks: true,
             map_run_bytes: ByteCount::mib(1),
+            copy_ms: 10,
             copies: Vec::new(),
             skips: 0,
             cancellations: 0,
@@ -423,7 +426,7 @@ impl SimCluster {
                 }
                 SchedulerAction::CopyRun { run, holder, target } => {
                     let copied = Event::Copied { run, holder: holder.0 as usize, target: target.0 as usize };
-                    self.after(10 + hash(run) % 50, copied);
+                    self.after(self.copy_ms + hash(run) % 50, copied);
                 }
                 // No job may depend on the answer.
                 SchedulerAction::CheckRuns(_) => {}

@@ -127,6 +127,18 @@ fn a_worker_that_gives_notice_leaves_during_the_job_and_nothing_is_redone() {
 }
 
 #[test]
+fn the_runs_that_a_leaving_worker_is_too_slow_to_move_are_recomputed_during_its_notice() {
+    let mut cluster = rollup(direct());
+    cluster.copy_ms = 60_000;
+    cluster.run_until(50_000);
+    cluster.plan_fault(0, Fault::Notice(5, 1_000_000));
+    cluster.run_until(90_000);
+    let map = &cluster.scheduler.report().stages[0];
+    assert!(map.redone >= 2 && cluster.is_alive(5), "{map:?}");
+    cluster.run().unwrap();
+}
+
+#[test]
 fn a_worker_that_was_declared_dead_returns_with_its_runs() {
     let (_, cluster) = redone(direct(), 1, &[(0, Fault::FalseDeath(5, 500))]);
     let stages = cluster.scheduler.report().stages;

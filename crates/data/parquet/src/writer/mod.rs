@@ -25,7 +25,7 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{Type, TypePtr};
 use tidewater_memory::WriterBudget;
-use tidewater_types::{Failure, TaskError};
+use tidewater_types::{ByteCount, Failure, TaskError};
 
 use self::buffer::{ColumnBuffer, value_bytes};
 use self::encoder::{ColumnEncoder, Encoders, idle_bytes};
@@ -172,6 +172,21 @@ impl<W: Write + Send> ResultWriter<W> {
             }
         }
         row_group.close().map(drop)
+    }
+
+    /// The memory that the current row group holds.
+    pub fn row_group_bytes(&self) -> usize {
+        if self.rows == 0 { 0 } else { self.row_group.bytes() }
+    }
+
+    /// Ends the current row group early.
+    pub fn flush(&mut self) -> Result<(), TaskError> {
+        self.end_row_group().map_err(failed)
+    }
+
+    /// The size of the row groups that have ended.
+    pub fn size(&self) -> ByteCount {
+        ByteCount(self.file.bytes_written() as u64)
     }
 
     /// Whether the footer has used up its memory. A caller with a memory limit then starts another file.

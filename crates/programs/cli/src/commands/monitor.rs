@@ -12,7 +12,7 @@ use arrow::datatypes::SchemaRef;
 use serde::de::IgnoredAny;
 use tidewater_client::InputFingerprint::Files;
 use tidewater_client::{
-    CheckedQuery, Client, JobIdentity, JobOptions, OutputLocation, OutputOptions, OutputRequest,
+    CheckedQuery, Client, JobIdentity, JobOptions, JobStaging, OutputLocation, OutputOptions, OutputRequest,
     PendingPublication, PreparedJob, PublicationState, ReadTarget, RequestFingerprint, TableSnapshot,
     unix_ms,
 };
@@ -276,6 +276,22 @@ impl JobMonitor {
         }
     }
 
+    /// See [`OutputLocation::stage_directly`]. Rows that are also printed must be stored.
+    pub async fn stage_directly(
+        &self,
+        job: &mut PreparedJob,
+        is_private: bool,
+    ) -> Result<Option<JobStaging>> {
+        let Some(output) = self.output.as_ref().filter(|_| self.format().is_none()) else { return Ok(None) };
+        Ok(output.stage_directly(job, is_private).await?)
+    }
+
+    /// Whether the job may have a result that is still to be delivered, after [`run_job`](super::run::run_job) has ended so.
+    pub fn may_need_delivery(&self, outcome: &Result<()>) -> bool {
+        let was_refused = matches!(outcome, Err(Error::Failed(_))) && self.report.state == JobState::Queued;
+        outcome.is_err() && !was_refused && self.report.state != JobState::Failed
+    }
+
     pub fn has_output(&self) -> bool {
         self.output.is_some()
     }
@@ -451,7 +467,23 @@ impl JobMonitor {
         {
             output.protect_input_of(result, &given.path).await?;
         }
-        export(result, &output).await
+        match export(result, &output).await {
+            Err(Error::Failed(_))
+                if result.is_exported_once() && matches!(self.is_written_now().await, Ok(true)) =>
+            {
+                PUBLICATION.record_published();
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Whether another client has published this job's result since the output was checked.
+    async fn is_written_now(&self) -> Result<bool> {
+        let Some((options, owner)) = self.output_with_owner() else { return Ok(false) };
+        let mut output = OutputLocation::check(options, owner, Default::default()).await?;
+        self.request.map_or(Ok(()), |request| output.bind_to_request(request))?;
+        Ok(output.is_complete())
     }
 
     /// Writes the report, whatever the outcome.

@@ -522,7 +522,7 @@ impl QueryRun<'_> {
             self.monitor.print_unless_exported(Format::Table);
         }
         let needs_client = self.monitor.delivers() && !self.args.detach;
-        let prepared = prepared.map(|job| job.of_statement(&self.tracker, needs_client));
+        let mut prepared = prepared.map(|job| job.of_statement(&self.tracker, needs_client));
         if prepared.is_none() {
             self.tracker.follow_job(client, needs_client);
         }
@@ -530,7 +530,18 @@ impl QueryRun<'_> {
             interrupts.until_second(self.monitor.submit(client, self.name, prepared, interrupts)).await?;
             return Ok(print(self.name.id)?);
         }
-        run_job(client, self.name, prepared, &mut self.monitor, interrupts).await?;
+        let is_private = self.temporary.is_some();
+        let staging = match prepared.as_mut().filter(|_| self.save.is_none() && !self.args.temporary_output) {
+            Some(job) => interrupts.guard(self.monitor.stage_directly(job, is_private)).await?,
+            None => None,
+        };
+        let outcome = run_job(client, self.name, prepared, &mut self.monitor, interrupts).await;
+        match staging {
+            Some(staging) if !is_private && self.monitor.may_need_delivery(&outcome) => staging.keep(),
+            Some(staging) => _ = interrupts.until_second(staging.discard()).await,
+            None => {}
+        }
+        outcome?;
         if is_analyzing {
             self.print_plan(format!("\n{}", describe(self.monitor.report())))?;
         } else {

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use tidewater_client::{Client, ReadTarget, TableSnapshot};
-use tidewater_export::{ExportOutcome, ExportTask, Rewrite, StagingArea};
+use tidewater_export::{ExportOutcome, ExportTask, FileName, Rewrite, StagingArea};
 use tidewater_rpc::Service;
 use tidewater_types::format;
 use tidewater_types::{FileLocation, InputFile};
@@ -37,8 +37,7 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
     let file =
         InputFile::new(FileLocation::Stored { id: stored.id, holders: stored.holders.clone() }, stored.size);
     let task = |staging: &str| ExportTask {
-        index: 0,
-        id: stored.id,
+        name: FileName { index: 0, id: stored.id },
         files: vec![file.clone()],
         rows: stored.rows,
         rewrite: None,

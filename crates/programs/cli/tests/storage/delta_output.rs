@@ -12,7 +12,7 @@ use crate::server::Server;
 const ROWS: &str = "SELECT DISTINCT n, word, day, city FROM t";
 
 /// Returns the table's version, and how many rows differ from those of a DuckDB query.
-fn compare(table: &str, expected: &str) -> String {
+pub fn compare(table: &str, expected: &str) -> String {
     let script = "import sys, deltalake, duckdb, os\n\
         table = deltalake.DeltaTable(sys.argv[1])\n\
         rows = table.to_pyarrow_table()\n\

@@ -25,7 +25,7 @@ pub fn write_input(path: &str, rows: u64) -> String {
 
 /// Checks with DuckDB that a folder has exactly the rows of a query over the input file.
 #[track_caller]
-fn check_rows(folder: &str, expected: &str) {
+pub fn check_rows(folder: &str, expected: &str) {
     let got = format!(
         "SELECT n, word, day, city FROM read_parquet('{folder}/**/*.parquet', hive_partitioning = true)"
     );
@@ -40,7 +40,7 @@ fn check_written_by_workers(outcome: Outcome) {
 }
 
 /// Waits until the client has a staging folder in `parent` with a file in it.
-fn await_staged_file(parent: &str, client: &mut Running) {
+pub fn await_staged_file(parent: &str, client: &mut Running) {
     eventually("a staged file", || {
         assert!(!client.has_ended(), "the export ended unseen");
         let staging = names_in(parent).into_iter().find(|name| name.starts_with(".tidewater-staged"))?;

@@ -4,6 +4,7 @@
 mod common;
 
 mod delta_output;
+mod direct;
 mod export;
 mod lake;
 mod output;

@@ -161,13 +161,15 @@ impl DeltaTable {
         self.path.join(format!("{DATA_FOLDER_PREFIX}{:016x}", rand::random::<u64>()))
     }
 
-    /// Adds the files, which have been published in `folder`, to the table.
+    /// Adds the files, which have been published in `folder`, to the table. If the folder `is_shared`, another attempt
+    /// may commit the same files, so they are never removed.
     pub fn commit(
         &self,
         folder: &Path,
         layout: &OutputLayout,
         files: &[StagedFile],
         is_in_utc: bool,
+        is_shared: bool,
     ) -> Result<()> {
         let name = folder.file_name().expect("it is in the table").to_string_lossy();
         let data_file = |file: &StagedFile| DataFile {
@@ -176,7 +178,12 @@ impl DeltaTable {
             rows: file.rows,
             size: file.size.0,
         };
-        let receipts = list_receipts(&self.path).inspect_err(|_| remove_folder(folder))?;
+        let clean_up = || {
+            if !is_shared {
+                remove_folder(folder)
+            }
+        };
+        let receipts = list_receipts(&self.path).inspect_err(|_| clean_up())?;
         let outcome = self.writer.commit(&DeltaCommit {
             transaction_id: &self.transaction_id,
             transaction_version: self.transaction_version(),
@@ -189,7 +196,7 @@ impl DeltaTable {
             if_partition_changed: self.replaces_own_input.then(|| super::changed_meanwhile(&self.path)),
         });
         if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
-            remove_folder(folder);
+            clean_up();
         }
         match outcome {
             Ok(CommitOutcome::Committed) => {}

@@ -181,7 +181,6 @@ impl<'a> ExportDispatcher<'a> {
             Some(snapshot) => snapshot.lease.guard(running).await,
             None => running.await,
         };
-        staged.sort_by(|one: &StagedFile, other| one.path.cmp(&other.path));
         (staged, outcome)
     }
 
@@ -328,8 +327,8 @@ impl<'a> ExportDispatcher<'a> {
         let _memory = self.local_memory.acquire_many(memory_mib.min(LOCAL_MEMORY_MIB)).await;
         // A copy to S3 fills its limit with parts. For a copy to a folder, the limit only spaces out the flushes.
         let limit_mib = match task.staging {
-            StagingArea::S3(_) => memory_mib,
             StagingArea::Folder(_) => memory_mib.max(REWRITE_MEMORY_MIB),
+            _ => memory_mib,
         };
         let opener = self.opener.clone();
         run_blocking(move || {

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use tidewater_datasource::table_format_above;
-use tidewater_export::{StagedFile, StagingArea};
+use tidewater_datasource::{decode_schema, table_format_above};
+use tidewater_export::{DirectOutput, StagedFile, StagingArea};
 use tidewater_s3::S3Url;
 use tidewater_types::ByteCount;
 
@@ -14,7 +14,7 @@ use super::receipts::Receipts;
 use super::s3::S3Folder;
 use super::staging::StagingFolder;
 use super::tasks::{ExportSources, OutputLayout};
-use super::{checksums, partitions};
+use super::{checksums, direct, partitions};
 use crate::{Error, PublicationRecord, Result, run_blocking};
 
 #[derive(Clone)]
@@ -70,15 +70,34 @@ impl FileOutput {
         Ok(self)
     }
 
+    /// Fails unless a job's staged files can be published here with this layout.
+    fn expect_files_of(&mut self, job: &DirectOutput, layout: &OutputLayout) -> Result<()> {
+        let is_reachable = match self {
+            Self::Folder(_) => direct::s3_folder(job).is_none(),
+            Self::S3(folder) => {
+                folder.job_tag = Some(job.tag);
+                direct::s3_folder(job) == Some(&folder.url().to_string())
+            }
+        };
+        let has_layout = job.rewrite.partition_columns == layout.partition_columns
+            && decode_schema(&job.rewrite.output_schema)?.fields() == layout.schema.fields();
+        if is_reachable && has_layout { Ok(()) } else { Err(direct::not_stored().into()) }
+    }
+
     /// Stages the result and publishes it. Returns its files.
     pub async fn write(
-        self,
-        result: ExportSources,
+        mut self,
+        mut result: ExportSources,
         layout: &OutputLayout,
         dispatcher: &ExportDispatcher<'_>,
         progress: &dyn Fn(ByteCount),
         record: PublicationRecord,
     ) -> Result<Vec<StagedFile>> {
+        let (job, mut staged) = match &mut result.staged {
+            Some((job, files)) => (Some(job.clone()), std::mem::take(files)),
+            None => (None, Vec::new()),
+        };
+        job.iter().try_for_each(|job| self.expect_files_of(job, layout))?;
         let staging = run_blocking(move || match self {
             Self::Folder(folder) => folder.stage().map(|staging| Staging::Folder(folder, staging)),
             Self::S3(folder) => folder.claim().map(|()| Staging::S3(folder)),
@@ -88,7 +107,15 @@ impl FileOutput {
             Staging::Folder(_, staging) => StagingArea::Folder(staging.path().into()),
             Staging::S3(folder) => StagingArea::S3(folder.url().to_string()),
         };
-        let (files, outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
+        if let (Some(StagingArea::Folder(source)), StagingArea::Folder(own)) =
+            (job.map(|it| it.staging), area.clone())
+        {
+            staged =
+                run_blocking(move || direct::link_files(&source, &own, &staged).map(|()| staged)).await?;
+        }
+        let (mut files, outcome) = dispatcher.run(result.into_tasks(layout, &area), progress).await;
+        files.append(&mut staged);
+        files.sort_by(|one, other| one.path.cmp(&other.path));
         if let (StagingArea::Folder(folder), Ok(())) = (area, &outcome) {
             let files = files.clone();
             run_blocking(move || checksums::verify(&folder, &files)).await?;

@@ -2,12 +2,13 @@
 //!
 //! This is the client's side of the protocol in [`tidewater_export`]. It creates a staging area, has the tasks run
 //! (`dispatch`), and publishes their files in the way that the storage allows (`folder`, `replace` and `s3`).
-//! For a Delta table, a commit follows (`delta`).
+//! For a Delta table, a commit follows (`delta`). A job may also have staged the files itself (`direct`).
 
 mod access;
 mod checksums;
 mod columns;
 mod delta;
+mod direct;
 mod dispatch;
 mod fence;
 mod files;
@@ -31,9 +32,12 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{PathOpener, is_utc};
 use tidewater_export::{check_partition_columns, with_offset_in_names, with_time_zone};
+use tidewater_s3::S3Url;
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
 use self::delta::DeltaTable;
+pub use self::direct::JobStaging;
+pub(crate) use self::direct::not_stored;
 use self::dispatch::ExportDispatcher;
 pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
@@ -218,7 +222,12 @@ impl OutputLocation {
                 output.write(result, &task_layout, dispatcher, progress, record).await.map(drop)
             }
             Storage::Delta(table) => {
-                let folder = table.new_data_folder();
+                let new = table.new_data_folder();
+                // An upload cannot be completed under another name.
+                let of_job = result.staged.as_ref().and_then(|(job, _)| direct::s3_folder(job));
+                let of_job = of_job.filter(|url| Path::new(url).parent() == new.parent());
+                let shared = of_job.map(S3Url::parse).transpose()?.flatten();
+                let folder = of_job.map_or(new, PathBuf::from);
                 let path = folder.clone();
                 let output = run_blocking(move || {
                     FileOutput::check(&path, Owner::new("a Delta commit".into()), false)
@@ -232,8 +241,14 @@ impl OutputLocation {
                     other => other,
                 })?;
                 let is_in_utc = self.time_zone.as_deref().is_some_and(is_utc);
-                run_blocking(move || record.publish(|| table.commit(&folder, &layout, &files, is_in_utc)))
-                    .await
+                run_blocking(move || {
+                    let files = match &shared {
+                        Some(url) => s3::with_published_sizes(url, files)?,
+                        None => files,
+                    };
+                    record.publish(|| table.commit(&folder, &layout, &files, is_in_utc, shared.is_some()))
+                })
+                .await
             }
         }
     }
@@ -306,7 +321,19 @@ impl TableSnapshot {
     ) -> Result<ExportSummary> {
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
         output.write(ExportSources::of_snapshot(self).await?, &dispatcher, &progress).await?;
+        if let Some(job) = self.direct.clone() {
+            run_blocking(move || {
+                direct::discard(&job);
+                Ok(())
+            })
+            .await?;
+        }
         Ok(dispatcher.into_summary())
+    }
+
+    /// Whether the first export that succeeds removes the rows, which another export may be in the middle of.
+    pub fn is_exported_once(&self) -> bool {
+        self.direct.is_some()
     }
 }
 

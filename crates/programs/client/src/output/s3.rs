@@ -11,12 +11,12 @@
 //! A file's name determines its rows, so every step is idempotent. An owner that was killed at any point starts again
 //! from the first step. The attempts of a request may have different results, so a [`Fence`] guards their last two steps.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
-use tidewater_export::{StagedData, StagedFile};
+use tidewater_export::{DirectOutput, StagedData, StagedFile};
 use tidewater_s3::{ListedObject, S3Error, S3ErrorKind, S3Url};
 use tidewater_types::{Failure, FailureKind};
 
@@ -37,12 +37,15 @@ pub(super) struct S3Folder {
     started: Option<String>,
     /// Whether an export may have had this folder before, and may still be running although the folder was removed.
     may_be_reused: bool,
+    /// The tag of the uploads that the job has made itself. They are the only copy of its rows, so a retry needs them.
+    pub job_tag: Option<u32>,
 }
 
 impl S3Folder {
     /// Checks the folder without writing to it, so that a job that fails leaves nothing.
     pub fn check(folder: S3Url, owner: Owner) -> Result<Self> {
-        let mut this = Self { folder, owner, is_complete: false, started: None, may_be_reused: false };
+        let mut this =
+            Self { folder, owner, is_complete: false, started: None, may_be_reused: false, job_tag: None };
         let existing = this.list().map_err(S3Error::into_client_failure)?;
         this.is_complete = existing.contains(SUCCESS_MARKER);
         if existing.contains(STARTED_MARKER) {
@@ -122,7 +125,8 @@ impl S3Folder {
     fn end_orphaned_uploads(&self) -> Result<()> {
         let mut uploads = self.list_uploads()?;
         uploads.retain(|(url, _)| is_exported_file_name(url.name()) || url.name() == SUCCESS_MARKER);
-        // An upload starts only after `_STARTED` exists, so if that is missing now, none of these has an owner.
+        uploads.retain(|(url, _)| !self.is_of_job(url.name()));
+        // If `_STARTED` is missing now, each of these has no owner, or one that has not claimed the folder before us.
         if uploads.is_empty() || self.check_again()?.started.is_some() {
             return Ok(());
         }
@@ -223,7 +227,12 @@ impl S3Folder {
 
     /// Discards the uploads, whose parts would otherwise be billed. Errors are ignored.
     pub fn abort(&self, files: &[StagedFile]) {
-        let _ = for_each_concurrently(files, |file| self.end_upload(file, false));
+        let own = Vec::from_iter(files.iter().filter(|file| !self.is_of_job(&file.path)));
+        let _ = for_each_concurrently(&own, |file| self.end_upload(file, false));
+    }
+
+    fn is_of_job(&self, path: &str) -> bool {
+        self.job_tag.is_some_and(|tag| DirectOutput::is_tagged(path, tag))
     }
 
     fn end_upload(&self, file: &StagedFile, is_wanted: bool) -> Result<()> {
@@ -270,6 +279,17 @@ impl S3Folder {
     fn refuse(&self, why: &str) -> Failure {
         Failure::invalid(format!("the output folder {} {why}: remove it, or choose another", self.folder))
     }
+}
+
+/// Gives the files the sizes that they have in a folder. Another attempt may have published its own encoding of their rows.
+pub(super) fn with_published_sizes(folder: &S3Url, mut files: Vec<StagedFile>) -> Result<Vec<StagedFile>> {
+    let sizes = BTreeMap::from_iter(folder.list()?.into_iter().map(|it| (it.url.key().to_owned(), it.size)));
+    for file in &mut files {
+        let url = folder.join_path(&file.path)?;
+        file.size.0 =
+            *sizes.get(url.key()).ok_or_else(|| Failure::data(format!("{url} has been removed")))?;
+    }
+    Ok(files)
 }
 
 /// Returns the owner that `_STARTED` names, and the digests of its request.

@@ -33,6 +33,11 @@ const SUFFIX: &str = "-checksummed";
 
 /// A lock on a folder may be seen only by the machine that took it, so a live client also refreshes the folder's time.
 const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
+/// A job's own folder outlives its client, as the job does. Each new file refreshes its time.
+const JOB_SUFFIX: &str = "-job-checksummed";
+const MIN_ABANDONED_JOB_AGE: Duration = Duration::from_secs(3600);
+/// The tasks of a job that has just ended may still add files.
+const MAX_REMOVAL_ATTEMPTS: usize = 10;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_REMOVED_LEVELS: usize = 256;
 
@@ -41,18 +46,32 @@ pub(super) struct StagingFolder {
     path: PathBuf,
     /// The open folder. Its lock distinguishes it from a folder that a killed client left.
     folder: File,
+    is_kept: bool,
     /// Dropping this ends the thread that refreshes the folder's time.
     _refresher: mpsc::Sender<()>,
 }
 
 impl StagingFolder {
     pub fn beside(output: &Path) -> io::Result<Self> {
+        Self::create(output, SUFFIX)
+    }
+
+    /// The folder in which a job's tasks stage their files. `is_private` says that no other client will need it.
+    pub fn for_job(output: &Path, is_private: bool) -> io::Result<Self> {
+        Self::create(output, if is_private { SUFFIX } else { JOB_SUFFIX })
+    }
+
+    pub fn keep(mut self) {
+        self.is_kept = true;
+    }
+
+    fn create(output: &Path, suffix: &str) -> io::Result<Self> {
         let parent = output.parent().unwrap_or(output);
         fs::create_dir_all(parent)?;
         let created = access::create_staging(output, |permissions| {
             tempfile::Builder::new()
                 .prefix(STAGING_PREFIX)
-                .suffix(SUFFIX)
+                .suffix(suffix)
                 .permissions(permissions)
                 .tempdir_in(parent)
         })?;
@@ -60,7 +79,7 @@ impl StagingFolder {
         // If the file system does not support locks, no other client can lock the folder to remove it either.
         let _ = folder.try_lock();
         let refresher = keep_fresh(File::open(created.path())?);
-        Ok(Self { path: created.keep(), folder, _refresher: refresher })
+        Ok(Self { path: created.keep(), folder, is_kept: false, _refresher: refresher })
     }
 
     pub fn path(&self) -> &Path {
@@ -120,7 +139,7 @@ impl StagingFolder {
 
 impl Drop for StagingFolder {
     fn drop(&mut self) {
-        if !self.is_needed() {
+        if !self.is_kept && !self.is_needed() {
             let _ = empty_staging_folder(&self.folder).and_then(|()| fs::remove_dir(&self.path));
         }
     }
@@ -198,6 +217,18 @@ fn empty_staging_folder(folder: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// Removes a folder from [`StagingFolder::for_job`] that is not private. Errors are ignored.
+pub(super) fn remove_for_job(path: &Path) {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    if name.starts_with(STAGING_PREFIX)
+        && name.ends_with(JOB_SUFFIX)
+        && let Ok(folder) = open_real_folder(CWD, path)
+    {
+        let is_removed = |_| empty_staging_folder(&folder).and_then(|()| fs::remove_dir(path)).is_ok();
+        _ = (0..MAX_REMOVAL_ATTEMPTS).any(is_removed);
+    }
+}
+
 /// Removes the staging folders that killed clients left in `parent`. Errors are ignored.
 pub(super) fn remove_abandoned(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
@@ -210,8 +241,10 @@ pub(super) fn remove_abandoned(parent: &Path) {
 fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     let folder = open_real_folder(CWD, path)?;
     let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
+    let min_age =
+        if path.to_string_lossy().ends_with(JOB_SUFFIX) { MIN_ABANDONED_JOB_AGE } else { MIN_ABANDONED_AGE };
     // The lock comes first, since a stalled owner could otherwise commit and be killed after the listing.
-    if age <= MIN_ABANDONED_AGE || folder.try_lock().is_err() {
+    if age <= min_age || folder.try_lock().is_err() {
         return Ok(());
     }
     // A user may have put other files there. Release 0.2.1 did too, if it rewrote a folder from itself, and the staged

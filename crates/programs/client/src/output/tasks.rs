@@ -3,15 +3,17 @@
 //! The division depends only on the result, so two exports of one result give their files the same names and rows.
 
 use std::env::temp_dir;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use tempfile::NamedTempFile;
-use tidewater_datasource::{ResultWriter, StoredAs, encode_schema, have_same_written_types};
-use tidewater_export::{ExportTask, Rewrite, StagingArea};
+use tidewater_datasource::{FileOpener, ResultWriter, StoredAs, encode_schema, have_same_written_types};
+use tidewater_export::{DirectOutput, ExportTask, FileName, Rewrite, StagedFile, StagingArea};
 use tidewater_sys::HashingWriter;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError};
 
+use super::direct::read_listings;
 use super::dispatch::MAX_LOCAL_ATTEMPTS;
 use crate::{Error, Result, TableSnapshot, run_blocking};
 
@@ -46,6 +48,14 @@ impl OutputLayout {
         rows.fields().iter().zip(self.schema.fields()).all(is_unchanged)
     }
 
+    pub fn rewrite_of(&self, result: &Schema) -> Rewrite {
+        Rewrite {
+            result_schema: encode_schema(result),
+            output_schema: encode_schema(&self.schema),
+            partition_columns: self.partition_columns.clone(),
+        }
+    }
+
     pub fn partition_fields(&self) -> Vec<Field> {
         self.partition_columns.iter().map(|&column| self.schema.field(column).clone()).collect()
     }
@@ -61,20 +71,43 @@ pub(super) struct ExportSources {
     files: Vec<ExportSource>,
     /// Whether other readers would see different types in the files, which must then be rewritten.
     has_mixed_types: bool,
+    /// The files that the job has staged itself, if there are any. `files` then has only the remaining rows.
+    pub staged: Option<(DirectOutput, Vec<StagedFile>)>,
 }
 
 struct ExportSource {
     id: FileId,
     file: InputFile,
     rows: u64,
+    /// If staged files come just before it, a name that sorts after theirs.
+    name: Option<FileName>,
 }
 
 impl ExportSources {
     pub async fn of_snapshot(snapshot: &TableSnapshot) -> Result<Self> {
-        let has_mixed_types = snapshot.lease.guard(has_mixed_types(snapshot)).await?;
-        let files = snapshot.manifest().files.iter().zip(snapshot.source().files);
-        let files = files.map(|(stored, file)| ExportSource { id: stored.id, file, rows: stored.rows });
-        Ok(Self { schema: snapshot.schema(), files: files.collect(), has_mixed_types })
+        // An upload stores a file as it is, with types such as INT96 or the null type, which Tidewater never writes.
+        let has_mixed_types = !snapshot.is_from_a_query
+            && snapshot.manifest().files.len() > 1
+            && !inspect(snapshot, |files, open| have_same_written_types(files, &*open)).await?;
+        let listings =
+            if snapshot.direct.is_some() { inspect(snapshot, read_listings).await? } else { Vec::new() };
+        let direct = snapshot.direct.clone().filter(|_| listings.iter().any(Option::is_some));
+        let mut listings = listings.into_iter();
+        let mut name = direct.as_ref().map(|direct| DirectOutput::first_name(direct.tag).after(1));
+        let mut files = Vec::new();
+        let mut staged = Vec::new();
+        for (stored, file) in snapshot.manifest().files.iter().zip(snapshot.source().files) {
+            match listings.next().flatten() {
+                Some(listing) => {
+                    name = Some(listing.next_name);
+                    staged.extend(listing.files);
+                }
+                None => {
+                    files.push(ExportSource { id: stored.id, file, rows: stored.rows, name: name.take() })
+                }
+            }
+        }
+        Ok(Self { schema: snapshot.schema(), files, has_mixed_types, staged: direct.map(|it| (it, staged)) })
     }
 
     /// Writes rows to a temporary file, which must be kept until the export has ended.
@@ -96,8 +129,8 @@ impl ExportSources {
         let modified_ns = tidewater_datasource::modified_ns(&metadata);
         let location = FileLocation::Path { path: spooled.path().to_string_lossy().into(), modified_ns };
         let file = InputFile::new(location, ByteCount(metadata.len()));
-        let files = vec![ExportSource { id: FileId(hash), file, rows }];
-        Ok((spooled, Self { schema, files, has_mixed_types: false }))
+        let files = vec![ExportSource { id: FileId(hash), file, rows, name: None }];
+        Ok((spooled, Self { schema, files, has_mixed_types: false, staged: None }))
     }
 
     pub fn into_tasks(self, layout: &OutputLayout, staging: &StagingArea) -> Vec<ExportTask> {
@@ -107,37 +140,37 @@ impl ExportSources {
             && !self.has_mixed_types
             && !layout.has_column_options()
             && !self.files.is_empty();
-        let rewrite = (!is_copy).then(|| Rewrite {
-            result_schema: encode_schema(&self.schema),
-            output_schema: encode_schema(&layout.schema),
-            partition_columns: layout.partition_columns.clone(),
-        });
-        let groups = group(self.files, if is_copy { 1 } else { MAX_FILES_PER_TASK });
-        let task = |(group, index): (Vec<ExportSource>, u32)| ExportTask {
-            index,
-            id: FileId(group.iter().fold(0, |id: u64, file| id.rotate_left(1) ^ file.id.0)),
-            rows: group.iter().map(|file| file.rows).sum(),
-            files: group.into_iter().map(|file| file.file).collect(),
-            rewrite: rewrite.clone(),
-            staging: staging.clone(),
+        let rewrite = (!is_copy).then(|| layout.rewrite_of(&self.schema));
+        let mut groups = group(self.files, if is_copy { 1 } else { MAX_FILES_PER_TASK });
+        groups.retain(|group| self.staged.is_none() || !group.is_empty());
+        let mut last_name = None::<FileName>;
+        let task = |(group, index): (Vec<ExportSource>, u32)| {
+            let id = FileId(group.iter().fold(0, |id: u64, file| id.rotate_left(1) ^ file.id.0));
+            last_name = group.first().and_then(|file| file.name).or(last_name.map(|name| name.after(1)));
+            ExportTask {
+                name: last_name.unwrap_or(FileName { index, id }),
+                rows: group.iter().map(|file| file.rows).sum(),
+                files: group.into_iter().map(|file| file.file).collect(),
+                rewrite: rewrite.clone(),
+                staging: staging.clone(),
+            }
         };
         groups.into_iter().zip(0..).map(task).collect()
     }
 }
 
-/// An upload stores a file as it is, with types such as INT96 or the null type, which Tidewater never writes.
-async fn has_mixed_types(snapshot: &TableSnapshot) -> Result<bool> {
-    if snapshot.is_from_a_query || snapshot.manifest().files.len() < 2 {
-        return Ok(false);
-    }
+type Inspection<T> = fn(&[InputFile], Arc<dyn FileOpener>) -> Result<T, TaskError>;
+
+/// Reads from a snapshot's files, and tries again if their holders may only be restarting.
+async fn inspect<T: Send + 'static>(snapshot: &TableSnapshot, read: Inspection<T>) -> Result<T> {
     let mut attempts = 1;
     loop {
         let (files, open) = (snapshot.source().files, snapshot.client.file_opener());
-        match run_blocking(move || Ok(have_same_written_types(&files, &*open))).await? {
+        match snapshot.lease.guard(run_blocking(move || Ok(read(&files, open)))).await? {
             Err(TaskError::FileUnreadable { .. }) if attempts < MAX_LOCAL_ATTEMPTS => {
-                snapshot.lease.next_renewal().await?
+                snapshot.lease.guard(snapshot.lease.next_renewal()).await?
             }
-            outcome => return Ok(!outcome?),
+            outcome => return Ok(outcome?),
         }
         attempts += 1;
     }
@@ -149,7 +182,8 @@ fn group(files: Vec<ExportSource>, max_files: usize) -> Vec<Vec<ExportSource>> {
     let mut current = Vec::new();
     let mut size = ByteCount(0);
     for file in files {
-        if !current.is_empty() && (current.len() == max_files || size + file.file.size > TASK_SIZE) {
+        let is_full = current.len() == max_files || size + file.file.size > TASK_SIZE;
+        if !current.is_empty() && (is_full || file.name.is_some()) {
             groups.push(std::mem::take(&mut current));
             size = ByteCount(0);
         }

@@ -115,6 +115,7 @@ impl CheckedQuery {
                 let job = PreparedJob {
                     plan,
                     min_disk: planned.min_disk,
+                    suits_direct_output: planned.suits_direct_output,
                     reads,
                     fingerprint: self.fingerprint(options),
                     as_of,

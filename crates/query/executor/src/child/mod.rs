@@ -57,8 +57,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
 
     let channel = Arc::new(WorkerChannel::new(socket, shared, SharedLayout::new(&memory)));
     let files = Arc::new(ExecutorFileOpener { channel: channel.clone(), uses_s3: false.into() });
-    let opener = allowed.clone().wrap(files.clone());
-    let services = RemoteServices::new(channel.clone(), opener.clone());
+    let services = RemoteServices::new(files.clone(), allowed.clone());
     let mut job = None;
     let mut last_stage = None;
     // Map and merge tasks take turns on one executor, so each stage of the job keeps its own ceiling.
@@ -77,7 +76,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                     Ok(())
                 };
                 let context = ExportContext {
-                    opener: opener.clone(),
+                    opener: services.input_files(),
                     allowed: &allowed,
                     memory,
                     temp_dir: &temp_dir,

@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
+use tidewater_datasource::{AllowedPaths, FileOpener, PathOpener, ReadAt};
 use tidewater_exec::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 use tidewater_run::{Buckets, SpillSink, SpillSummary};
 use tidewater_storage::{LocalReplica, ReplicaReader};
@@ -29,6 +29,8 @@ const RESULT_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct RemoteServices {
     channel: Arc<WorkerChannel>,
+    files: Arc<ExecutorFileOpener>,
+    allowed: AllowedPaths,
     input_files: Arc<dyn FileOpener>,
     last_progress: Cell<Instant>,
     /// Whether the current task unmaps the code that built its expressions, before it runs them.
@@ -36,10 +38,12 @@ pub struct RemoteServices {
 }
 
 impl RemoteServices {
-    pub fn new(channel: Arc<WorkerChannel>, input_files: Arc<dyn FileOpener>) -> Self {
+    pub fn new(files: Arc<ExecutorFileOpener>, allowed: AllowedPaths) -> Self {
         Self {
-            channel,
-            input_files,
+            channel: files.channel.clone(),
+            input_files: allowed.clone().wrap(files.clone()),
+            files,
+            allowed,
             last_progress: Cell::new(Instant::now()),
             unmaps_setup_code: Cell::new(false),
         }
@@ -72,6 +76,11 @@ impl WorkerServices for RemoteServices {
             self.channel.call(&ExecutorCall::CreateRun(buckets))?,
             Box::new(OutputRun { channel: &self.channel, appended: 0 }),
         ))
+    }
+
+    fn output_paths(&self, uses_s3: bool) -> Option<&AllowedPaths> {
+        self.files.uses_s3.fetch_or(uses_s3, Relaxed);
+        Some(&self.allowed)
     }
 
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError> {

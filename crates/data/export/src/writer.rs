@@ -1,0 +1,174 @@
+//! Writes rows to one staged file for each of their partitions, in fixed memory.
+//!
+//! Several files are open at once, as in Spark's concurrent writer, so rows need no sorting. The files share the memory for
+//! row groups, and the largest row group ends when that is used up. Rows of a partition for whose file there is no room go
+//! back to the caller.
+
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
+use arrow::error::ArrowError;
+use hashbrown::HashMap;
+use tidewater_datasource::ResultWriter;
+use tidewater_types::{ByteCount, Failure, TaskError};
+
+use crate::StagedFile;
+use crate::partition::{PartitionValues, folder_name, format_value};
+use crate::staging::{StagedWriter, Stager};
+
+/// With less memory than this for each file, row groups would be too short to read quickly.
+const MIN_FILE_MEMORY: usize = 1 << 20;
+const MIN_COLUMN_MEMORY: usize = 128 << 10;
+/// With more, a batch has too few rows for each file.
+const MAX_OPEN_FILES: usize = 128;
+
+pub(crate) struct PartitionedWriter {
+    stager: Stager,
+    keys: Vec<usize>,
+    memory: usize,
+    max_size: ByteCount,
+    next_name: Box<dyn FnMut() -> String>,
+    open: Vec<OpenFile>,
+    pub staged: Vec<StagedFile>,
+}
+
+pub(crate) struct OpenFile {
+    /// The partition's values, encoded.
+    key: Vec<u8>,
+    partition: PartitionValues,
+    pub writer: ResultWriter<StagedWriter>,
+    rows: u64,
+    /// How many rows have come since the last batch that had one for this file.
+    pub idle_rows: usize,
+}
+
+impl PartitionedWriter {
+    /// `keys` are the positions of the partition columns. No file should be much larger than `max_size`.
+    pub fn new(
+        stager: Stager,
+        keys: Vec<usize>,
+        memory: usize,
+        max_size: ByteCount,
+        next_name: impl FnMut() -> String + 'static,
+    ) -> Self {
+        let next_name = Box::new(next_name);
+        Self { stager, keys, memory, max_size, next_name, open: Vec::new(), staged: Vec::new() }
+    }
+
+    /// Returns the positions of the rows for whose partitions it has no room. Without partition columns, even an empty batch
+    /// starts a file.
+    pub fn write(&mut self, batch: &RecordBatch) -> Result<Vec<u32>, TaskError> {
+        let stored = Vec::from_iter((0..batch.num_columns()).filter(|column| !self.keys.contains(column)));
+        let columns = batch.project(&stored).map_err(internal)?;
+        if self.keys.is_empty() {
+            if self.open.is_empty() {
+                self.start_file(Vec::new(), batch, &columns, 1)?;
+            }
+            return self.append(0, &columns).map(|()| Vec::new());
+        }
+        let keys = tidewater_sort::encode(&batch.project(&self.keys).map_err(internal)?)?;
+        let (rows_by_file, refused) = self.assign(keys.iter().flatten(), self.max_files(stored.len()));
+        let files = rows_by_file.len();
+        for (file, rows) in rows_by_file.into_iter().enumerate() {
+            let Some(first) = rows.first().map(|&row| row as usize) else {
+                self.open[file].idle_rows += batch.num_rows();
+                continue;
+            };
+            if file == self.open.len() {
+                self.start_file(keys.value(first).into(), &batch.slice(first, 1), &columns, files)?;
+            }
+            self.append(file, &take_rows(&columns, rows)?)?;
+        }
+        Ok(refused)
+    }
+
+    fn max_files(&self, columns: usize) -> usize {
+        (self.memory / MIN_FILE_MEMORY.max(columns * MIN_COLUMN_MEMORY)).clamp(1, MAX_OPEN_FILES)
+    }
+
+    /// Returns the rows for each open file and then for each that is to be opened, and the remaining rows.
+    fn assign<'a>(
+        &'a self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        max_files: usize,
+    ) -> (Vec<Vec<u32>>, Vec<u32>) {
+        let mut files: HashMap<&[u8], usize> = self.open.iter().map(|file| &file.key[..]).zip(0..).collect();
+        let mut rows_by_file = vec![Vec::new(); self.open.len()];
+        let mut refused = Vec::new();
+        for (key, row) in keys.zip(0..) {
+            match files.get(key) {
+                Some(&file) => rows_by_file[file].push(row),
+                None if files.len() < max_files => {
+                    files.insert(key, files.len());
+                    rows_by_file.push(vec![row]);
+                }
+                None => refused.push(row),
+            }
+        }
+        (rows_by_file, refused)
+    }
+
+    /// Opens a file for the partition of `row`, as one of this many `files`.
+    fn start_file(
+        &mut self,
+        key: Vec<u8>,
+        row: &RecordBatch,
+        columns: &RecordBatch,
+        files: usize,
+    ) -> Result<(), TaskError> {
+        let mut path = String::new();
+        let mut partition = PartitionValues::new();
+        for &column in &self.keys {
+            let value = format_value(row.column(column), 0).map_err(|error| {
+                Failure::data(format!("a partition value cannot be written as text: {error}"))
+            })?;
+            path += &folder_name(row.schema_ref().field(column), value.as_deref())?;
+            path.push('/');
+            partition.push(value);
+        }
+        let file = self.stager.create(path + &(self.next_name)(), self.max_size, files)?;
+        let file = if self.keys.is_empty() { file } else { file.spooled(&self.stager)? };
+        let writer = ResultWriter::new(file, columns.schema(), self.memory / files)?;
+        self.open.push(OpenFile { key, partition, writer, rows: 0, idle_rows: 0 });
+        Ok(())
+    }
+
+    fn append(&mut self, file: usize, rows: &RecordBatch) -> Result<(), TaskError> {
+        let open = &mut self.open[file];
+        open.rows += rows.num_rows() as u64;
+        open.idle_rows = 0;
+        open.writer.write(rows)?;
+        // A file that was opened beside fewer others has more than its share.
+        let held = |file: &OpenFile| file.writer.row_group_bytes();
+        let limit = self.memory / 4 * 3;
+        while self.open.iter().map(held).sum::<usize>() > limit {
+            self.open.iter_mut().max_by_key(|file| held(file)).expect("one is open").writer.flush()?;
+        }
+        Ok(())
+    }
+
+    pub fn close_files(&mut self, is_chosen: impl Fn(&OpenFile) -> bool) -> Result<(), TaskError> {
+        for OpenFile { partition, writer, rows, .. } in self.open.extract_if(.., |file| is_chosen(file)) {
+            self.staged.push(writer.finish()?.finish(partition, rows)?);
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Vec<StagedFile>, TaskError> {
+        self.close_files(|_| true)?;
+        Ok(self.staged)
+    }
+}
+
+/// The positions are in ascending order.
+pub(crate) fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch, Failure> {
+    match rows[..] {
+        [first, .., last] if (last - first) as usize == rows.len() - 1 => {
+            Ok(batch.slice(first as usize, rows.len()))
+        }
+        _ => take_record_batch(batch, &UInt32Array::from(rows)).map_err(internal),
+    }
+}
+
+pub(crate) fn internal(error: ArrowError) -> Failure {
+    Failure::internal(format!("cannot partition the result: {error}"))
+}

@@ -1,0 +1,147 @@
+//! The tasks of a job write plain rows straight to the output, which still appears whole, once, or not at all.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use crate::common::{Cluster, Signal, check_workers, descendants, duckdb, names_in, read_json, signal};
+use crate::delta_output::compare;
+use crate::export::{await_staged_file, check_rows, write_input};
+use crate::proxy::Fault;
+use crate::server::Server;
+
+const ROWS: &str = "SELECT n, word, day, city FROM t";
+const INPUT_ROWS: u64 = 1_500_000;
+/// The rows take fifty times as much.
+const MAX_LISTING_BYTES: u64 = 1 << 20;
+
+/// Runs a command, and returns how many bytes of its result the cluster has stored.
+#[track_caller]
+fn stored_bytes(cluster: &Cluster, arguments: &[&[&str]]) -> u64 {
+    let report = cluster.path("report.json");
+    cluster.run(&[&arguments.concat()[..], &["--report", &report]].concat()).succeeded();
+    let output = &read_json(&report)["output"];
+    assert_eq!(output["rows"], INPUT_ROWS);
+    output["bytes"].as_u64().unwrap()
+}
+
+#[test]
+fn rows_reach_a_folder_or_a_delta_table_without_being_stored() {
+    let cluster = Cluster::start(3);
+    let input = cluster.path("in.parquet");
+    let table = write_input(&input, INPUT_ROWS);
+    let replace = ["--partition-by", "city", "--replace-partitions"];
+    let delta = ["--partition-by", "day", "--output-format=delta"];
+    for (name, flags) in [("flat", &[][..]), ("cities", &replace), ("cities", &replace), ("delta", &delta)] {
+        let output = cluster.path(&format!("out/{name}"));
+        let run = ["run", ROWS, "--table", &table, "--output", &output];
+        assert!(stored_bytes(&cluster, &[&run, flags]) < MAX_LISTING_BYTES, "{name}");
+        check_rows(&output, &format!("FROM '{input}'"));
+    }
+    assert_eq!(compare(&cluster.path("out/delta"), &format!("FROM '{input}'")), "version 0, 0 wrong");
+    assert_eq!(names_in(cluster.path("out")), ["cities", "delta", "flat"]);
+    check_workers(&cluster);
+}
+
+#[test]
+fn rows_in_too_many_partitions_are_stored_and_every_partition_keeps_its_order() {
+    let cluster = Cluster::start(2);
+    let table = write_input(&cluster.path("in.parquet"), INPUT_ROWS);
+    let output = cluster.path("out");
+    let sql = "SELECT n, word, CASE WHEN n % 500000 > 480000 THEN n % 200 ELSE 0 END AS k FROM t ORDER BY n";
+    let run = ["run", sql, "--table", &table, "--output", &output, "--partition-by", "k"];
+    let stored = stored_bytes(&cluster, &[&run]);
+    assert!((MAX_LISTING_BYTES..30 * MAX_LISTING_BYTES).contains(&stored), "{stored}");
+    let rows = format!("read_parquet('{output}/*/*.parquet', filename = true, file_row_number = true)");
+    let steps = format!(
+        "SELECT n, n - lag(n) OVER (PARTITION BY k ORDER BY filename, file_row_number) AS step FROM {rows}"
+    );
+    assert_eq!(
+        duckdb(&format!("SELECT count(*), count(DISTINCT n), min(step) FROM ({steps})")),
+        ["1500000,1500000,1"]
+    );
+    check_workers(&cluster);
+}
+
+#[test]
+fn workers_that_may_not_write_the_output_store_their_rows() {
+    let cluster = Cluster::with_options(&["--workers", "2", "--allow-path", "/nowhere"], Vec::new());
+    let input = cluster.path("in.parquet");
+    write_input(&input, INPUT_ROWS);
+    cluster.run(&["table", "put", "t", &input]).succeeded();
+    let output = cluster.path("out/rows");
+    assert!(stored_bytes(&cluster, &[&["run", ROWS, "--output", &output]]) > MAX_LISTING_BYTES);
+    check_rows(&output, &format!("FROM '{input}'"));
+    assert_eq!(names_in(cluster.path("out")), ["rows"]);
+}
+
+#[test]
+fn a_job_that_fails_after_staging_files_leaves_nothing() {
+    let cluster = Cluster::start(2);
+    let table = write_input(&cluster.path("in.parquet"), INPUT_ROWS);
+    let sql = "SELECT *, CAST(CASE WHEN n = 1499999 THEN word ELSE '1' END AS INT) AS bad FROM t";
+    cluster
+        .run(&["run", sql, "--table", &table, "--output", &cluster.path("out/a/rows")])
+        .ended_with(1, "failed");
+    assert!(!std::path::Path::new(&cluster.path("out")).exists());
+}
+
+#[test]
+fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost() {
+    let cluster = Cluster::start(5);
+    let input = cluster.path("in.parquet");
+    let table = write_input(&input, 4_000_000);
+    let output = cluster.path("out/rows");
+    let run =
+        ["run", ROWS, "--table", &table, "--output", &output, "--partition-by=day", "--request-id=night"];
+    let mut client = cluster.spawn(&run);
+    await_staged_file(&cluster.path("out"), &mut client);
+    drop(client);
+    let worker = cluster.leader().pid.unwrap();
+    let paused = [descendants(worker), vec![worker]].concat();
+    paused.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let job = cluster.run_json(&["job", "list"])[0]["id"].as_str().unwrap().to_owned();
+    cluster.run(&["job", "wait", &job]).succeeded();
+    paused.iter().for_each(|&pid| signal(pid, Signal::CONT));
+
+    for other_use in [&["--format", "csv"][..], &["--output", &output, "--partition-by", "city"]] {
+        cluster.run(&[&["job", "wait", &job], other_use].concat()).ended_with(1, "the cluster has no copy");
+    }
+    assert!(!names_in(cluster.path("out")).contains(&"rows".into()));
+    for retry in [(); 3].map(|()| cluster.spawn(&run)) {
+        retry.wait().succeeded();
+    }
+    check_rows(&output, &format!("FROM '{input}'"));
+    assert_eq!(names_in(cluster.path("out")), ["rows"]);
+    assert_eq!(cluster.run_json(&["job", "list"]).as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn retries_complete_the_uploads_that_a_job_made() {
+    let server = Server::start();
+    let cluster = server.cluster(2);
+    let input = server.path("in.parquet");
+    let table = write_input(&input, INPUT_ROWS);
+    for name in ["parquet", "delta"] {
+        let output = format!("s3://lake/{name}");
+        let run = ["run", ROWS, "--table", &table, "--output", &output, "--partition-by=day"];
+        let run = [&run[..], &["--output-format", name, "--request-id", name]].concat();
+        let completions = Arc::new(AtomicUsize::new(0));
+        server.proxy.set(move |head| {
+            let is_completion = head.starts_with("POST") && head.contains("uploadId=");
+            match is_completion && completions.fetch_add(1, SeqCst) > 1 {
+                true => Fault::error("403 Forbidden", "AccessDenied"),
+                false => Fault::None,
+            }
+        });
+        cluster.run(&run).ended_with(1, "succeeded, but its result was not delivered");
+        assert!(!server.names(name).iter().any(|it| it == "_SUCCESS" || it == "_delta_log"));
+
+        server.proxy.set(|_| Fault::None);
+        let other = cluster.spawn(&run);
+        assert!(stored_bytes(&cluster, &[&run]) < MAX_LISTING_BYTES);
+        other.wait().succeeded();
+    }
+    check_workers(&cluster);
+    check_rows(&server.path("buckets/lake/parquet"), &format!("FROM '{input}'"));
+    assert_eq!(compare(&server.path("buckets/lake/delta"), &format!("FROM '{input}'")), "version 0, 0 wrong");
+}

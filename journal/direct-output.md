@@ -1,0 +1,43 @@
+# Writing plain rows straight to the output
+
+**The problem.** [An export](workers-write-output.md) was designed for totals, which are small. Once plain scans ran on the workers, a result could be as large as
+the input. It was encoded, stored three times, and then decoded, sorted by partition and encoded again. A filter that keeps 36 of 48 million realistic scans, in five
+partitions, took 12.6 s, of which the job was 3.0. DuckDB took 4.6 s.
+
+**The limit** is the job alone, since every row must be decoded and encoded once.
+
+| Option | Against |
+|---|---|
+| Keep the export, and only stop sorting | Still two encodings and four copies on disk. Built too, for the results that stay stored |
+| Make row groups by partition in the job, and let the export splice their bytes | One encoding, but four copies. Elastic workers hold no replicas, so 40 TB of rows would need 120 TB on a few members |
+| Tasks write both the replicas and the output | The same |
+| Tasks stage files, and report them to the leader | The log, the catalog and a new leader's adoption would all learn a second kind of result |
+| A retry runs the statement again | It breaks the promise that a request id never runs twice |
+| **Tasks stage files, and save a listing of them as their result** | Chosen. The scheduler, the log and request ids are unchanged. The rows exist once, so they can be published once |
+
+**What follows from one copy.**
+
+- The job's staging folder outlives its client. Each client that publishes links the files into a folder of its own, so two retries can overlap, and a kill
+  between the first move and the rename loses nothing. In S3 they complete the same uploads, and a failed attempt no longer aborts them.
+- Two attempts at a Delta commit in S3 share a data folder. The loser used to delete its folder, which would now delete the winner's rows.
+- A folder in S3 cannot be claimed before the job, since a job that fails must leave nothing. An upload that is never completed shows the workers
+  that the client may write there.
+- An aggregation's result stays stored. It is small beside its work, and programs rely on `job wait` to write it anywhere.
+
+**Every task may still store its rows,** and the export deals with those. That one rule covers a worker that cannot reach the output, a storage that has failed an
+earlier attempt, and rows in a thousand partitions, for which each task would write tiny files.
+
+**Partitions** have their files open together and share the memory for row groups. The first version also kept a part of 5 MiB in memory for each upload, and so wrote
+nothing directly to S3 even on workers of 256 MiB, whose four slots have 50 MiB each. Parts now wait in temporary files.
+
+## Measured
+
+Six workers on six cores, with all files in memory. Times are of the whole command, with the start of a temporary cluster. These are single runs.
+
+| | Before | After | DuckDB, with 8 GiB |
+|---|---|---|---|
+| In five partitions, workers of 256 MiB | 12.6 s, 31.7 core-seconds | 3.4 s, 15.9 | 4.6 s |
+| Not partitioned | 5.0 s, 22.7 | 2.9 s, 13.0 | |
+| In five partitions, workers of 64 MiB | | 3.3 s, 15.6 | |
+
+The price is smaller files: 180 of 4.6 MB where there were 95, since a task's input is smaller than an export's.
