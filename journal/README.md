@@ -148,6 +148,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Writing straight to the output](direct-output.md) | Tasks stage the files, and the job commits lists of them. Partitioned rows take a quarter of the time | |
 | [The workers write the output](workers-write-output.md) | Workers stage the files, and the client commits one attempt of each. The entry also covers partitioned output | |
 | [Committing to a Delta table](delta-commits.md) | An ordinary export to a new folder, and one commit with a transaction id | |
+| [Paths in a Delta log](bug-vacuum-deleted-escaped-paths.md) | Escape exactly what Java does, or Spark's VACUUM deletes the file | |
 | [Replacing partitions](replacing-partitions.md) | One intent record that is always rolled forward, and no rewrite of a plain folder from itself. It supersedes the entries on such rewrites | |
 | [The types of written columns](types-of-written-columns.md) | Trace each column to its source and keep a UUID or JSON. Refuse to flatten a struct | |
 | [Storing a table](table-put.md) | Copy Parquet files whole, and rewrite other formats | `d72160c` |

@@ -216,3 +216,11 @@ def test_a_query_has_its_own_priority_or_that_of_its_connection(cluster, trips):
         job = connection.sql(FARES, trips, **options).report["id"]
         listed = json.loads(cluster.command("job", "list", "--json"))
         assert [it["priority"] for it in listed if it["id"] == job] == [priority]
+
+
+def test_a_delta_table_is_changed_without_a_cluster(trips, tmp_path):
+    tables = {**trips, "lake": f"{tmp_path}/lake#format=delta"}
+    tw.sql("CREATE TABLE lake AS SELECT city FROM trips GROUP BY city", tables=tables)
+    assert tw.sql("DELETE FROM lake WHERE city <> 'Nowhere'", tables=tables).report["output"]["rows"] == 2
+    tw.sql("SELECT 'Oslo' AS city, 1 AS n", output=tmp_path / "lake", add_columns=True)
+    assert tw.sql("SELECT * FROM lake", tables=tables).to_arrow().to_pydict() == {"city": ["Oslo"], "n": [1]}

@@ -22,6 +22,7 @@ class _CommonOptions(TypedDict, total=False):
     output_format: Literal["parquet", "delta"]
     partition_by: Sequence[str]
     replace_partitions: bool
+    add_columns: bool
     time_zone: str
     planning_memory: str
     planning_timeout: str

@@ -24,6 +24,7 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("cli differential division_", Demand::Own(2)),
     ("cli storage lake::delta_tables_from_spark", Demand::Own(3)),
     ("cli storage lake::iceberg_tables_from_spark", Demand::Own(3)),
+    ("cli storage changes::", Demand::Own(3)),
     ("sql ", Demand::Shared(3)),
     ("cli differential ", Demand::Shared(4)),
     ("cli hostile ", Demand::Shared(3)),

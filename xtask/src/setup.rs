@@ -8,7 +8,7 @@ use crate::{TaskResult, cache, in_parallel, reproductions, run, spark, succeeds}
 
 const SETUP_NOTICE: &str = "\
 The full tests need other software, and whatever is missing is installed now.
-  Under target/: Python environments from xtask/*requirements.txt, jars for Spark and JDBC, an S3 server and Prometheus.
+  Under target/: Python environments from xtask/*requirements.txt, jars for Spark, JDBC and an Iceberg catalog, an S3 server and Prometheus.
   On the system, with apt-get, which needs root: python3-venv, Java, Maven, systemd, QEMU, Chromium,
   nftables, iproute2, strace, bindfs and e2fsprogs.
 `cargo xtask quick` runs the tests that need none of these.";
@@ -25,7 +25,10 @@ pub fn setup() -> TaskResult {
         // Later versions of this S3 server need a newer Rust.
         Box::new(|| cache::install_tool("s3s-fs", "0.14.1", &["--features", "binary"])),
         Box::new(|| {
-            spark::install().and_then(|()| install_lake_jars()).and_then(|()| install_jdbc_drivers())
+            spark::install()
+                .and_then(|()| install_lake_jars())
+                .and_then(|()| install_rest_catalog())
+                .and_then(|()| install_jdbc_drivers())
         }),
         Box::new(|| reproductions::install().and_then(|()| install_for_monitoring())),
     ])
@@ -43,6 +46,15 @@ fn install_lake_jars() -> TaskResult {
         "mvn",
         &["--quiet", "--file", "xtask/lake-jars.pom.xml", "dependency:copy-dependencies", groups, &output],
     )
+}
+
+fn install_rest_catalog() -> TaskResult {
+    const JARS: &str = "target/tools/rest-catalog";
+    if Path::new(JARS).exists() {
+        return Ok(());
+    }
+    let output = format!("-DoutputDirectory=../{JARS}");
+    run("mvn", &["--quiet", "--file", "xtask/rest-catalog.pom.xml", "dependency:copy-dependencies", &output])
 }
 
 /// Installs two releases of Flight SQL's JDBC driver, which send a prepared update in different ways.

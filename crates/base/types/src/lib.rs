@@ -64,7 +64,9 @@ pub use report::{
 };
 pub use run_set::RunSet;
 pub use stages::{StageKind, StageNode, StagePlan, StageSink, StageSource};
-pub use statement::{Alert, Destination, Statement, StatementReport, StatementState, abbreviated};
+pub use statement::{
+    Alert, Destination, Statement, StatementReport, StatementState, TableOperation, abbreviated,
+};
 pub use table::{StoredFile, TableManifest};
 pub use task::{
     MaterializedInput, Redirect, RowTally, RunConsumer, RunRedirect, RunSource, RunTag, SourceList,

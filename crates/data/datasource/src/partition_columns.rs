@@ -80,6 +80,15 @@ pub fn encode_partition_values(values: &[(&str, Option<String>)]) -> Bytes {
     format::encode_oldest(values).into_boxed_slice().into()
 }
 
+pub(crate) fn add_value(file: &mut InputFile, column: &str, value: String) {
+    let mut values: Vec<(String, ValueText)> = match file.partition_values.is_empty() {
+        true => Vec::new(),
+        false => format::decode(&file.partition_values).expect("this process has encoded them"),
+    };
+    values.push((column.into(), Some(value)));
+    file.partition_values = format::encode_oldest(&values).into();
+}
+
 /// Returns, for each wanted column that is a partition column of this file, its value as text.
 pub(crate) fn texts(
     file: &InputFile,

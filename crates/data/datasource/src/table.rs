@@ -134,6 +134,17 @@ impl InputTable {
         }
     }
 
+    /// Adds a column that has one of these values, given as text, for each file. No other partition column may come from folders.
+    pub fn add_partition_column(&mut self, column: FieldRef, values: impl Iterator<Item = String>) {
+        for (file, value) in self.files.iter_mut().zip(values) {
+            partition_columns::add_value(file, column.name(), value);
+        }
+        self.partition_columns.names.push(column.name().clone());
+        self.partition_columns.are_listed = true;
+        self.schema =
+            Schema::new(Vec::from_iter(self.schema.fields().iter().cloned().chain([column]))).into();
+    }
+
     /// States the time zone of the statement that reads the table.
     pub fn set_time_zone(&mut self, zone: &str) {
         if !is_utc(zone) {

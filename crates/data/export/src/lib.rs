@@ -22,6 +22,7 @@ mod local_time;
 mod partition;
 mod rewrite;
 mod staging;
+mod transform;
 mod writer;
 
 use std::fmt;
@@ -40,6 +41,7 @@ pub use crate::local_time::with_time_zone;
 pub use crate::partition::{PartitionValues, check_partition_columns, with_offset_in_names};
 pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea, StagingLimits};
 use crate::staging::{Place, Stager};
+pub use crate::transform::computed_column;
 
 /// The limit on an encoded [`ExportTask`], which a worker must hold while the task waits for a slot.
 pub const MAX_TASK_BYTES: usize = 256 << 10;
@@ -89,7 +91,8 @@ impl fmt::Display for FileName {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rewrite {
     pub result_schema: Bytes,
-    /// The same columns, with the types that the output must have. A value that would change fails the task.
+    /// The same columns, with the types that the output must have. A value that would change fails the task. Any
+    /// [computed columns](computed_column) follow them.
     pub output_schema: Bytes,
     /// The positions of the columns whose values go in folder names instead of in the files.
     pub partition_columns: Vec<usize>,

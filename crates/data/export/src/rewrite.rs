@@ -34,7 +34,7 @@ impl Conversion {
         let schema = decode_schema(&rewrite.output_schema)?;
         let keys = rewrite.partition_columns.clone();
         let columns = schema.fields().len();
-        ensure_valid(columns == result_schema.fields().len(), "its schemas differ in length")?;
+        ensure_valid(columns >= result_schema.fields().len(), "its output lacks a column")?;
         ensure_valid(keys.iter().all(|&key| key < columns), "a partition column does not exist")?;
         Ok(Self { result_schema, schema, keys })
     }
@@ -120,7 +120,12 @@ fn cast_exactly(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, 
             ))
         })
     });
-    RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?).map_err(internal)
+    let mut columns = columns.collect::<Result<Vec<_>, _>>()?;
+    for field in &schema.fields()[columns.len()..] {
+        let computed = crate::transform::compute(&columns, field);
+        columns.push(computed.map_err(|error| Failure::data(format!("a row has no partition: {error}")))?);
+    }
+    RecordBatch::try_new(schema.clone(), columns).map_err(internal)
 }
 
 /// A cast may round silently, so its result is cast back and compared.

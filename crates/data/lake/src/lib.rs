@@ -3,16 +3,21 @@
 //! [`open_table`] pins one snapshot of a table, and resolves it to what a worker already understands: a list of Parquet
 //! files with their partition values and their deleted rows, and a mapping from columns to field ids. `delta_kernel`
 //! and `iceberg` parse the metadata. No SQL is translated for them: files are pruned by running the query's own filter
-//! on the bounds that the metadata records. Every call blocks.
+//! on the bounds that the metadata records. [`LakeWriter`] commits a change to a table's files. Every call blocks.
 
+mod change;
 pub mod delta;
 mod iceberg;
 mod storage;
+mod written_statistics;
 
 use std::sync::Arc;
 
 use tidewater_datasource::{AllowedPaths, FileOpener, InputTable, TableSpec, open_files};
 use tidewater_types::Failure;
+
+pub use self::change::{ChangeIntent, FileSwap, LakeLayout, LakeWriter, SwapOutcome};
+pub use self::written_statistics::WrittenStatistics;
 
 /// Opens a table of any kind by its path and options. Whatever is not a lake table is left to [`open_files`].
 ///

@@ -1,4 +1,4 @@
-//! Reads a table's metadata files, on a local disk or in S3.
+//! Reads and creates a table's metadata files, on a local disk or in S3.
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -7,7 +7,7 @@ use std::path::{self, Path};
 
 use tidewater_datasource::AllowedPaths;
 use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
-use tidewater_types::{ByteCount, Failure, FileLocation, InputFile};
+use tidewater_types::{ByteCount, Failure, FailureKind, FileLocation, InputFile};
 
 /// Converts a location as table formats write it to a local path or an `s3://` location. Nothing is unescaped.
 pub(crate) fn normalize(location: &str) -> Result<String, Failure> {
@@ -54,6 +54,24 @@ pub(crate) fn read(
     let file = allowed.with_path(Path::new(&path), |path| File::open(path))?.map_err(failed)?;
     let (offset, mut bytes) = buffer_for(file.metadata().map_err(failed)?.len())?;
     file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(failed)
+}
+
+/// Durably creates a file whose name nobody else uses.
+pub(crate) fn create(location: &str, bytes: &[u8]) -> Result<(), Failure> {
+    let path = normalize(location)?;
+    if let Some(url) = S3Url::parse(&path)? {
+        return url.create_unique(bytes).map_err(S3Error::into_client_failure);
+    }
+    let write = || {
+        let folders = Vec::from_iter(Path::new(&path).ancestors().skip(1));
+        let missing = folders.iter().take_while(|folder| !folder.exists()).count();
+        fs::create_dir_all(folders[0])?;
+        let file = File::create_new(&path)?;
+        file.write_all_at(bytes, 0)?;
+        file.sync_all()?;
+        folders.iter().take(missing + 1).try_for_each(|folder| File::open(folder)?.sync_all())
+    };
+    write().map_err(|error| Failure::new(FailureKind::Faults, format!("cannot write {path}: {error}")))
 }
 
 /// Returns some of the names in a subfolder of `root`, or none if it does not exist or may not be listed.

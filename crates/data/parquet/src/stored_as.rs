@@ -117,6 +117,7 @@ impl StoredAs {
         };
         let builder = Type::primitive_type_builder(column.name(), column.get_physical_type());
         let builder = builder.with_repetition(Repetition::OPTIONAL).with_length(length);
-        builder.with_logical_type(Some(logical)).build().map(Arc::new)
+        let id = Some(column.get_basic_info()).filter(|info| info.has_id()).map(BasicTypeInfo::id);
+        builder.with_id(id).with_logical_type(Some(logical)).build().map(Arc::new)
     }
 }

@@ -23,6 +23,11 @@ impl S3Url {
         if self.put_if(text, PutMode::Create)? { Ok(text.into()) } else { self.read_text() }
     }
 
+    /// Creates an object whose name nobody else uses.
+    pub fn create_unique(&self, bytes: &[u8]) -> Result<()> {
+        self.put_if(bytes, PutMode::Create).map(drop)
+    }
+
     /// Returns whether the store refuses to create this object again. It must exist, with this content.
     pub fn has_conditional_writes(&self, text: &str) -> Result<bool> {
         Ok(!self.put_if(text, PutMode::Create)?)
@@ -44,9 +49,9 @@ impl S3Url {
     }
 
     /// Returns false if the condition did not hold.
-    fn put_if(&self, text: &str, condition: PutMode) -> Result<bool> {
+    fn put_if(&self, content: impl AsRef<[u8]>, condition: PutMode) -> Result<bool> {
         let put = || {
-            let body = text.to_owned().into();
+            let body = content.as_ref().to_vec().into();
             self.call(TransferDirection::Upload, async |store| {
                 store.put_opts(&self.key, body, condition.clone().into()).await
             })

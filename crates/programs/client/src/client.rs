@@ -22,7 +22,7 @@ use crate::table_files::ClusterFileOpener;
 pub struct Client {
     pub(crate) leader: Arc<LeaderClient>,
     pub(crate) replicas: ReplicaClient,
-    record: PublicationRecord,
+    pub(crate) record: PublicationRecord,
 }
 
 impl Client {

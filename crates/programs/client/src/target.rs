@@ -1,11 +1,10 @@
-//! The cluster table that CREATE TABLE, INSERT INTO or DROP TABLE changes.
+//! The cluster table that a statement changes.
 
 use tidewater_control::protocol::{CatalogVersion, table_exists};
-use tidewater_s3::without_passwords;
 use tidewater_sql::{IfExists, StatementKind};
 use tidewater_types::{Failure, SaveMode};
 
-use crate::table_names::{find, find_path};
+use crate::table_names::find;
 use crate::{Client, Error, Result, no_table};
 
 pub(crate) struct TargetTable {
@@ -15,13 +14,7 @@ pub(crate) struct TargetTable {
 }
 
 impl TargetTable {
-    pub async fn find(name: &str, paths: &[(String, String)], client: Option<&Client>) -> Result<Self> {
-        if let Some(path) = find_path(paths, name)? {
-            let path = without_passwords(path);
-            let message =
-                format!("\"{name}\" is the files at {path}, and SQL can change only a cluster's own tables");
-            return Err(Failure::invalid(message).into());
-        }
+    pub async fn find(name: &str, client: Option<&Client>) -> Result<Self> {
         let client =
             client.ok_or_else(|| Failure::invalid("a statement that changes a table needs --cluster"))?;
         Ok(match find(&client.tables().await?, name, |table| &table.name)? {

@@ -91,6 +91,10 @@ impl StatementTracker {
         self.0.lock().statement.table = table.map(String::from);
     }
 
+    pub fn set_output(&self, output: &Path) {
+        self.0.lock().statement.output = Some(name_of_output(output));
+    }
+
     /// Records that the client itself has saved the table.
     pub fn set_saved(&self) {
         self.0.lock().statement.is_saved = true;

@@ -111,8 +111,8 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(tables: Vec<TableInfo>) -> Self {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    pub fn new(tables: Vec<TableInfo>, now: SystemTime) -> Self {
+        let since_1970 = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let mut options = ConfigOptions::default();
         // It would also drop the sorts that an enclosing LIMIT depends on.
         options.sql_parser.enable_subquery_sort_elimination = false;
@@ -200,7 +200,13 @@ impl ContextProvider for Context {
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
-        Some(Arc::new(TypeNames))
+        Some(Arc::new(TypeNames {
+            target: self
+                .tables
+                .iter()
+                .find(|it| it.name == crate::change::AFFECTED_FILES)
+                .map(|it| it.schema.clone()),
+        }))
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
@@ -298,14 +304,17 @@ impl AggregateUDFImpl for DeclaredAggregate {
 
 /// The type names that DataFusion lacks or reads otherwise. Its TIMESTAMP, in nanoseconds, ends in 2262.
 #[derive(Debug)]
-struct TypeNames;
+struct TypeNames {
+    /// The columns of the table that the statement changes.
+    target: Option<arrow::datatypes::SchemaRef>,
+}
 
 /// The storage type of a part of a nested type. A TIMESTAMP is an instant there, because a part has no nominal type to say so.
 pub fn part_type(name: &ast::DataType) -> Result<DataType> {
     let value = ast::Value::SingleQuotedString(String::new()).into();
     let cast =
         ast::Expr::TypedString(ast::TypedString { data_type: name.clone(), value, uses_odbc_syntax: false });
-    let cast = Context::new(Vec::new()).planner().sql_to_expr(
+    let cast = Context::new(Vec::new(), SystemTime::now()).planner().sql_to_expr(
         cast,
         &DFSchema::empty(),
         &mut PlannerContext::new(),
@@ -322,6 +331,11 @@ impl TypePlanner for TypeNames {
     fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
         use ast::ArrayElemTypeDef::{AngleBracket, SquareBracket};
         use ast::TimezoneInfo::{Tz, WithTimeZone, WithoutTimeZone};
+        if let Some(table) = &self.target
+            && let Some(column) = crate::change::column_type(name, table)?
+        {
+            return Ok(Some(column));
+        }
         let unit_with = |digits: &Option<u64>| match digits {
             Some(0) => Ok(TimeUnit::Second),
             Some(3) => Ok(TimeUnit::Millisecond),

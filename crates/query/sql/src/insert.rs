@@ -112,13 +112,16 @@ fn cast_remaining_values(list: &mut Values, columns: &[&Field], is_sorted: bool)
 }
 
 fn cast_to_column(value: Expr, column: &Field) -> Expr {
+    Expr::Cast(Cast::new_from_field(value.into(), cast_target(column)))
+}
+
+pub fn cast_target(column: &Field) -> FieldRef {
     let marker = match DeclaredTimestamp::of(column) {
         Some(DeclaredTimestamp::Instant) => TO_INSTANT_COLUMN,
         Some(DeclaredTimestamp::WithoutZone) => WITHOUT_ZONE,
         None => TO_COLUMN,
     };
-    let to = Field::new(marker, column.data_type().clone(), true);
-    Expr::Cast(Cast::new_from_field(value.into(), to.into()))
+    Field::new(marker, column.data_type().clone(), true).into()
 }
 
 /// Lowers a cast to a column that was declared as TIMESTAMP, which applies a string's offset from UTC.
@@ -142,7 +145,7 @@ pub fn lower_cast(value: TypedExpr, to: &DataType) -> Result<TypedExpr> {
     TypedExpr::apply(Operation::Case, vec![is_ambiguous, failure, local])
 }
 
-fn position_of(table: &SchemaRef, name: &str) -> Result<usize> {
+pub fn position_of(table: &SchemaRef, name: &str) -> Result<usize> {
     let in_any_case =
         || table.fields().iter().position(|field| field.name().to_lowercase() == name.to_lowercase());
     table

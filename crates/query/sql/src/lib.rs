@@ -10,10 +10,11 @@
 //! 5. `optimize` pushes filters down, orders joins and prunes columns.
 //! 6. `emit` gives the columns positions.
 //!
-//! [`StatementPlan`] drives these steps.
+//! [`StatementPlan`] drives these steps. A statement that changes rows, such as MERGE, first becomes a few queries: see [`change`].
 
 mod algebra;
 mod bind;
+pub mod change;
 mod coerce;
 mod column_uses;
 mod context;

@@ -10,6 +10,7 @@ use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 use datafusion_sql::sqlparser::tokenizer::Token;
 use tidewater_expr::parse_interval;
 
+use crate::change::{self, Change};
 use crate::statement::{DeclaredTimestamp, ExplainMode, IfExists, StatementKind, StatementSummary};
 use crate::{precedence, tokens};
 
@@ -25,10 +26,12 @@ pub struct ParsedStatement {
     pub summary: StatementSummary,
     /// The query whose rows the statement returns, saves or describes.
     pub query: Option<ast::Query>,
+    /// If there is one, `query` is only its outline.
+    pub change: Option<Change>,
 }
 
 pub fn parse(sql: &str) -> Result<ParsedStatement> {
-    let (explain, statement) = match parse_one(sql)? {
+    let (explain, mut statement) = match parse_one(sql)? {
         ast::Statement::Explain {
             describe_alias: ast::DescribeAlias::Explain,
             analyze,
@@ -40,9 +43,21 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
     };
     let declared_timestamps = match &statement {
         ast::Statement::CreateTable(create) => create.columns.iter().map(declared_timestamp).collect(),
+        ast::Statement::AlterTable(alter) => {
+            added_columns(alter).iter().flatten().map(declared_timestamp).collect()
+        }
         _ => Vec::new(),
     };
-    let (kind, query) = classify(statement)?;
+    let mut partition_by = Vec::new();
+    if let ast::Statement::CreateTable(create) = &mut statement
+        && let Some(list) = create.partition_by.take()
+    {
+        partition_by = change::partition_fields(&list)?;
+    }
+    let ((kind, query), change) = match Change::parse(&statement)? {
+        Some((kind, change)) => ((kind, Some(change.outline()?)), Some(change)),
+        None => (classify(statement)?, None),
+    };
     if explain != ExplainMode::No && (query.is_none() || kind == StatementKind::Describe) {
         return not_impl_err!("EXPLAIN of a statement that runs no query");
     }
@@ -50,12 +65,13 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
     if let ControlFlow::Break(error) = query.visit(&mut finder) {
         return Err(error);
     }
-    if let StatementKind::Insert { name, .. } = &kind {
+    if let StatementKind::Insert { name, .. } | StatementKind::Change { name, .. } = &kind {
         finder.add(name);
     }
     Ok(ParsedStatement {
-        summary: StatementSummary { explain, kind, tables: finder.tables, declared_timestamps },
+        summary: StatementSummary { explain, kind, tables: finder.tables, declared_timestamps, partition_by },
         query,
+        change,
     })
 }
 
@@ -86,7 +102,8 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
         return plan_err!("the query is longer than {MAX_SQL_BYTES} bytes");
     }
     let parse_all = || {
-        let tokens = tokens::tokenize(sql)?;
+        let mut tokens = tokens::tokenize(sql)?;
+        change::respell(&mut tokens);
         tokens::check_literals(&tokens)?;
         let mut parser = Parser::new(&crate::dialect::SqlDialect).with_tokens_with_locations(tokens);
         let statements = parser.parse_statements()?;
@@ -193,6 +210,10 @@ fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Que
         }
         ast::Statement::CreateTable(create) => create_table(create)?,
         ast::Statement::Insert(insert) => insert_into(insert)?,
+        ast::Statement::AlterTable(ref alter) if let Some(columns) = added_columns(alter) => {
+            let name = unqualified_name(&alter.name)?.value.clone();
+            (StatementKind::AddColumns { name }, Some(query_without_rows(&columns)?))
+        }
         ast::Statement::Drop {
             object_type: ast::ObjectType::Table,
             temporary: false,
@@ -215,6 +236,25 @@ fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Que
     })
 }
 
+/// Returns `None` unless the statement only adds columns, with no constraints, at the end.
+fn added_columns(alter: &ast::AlterTable) -> Option<Vec<ast::ColumnDef>> {
+    let column = |operation: &ast::AlterTableOperation| match operation {
+        ast::AlterTableOperation::AddColumn {
+            column_def,
+            if_not_exists: false,
+            column_position: None,
+            ..
+        } => Some(column_def.clone()).filter(|column| column.options.is_empty() && !alter.if_exists),
+        _ => None,
+    };
+    alter.operations.iter().map(column).collect()
+}
+
+fn query_without_rows(columns: &[ast::ColumnDef]) -> Result<ast::Query> {
+    let nulls = columns.iter().map(|column| format!("CAST(NULL AS {}) AS {}", column.data_type, column.name));
+    parse_query(&format!("SELECT {} LIMIT 0", Vec::from_iter(nulls).join(", ")))
+}
+
 /// A table that is declared by its columns is the result of a query with no rows.
 fn create_table(mut create: ast::CreateTable) -> Result<(StatementKind, Option<ast::Query>)> {
     let if_exists = match (create.or_replace, create.if_not_exists) {
@@ -227,9 +267,7 @@ fn create_table(mut create: ast::CreateTable) -> Result<(StatementKind, Option<a
     let query = match create.query.take() {
         Some(query) if columns.is_empty() => *query,
         None if !columns.is_empty() && columns.iter().all(|column| column.options.is_empty()) => {
-            let nulls =
-                columns.iter().map(|column| format!("CAST(NULL AS {}) AS {}", column.data_type, column.name));
-            parse_query(&format!("SELECT {} LIMIT 0", Vec::from_iter(nulls).join(", ")))?
+            query_without_rows(&columns)?
         }
         _ => {
             return not_impl_err!(
@@ -246,26 +284,25 @@ fn create_table(mut create: ast::CreateTable) -> Result<(StatementKind, Option<a
 }
 
 fn insert_into(insert: ast::Insert) -> Result<(StatementKind, Option<ast::Query>)> {
-    let (ast::TableObject::TableName(table), Some(query)) = (&insert.table, insert.source) else {
+    refuse(&[(insert.partitioned.is_some(), "INSERT INTO with PARTITION; select its values as columns")])?;
+    let (table, columns, query) = parts_of_insert(&insert)?;
+    Ok((StatementKind::Insert { name: unqualified_name(table)?.value.clone(), columns }, Some(query)))
+}
+
+/// Returns the table, the columns that are named, and the query.
+pub fn parts_of_insert(insert: &ast::Insert) -> Result<(&ast::ObjectName, Vec<String>, ast::Query)> {
+    let (ast::TableObject::TableName(table), Some(query)) = (&insert.table, &insert.source) else {
         return not_impl_err!("INSERT without a table and a query");
     };
     refuse(&[
         (
-            insert.overwrite || insert.partitioned.is_some(),
-            "INSERT OVERWRITE and PARTITION; use CREATE OR REPLACE TABLE",
-        ),
-        (
             insert.or.is_some() || insert.on.is_some() || insert.ignore || insert.replace_into,
-            "INSERT with conflict rules",
+            "INSERT with conflict rules; use MERGE",
         ),
         (insert.returning.is_some() || insert.output.is_some(), "RETURNING"),
     ])?;
-    let columns = insert.columns.iter().map(|column| Ok(unqualified_name(column)?.value.clone()));
-    let kind = StatementKind::Insert {
-        name: unqualified_name(table)?.value.clone(),
-        columns: columns.collect::<Result<_>>()?,
-    };
-    Ok((kind, Some(*query)))
+    let columns = insert.columns.iter().map(unqualified_name).chain(insert.after_columns.iter().map(Ok));
+    Ok((table, columns.map(|column| Ok(column?.value.clone())).collect::<Result<_>>()?, *query.clone()))
 }
 
 pub fn parse_query(sql: &str) -> Result<ast::Query> {

@@ -3,7 +3,9 @@
 use arrow::datatypes::Field;
 use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, CharColumn};
+use tidewater_types::{ByteCount, CharColumn, TableOperation};
+
+use crate::change::{ChangeStep, PartitionField};
 
 /// What can be known about a statement without looking at any table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,6 +16,8 @@ pub struct StatementSummary {
     pub tables: Vec<String>,
     /// For each column that a CREATE TABLE declares, what its stored type may fail to say.
     pub declared_timestamps: Vec<Option<DeclaredTimestamp>>,
+    /// The PARTITIONED BY of a CREATE TABLE.
+    pub partition_by: Vec<PartitionField>,
 }
 
 /// In UTC, Spark's two timestamp types are stored as one. A table's schema records which of them a column was declared
@@ -70,6 +74,21 @@ pub enum StatementKind {
         name: String,
         columns: Vec<String>,
     },
+    /// See [`crate::change`]. The table is also among the [`StatementSummary::tables`].
+    Change {
+        name: String,
+        operation: TableOperation,
+        /// Whether it applies to every file, whatever rows that has.
+        takes_all_files: bool,
+        /// Whether it is a MERGE that updates rows from their matches.
+        updates_matches: bool,
+        /// The length of its shortest list of columns to insert.
+        listed_columns: Option<usize>,
+    },
+    /// Its result has the new columns, and no rows.
+    AddColumns {
+        name: String,
+    },
     DropTable {
         name: String,
         must_exist: bool,
@@ -84,12 +103,14 @@ pub enum IfExists {
 }
 
 impl StatementKind {
-    /// The cluster table that the statement changes, if any.
+    /// The table that the statement changes, if any.
     pub fn target(&self) -> Option<&str> {
         match self {
-            Self::CreateTable { name, .. } | Self::Insert { name, .. } | Self::DropTable { name, .. } => {
-                Some(name)
-            }
+            Self::CreateTable { name, .. }
+            | Self::Insert { name, .. }
+            | Self::Change { name, .. }
+            | Self::AddColumns { name }
+            | Self::DropTable { name, .. } => Some(name),
             Self::Query | Self::Describe | Self::ShowTables | Self::SetTimeZone(_) => None,
         }
     }
@@ -104,6 +125,10 @@ pub struct PlanningCatalog {
     pub listing: Vec<String>,
     /// The session's time zone. `None` means UTC.
     pub time_zone: Option<String>,
+    /// What `now()` gives, if the statement is planned more than once.
+    pub now: Option<std::time::SystemTime>,
+    /// Which of its queries is planned, if the statement is a change.
+    pub step: ChangeStep,
 }
 
 #[derive(Clone, Debug)]

@@ -8,6 +8,7 @@ use tidewater_expr::relation::RelationalPlan;
 use tidewater_types::Failure;
 
 use crate::algebra::Columns;
+use crate::change::{AFFECTED_FILES, ChangeStep};
 use crate::context::Context;
 use crate::emit::emit;
 use crate::names::sql_type_name;
@@ -94,20 +95,29 @@ impl StatementPlan {
 
 impl UntypedStatement {
     fn new(sql: &str, catalog: PlanningCatalog) -> Result<Self> {
-        let ParsedStatement { summary, query } = parse(sql)?;
+        let ParsedStatement { summary, query, change } = parse(sql)?;
         time_zone::set(catalog.time_zone.as_deref())?;
         let listing = Vec::from_iter(catalog.listing.iter().map(|name| vec![name.clone()]));
-        let context = Context::new(catalog.tables);
+        let context = Context::new(catalog.tables, catalog.now.unwrap_or_else(std::time::SystemTime::now));
         let Some(mut query) = query else {
             return match summary.kind {
                 StatementKind::ShowTables => Self::of_text(context, &["name"], listing),
                 _ => Self::of_text(context, &["rows"], Vec::new()),
             };
         };
+        let mut target = match &summary.kind {
+            StatementKind::Insert { name, columns } => Some((name.as_str(), columns.clone())),
+            _ => None,
+        };
+        if let Some(change) = change {
+            let columns;
+            (query, columns) = change.query(catalog.step, &context)?;
+            target = (catalog.step == ChangeStep::Rewrite).then_some((AFFECTED_FILES, columns));
+        }
         let mut result_names = bind::bind(&context, &mut query)?;
         let mut plan = deferred::expand(context.plan_query(query)?)?;
         let mut inserted_into = None;
-        if let StatementKind::Insert { name, columns } = &summary.kind {
+        if let Some((name, columns)) = &target {
             let table = &*inserted_into.insert(tidewater_nested::top_level(&context.table(name)?.schema));
             plan = insert::conform(&context, plan, table, columns)?;
             result_names = table.fields().iter().map(|field| field.name().clone()).collect();

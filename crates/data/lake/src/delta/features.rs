@@ -36,7 +36,7 @@ pub(super) fn without_unused_features(snapshot: SnapshotRef) -> KernelResult<Sna
         CheckConstraints => table.metadata().configuration().keys().any(is_constraint),
         GeneratedColumns => schema.contains("\"delta.generationexpression\""),
         IdentityColumns => schema.contains("\"delta.identity."),
-        // A result has every column, so no default is ever needed.
+        // A statement that would need a default is refused.
         AllowColumnDefaults => false,
         _ => true,
     };

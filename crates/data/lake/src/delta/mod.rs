@@ -1,5 +1,6 @@
 //! Delta Lake tables, through `delta_kernel`. Every call blocks.
 
+mod add_actions;
 mod committer;
 mod engine;
 mod escaped_listing;
@@ -7,10 +8,12 @@ mod features;
 mod read;
 mod restricted_store;
 mod statistics;
+mod swap;
 mod write;
 
 pub(crate) use self::read::open_table;
-pub use self::write::{CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaLayout, DeltaWriter};
+pub(crate) use self::write::delta_type;
+pub use self::write::{CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaWriter};
 
 const COLUMN_MAPPING_SETTING: &str = "delta.columnMapping.mode";
 

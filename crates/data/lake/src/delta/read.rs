@@ -311,7 +311,7 @@ pub(super) fn may_be_converted(table: &DeltaEngine) -> bool {
 }
 
 /// Returns the actions of a commit, or none if it can no longer be read.
-fn actions_of(table: &DeltaEngine, version: u64) -> impl Iterator<Item = Value> {
+pub(super) fn actions_of(table: &DeltaEngine, version: u64) -> impl Iterator<Item = Value> {
     let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER));
     let commit =
         location.and_then(|location| storage::read(&table.allowed, &location, None)).unwrap_or_default();

@@ -10,11 +10,8 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
-use arrow::array::{
-    ArrayRef, Int64Array, MapBuilder, MapFieldNames, RecordBatch, StringArray, StringBuilder, StructArray,
-};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
@@ -28,15 +25,16 @@ use delta_kernel::transaction::create_table::{CreateTableTransaction, create_tab
 use delta_kernel::transaction::data_layout::DataLayout;
 use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation};
 use delta_kernel::{KernelError, KernelResult};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tidewater_datasource::AllowedPaths;
 use tidewater_datasource::{DECLARED_TYPE, StoredAs, StringLength};
 use tidewater_types::{Failure, FailureKind};
 
+use super::add_actions::NewFiles;
 use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
 use super::features::without_unused_features;
 use super::read::{is_from_delta_rs, is_in_unknown_zone};
+use crate::{LakeLayout, WrittenStatistics};
 
 const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
 /// A conflict means that another writer has made progress, so many are tolerated.
@@ -57,20 +55,9 @@ const COMMIT_SETTINGS: [&str; 6] = [
 ];
 /// The settings that forbid replacing partitions.
 const REMOVAL_SETTINGS: [&str; 2] = ["delta.appendOnly", "delta.enableChangeDataFeed"];
-/// A path in the log is a URI reference.
-const ESCAPED_IN_PATH: &AsciiSet =
-    &NON_ALPHANUMERIC.remove(b'/').remove(b'=').remove(b'-').remove(b'_').remove(b'.');
 
 /// The path of each data file, with its deletion vector.
 type LiveFiles = BTreeMap<String, DvInfo>;
-
-/// How a result's rows must be stored in a table.
-#[derive(Clone, Debug, PartialEq)]
-pub struct DeltaLayout {
-    /// The result's columns in their own order, with the table's names, types and nullability.
-    pub schema: Schema,
-    pub partition_by: Vec<String>,
-}
 
 pub struct DataFile {
     /// The path relative to the table, as it is in the storage.
@@ -85,8 +72,9 @@ pub struct DeltaCommit<'a> {
     pub transaction_id: &'a str,
     /// This is recorded with the id. See [`DeltaWriter::transaction_version`].
     pub transaction_version: i64,
-    pub layout: &'a DeltaLayout,
+    pub layout: &'a LakeLayout,
     pub files: &'a [DataFile],
+    pub statistics: &'a WrittenStatistics,
     /// Whether the session is in UTC, in which a partition's time without an offset is then taken to be.
     pub is_in_utc: bool,
     /// If the commit may only create the table, this is how it fails once another writer has done so.
@@ -119,62 +107,94 @@ pub enum CommitError {
 /// A table that may not exist yet, with the snapshot that it had when it was opened.
 #[derive(Clone)]
 pub struct DeltaWriter {
-    table: DeltaEngine,
-    snapshot: Option<SnapshotRef>,
-    replaces_partitions: bool,
+    pub(super) table: DeltaEngine,
+    pub(super) snapshot: Option<SnapshotRef>,
+    /// An export then replaces the partitions that it has files for.
+    pub(super) removes_files: bool,
+    /// Whether the table gains the columns that only a result has.
+    pub adds_columns: bool,
+}
+
+/// What a commit to an existing table declares about itself.
+pub(super) struct UpdateKind<'a> {
+    pub operation: UpdateTableOperation,
+    pub is_blind_append: bool,
+    /// The table gains those that it lacks.
+    pub columns: Option<&'a Schema>,
+}
+
+impl UpdateKind<'_> {
+    const WRITE: Self =
+        Self { operation: UpdateTableOperation::Write, is_blind_append: false, columns: None };
 }
 
 impl DeltaWriter {
     /// Fails if the table has a feature that this writer would not honor.
     pub fn open(path: &str, replaces_partitions: bool) -> Result<Self, Failure> {
-        let writer =
-            Self::load(DeltaEngine::open(path, &AllowedPaths::unrestricted())?, replaces_partitions)?;
-        writer.rehearse_removal().map_err(|error| writer.table.failure(error))?;
+        let writer = Self {
+            removes_files: replaces_partitions,
+            ..Self::open_unchecked(path, &AllowedPaths::unrestricted())?
+        };
+        writer.check_features()?;
+        writer.rehearse_removal()?;
         Ok(writer)
+    }
+
+    pub(crate) fn open_unchecked(path: &str, allowed: &AllowedPaths) -> Result<Self, Failure> {
+        Self {
+            table: DeltaEngine::open(path, allowed)?,
+            snapshot: None,
+            removes_files: false,
+            adds_columns: false,
+        }
+        .reopened()
+    }
+
+    pub(crate) fn reopened(&self) -> Result<Self, Failure> {
+        let snapshot = self.table.latest_snapshot()?.map(without_unused_features).transpose();
+        Ok(Self { snapshot: snapshot.map_err(|error| self.table.failure(error))?, ..self.clone() })
+    }
+
+    pub(crate) fn path(&self) -> &str {
+        &self.table.name
     }
 
     /// The kernel says only in a commit whether it can remove a table's files, so this makes one that is never sent.
-    fn rehearse_removal(&self) -> KernelResult<()> {
-        let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.replaces_partitions) else {
-            return Ok(());
+    pub(super) fn rehearse_removal(&self) -> Result<(), Failure> {
+        let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.removes_files) else { return Ok(()) };
+        let rehearse = || {
+            let mut update = self.begin_update(snapshot, UpdateKind::WRITE, &CountingCommitter::dry_run())?;
+            for metadata in
+                snapshot.clone().scan_builder().build()?.scan_metadata(&*self.table.engine)?.take(1)
+            {
+                update.remove_files(metadata?.scan_files);
+            }
+            update.commit(&*self.table.engine).map(drop)
         };
-        let mut update = self.begin_update(snapshot, &CountingCommitter::dry_run())?;
-        for metadata in snapshot.clone().scan_builder().build()?.scan_metadata(&*self.table.engine)?.take(1) {
-            update.remove_files(metadata?.scan_files);
-        }
-        update.commit(&*self.table.engine).map(drop)
+        rehearse().map_err(|error| self.table.failure(error))
     }
 
-    fn load(table: DeltaEngine, replaces_partitions: bool) -> Result<Self, Failure> {
-        let snapshot = table.latest_snapshot()?.map(without_unused_features).transpose();
-        let writer =
-            Self { snapshot: snapshot.map_err(|error| table.failure(error))?, table, replaces_partitions };
-        if let Some(snapshot) = &writer.snapshot {
-            writer.table.check_settings(snapshot, &COMMIT_SETTINGS)?;
-            if replaces_partitions {
-                writer.table.check_settings(snapshot, &REMOVAL_SETTINGS)?;
-            }
-            let properties = snapshot.table_properties();
-            if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
-                return Err(writer.refuse("uses column mapping, which Tidewater cannot write"));
-            } else if replaces_partitions && properties.append_only == Some(true) {
-                return Err(writer.refuse("is append-only, so its partitions cannot be replaced"));
-            } else if replaces_partitions && properties.enable_change_data_feed == Some(true) {
-                return Err(writer.refuse("has a change data feed, to which Tidewater can only append"));
-            }
-            let failure = |error| writer.table.failure(error);
-            let clustering =
-                snapshot.get_physical_clustering_columns(&*writer.table.engine).map_err(failure)?;
-            if clustering.is_some_and(|columns| !columns.is_empty()) {
-                return Err(writer.refuse(
-                    "is clustered (CLUSTER BY), so each file needs the bounds of its clustering columns, which \
-                     Tidewater cannot write",
-                ));
-            }
-            let update = writer.begin_update(snapshot, &CountingCommitter::default());
-            update.and_then(|update| update.write_state()).map_err(failure)?;
+    pub(super) fn check_features(&self) -> Result<(), Failure> {
+        let Some(snapshot) = &self.snapshot else { return Ok(()) };
+        self.table.check_settings(snapshot, &COMMIT_SETTINGS)?;
+        if self.removes_files {
+            self.table.check_settings(snapshot, &REMOVAL_SETTINGS)?;
         }
-        Ok(writer)
+        let properties = snapshot.table_properties();
+        if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
+            return Err(self.refuse("uses column mapping, which Tidewater cannot write"));
+        } else if self.removes_files && properties.append_only == Some(true) {
+            return Err(self.refuse("is append-only, so none of its rows can be replaced or deleted"));
+        } else if self.removes_files && properties.enable_change_data_feed == Some(true) {
+            return Err(self.refuse("has a change data feed, to which Tidewater can only append"));
+        }
+        let failure = |error| self.table.failure(error);
+        let clustering = snapshot.get_physical_clustering_columns(&*self.table.engine).map_err(failure)?;
+        if clustering.is_some_and(|columns| !columns.is_empty()) {
+            return Err(self.refuse("is clustered (CLUSTER BY), which Tidewater cannot write"));
+        }
+        let update = self.begin_update(snapshot, UpdateKind::WRITE, &CountingCommitter::default());
+        update.and_then(|update| update.write_state()).map(drop).map_err(failure)
     }
 
     pub fn exists(&self) -> bool {
@@ -188,7 +208,7 @@ impl DeltaWriter {
     }
 
     /// Matches a result with the table's columns by name. `partition_by` may be empty if the table exists.
-    pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<DeltaLayout, Failure> {
+    pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<LakeLayout, Failure> {
         let Some(snapshot) = &self.snapshot else { return self.layout_of_new_table(result, partition_by) };
         let table: Schema = snapshot
             .schema()
@@ -197,8 +217,17 @@ impl DeltaWriter {
             .map_err(|error| self.refuse(&format!("cannot be read: {error}")))?;
         let mut fields = Vec::new();
         for field in result.fields() {
-            let column = find_column(&table, field.name())
-                .ok_or_else(|| self.refuse(&format!("has no column \"{}\"", field.name())))?;
+            let Some(column) = find_column(&table, field.name()) else {
+                if !self.adds_columns {
+                    return Err(self.refuse(&format!(
+                        "has no column \"{}\". To add it, give --add-columns",
+                        field.name()
+                    )));
+                }
+                let added = self.layout_of_new_table(&Schema::new([field.clone()]), &[])?;
+                fields.push(added.schema.field(0).clone());
+                continue;
+            };
             if !is_convertible(field.data_type(), column.data_type()) {
                 let name = column.name();
                 let wanted = column.data_type();
@@ -237,10 +266,15 @@ impl DeltaWriter {
                 existing.join(", ")
             )));
         }
-        Ok(DeltaLayout { schema: Schema::new(fields), partition_by: existing })
+        Ok(LakeLayout { schema: Schema::new(fields), partition_by: existing })
     }
 
-    fn layout_of_new_table(&self, result: &Schema, partition_by: &[String]) -> Result<DeltaLayout, Failure> {
+    /// It also serves for the columns that an existing table gains.
+    pub(super) fn layout_of_new_table(
+        &self,
+        result: &Schema,
+        partition_by: &[String],
+    ) -> Result<LakeLayout, Failure> {
         for field in result.fields() {
             let (lacking, plain) = match StoredAs::of(field) {
                 Some(it @ (StoredAs::Uuid | StoredAs::Bson)) => (it.name(), "BINARY"),
@@ -254,7 +288,7 @@ impl DeltaWriter {
         let field = |field: &FieldRef| Field::new(field.name(), delta_type(field.data_type()), true);
         let schema = Schema::new(result.fields().iter().map(field).collect::<Vec<_>>());
         let spelled = |name: &String| find_column(&schema, name).map_or(name, |column| column.name()).clone();
-        let layout = DeltaLayout { partition_by: partition_by.iter().map(spelled).collect(), schema };
+        let layout = LakeLayout { partition_by: partition_by.iter().map(spelled).collect(), schema };
         // Without column mapping, other readers reject such names.
         if let Some(field) = result
             .fields()
@@ -266,6 +300,12 @@ impl DeltaWriter {
             );
         }
         kernel_schema(&layout.schema).map_err(|error| self.table.failure(error))?;
+        if let Some(snapshot) = &self.snapshot {
+            let kind = UpdateKind { columns: Some(&layout.schema), ..UpdateKind::WRITE };
+            self.begin_update(snapshot, kind, &CountingCommitter::dry_run())
+                .map(drop)
+                .map_err(|error| self.table.failure(error))?;
+        }
         Ok(layout)
     }
 
@@ -328,7 +368,8 @@ impl DeltaWriter {
         commit: &DeltaCommit,
         committer: &CountingCommitter,
     ) -> Result<Option<CommitOutcome>, Failure> {
-        let latest = Self::load(self.table.clone(), self.replaces_partitions)?;
+        let latest = self.reopened()?;
+        latest.check_features()?;
         if let Some(transaction_version) = latest.transaction_version(commit.transaction_id)? {
             return Ok(Some(CommitOutcome::Skipped { transaction_version }));
         }
@@ -338,21 +379,25 @@ impl DeltaWriter {
         if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));
         }
-        let added = self.add_actions(commit)?;
+        let added = NewFiles { layout: commit.layout, files: commit.files, statistics: commit.statistics };
+        let id = (commit.transaction_id, commit.transaction_version);
         let failure = |error| self.table.failure(error);
         let sent = match &latest.snapshot {
             None => match self.begin_create(commit.layout, committer) {
-                Ok(create) => self.send(create, commit, added),
+                Ok(create) => self.send(create, id, &added),
                 Err(_) if self.table.latest_snapshot()?.is_some() => return Ok(None),
                 Err(error) => return Err(failure(error)),
             },
             Some(snapshot) => {
-                let mut update = self.begin_update(snapshot, committer).map_err(failure)?;
+                let is_blind_append = !self.removes_files && !commit.files.is_empty();
+                let kind =
+                    UpdateKind { is_blind_append, columns: Some(&commit.layout.schema), ..UpdateKind::WRITE };
+                let mut update = self.begin_update(snapshot, kind, committer).map_err(failure)?;
                 let if_partition_exists = commit
                     .if_partition_exists
                     .as_ref()
                     .filter(|_| snapshot.version() >= commit.older_versions);
-                if self.replaces_partitions || if_partition_exists.is_some() {
+                if self.removes_files || if_partition_exists.is_some() {
                     self.check_local_times(snapshot, commit)?;
                     let removed = self
                         .files_in_partitions(snapshot, commit, |it| update.remove_files(it))
@@ -367,31 +412,34 @@ impl DeltaWriter {
                         return Err(changed.clone());
                     }
                 }
-                self.send(update, commit, added)
+                self.send(update, id, &added)
             }
         };
-        sent.map_err(failure)
+        Ok(sent?.then_some(CommitOutcome::Committed))
     }
 
-    fn send<STATE>(
+    /// Returns false if another writer took the version. `id` is the transaction's id and its version.
+    pub(super) fn send<STATE>(
         &self,
         transaction: Transaction<STATE>,
-        commit: &DeltaCommit,
-        added: RecordBatch,
-    ) -> KernelResult<Option<CommitOutcome>> {
-        let mut transaction =
-            transaction.with_transaction_id(commit.transaction_id.into(), commit.transaction_version);
-        transaction.add_files(Box::new(ArrowEngineData::new(added)));
-        match transaction.commit(&*self.table.engine)? {
-            CommitResult::Committed(_) => Ok(Some(CommitOutcome::Committed)),
-            CommitResult::Conflicted(_) => Ok(None),
-            CommitResult::Retryable(retryable) => Err(retryable.error),
+        id: (&str, i64),
+        added: &NewFiles,
+    ) -> Result<bool, Failure> {
+        let mut transaction = transaction.with_transaction_id(id.0.into(), id.1);
+        if !added.files.is_empty() {
+            let actions = added.actions(&transaction.stats_columns()).map_err(|why| self.refuse(&why))?;
+            transaction.add_files(Box::new(ArrowEngineData::new(actions)));
+        }
+        match transaction.commit(&*self.table.engine).map_err(|error| self.table.failure(error))? {
+            CommitResult::Committed(_) => Ok(true),
+            CommitResult::Conflicted(_) => Ok(false),
+            CommitResult::Retryable(retryable) => Err(self.table.failure(retryable.error)),
         }
     }
 
-    fn begin_create(
+    pub(super) fn begin_create(
         &self,
-        layout: &DeltaLayout,
+        layout: &LakeLayout,
         committer: &CountingCommitter,
     ) -> KernelResult<CreateTableTransaction> {
         let mut builder =
@@ -402,14 +450,23 @@ impl DeltaWriter {
         builder.build(&*self.table.engine, Box::new(committer.clone()))
     }
 
-    fn begin_update(
+    pub(super) fn begin_update(
         &self,
         snapshot: &SnapshotRef,
+        kind: UpdateKind,
         committer: &CountingCommitter,
     ) -> KernelResult<Transaction> {
-        let mut builder = snapshot.clone().update_table(UpdateTableOperation::Write, ENGINE_INFO, true);
-        if !self.replaces_partitions {
+        let changes_rows =
+            !matches!(kind.operation, UpdateTableOperation::Optimize | UpdateTableOperation::AlterTable);
+        let mut builder = snapshot.clone().update_table(kind.operation, ENGINE_INFO, changes_rows);
+        let columns = kind.columns.into_iter().flat_map(|columns| columns.fields().iter());
+        let missing =
+            Vec::from_iter(columns.filter(|it| snapshot.schema().field(it.name()).is_none()).cloned());
+        if kind.is_blind_append && missing.is_empty() {
             builder = builder.with_blind_append();
+        }
+        for column in kernel_schema(&Schema::new(missing))?.fields() {
+            builder = builder.add_column(column.clone());
         }
         builder.build(&*self.table.engine, Box::new(committer.clone()))
     }
@@ -451,7 +508,7 @@ impl DeltaWriter {
 
     /// Whether another table has taken the place of the one that was opened. A snapshot reads its log only when it is
     /// scanned, so the old one would then list the new table's files.
-    fn is_replaced_by(&self, latest: &SnapshotRef) -> bool {
+    pub(super) fn is_replaced_by(&self, latest: &SnapshotRef) -> bool {
         let id = |snapshot: &SnapshotRef| snapshot.table_configuration().metadata().id().to_owned();
         self.snapshot.as_ref().is_some_and(|opened| id(opened) != id(latest))
     }
@@ -466,7 +523,7 @@ impl DeltaWriter {
         &self,
         snapshot: &SnapshotRef,
         commit: &DeltaCommit,
-        mut visit: impl FnMut(FilteredEngineData),
+        visit: impl FnMut(FilteredEngineData),
     ) -> KernelResult<LiveFiles> {
         let schema = snapshot.schema();
         let columns: Vec<_> =
@@ -476,7 +533,20 @@ impl DeltaWriter {
             .iter()
             .map(|file| partition_key(&columns, file.partition.iter().map(Option::as_ref)));
         let replaced = replaced.collect::<KernelResult<BTreeSet<_>>>()?;
+        let is_replaced = |file: &ScanFile| {
+            let values = columns.iter().map(|column| file.partition_values.get(column.name()));
+            Ok(replaced.contains(&partition_key(&columns, values)?))
+        };
+        self.select_files(snapshot, is_replaced, visit)
+    }
 
+    /// Returns the files that are `wanted`, and passes their log entries to `visit`.
+    pub(super) fn select_files(
+        &self,
+        snapshot: &SnapshotRef,
+        wanted: impl Fn(&ScanFile) -> KernelResult<bool>,
+        mut visit: impl FnMut(FilteredEngineData),
+    ) -> KernelResult<LiveFiles> {
         let mut found = LiveFiles::new();
         let scan = snapshot.clone().scan_builder().build()?;
         for metadata in scan.scan_metadata(&*self.table.engine)? {
@@ -489,8 +559,7 @@ impl DeltaWriter {
             selection.resize(rows.len(), true);
             assert_eq!(selection.iter().filter(|&&is_selected| is_selected).count(), files.len());
             for (is_selected, file) in selection.iter_mut().filter(|is_selected| **is_selected).zip(files) {
-                let values = columns.iter().map(|column| file.partition_values.get(column.name()));
-                *is_selected = replaced.contains(&partition_key(&columns, values)?);
+                *is_selected = wanted(&file)?;
                 if *is_selected {
                     found.insert(file.path, file.dv_info);
                 }
@@ -502,61 +571,17 @@ impl DeltaWriter {
         Ok(found)
     }
 
-    /// Describes the files in the form that [`Transaction::add_files`] takes.
-    fn add_actions(&self, commit: &DeltaCommit) -> Result<RecordBatch, Failure> {
-        let DeltaCommit { layout, files, .. } = commit;
-        let names = MapFieldNames { entry: "key_value".into(), key: "key".into(), value: "value".into() };
-        let mut partitions = MapBuilder::new(Some(names), StringBuilder::new(), StringBuilder::new());
-        for file in *files {
-            for (name, value) in layout.partition_by.iter().zip(&file.partition) {
-                let column = find_column(&layout.schema, name).expect("a layout has its partition columns");
-                partitions.keys().append_value(name);
-                partitions.values().append_option(match (value.as_deref(), column.data_type()) {
-                    (Some(""), _) => {
-                        return Err(self.refuse(&format!(
-                            "would read the empty string in \"{name}\" as NULL. Use nullif"
-                        )));
-                    }
-                    (Some(time), DataType::Date32 | DataType::Timestamp(..)) if time.starts_with(['+', '-']) => {
-                        return Err(self.refuse(&format!(
-                            "could not be read with the partition {name}={time}, whose year is not from 0 to 9999"
-                        )));
-                    }
-                    // Without a zone, a reader would assume its own.
-                    (Some(time), DataType::Timestamp(_, Some(_))) => Some(time.replacen(' ', "T", 1) + "Z"),
-                    _ => value.clone(),
-                });
-            }
-            partitions.append(true).expect("each key has a value");
-        }
-        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let numbers = |number: &dyn Fn(&DataFile) -> u64| -> ArrayRef {
-            Arc::new(Int64Array::from_iter_values(files.iter().map(|file| number(file) as i64)))
-        };
-        let paths = files.iter().map(|file| utf8_percent_encode(&file.path, ESCAPED_IN_PATH).to_string());
-        let statistics =
-            vec![(Arc::new(Field::new("numRecords", DataType::Int64, true)), numbers(&|file| file.rows))];
-        let columns: [(_, ArrayRef, _); 5] = [
-            ("path", Arc::new(StringArray::from_iter_values(paths)), false),
-            ("partitionValues", Arc::new(partitions.finish()), false),
-            ("size", numbers(&|file| file.size), false),
-            ("modificationTime", numbers(&|_| now_ms), false),
-            ("stats", Arc::new(StructArray::from(statistics)), true),
-        ];
-        Ok(RecordBatch::try_from_iter_with_nullable(columns).expect("each column has a row for each file"))
-    }
-
-    fn refuse(&self, why: &str) -> Failure {
+    pub(super) fn refuse(&self, why: &str) -> Failure {
         Failure::invalid(format!("the Delta table {} {why}", self.table.name))
     }
 }
 
-fn find_column<'a>(schema: &'a Schema, name: &str) -> Option<&'a FieldRef> {
+pub(super) fn find_column<'a>(schema: &'a Schema, name: &str) -> Option<&'a FieldRef> {
     schema.fields().iter().find(|field| field.name().to_lowercase() == name.to_lowercase())
 }
 
 /// Returns the type in which a new table stores a column. Delta has no unsigned integers, and only microseconds.
-fn delta_type(result: &DataType) -> DataType {
+pub(crate) fn delta_type(result: &DataType) -> DataType {
     match result {
         DataType::UInt8 => DataType::Int16,
         DataType::UInt16 => DataType::Int32,

@@ -1,16 +1,16 @@
-//! Decodes one manifest, with the Avro schema that it was written with.
+//! Decodes or rewrites one manifest, with the Avro schema that it was written with.
 //!
 //! The fields of a partition are identified by their ids. Their names mean nothing, because each writer escapes a
 //! column's name for Avro in its own way.
 
 use std::collections::HashMap;
 use std::error::Error;
-use std::io::Read;
+use std::io::{Cursor, Read};
 
 use apache_avro::types::Value;
-use apache_avro::{Reader, Schema, from_avro_datum, to_avro_datum};
+use apache_avro::{Codec, Reader, Schema, Writer, from_avro_datum, to_avro_datum};
 use iceberg::spec::{
-    DataContentType, DataFileFormat, ManifestStatus, PartitionSpec, PrimitiveLiteral, Transform,
+    DataContentType, DataFileFormat, ManifestFile, ManifestStatus, PartitionSpec, PrimitiveLiteral, Transform,
 };
 use serde_json::Value as Json;
 
@@ -72,20 +72,95 @@ impl ContentFile {
     }
 }
 
-pub(super) fn live_entries(bytes: &[u8], spec: &PartitionSpec) -> Result<Vec<LiveEntry>> {
-    let mut blocks = bytes.strip_prefix(AVRO_MAGIC).ok_or("it is not an Avro file")?;
-    let header_schema = Schema::map(Schema::Bytes);
-    let Value::Map(mut header) = from_avro_datum(&header_schema, &mut blocks, None)? else {
-        return Err("it has no header".into());
-    };
-    let Some(Value::Bytes(schema)) = header.get_mut(AVRO_SCHEMA_KEY) else {
-        return Err("it has no schema".into());
-    };
-    let positions = prepare_schema(schema, spec)?;
-    let header = to_avro_datum(&header_schema, Value::Map(header))?;
+/// A manifest whose header has been read.
+struct OpenManifest<'a> {
+    header: HashMap<String, Value>,
+    /// See [`prepare_schema`].
+    positions: Vec<Option<usize>>,
+    entries: Reader<'a, Box<dyn Read + 'a>>,
+}
 
+impl<'a> OpenManifest<'a> {
+    fn new(bytes: &'a [u8], spec: &PartitionSpec) -> Result<Self> {
+        let mut blocks = bytes.strip_prefix(AVRO_MAGIC).ok_or("it is not an Avro file")?;
+        let Value::Map(header) = from_avro_datum(&Schema::map(Schema::Bytes), &mut blocks, None)? else {
+            return Err("it has no header".into());
+        };
+        let mut prepared = header.clone();
+        let Some(Value::Bytes(schema)) = prepared.get_mut(AVRO_SCHEMA_KEY) else {
+            return Err("it has no schema".into());
+        };
+        let positions = prepare_schema(schema, spec)?;
+        let file: Box<dyn Read> = Box::new(Cursor::new(encode_header(prepared)?).chain(blocks));
+        Ok(Self { header, positions, entries: Reader::new(file)? })
+    }
+}
+
+fn encode_header(header: HashMap<String, Value>) -> Result<Vec<u8>> {
+    Ok([AVRO_MAGIC, &to_avro_datum(&Schema::map(Schema::Bytes), Value::Map(header))?].concat())
+}
+
+pub(super) struct RewrittenManifest {
+    pub bytes: Vec<u8>,
+    pub kept: EntryCount,
+    pub removed: EntryCount,
+}
+
+#[derive(Default)]
+pub(super) struct EntryCount {
+    pub files: u32,
+    pub rows: u64,
+}
+
+/// Returns the manifest as the snapshot `id` leaves it, or `None` if that removes none of its files. It keeps its Avro
+/// schema, and so whatever its writer has recorded of a file.
+pub(super) fn without_files(
+    bytes: &[u8],
+    spec: &PartitionSpec,
+    listed: &ManifestFile,
+    id: i64,
+    is_removed: impl Fn(&str) -> bool,
+) -> Result<Option<RewrittenManifest>> {
+    let OpenManifest { mut header, entries, .. } = OpenManifest::new(bytes, spec)?;
+    let schema = entries.writer_schema().clone();
+    let [mut kept, mut removed] = [(); 2].map(|()| EntryCount::default());
+    let mut live = Vec::new();
+    for entry in entries {
+        let mut entry = Record::new(entry?)?;
+        let mut fields = Record(entry.0.clone());
+        if ManifestStatus::try_from(fields.required("status", int)?)? == ManifestStatus::Deleted {
+            continue;
+        }
+        let mut file = fields.required("data_file", Record::new)?;
+        let (count, status, snapshot) = match is_removed(&file.required("file_path", string)?) {
+            true => (&mut removed, ManifestStatus::Deleted, Some(id)),
+            false => (&mut kept, ManifestStatus::Existing, fields.optional("snapshot_id", long)?),
+        };
+        count.files += 1;
+        count.rows += u64::try_from(file.required("record_count", long)?)?;
+        entry.set("status", Value::Int(status as i32));
+        // What the entry has inherited from the old manifest must now be written out.
+        entry.set("snapshot_id", Value::Long(snapshot.unwrap_or(listed.added_snapshot_id)));
+        for name in ["sequence_number", "file_sequence_number"] {
+            entry.set(name, Value::Long(fields.optional(name, long)?.unwrap_or(listed.sequence_number)));
+        }
+        live.push(Value::Record(entry.0));
+    }
+    if removed.files == 0 {
+        return Ok(None);
+    }
+    header.insert("avro.codec".into(), Value::Bytes("deflate".into()));
+    let marker: [u8; 16] = rand::random();
+    let start = [&encode_header(header)?[..], &marker].concat();
+    let mut writer = Writer::append_to_with_codec(&schema, start, Codec::Deflate(Default::default()), marker);
+    writer.extend(live)?;
+    Ok(Some(RewrittenManifest { bytes: writer.into_inner()?, kept, removed }))
+}
+
+pub(super) fn live_entries(bytes: &[u8], spec: &PartitionSpec) -> Result<Vec<LiveEntry>> {
+    let OpenManifest { positions, entries: all, .. } = OpenManifest::new(bytes, spec)?;
     let mut entries = Vec::new();
-    for entry in Reader::new(AVRO_MAGIC.chain(&header[..]).chain(blocks))? {
+    for entry in all {
         let mut entry = Record::new(entry?)?;
         if ManifestStatus::try_from(entry.required("status", int)?)? == ManifestStatus::Deleted {
             continue;
@@ -220,6 +295,17 @@ impl Record {
 
     fn required<T>(&mut self, name: &str, convert: impl FnOnce(Value) -> Result<T>) -> Result<T> {
         self.optional(name, convert)?.ok_or_else(|| format!("{name} is missing").into())
+    }
+
+    /// Does nothing if the record has no such field. An optional one is a union of NULL and one other type.
+    fn set(&mut self, name: &str, value: Value) {
+        let Some((_, field)) = self.0.iter_mut().find(|(it, _)| it == name) else { return };
+        *field = match field {
+            Value::Union(branch, old) => {
+                Value::Union(*branch ^ u32::from(**old == Value::Null), value.into())
+            }
+            _ => value,
+        };
     }
 
     /// Reads a map whose keys are field ids, which Avro holds as an array of pairs.

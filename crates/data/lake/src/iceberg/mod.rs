@@ -3,6 +3,7 @@
 //!
 //! The `iceberg` crate parses the metadata and the manifest list. Its reader of manifests is not used, because it finds
 //! partition fields by name, and neither is its scan planning, which does not pass on the files' bounds.
+//! Its transactions can only append, so `write` makes the commits, and `rest` talks to the catalog.
 
 mod catalog;
 mod current_version;
@@ -10,7 +11,11 @@ mod deletes;
 mod manifest_file;
 mod manifests;
 mod metadata_file;
+mod new_snapshot;
+mod rest;
 mod schema;
+mod write;
+mod written_schema;
 
 use std::sync::Arc;
 
@@ -25,7 +30,9 @@ use tidewater_types::{Failure, InputFile, InputFormat};
 use self::deletes::DeleteIndex;
 use self::manifests::{Manifests, parquet_file};
 pub(crate) use self::metadata_file::{has_metadata, is_metadata_file};
+pub(crate) use self::rest::is_rest_catalog;
 use self::schema::IcebergColumns;
+pub(crate) use self::write::IcebergWriter;
 
 pub(crate) fn open_table(
     mut spec: TableSpec,

@@ -262,7 +262,7 @@ fn arrow_value(literal: &PrimitiveLiteral, data_type: &DataType) -> Option<Array
     cast(&value, data_type).ok()
 }
 
-fn arrow_field(field: &NestedField) -> Field {
+pub(super) fn arrow_field(field: &NestedField) -> Field {
     let data_type = match &*field.field_type {
         Type::Primitive(primitive) => arrow_type(primitive),
         Type::Struct(fields) => DataType::Struct(fields.fields().iter().map(|it| arrow_field(it)).collect()),

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use parquet::arrow::{ArrowSchemaConverter, add_encoded_arrow_schema_to_metadata};
+use parquet::arrow::{ArrowSchemaConverter, PARQUET_FIELD_ID_META_KEY, add_encoded_arrow_schema_to_metadata};
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
@@ -79,7 +79,11 @@ impl<W: Write + Send> ResultWriter<W> {
                 StoredAs::of(field).map_or_else(|| stored_type(field.data_type()), StoredAs::array_type);
             // The mark tells our reader to show such a duration as a number again.
             let mark = StoredAs::of(field).filter(|it| matches!(it, StoredAs::Duration(_)));
-            StoredAs::mark(Field::new(field.name(), data_type, true), mark)
+            let mut stored = Field::new(field.name(), data_type, true);
+            if let Some(id) = field.metadata().get(PARQUET_FIELD_ID_META_KEY) {
+                stored.metadata_mut().insert(PARQUET_FIELD_ID_META_KEY, id);
+            }
+            StoredAs::mark(stored, mark)
         };
         let stored = Arc::new(Schema::new(schema.fields().iter().map(store).collect::<Vec<_>>()));
         let root = parquet_schema(&schema, &stored).map_err(failed)?;

@@ -243,6 +243,9 @@ pub struct DeliveryArgs {
     /// Allow DIR to exist, and atomically replace each partition that the result has rows for
     #[arg(long, requires = "output")]
     pub replace_partitions: bool,
+    /// Add to a Delta table the columns that only the result has. They are NULL in its older rows
+    #[arg(long, requires = "output")]
+    pub add_columns: bool,
     /// Print the result in this format. `run` prints a table unless given --output or --save
     #[arg(long, value_enum)]
     pub format: Option<Format>,
@@ -269,6 +272,7 @@ impl DeliveryArgs {
             is_delta: self.output_format == Some(OutputFormat::Delta),
             partition_by: self.partition_by.clone(),
             replace_partitions: self.replace_partitions,
+            add_columns: self.add_columns,
         })
     }
 }

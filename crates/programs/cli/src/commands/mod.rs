@@ -21,7 +21,7 @@ use std::path::Path;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_client::{Client, OutputLocation, TableSnapshot};
-use tidewater_types::{ByteCount, QuorumRisk};
+use tidewater_types::QuorumRisk;
 
 use crate::args::security::CredentialArgs;
 use crate::args::{ClusterArgs, ClusterIdArgs, LeaderTimeout};
@@ -88,11 +88,7 @@ async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<()>
     let bar = progress::transfer("writing", snapshot.manifest().size());
     let summary = snapshot.export(output, |size| bar.inc(size.0)).await?;
     drop(bar);
-    if let (Some(cause), bytes @ ByteCount(1..)) = (summary.worker_error, summary.bytes_by_client) {
-        note(format!(
-            "{bytes} of the output went through this client, since the workers could not write it ({cause})."
-        ));
-    }
+    summary.warning().into_iter().for_each(note);
     Ok(())
 }
 

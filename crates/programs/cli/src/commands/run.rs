@@ -184,6 +184,10 @@ impl QueryRun<'_> {
             query.set_earlier_inputs(self.path_inputs.clone());
             self.tracker.set_table(query.written_table().or(self.save.as_deref()));
             self.is_recorded = query.explain_mode() != ExplainMode::Plan;
+            query.set_identity(self.name);
+            if query.changed_path().is_some() && interrupts.guard(self.is_lake_change_done(query)).await? {
+                return Ok(());
+            }
             // The cluster remembers request ids only for jobs, so it cannot recognize a retry of the client's own commit.
             if self.args.detach || self.name.repeatable && self.changes_table(query) {
                 query.require_job();
@@ -220,6 +224,28 @@ impl QueryRun<'_> {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// A lake table remembers its own request ids. Returns whether it has this one, which then counts as a success.
+    async fn is_lake_change_done(&mut self, query: &mut CheckedQuery) -> Result<bool> {
+        if self.args.detach {
+            return Err(Failure::invalid(
+                "--detach cannot change a lake table, whose commit the client makes",
+            )
+            .into());
+        }
+        self.tracker.expect_no_final_job();
+        self.monitor.expect_no_final_job();
+        let path = query.changed_path().unwrap_or_default();
+        self.tracker.set_output(path.split('#').next().unwrap_or(path).as_ref());
+        let client = self.args.cluster.as_ref().map(|cluster| self.connect(cluster)).transpose()?;
+        if query.explain_mode() == ExplainMode::Plan || !query.was_committed(client.as_ref()).await? {
+            return Ok(false);
+        }
+        PUBLICATION.record_published();
+        self.monitor.succeed_locally(Some(0));
+        note("The table records that this request has changed it, so nothing new runs.");
+        Ok(true)
     }
 
     fn connect(&self, cluster: &str) -> Result<Client> {
@@ -280,6 +306,11 @@ impl QueryRun<'_> {
                 self.monitor.succeed_locally(None);
                 Ok(())
             }
+            // Another attempt at the request may have got further.
+            Err(Error::Failed(failure)) if query.changed_path().is_some() => {
+                let is_done = interrupts.until_second(self.is_lake_change_done(&mut query)).await;
+                is_done.and_then(|is_done| if is_done { Ok(()) } else { Err(failure.into()) })
+            }
             outcome => outcome,
         };
         query.close().await;
@@ -317,7 +348,7 @@ impl QueryRun<'_> {
                 self.tell_monitor_the_time_zone();
             }
             self.save = save.clone();
-            interrupts.guard(with_spinner(PLANNING, query.restart(client))).await?;
+            interrupts.guard(with_spinner(PLANNING, query.restart(client, &failure))).await?;
         }
     }
 
@@ -378,7 +409,11 @@ impl QueryRun<'_> {
                     self.run_intermediate_job(client, query, job, interrupts).await?
                 }
                 QueryStep::FinalJob(job) => {
-                    return self.run_final_job(client, Some(job), is_analyzing, interrupts).await;
+                    self.run_final_job(client, Some(job), is_analyzing, interrupts).await?;
+                    if let Some(rows) = query.changed_rows().filter(|_| !self.args.detach) {
+                        note(format!("Rows affected: {rows}."));
+                    }
+                    return Ok(());
                 }
                 QueryStep::Rows(rows) if is_analyzing && self.monitor.has_output() => {
                     let started = Instant::now();
@@ -398,7 +433,7 @@ impl QueryRun<'_> {
                 }
                 QueryStep::Done(outcome) => {
                     note(outcome);
-                    self.monitor.succeed_locally(None);
+                    self.monitor.succeed_locally(query.changed_rows());
                     return Ok(());
                 }
             }

@@ -36,6 +36,11 @@ fn tables_are_created_appended_to_and_dropped() {
 }
 
 #[test]
+fn a_change_of_any_table_returns_its_number_of_rows() {
+    check(3, &[], "reading", "changes");
+}
+
+#[test]
 fn adbc_writes_only_with_auto_commit_and_loses_no_row_of_a_batch() {
     check(1, &[], "drivers", "adbc");
 }

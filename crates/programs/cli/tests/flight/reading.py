@@ -177,7 +177,8 @@ def refusals():
             ("SELECT count(*) FROM nowhere", 'no table "nowhere"'),
             ("SELECT count(*) FROM 'outside/0.parquet'", "no table"),
             ("SELECT count(*) FROM other.trips", "tidewater.public"),
-            ("DELETE FROM trips", "DELETE FROM"),
+            ("DELETE FROM trips", "read-only"),
+            ("VACUUM trips", "VACUUM"),
             ("DROP TABLE trips", "read-only"),
             ("SELECT ?", "parameters"),
             (f"SELECT {'é' * 20000} FROM trips", "unknown column"),
@@ -217,3 +218,17 @@ def example():
     script = Path(__file__).parents[5] / "examples/analyst.py"
     shown = subprocess.run([sys.executable, script, URI, "token"], check=True, stdout=subprocess.PIPE).stdout
     assert shown.count(b"HUB-MEM") == 2 and b"median_scans" in shown, shown
+
+
+def changes():
+    import deltalake
+
+    deltalake.write_deltalake("outside", duckdb.sql("SELECT range AS id, 0 AS n FROM range(5)"))
+    merge = "USING (VALUES (1, 7), (?, 7)) s(id, n) ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
+    with connect() as connection, connection.cursor() as cursor:
+        cursor.execute("CREATE TABLE own AS SELECT * FROM outside")
+        for table in ["own", "outside"]:
+            for sql, value, count in [(f"DELETE FROM {table} WHERE id > ?", 1, 3), (f"UPDATE {table} SET n = 1 WHERE id = ?", 0, 1), (f"MERGE INTO {table} t {merge}", 9, 2)]:
+                cursor.executemany(sql, [(value,)])
+                assert_equal(cursor.rowcount, count)
+            assert_equal(rows(connection, f"SELECT * FROM {table} ORDER BY id"), [(0, 1), (1, 7), (9, 7)])

@@ -66,6 +66,11 @@ fn aggregates() {
 }
 
 #[test]
+fn changes() {
+    check("changes.slt");
+}
+
+#[test]
 fn clauses() {
     check("clauses.slt");
 }

@@ -21,16 +21,19 @@ fn the_bounds_of_an_imported_iceberg_file_prune_no_rows() {
 }
 
 fn check_with_spark(function: &str) {
+    run_with_spark(&Cluster::start(2), &format!("import lake_spark; lake_spark.{function}()"));
+}
+
+pub fn run_with_spark(cluster: &Cluster, code: &str) {
     let jars = in_repository("target/tools/lake-jars");
     assert!(jars.exists(), "the tests need Delta's and Iceberg's jars: run `cargo xtask setup`");
-    let cluster = Cluster::start(2);
     // Neither library supports a later Spark.
-    let usual = cluster.python("storage", &format!("import lake_spark; lake_spark.{function}()"));
+    let usual = cluster.python("storage", code);
     let mut python = Command::new(in_repository("target/spark-4.1-venv/bin/python"));
     python.args(usual.get_args()).current_dir(cluster.path("")).env("LAKE_JARS", jars);
     python.envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
     Running::start(&mut python).wait().succeeded();
-    check_workers(&cluster);
+    check_workers(cluster);
 }
 
 #[test]

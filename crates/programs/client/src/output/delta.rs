@@ -15,9 +15,8 @@ use arrow::datatypes::Schema;
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{RECEIPT_PREFIX, table_format_above};
 use tidewater_export::{STAGING_PREFIX, StagedFile, check_partition_columns};
-use tidewater_lake::delta::{
-    CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaLayout, DeltaWriter, LOG_FOLDER,
-};
+use tidewater_lake::delta::{CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaWriter, LOG_FOLDER};
+use tidewater_lake::{LakeLayout, WrittenStatistics};
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
@@ -67,6 +66,36 @@ pub(super) fn is_table(path: &Path) -> Result<bool, Failure> {
     Ok(!children(&path.join(LOG_FOLDER))?.is_empty())
 }
 
+pub(super) fn check_free_for_table(path: &Path) -> Result<(), Failure> {
+    // An earlier attempt to create the table may have left its own folders, and an emptied folder keeps its receipts.
+    let is_ours = |name: &String| {
+        [LOG_FOLDER, DATA_FOLDER_PREFIX, STAGING_PREFIX, RECEIPT_PREFIX].iter().any(|it| name.starts_with(it))
+    };
+    if !children(path)?.iter().all(is_ours) {
+        let path = path.display();
+        return Err(Failure::invalid(format!(
+            "the output folder {path} is not empty, and is not a Delta table"
+        )));
+    }
+    check_not_inside_a_table(path)
+}
+
+pub(super) fn new_data_folder(table: &Path) -> PathBuf {
+    table.join(format!("{DATA_FOLDER_PREFIX}{:016x}", rand::random::<u64>()))
+}
+
+/// Describes the files of a data folder, with paths from its parent.
+pub(super) fn data_files(folder: &Path, files: &[StagedFile]) -> Vec<DataFile> {
+    let name = folder.file_name().expect("it is in the table").to_string_lossy();
+    let describe = |file: &StagedFile| DataFile {
+        path: format!("{name}/{}", file.path),
+        partition: file.partition.clone(),
+        rows: file.rows,
+        size: file.size.0,
+    };
+    files.iter().map(describe).collect()
+}
+
 /// The outer table would ignore the files of the new one, and its clean-up would delete them.
 fn check_not_inside_a_table(path: &Path) -> Result<(), Failure> {
     let path = path.to_string_lossy();
@@ -82,22 +111,16 @@ fn check_not_inside_a_table(path: &Path) -> Result<(), Failure> {
 }
 
 impl DeltaTable {
-    pub fn check(path: &Path, owner: Owner, replaces_partitions: bool) -> Result<Self, Failure> {
-        let writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
-        // An earlier attempt to create the table may have left its own folders, and an emptied folder keeps its receipts.
-        let is_ours = |name: &String| {
-            [LOG_FOLDER, DATA_FOLDER_PREFIX, STAGING_PREFIX, RECEIPT_PREFIX]
-                .iter()
-                .any(|it| name.starts_with(it))
-        };
-        if !writer.exists() && !children(path)?.iter().all(is_ours) {
-            let path = path.display();
-            return Err(Failure::invalid(format!(
-                "the output folder {path} is not empty, and is not a Delta table"
-            )));
-        }
+    pub fn check(
+        path: &Path,
+        owner: Owner,
+        replaces_partitions: bool,
+        adds_columns: bool,
+    ) -> Result<Self, Failure> {
+        let mut writer = DeltaWriter::open(&path.to_string_lossy(), replaces_partitions)?;
+        writer.adds_columns = adds_columns;
         if !writer.exists() {
-            check_not_inside_a_table(path)?;
+            check_free_for_table(path)?;
         }
         let transaction_id = transaction_id(&owner.name);
         let committed_version = writer.transaction_version(&transaction_id)?;
@@ -152,13 +175,13 @@ impl DeltaTable {
     }
 
     pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<OutputLayout, Failure> {
-        let DeltaLayout { schema, partition_by } = self.writer.layout(result, partition_by)?;
+        let LakeLayout { schema, partition_by } = self.writer.layout(result, partition_by)?;
         Ok(OutputLayout { partition_columns: check_partition_columns(&schema, &partition_by)?, schema })
     }
 
     /// Chooses a folder in the table for the files of one export.
     pub fn new_data_folder(&self) -> PathBuf {
-        self.path.join(format!("{DATA_FOLDER_PREFIX}{:016x}", rand::random::<u64>()))
+        new_data_folder(&self.path)
     }
 
     /// Adds the files, which have been published in `folder`, to the table. If the folder `is_shared`, another attempt
@@ -171,24 +194,22 @@ impl DeltaTable {
         is_in_utc: bool,
         is_shared: bool,
     ) -> Result<()> {
-        let name = folder.file_name().expect("it is in the table").to_string_lossy();
-        let data_file = |file: &StagedFile| DataFile {
-            path: format!("{name}/{}", file.path),
-            partition: file.partition.clone(),
-            rows: file.rows,
-            size: file.size.0,
-        };
         let clean_up = || {
             if !is_shared {
                 remove_folder(folder)
             }
         };
+        let files = data_files(folder, files);
+        let layout = LakeLayout { schema: layout.schema.clone(), partition_by: layout.partition_names() };
+        let statistics = WrittenStatistics::read(&self.path.to_string_lossy(), &files, &layout);
+        let statistics = statistics.inspect_err(|_| clean_up())?;
         let receipts = list_receipts(&self.path).inspect_err(|_| clean_up())?;
         let outcome = self.writer.commit(&DeltaCommit {
             transaction_id: &self.transaction_id,
             transaction_version: self.transaction_version(),
-            layout: &DeltaLayout { schema: layout.schema.clone(), partition_by: layout.partition_names() },
-            files: &files.iter().map(data_file).collect::<Vec<_>>(),
+            layout: &layout,
+            files: &files,
+            statistics: &statistics,
             is_in_utc,
             if_table_exists: late_retry_failure(&self.path, &self.owner),
             if_partition_exists: rerun_failure(&self.path, &self.owner, &receipts),
@@ -266,7 +287,7 @@ fn older_versions(path: &Path, owner: &Owner, receipts: &Receipts) -> u64 {
     (0..older.len() as u64).take_while(is_older).count() as u64
 }
 
-fn transaction_id(job: &str) -> String {
+pub(super) fn transaction_id(job: &str) -> String {
     format!("Tidewater {job}")
 }
 
@@ -300,7 +321,7 @@ fn digests_in(transaction_version: i64) -> Option<Digests> {
 }
 
 /// Errors are ignored, since no reader sees these files.
-fn remove_folder(folder: &Path) {
+pub(super) fn remove_folder(folder: &Path) {
     match S3Url::parse(&folder.to_string_lossy()) {
         Ok(Some(url)) => {
             _ = url.list().and_then(|objects| objects.iter().try_for_each(|object| object.url.delete()))

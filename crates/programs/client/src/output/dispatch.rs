@@ -61,6 +61,17 @@ pub struct ExportSummary {
     pub worker_error: Option<String>,
 }
 
+impl ExportSummary {
+    pub fn warning(&self) -> Option<String> {
+        let (Some(cause), bytes @ ByteCount(1..)) = (&self.worker_error, self.bytes_by_client) else {
+            return None;
+        };
+        Some(format!(
+            "{bytes} of the output went through this client, since the workers could not write it ({cause})."
+        ))
+    }
+}
+
 pub(super) struct ExportDispatcher<'a> {
     snapshot: Option<&'a TableSnapshot>,
     opener: Arc<dyn FileOpener>,
@@ -166,7 +177,7 @@ impl<'a> ExportDispatcher<'a> {
     pub async fn run(
         &self,
         tasks: Vec<ExportTask>,
-        progress: &dyn Fn(ByteCount),
+        progress: &(dyn Fn(ByteCount) + Sync),
     ) -> (Vec<StagedFile>, Result<()>) {
         let mut staged = Vec::new();
         let running = async {
@@ -184,7 +195,11 @@ impl<'a> ExportDispatcher<'a> {
         (staged, outcome)
     }
 
-    async fn run_task(&self, task: ExportTask, progress: &dyn Fn(ByteCount)) -> Result<Vec<StagedFile>> {
+    async fn run_task(
+        &self,
+        task: ExportTask,
+        progress: &(dyn Fn(ByteCount) + Sync),
+    ) -> Result<Vec<StagedFile>> {
         let holders = match task.files.first().map(|file| &file.location) {
             Some(FileLocation::Stored { holders, .. }) => Some(&holders[..]),
             _ => None,

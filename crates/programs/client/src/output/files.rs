@@ -90,7 +90,7 @@ impl FileOutput {
         mut result: ExportSources,
         layout: &OutputLayout,
         dispatcher: &ExportDispatcher<'_>,
-        progress: &dyn Fn(ByteCount),
+        progress: &(dyn Fn(ByteCount) + Sync),
         record: PublicationRecord,
     ) -> Result<Vec<StagedFile>> {
         let (job, mut staged) = match &mut result.staged {

@@ -14,6 +14,7 @@ mod fence;
 mod files;
 mod folder;
 mod intent;
+mod lake;
 mod owner;
 mod partition_key;
 mod partitions;
@@ -41,6 +42,7 @@ pub(crate) use self::direct::not_stored;
 use self::dispatch::ExportDispatcher;
 pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
+pub(crate) use self::lake::{LakeTarget, commit_id, open_lake_table};
 pub use self::owner::OutputRequest;
 use self::owner::Owner;
 use self::tasks::{ExportSources, OutputLayout};
@@ -57,6 +59,8 @@ pub struct OutputOptions {
     pub partition_by: Vec<String>,
     /// Whether the output may exist already. The partitions that the result has rows for are then replaced.
     pub replace_partitions: bool,
+    /// Whether a Delta table gains the columns that only the result has.
+    pub add_columns: bool,
 }
 
 /// A place that was available for output when it was checked.
@@ -79,7 +83,7 @@ impl OutputLocation {
     /// Checks that the place is available, and publishes nothing new. `owner` describes what will be
     /// written, such as "job 7". The same owner may return to the place, and never writes there twice.
     pub async fn check(options: OutputOptions, owner: String, record: PublicationRecord) -> Result<Self> {
-        let OutputOptions { path, is_delta, partition_by, replace_partitions } = options;
+        let OutputOptions { path, is_delta, partition_by, replace_partitions, add_columns } = options;
         let owner = Owner::new(owner);
         run_blocking(move || {
             let files = FileOutput::check(&path, owner.clone(), replace_partitions);
@@ -89,7 +93,9 @@ impl OutputLocation {
                     .as_ref()
                     .is_err_and(|it| matches!(it, Error::Failed(it) if it.kind == FailureKind::Invalid));
             let storage = if is_delta || may_be_table && delta::is_table(&path)? {
-                Storage::Delta(Box::new(DeltaTable::check(&path, owner, replace_partitions)?))
+                Storage::Delta(Box::new(DeltaTable::check(&path, owner, replace_partitions, add_columns)?))
+            } else if add_columns {
+                return Err(Failure::invalid("--add-columns is for a Delta table").into());
             } else if replace_partitions && partition_by.is_empty() {
                 return Err(Failure::invalid(
                     "--replace-partitions needs --partition-by, except for a Delta table",
@@ -208,7 +214,7 @@ impl OutputLocation {
         &self,
         result: ExportSources,
         dispatcher: &ExportDispatcher<'_>,
-        progress: &dyn Fn(ByteCount),
+        progress: &(dyn Fn(ByteCount) + Sync),
     ) -> Result<()> {
         if self.is_complete() {
             self.record.record_published();
@@ -228,18 +234,7 @@ impl OutputLocation {
                 let of_job = of_job.filter(|url| Path::new(url).parent() == new.parent());
                 let shared = of_job.map(S3Url::parse).transpose()?.flatten();
                 let folder = of_job.map_or(new, PathBuf::from);
-                let path = folder.clone();
-                let output = run_blocking(move || {
-                    FileOutput::check(&path, Owner::new("a Delta commit".into()), false)
-                })
-                .await?;
-                // No reader sees the data folder before the commit, so writing it publishes nothing.
-                let written =
-                    output.write(result, &task_layout, dispatcher, progress, PublicationRecord::default());
-                let files = written.await.map_err(|error| match error {
-                    Error::OutputUnknown(cause) => Failure::new(FailureKind::Faults, cause).into(),
-                    other => other,
-                })?;
+                let files = write_data_folder(&folder, result, &task_layout, dispatcher, progress).await?;
                 let is_in_utc = self.time_zone.as_deref().is_some_and(is_utc);
                 run_blocking(move || {
                     let files = match &shared {
@@ -304,6 +299,24 @@ impl OutputLocation {
     }
 }
 
+/// Writes a result to a new folder in a lake table. No reader sees that before the commit, so this publishes nothing.
+async fn write_data_folder(
+    folder: &Path,
+    result: ExportSources,
+    layout: &OutputLayout,
+    dispatcher: &ExportDispatcher<'_>,
+    progress: &(dyn Fn(ByteCount) + Sync),
+) -> Result<Vec<tidewater_export::StagedFile>> {
+    let path = folder.to_owned();
+    let output =
+        run_blocking(move || FileOutput::check(&path, Owner::new("a Delta commit".into()), false)).await?;
+    let written = output.write(result, layout, dispatcher, progress, PublicationRecord::default());
+    written.await.map_err(|error| match error {
+        Error::OutputUnknown(cause) => Failure::new(FailureKind::Faults, cause).into(),
+        other => other,
+    })
+}
+
 fn changed_meanwhile(place: &Path) -> Failure {
     Failure::invalid(format!(
         "the query reads {}, and another writer has changed a partition that it would replace, so nothing was \
@@ -317,7 +330,7 @@ impl TableSnapshot {
     pub async fn export(
         &self,
         output: &OutputLocation,
-        progress: impl Fn(ByteCount),
+        progress: impl Fn(ByteCount) + Sync,
     ) -> Result<ExportSummary> {
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
         output.write(ExportSources::of_snapshot(self).await?, &dispatcher, &progress).await?;

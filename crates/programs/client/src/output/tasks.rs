@@ -31,11 +31,13 @@ pub(super) struct OutputLayout {
 }
 
 impl OutputLayout {
-    /// Whether a column's metadata asks for its values to be converted or checked.
+    /// Whether a column's metadata asks for its values to be converted or checked, or for a field id.
     fn has_column_options(&self) -> bool {
         let mut unmarked =
             self.schema.fields().iter().map(|field| StoredAs::mark(field.as_ref().clone(), None));
-        unmarked.any(|field| field.metadata().keys().any(|key| key.starts_with("tidewater.")))
+        unmarked.any(|field| {
+            field.metadata().keys().any(|key| key.starts_with("tidewater.") || key == "PARQUET:field_id")
+        })
     }
 
     /// Whether rows with these columns need no conversion.

@@ -72,7 +72,7 @@ fn run_step(
         PlannerStep::BindParameters { sql, messages } => reply(bind_parameters(&sql, &messages)),
         PlannerStep::DescribePath { path, allowed } => reply(describe_path(&path, allowed)),
         PlannerStep::Bind(request) => {
-            reply(PlannerSession::bind(request, Arc::new(ParentFileOpener { parent: parent.clone() })).map(
+            reply(PlannerSession::bind(*request, Arc::new(ParentFileOpener { parent: parent.clone() })).map(
                 |(new, statement)| {
                     *session = Some(new);
                     statement
@@ -85,6 +85,8 @@ fn run_step(
         PlannerStep::Explain(request) => reply(bound.and_then(|session| session.explain(&request))),
         PlannerStep::Advance(request) => reply(bound.and_then(|session| session.advance(&request, memory))),
         PlannerStep::AddResult(result) => reply(bound.and_then(|session| session.add_result(&result))),
+        PlannerStep::ChangeEffect => reply(bound.map(|session| session.change_effect())),
+        PlannerStep::IsChangeValid => reply(bound.and_then(|session| session.is_change_valid())),
         PlannerStep::Reset => {
             *session = None;
             reply(Ok(()))

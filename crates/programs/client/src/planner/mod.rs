@@ -9,6 +9,7 @@
 //! them. It reads local files and S3 itself. It has no connection to the cluster, so it asks its parent for
 //! the bytes of cluster tables. The module `child` is its side, `session` holds its statement, and `process` is the parent's.
 
+mod change;
 mod child;
 mod parameters;
 mod pool;
@@ -31,6 +32,7 @@ use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+pub(crate) use self::change::ChangeEffect;
 pub use self::child::main as planner_main;
 pub use self::parameters::{ParameterMessage, bind_parameters};
 pub use self::pool::PlannerPool;
@@ -128,7 +130,7 @@ impl Planner {
 
     /// Opens a statement's tables and plans it. The steps below work on that statement.
     pub(crate) async fn bind(&self, request: BindRequest) -> Result<BoundStatement> {
-        let bound: BoundStatement = self.run(PlannerStep::Bind(request)).await?;
+        let bound: BoundStatement = self.run(PlannerStep::Bind(request.into())).await?;
         self.extend_timeout_for(bound.csv_size, CSV_BYTES_PER_SECOND).await;
         Ok(bound)
     }
@@ -151,8 +153,18 @@ impl Planner {
         self.run(PlannerStep::Advance(request.into())).await
     }
 
-    pub(crate) async fn add_result(&self, result: StoredTable) -> Result<()> {
+    /// Returns whether later jobs read the result, as a table that follows the statement's own.
+    pub(crate) async fn add_result(&self, result: StoredTable) -> Result<bool> {
         self.run(PlannerStep::AddResult(result)).await
+    }
+
+    pub(crate) async fn change_effect(&self) -> Result<ChangeEffect> {
+        self.run(PlannerStep::ChangeEffect).await
+    }
+
+    /// Returns whether the statement would read the same rows of its lake table now.
+    pub(crate) async fn is_change_valid(&self) -> Result<bool> {
+        self.run(PlannerStep::IsChangeValid).await
     }
 
     /// Returns the next batch of the statement's rows, or `None` after the last.

@@ -55,7 +55,7 @@ pub enum PlannerStep {
         path: String,
         allowed: AllowedPaths,
     },
-    Bind(BindRequest),
+    Bind(Box<BindRequest>),
     FingerprintOutside {
         table: usize,
         path: String,
@@ -64,6 +64,8 @@ pub enum PlannerStep {
     Explain(Box<JobRequest>),
     Advance(Box<JobRequest>),
     AddResult(StoredTable),
+    ChangeEffect,
+    IsChangeValid,
     NextRows,
     /// Forgets the statement, so that the process can take another.
     Reset,
@@ -72,6 +74,7 @@ pub enum PlannerStep {
 #[derive(Serialize, Deserialize)]
 pub struct BindRequest {
     pub sql: String,
+    pub kind: tidewater_sql::StatementKind,
     /// The tables of the statement's summary, by name and in that order.
     pub tables: Vec<(String, TableSource)>,
     pub allowed: AllowedPaths,
@@ -115,7 +118,7 @@ pub struct BoundStatement {
 }
 
 /// The parts of a [`tidewater_planner::PlanRequest`] that the child does not have.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct JobRequest {
     pub workers: Vec<Member>,
     pub io_limits: IoLimits,

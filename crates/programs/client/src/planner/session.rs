@@ -11,12 +11,14 @@ use tidewater_expr::TableRead;
 use tidewater_expr::relation::RelationalPlan;
 use tidewater_lake::open_table;
 use tidewater_planner::{CostEstimate, PlanRequest, PlannedJob};
+use tidewater_sql::change::ChangeStep;
 use tidewater_sql::{PLANNING_STACK_BYTES, PlanningCatalog, StatementPlan, TableInfo};
 use tidewater_sys::process;
 use tidewater_types::{
     ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
 };
 
+use super::change::{ChangeEffect, PendingChange};
 use super::protocol::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
     encode_batch, should_be_split,
@@ -36,14 +38,15 @@ pub fn limit_memory(memory: ByteCount) {
 
 /// A table, and what reads its files.
 #[derive(Clone)]
-struct BoundTable {
-    table: InputTable,
-    opener: Arc<dyn FileOpener>,
+pub(super) struct BoundTable {
+    pub table: InputTable,
+    pub opener: Arc<dyn FileOpener>,
 }
 
 pub struct PlannerSession {
     job_text: String,
     plan: StatementPlan,
+    change: Option<PendingChange>,
     catalog: PlanningCatalog,
     tables: Vec<BoundTable>,
     path_inputs: Vec<PathInput>,
@@ -63,10 +66,13 @@ impl PlannerSession {
         request: BindRequest,
         stored_files: Arc<dyn FileOpener>,
     ) -> Result<(Self, BoundStatement), Failure> {
-        let BindRequest { sql, tables, allowed, listing, time_zone } = request;
+        let change = PendingChange::of(&request);
+        let BindRequest { sql, tables, allowed, listing, time_zone, .. } = request;
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
-        let mut catalog = PlanningCatalog { tables: Vec::new(), listing, time_zone };
+        let now = Some(std::time::SystemTime::now());
+        let mut catalog = PlanningCatalog { listing, time_zone, now, ..PlanningCatalog::default() };
+        let own_tables = tables.len();
         let may_join = tables.len() > 1;
         for (name, source) in tables {
             let mut input = match source {
@@ -80,15 +86,10 @@ impl PlannerSession {
             if let Some(zone) = &catalog.time_zone {
                 input.table.set_time_zone(zone);
             }
-            catalog.tables.push(TableInfo {
-                name,
-                schema: input.table.schema.clone(),
-                size: input.table.size(),
-                rows: may_join.then(|| input.estimated_rows()).flatten(),
-                char_columns: input.table.char_columns.clone(),
-            });
+            catalog.tables.push(input.info(name, may_join));
             inputs.push(input);
         }
+        change.iter().try_for_each(|change| change.add_tables(&mut catalog, &mut inputs))?;
         let plan = plan_over(&sql, &mut catalog, &mut inputs)?;
         let job_text = job_text(&sql, catalog.time_zone.as_deref(), &plan.result_schema());
         let sampled = (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
@@ -98,6 +99,7 @@ impl PlannerSession {
         let mut session = Self {
             job_text,
             plan,
+            change: None,
             catalog,
             tables: inputs,
             path_inputs,
@@ -107,6 +109,13 @@ impl PlannerSession {
             rows: None,
             unsent_rows: Vec::new(),
         };
+        if let Some(mut change) = change {
+            let mut bound = session.describe();
+            bound.fingerprints.truncate(own_tables);
+            bound.has_prerequisite = true;
+            session.plan = change.start(&mut session.catalog, &mut session.tables)?;
+            return Ok((Self { change: Some(change), ..session }, bound));
+        }
         if session.plan.prerequisite().is_none() || session.tables.is_empty() {
             let mut scanned = session.scanned_tables(session.plan.plan());
             session.tiny_inputs =
@@ -178,6 +187,9 @@ impl PlannerSession {
         let planned = self.plan_next_job(request)?;
         let heading = match self.plan.prerequisite() {
             Some(_) => "Planning needs the value of a subquery, which this job computes first:\n",
+            None if !self.is_at_last_job() => {
+                "This job comes first. Later ones rewrite only the files that are affected:\n"
+            }
             None => "",
         };
         let text = format!("{heading}{}\n{operators}", planned.explanation);
@@ -198,7 +210,13 @@ impl PlannerSession {
             }
         }
         let mut planned = self.planned.take().map_or_else(|| self.plan_next_job(request), Ok)?;
-        let is_final = self.plan.prerequisite().is_none();
+        let is_final = self.is_at_last_job();
+        if let Some(change) = &self.change {
+            planned.tables.iter_mut().for_each(|table| *table = change.table_in_parent(*table));
+            if change.lake.is_none() {
+                planned.plan.destination.removed_files = change.affected_files();
+            }
+        }
         match is_final {
             true => planned.plan.result_schema = self.result_schema(),
             false => planned.plan.destination = OutputDestination::new(None, request.destination.replicas),
@@ -206,10 +224,30 @@ impl PlannerSession {
         Ok(PlannerProgress::Job { planned: planned.into(), is_final })
     }
 
-    /// Takes the result of the job that [`Self::advance`] returned last.
-    pub fn add_result(&mut self, result: &StoredTable) -> Result<(), Failure> {
-        let BoundTable { table, opener } = open_stored(result, &self.stored_files)?;
-        self.supply(Box::new(snapshot::read(table, None, opener)))
+    /// Takes the result of the job that [`Self::advance`] returned last. Returns whether later jobs read it.
+    pub fn add_result(&mut self, result: &StoredTable) -> Result<bool, Failure> {
+        let result = open_stored(result, &self.stored_files)?;
+        let Some(change) = self.change.as_mut().filter(|_| self.plan.prerequisite().is_none()) else {
+            return self.supply(Box::new(snapshot::read(result.table, None, result.opener))).map(|()| false);
+        };
+        let is_source = change.step() == ChangeStep::Source;
+        self.plan = change.finish_step(result, &mut self.catalog, &mut self.tables)?;
+        Ok(is_source)
+    }
+
+    fn is_at_last_job(&self) -> bool {
+        self.plan.prerequisite().is_none()
+            && self.change.as_ref().is_none_or(|it| it.step() == ChangeStep::Rewrite)
+    }
+
+    pub fn change_effect(&self) -> ChangeEffect {
+        self.change.as_ref().map(|change| change.effect(&self.tables)).unwrap_or_default()
+    }
+
+    pub fn is_change_valid(&self) -> Result<bool, Failure> {
+        let change = self.change.as_ref().ok_or_else(out_of_order)?;
+        let (path, allowed) = change.lake.as_ref().ok_or_else(out_of_order)?;
+        Ok(change.is_valid_on(&open_path(path, allowed.clone())?.table, &self.tables))
     }
 
     fn supply(&mut self, mut rows: Batches) -> Result<(), Failure> {
@@ -255,7 +293,9 @@ impl PlannerSession {
     }
 
     fn plan_next_job(&self, request: &JobRequest) -> Result<PlannedJob, Failure> {
-        self.plan_job(&self.scanned_tables(self.next_plan()), request)
+        let mut request = request.clone();
+        self.change.iter().for_each(|change| change.adjust(&mut request));
+        self.plan_job(&self.scanned_tables(self.next_plan()), &request)
     }
 
     fn plan_job(&self, tables: &[InputTable], request: &JobRequest) -> Result<PlannedJob, Failure> {
@@ -274,6 +314,16 @@ impl PlannerSession {
 }
 
 impl BoundTable {
+    pub fn info(&self, name: String, estimates_rows: bool) -> TableInfo {
+        TableInfo {
+            name,
+            schema: self.table.schema.clone(),
+            size: self.table.size(),
+            rows: estimates_rows.then(|| self.estimated_rows()).flatten(),
+            char_columns: self.table.char_columns.clone(),
+        }
+    }
+
     /// The number of rows, extrapolated from a few footers. Any error is left for the scan to report.
     fn estimated_rows(&self) -> Option<u64> {
         let no_columns = Arc::new(arrow::datatypes::Schema::empty());
@@ -348,7 +398,7 @@ fn open_stored(stored: &StoredTable, opener: &Arc<dyn FileOpener>) -> Result<Bou
     Ok(BoundTable { table, opener: opener.clone() })
 }
 
-fn prune(table: &mut InputTable, read: &TableRead) {
+pub(super) fn prune(table: &mut InputTable, read: &TableRead) {
     if let Some(pruning) = &read.pruning {
         table.prune(&read.columns, &|bounds| pruning.may_match(bounds));
     }

@@ -42,7 +42,7 @@ impl CheckedQuery {
         Ok(reads_output.then(|| self.fingerprint_with(&inputs, options)))
     }
 
-    fn found_inputs(&self) -> Vec<FoundInput> {
+    pub(super) fn found_inputs(&self) -> Vec<FoundInput> {
         let found = |(table, &files): (&QueryTable, _)| match table.snapshot() {
             Some(table) => {
                 FoundInput::Cluster { name: table.name.clone().unwrap_or_default(), state: table.state() }

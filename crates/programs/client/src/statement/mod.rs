@@ -3,10 +3,12 @@
 //! A [`CheckedQuery`] is parsed first, and is then *bound*: its tables are opened, and it is planned against their
 //! columns. From then on, [`CheckedQuery::advance`] returns one [`QueryStep`] after another. The caller runs each job,
 //! because it knows how to show progress and when to cancel. Nearly every statement is one job. A tiny one has none, and the
-//! planner process computes its rows. An earlier job is needed only for a subquery whose value planning needs, as in a LIMIT.
+//! planner process computes its rows. An earlier job is needed only for a subquery whose value planning needs, as in a LIMIT,
+//! and by a change such as DELETE, which first finds the files that it affects.
 //!
 //! Each cluster table is opened once, so all of a statement's jobs see the same version of it.
 
+mod changes;
 mod fingerprints;
 mod local_result;
 mod planning_target;
@@ -21,17 +23,17 @@ use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
 use tidewater_types::{Failure, FileId, OutputDestination, SaveMode};
 
+use self::changes::LakeProgress;
 pub use self::local_result::LocalResult;
 pub use self::planning_target::PlanningTarget;
 pub use self::steps::QueryStep;
 use crate::fingerprint::resolved;
 use crate::options::JobOptions;
-use crate::planner::{BindRequest, BoundStatement, StoredTable, TableSource};
+use crate::planner::{BindRequest, BoundStatement, ChangeEffect, StoredTable, TableSource};
 use crate::provenance::PathInput;
 use crate::table_names::find_path;
 use crate::target::TargetTable;
-
-use crate::{Client, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
+use crate::{Client, JobIdentity, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
 
 /// A statement that has been checked as far as it can be without a cluster.
 pub struct CheckedQuery {
@@ -42,6 +44,11 @@ pub struct CheckedQuery {
     tables: Vec<QueryTable>,
     bound: Option<BoundStatement>,
     target: Option<TargetTable>,
+    lake: LakeProgress,
+    identity: JobIdentity,
+    effect: ChangeEffect,
+    /// How often it has started again because another statement changed its table.
+    conflicts: u32,
     /// The files of its intermediate jobs' results.
     result_files: Vec<FileId>,
     restarts: u32,
@@ -85,6 +92,10 @@ impl CheckedQuery {
             tables,
             bound: None,
             target: None,
+            lake: LakeProgress::default(),
+            identity: JobIdentity::new(None),
+            effect: ChangeEffect::default(),
+            conflicts: 0,
             result_files: Vec::new(),
             restarts: 0,
             needs_job: false,
@@ -107,11 +118,11 @@ impl CheckedQuery {
         !self.tables.is_empty() || self.kind().target().is_some()
     }
 
-    /// The table that its own text tells it to fill, spelled as in the catalog once it has been bound.
+    /// The cluster table that its own text tells it to fill, spelled as in the catalog once it has been bound.
     pub fn written_table(&self) -> Option<&str> {
         let named =
             self.kind().target().filter(|_| !matches!(self.kind(), StatementKind::DropTable { .. }))?;
-        Some(self.target.as_ref().map_or(named, |target| &target.name))
+        self.changed_path().is_none().then(|| self.target.as_ref().map_or(named, |target| &target.name))
     }
 
     /// The first table that it reads and that was not given by a path.
@@ -132,9 +143,22 @@ impl CheckedQuery {
         if self.bound.is_some() {
             return Ok(());
         }
-        if let Some(name) = self.summary.kind.target() {
-            self.target = Some(TargetTable::find(name, &self.environment.paths, client).await?);
+        if let Some(path) = self.changed_path().map(String::from) {
+            return self.bind_to_lake(&path, client).await;
         }
+        if !self.summary.partition_by.is_empty() || matches!(self.kind(), StatementKind::AddColumns { .. }) {
+            return Err(Failure::invalid(
+                "PARTITIONED BY and ADD COLUMN are only for Delta and Iceberg tables",
+            )
+            .into());
+        }
+        if let Some(name) = self.summary.kind.target() {
+            self.target = Some(TargetTable::find(name, client).await?);
+        }
+        self.bind_tables(client).await
+    }
+
+    async fn bind_tables(&mut self, client: Option<&Client>) -> Result<()> {
         let mut listing = Vec::from_iter(self.environment.paths.iter().map(|(name, _)| name.clone()));
         if let Some(client) = client {
             self.planner.read_stored_files_with(client.file_opener()).await;
@@ -157,16 +181,22 @@ impl CheckedQuery {
             }
         }
         // An insert goes only to the version whose columns it is planned for.
-        if let StatementKind::Insert { name, .. } = &self.summary.kind
+        if let Some(version) = self.changed_snapshot().map(|it| it.version)
             && let Some(target) = &mut self.target
         {
-            let position = self.summary.tables.iter().position(|table| table == name);
-            target.version =
-                position.and_then(|position| self.tables[position].snapshot()).map(|it| it.version);
+            target.version = Some(version);
         }
         listing.sort();
         listing.dedup();
         self.bind_to(listing).await
+    }
+
+    /// The cluster table that it inserts into, or whose rows it changes.
+    fn changed_snapshot(&self) -> Option<&TableSnapshot> {
+        let (StatementKind::Insert { name, .. } | StatementKind::Change { name, .. }) = self.kind() else {
+            return None;
+        };
+        self.tables[self.summary.tables.iter().position(|table| table == name)?].snapshot()
     }
 
     async fn bind_to(&mut self, listing: Vec<String>) -> Result<()> {
@@ -179,6 +209,7 @@ impl CheckedQuery {
         let tables = self.summary.tables.iter().cloned().zip(self.tables.iter().map(source)).collect();
         let request = BindRequest {
             sql: self.sql.clone(),
+            kind: self.kind().clone(),
             tables,
             allowed: self.environment.allowed.clone(),
             time_zone: self.environment.time_zone.clone(),
@@ -203,6 +234,9 @@ impl CheckedQuery {
         if let Some(target) = &self.target {
             destination.table = Some(target.name.clone());
             destination.mode = target.save_mode(self.kind());
+        }
+        if let (StatementKind::Change { .. }, Some(table)) = (self.kind(), self.changed_snapshot()) {
+            destination.mode = SaveMode::Swap(table.state());
         }
         // Two spellings of a name open the table twice, and the earlier state is the one that must still hold.
         let snapshots = self.tables.iter().filter_map(QueryTable::snapshot);

@@ -1,10 +1,11 @@
 //! Takes a bound statement from one job to the next.
 
-use tidewater_control::protocol::{ReadTarget, is_lost_query};
+use tidewater_control::protocol::{ReadTarget, is_change_conflict, is_lost_query};
 use tidewater_datasource::decode_schema;
 use tidewater_sql::{ExplainMode, StatementKind};
 use tidewater_types::{Failure, JobId, JobInput, OutputDestination, QuorumRisk, TableManifest, TaskError};
 
+use super::changes::LakeProgress;
 use super::{CheckedQuery, LocalResult, PlanningTarget, QueryTable};
 use crate::planner::{Explanation, JobRequest, PlannerProgress};
 use crate::provenance::with_inputs;
@@ -14,6 +15,8 @@ use crate::{Client, JobOptions, PreparedJob, Result, TableSnapshot, small_query}
 
 /// How often a statement starts again because the holders of an intermediate result were lost.
 const MAX_RESTARTS: u32 = 2;
+/// How often a change starts again because another was faster.
+const MAX_CONFLICTS: u32 = 20;
 
 pub enum QueryStep {
     /// The caller runs this job, and passes its id to [`CheckedQuery::add_result`].
@@ -70,7 +73,9 @@ impl CheckedQuery {
         {
             return Ok(QueryStep::Done(outcome));
         }
-
+        if let Some(outcome) = self.finish_in_lake(client).await? {
+            return Ok(QueryStep::Done(outcome));
+        }
         let target = if self.has_jobs() { PlanningTarget::of(client).await? } else { Default::default() };
         let as_of = target.as_of;
         let progress = self.guard(self.planner.advance(self.request(target, options)?)).await?;
@@ -87,7 +92,14 @@ impl CheckedQuery {
                     }
                 }
             }
-            PlannerProgress::Job { planned, is_final } => {
+            PlannerProgress::Job { planned, mut is_final } => {
+                if is_final && self.kind().target().is_some() {
+                    self.effect = self.planner.change_effect().await?;
+                    if let LakeProgress::Prepared(target) = std::mem::take(&mut self.lake) {
+                        self.lake = LakeProgress::Rewriting(target);
+                        is_final = false;
+                    }
+                }
                 self.may_skip_log &= small_query::is_small(&planned);
                 let snapshot = |table: usize| self.tables[table].snapshot();
                 let (mut plan, tables) = (planned.plan, planned.tables);
@@ -100,7 +112,9 @@ impl CheckedQuery {
                 };
                 let mut reads = Vec::from_iter(plan.all_inputs().zip(&tables).map(read));
                 // The leader must still know that the job reads such a table, so its version follows the inputs'.
-                for version in tables.iter().filter_map(|&table| snapshot(table)).map(|it| Some(it.version)) {
+                // So does that of its own table, from which the leader finds what swaps have made of it.
+                let read = tables.iter().filter_map(|&table| snapshot(table));
+                for version in read.chain(self.changed_snapshot()).map(|it| Some(it.version)) {
                     if !reads.contains(&version) {
                         reads.push(version);
                     }
@@ -135,14 +149,23 @@ impl CheckedQuery {
         // From here on the lease keeps the files, so they go soon even if this client dies.
         client.release(job).await;
         self.planner.read_stored_files_with(client.file_opener()).await;
-        let outcome = result.lease.guard(self.planner.add_result((&result).into())).await;
-        result.close().await;
-        outcome
+        let is_kept = match self.lake {
+            LakeProgress::Rewriting(_) => self.commit_to_lake(client, Some(&result)).await.map(|()| false),
+            _ => result.lease.guard(self.planner.add_result((&result).into())).await,
+        };
+        match is_kept {
+            Ok(true) => self.tables.push(QueryTable::Cluster(Some(result.into()))),
+            _ => result.close().await,
+        }
+        is_kept.map(drop)
     }
 
     /// Whether [`Self::restart`] may get past the failure: its job or an intermediate result was lost, or an input file was touched,
-    /// as by `chmod`. A failure has no field for its file, but names it.
+    /// as by `chmod`. A failure has no field for its file, but names it. It may also get past another change to the table.
     pub fn can_restart_after(&self, failure: &Failure) -> bool {
+        if is_change_conflict(failure) {
+            return self.conflicts < MAX_CONFLICTS;
+        }
         let unreadable = |&file| TaskError::FileUnreadable { file, detail: String::new() }.to_string();
         self.restarts < MAX_RESTARTS
             && (tidewater_datasource::is_touched_file(failure)
@@ -152,13 +175,20 @@ impl CheckedQuery {
 
     /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed. The caller
     /// must know that the statement has published nothing, and never will.
-    pub async fn restart(&mut self, client: &Client) -> Result<()> {
+    pub async fn restart(&mut self, client: &Client, cause: &Failure) -> Result<()> {
+        match is_change_conflict(cause) {
+            true => self.wait_for_rivals(client).await.map(|()| self.conflicts += 1)?,
+            false => self.restarts += 1,
+        }
         let parsed = Self::parse(self.sql.clone(), self.environment.clone(), self.planner.renewed()).await?;
-        let restarts = self.restarts + 1;
+        let Self { restarts, conflicts, identity, .. } = *self;
         let earlier_inputs = std::mem::take(&mut self.earlier_inputs);
-        std::mem::replace(self, Self { restarts, earlier_inputs, needs_job: self.needs_job, ..parsed })
-            .close()
-            .await;
+        std::mem::replace(
+            self,
+            Self { restarts, conflicts, identity, earlier_inputs, needs_job: self.needs_job, ..parsed },
+        )
+        .close()
+        .await;
         self.bind(Some(client)).await
     }
 

@@ -70,10 +70,10 @@ impl StatementCall {
                  {AUTO_COMMIT_HEADER}=true to the URL's parameters"
             )));
         }
-        if self.may_be_batch && matches!(kind, StatementKind::Insert { .. }) {
+        if self.may_be_batch && matches!(kind, StatementKind::Insert { .. } | StatementKind::Change { .. }) {
             return Err(Failure::invalid(
-                "nothing was inserted. A prepared INSERT without parameters cannot run as an update, because the \
-                 driver does not say how many times a batch repeats it. With ADBC or JDBC, call execute() for each insert",
+                "nothing was inserted or changed. A prepared statement without parameters cannot run as an update, because the \
+                 driver does not say how many times a batch repeats it. With ADBC or JDBC, call execute() for each one",
             ));
         }
         Ok(())

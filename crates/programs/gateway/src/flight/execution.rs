@@ -54,13 +54,15 @@ async fn check(gateway: &Gateway, caller: &Caller, sql: String) -> Result<Checke
 }
 
 /// Returns the columns of a statement's result, and runs nothing. One that changes a table has none, which is
-/// how JDBC recognizes an update. An INSERT is given a column that it never returns, so that JDBC sends a single one
+/// how JDBC recognizes an update. An INSERT or a change of rows is given a column that it never returns, so that JDBC sends a single one
 /// as a query. As an update it could not be told from a batch, and would be refused.
 pub async fn describe(gateway: &Gateway, caller: &Caller, sql: String) -> Result<SchemaRef> {
     let mut query = check(gateway, caller, sql).await?;
     query.bind(Some(&gateway.client)).await?;
     let schema = match query.explain_mode() {
-        ExplainMode::No if matches!(query.kind(), StatementKind::Insert { .. }) => {
+        ExplainMode::No
+            if matches!(query.kind(), StatementKind::Insert { .. } | StatementKind::Change { .. }) =>
+        {
             Ok(Schema::new(vec![Field::new("inserted", DataType::Int64, true)]).into())
         }
         ExplainMode::No if query.kind().target().is_some() => Ok(Schema::empty().into()),
@@ -120,7 +122,7 @@ pub async fn execute(
         let step = match cancellable(&mut abandoned, query.advance(client, &options)).await {
             Err(Error::Failed(failure)) if query.was_created_meanwhile(&failure) => break 0,
             Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
-                cancellable(&mut abandoned, query.restart(client)).await?;
+                cancellable(&mut abandoned, query.restart(client, &failure)).await?;
                 continue;
             }
             step => step?,
@@ -160,7 +162,7 @@ pub async fn execute(
                 std::mem::replace(job, JobGuard::new()).end(client).await;
                 final_job = JobIdentity::new(None);
                 tracker = tracked.insert(tracker.restarted(client, final_job.id).await).clone();
-                cancellable(&mut abandoned, query.restart(client)).await?;
+                cancellable(&mut abandoned, query.restart(client, &failure)).await?;
                 continue;
             }
             report => report?,
@@ -178,12 +180,13 @@ pub async fn execute(
         }
         match query.add_result(client, job.name.id).await {
             Err(Error::Failed(failure)) if query.can_restart_after(&failure) => {
-                cancellable(&mut abandoned, query.restart(client)).await?
+                cancellable(&mut abandoned, query.restart(client, &failure)).await?
             }
             outcome => outcome?,
         }
         *job = JobGuard::new();
     };
+    let written_rows = query.changed_rows().unwrap_or(written_rows);
     query.close().await;
     Ok(if explain == ExplainMode::No {
         QueryResult::Updated(written_rows)

@@ -1,0 +1,136 @@
+//! Delta's part of a [swap of files](crate::change).
+
+use arrow::datatypes::Schema;
+use delta_kernel::snapshot::SnapshotRef;
+use delta_kernel::transaction::UpdateTableOperation;
+use serde_json::Value;
+use tidewater_types::{Failure, TableOperation};
+
+use super::add_actions::NewFiles;
+use super::committer::CountingCommitter;
+use super::read::actions_of;
+use super::write::{DeltaWriter, UpdateKind};
+use crate::change::Attempt;
+use crate::{ChangeIntent, FileSwap, LakeLayout};
+
+impl DeltaWriter {
+    pub(crate) fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure> {
+        use TableOperation::{AddColumns, Create, Insert};
+        self.removes_files = !matches!(intent.operation, Create | Insert | AddColumns);
+        self.check_features()?;
+        self.rehearse_removal()?;
+        if let Some((column, transform)) = intent.partition_by.iter().find(|(_, it)| it != "identity") {
+            return Err(self.refuse(&format!(
+                "can be partitioned only by columns, and not by the {transform} of \"{column}\""
+            )));
+        }
+        let schema = self.snapshot.as_ref().map(|snapshot| snapshot.schema());
+        for column in schema.iter().flat_map(|schema| schema.fields()) {
+            let name = column.name();
+            if intent.needs_defaults && column.metadata().contains_key("CURRENT_DEFAULT") {
+                return Err(self.refuse(&format!(
+                    "has a DEFAULT for \"{name}\", which is not supported: give every column a value"
+                )));
+            } else if intent.operation == AddColumns
+                && super::write::find_column(&intent.columns, name).is_some()
+            {
+                return Err(self.refuse(&format!("has a column \"{name}\" already")));
+            }
+        }
+        let partition_by = Vec::from_iter(intent.partition_by.iter().map(|(column, _)| column.clone()));
+        match intent.operation {
+            AddColumns => self.layout_of_new_table(&intent.columns, &[]),
+            _ => self.layout(&intent.columns, &partition_by),
+        }
+    }
+
+    pub(crate) fn has_only_appends_since(&self, opened: &Self) -> bool {
+        let Some((latest, first)) = self.snapshot.as_ref().zip(opened.snapshot.as_ref()) else {
+            return false;
+        };
+        let level = latest.metadata_configuration().get("delta.isolationLevel");
+        let is_serializable = level.is_some_and(|level| level.eq_ignore_ascii_case("Serializable"));
+        let is_append = |version| {
+            let mut is_blind = false;
+            for action in actions_of(&self.table, version) {
+                if ["remove", "metaData", "protocol"].iter().any(|kind| action.get(kind).is_some()) {
+                    return false;
+                }
+                is_blind |= is_blind_append(&action["commitInfo"]);
+            }
+            is_blind && !is_serializable
+        };
+        !opened.is_replaced_by(latest)
+            && first.version() <= latest.version()
+            && (first.version() + 1..=latest.version()).all(is_append)
+    }
+
+    pub(crate) fn send_swap(&self, swap: &FileSwap) -> Result<Attempt, Failure> {
+        let failure = |error| self.table.failure(error);
+        let committer = CountingCommitter::default();
+        let added = NewFiles { layout: &swap.layout, files: &swap.added, statistics: &swap.statistics };
+        let id = (swap.id.as_str(), swap.digest);
+        let sent = match &self.snapshot {
+            None => match self.begin_create(&swap.layout, &committer) {
+                Ok(create) => self.send(create, id, &added),
+                Err(_) if self.table.latest_snapshot()?.is_some() => return Ok(Attempt::LostRace),
+                Err(error) => return Err(failure(error)),
+            },
+            Some(snapshot) => {
+                let kind = update_kind(swap, &swap.layout.schema);
+                let mut update = self.begin_update(snapshot, kind, &committer).map_err(failure)?;
+                self.remove_files(snapshot, swap, &mut update)?;
+                self.send(update, id, &added)
+            }
+        };
+        match sent {
+            Ok(true) => Ok(Attempt::Committed),
+            Ok(false) => Ok(Attempt::LostRace),
+            Err(failure) if committer.puts() > 0 => Ok(Attempt::Unanswered(failure)),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    fn remove_files(
+        &self,
+        snapshot: &SnapshotRef,
+        swap: &FileSwap,
+        update: &mut delta_kernel::transaction::Transaction,
+    ) -> Result<(), Failure> {
+        if swap.removed.is_empty() {
+            return Ok(());
+        }
+        let found = self.select_files(
+            snapshot,
+            |file| Ok(self.table.locate(&file.path).is_ok_and(|name| swap.removed.contains(&name))),
+            |entries| update.remove_files(entries),
+        );
+        match found.map_err(|error| self.table.failure(error))?.len() == swap.removed.len() {
+            true => Ok(()),
+            false => Err(self.refuse("no longer has a file that this statement has rewritten")),
+        }
+    }
+}
+
+fn update_kind<'a>(swap: &FileSwap, columns: &'a Schema) -> UpdateKind<'a> {
+    let operation = match swap.intent.operation {
+        TableOperation::Create | TableOperation::Insert | TableOperation::Overwrite => {
+            UpdateTableOperation::Write
+        }
+        TableOperation::Delete => UpdateTableOperation::Delete,
+        TableOperation::Update => UpdateTableOperation::Update,
+        TableOperation::Merge => UpdateTableOperation::Merge,
+        TableOperation::Optimize => UpdateTableOperation::Optimize,
+        TableOperation::AddColumns => UpdateTableOperation::AlterTable,
+    };
+    UpdateKind {
+        operation,
+        is_blind_append: !swap.reads_table && !swap.added.is_empty(),
+        columns: Some(columns),
+    }
+}
+
+/// delta-rs does not say whether an append is blind. Its appends take their rows from outside the table.
+fn is_blind_append(commit_info: &Value) -> bool {
+    commit_info["isBlindAppend"].as_bool().unwrap_or(commit_info["operationParameters"]["mode"] == "Append")
+}

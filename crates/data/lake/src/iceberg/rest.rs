@@ -1,0 +1,244 @@
+//! The calls of Iceberg's [REST catalog protocol](https://iceberg.apache.org/rest-catalog-spec/) that load, create and change one table.
+//!
+//! Credentials come only from the environment, so that a table's path never holds a secret. A reply may hold keys for S3 or
+//! a token, so a message quotes nothing of it but its status and the type of its error.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::time::Duration;
+
+use iceberg::spec::TableMetadataRef;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::{Client, RequestBuilder, StatusCode};
+use serde_json::Value;
+use serde_json::value::RawValue;
+use tidewater_s3::{retry_while, without_secrets};
+use tidewater_types::{Failure, FailureKind};
+
+use crate::change::Attempt;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const TOKEN_VARIABLE: &str = "TIDEWATER_ICEBERG_TOKEN";
+const CREDENTIAL_VARIABLE: &str = "TIDEWATER_ICEBERG_CREDENTIAL";
+/// What is escaped in a segment of a URL's path: all but the unreserved characters of RFC 3986.
+const ESCAPED_IN_URL: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+
+pub(crate) fn is_rest_catalog(uri: &str) -> bool {
+    uri.starts_with("http://") || uri.starts_with("https://")
+}
+
+/// Each call signs in anew, since a token may expire while a job runs.
+#[derive(Clone)]
+pub(super) struct RestTable {
+    uri: String,
+    warehouse: Option<String>,
+    /// Like `namespace.table`.
+    pub name: String,
+}
+
+enum CallError {
+    /// The type is like `NoSuchTableException`.
+    Status(StatusCode, String),
+    Connection(reqwest::Error),
+    BadReply(&'static str),
+}
+
+struct Session {
+    client: Client,
+    token: Option<String>,
+    /// The catalog's own settings.
+    settings: HashMap<String, String>,
+}
+
+impl RestTable {
+    pub fn new(uri: &str, warehouse: Option<String>, name: &str) -> Result<Self, Failure> {
+        super::catalog::split_name(name)?;
+        Ok(Self { uri: uri.trim_end_matches('/').into(), warehouse, name: name.into() })
+    }
+
+    /// Returns `None` if there is no such table. `reference` is the tag or the branch that will be looked up, if any.
+    pub fn load(&self, reference: Option<&str>) -> Result<Option<TableMetadataRef>, Failure> {
+        let load =
+            async |session: &Session| match session.send(session.client.get(self.table_url(session))).await {
+                Err(CallError::Status(StatusCode::NOT_FOUND, _)) => Ok(None),
+                reply => reply.map(Some),
+            };
+        self.call("load", load)?.map(|reply| self.metadata_in(&reply, reference)).transpose()
+    }
+
+    /// Has the catalog work out the metadata of a new table, which exists only once that is committed.
+    pub fn stage(&self, mut request: Value) -> Result<TableMetadataRef, Failure> {
+        request["name"] = self.name.rsplit('.').next().into();
+        request["stage-create"] = true.into();
+        let reply = self.call("create", async |session: &Session| {
+            session.post(self.tables_url(session), &request).await
+        })?;
+        self.metadata_in(&reply, None)
+    }
+
+    fn metadata_in(&self, reply: &[u8], reference: Option<&str>) -> Result<TableMetadataRef, Failure> {
+        let fields: HashMap<String, &RawValue> = serde_json::from_slice(reply).unwrap_or_default();
+        let json = fields
+            .get("metadata")
+            .ok_or_else(|| self.failure("load", &CallError::BadReply("it has no metadata")))?;
+        let origin = format!("the catalog's description of {}", self.name);
+        Ok(super::metadata_file::parse(json.get().into(), &origin, reference)?.into())
+    }
+
+    /// Sends a commit once. It fails only if that has had no effect.
+    pub fn commit(&self, request: &Value) -> Result<Attempt, Failure> {
+        let reply = self.call("change", async |session: &Session| {
+            Ok(session.post(self.table_url(session), request).await)
+        })?;
+        match reply {
+            Ok(_) => Ok(Attempt::Committed),
+            Err(CallError::Status(StatusCode::CONFLICT, _)) => Ok(Attempt::LostRace),
+            Err(error @ CallError::Status(status, _))
+                if status.is_client_error() && !error.is_transient() =>
+            {
+                Err(Failure::data(self.failure("change", &error).message))
+            }
+            Err(error) => Ok(Attempt::Unanswered(self.failure("change", &error))),
+        }
+    }
+
+    pub fn missing(&self) -> Failure {
+        Failure::invalid(self.message("load", "it has no such table"))
+    }
+
+    fn call<T>(
+        &self,
+        verb: &str,
+        work: impl AsyncFn(&Session) -> Result<T, CallError>,
+    ) -> Result<T, Failure> {
+        // This fails only if a provider has been installed already.
+        let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime
+            .map_err(|error| Failure::new(FailureKind::Faults, self.message(verb, &error.to_string())))?;
+        let attempt = || runtime.block_on(async { work(&self.sign_in().await?).await });
+        retry_while(CallError::is_transient, attempt).map_err(|error| self.failure(verb, &error))
+    }
+
+    async fn sign_in(&self) -> Result<Session, CallError> {
+        let variable = |name| std::env::var(name).ok();
+        let client = Client::builder().timeout(REQUEST_TIMEOUT).build().map_err(CallError::Connection)?;
+        let mut session = Session { client, token: variable(TOKEN_VARIABLE), settings: HashMap::new() };
+        if let Some(credential) = variable(CREDENTIAL_VARIABLE).filter(|_| session.token.is_none()) {
+            let server = variable("TIDEWATER_ICEBERG_OAUTH2_SERVER_URI")
+                .unwrap_or(format!("{}/v1/oauth/tokens", self.uri));
+            let scope = variable("TIDEWATER_ICEBERG_SCOPE").unwrap_or("catalog".into());
+            let mut form = vec![("grant_type", "client_credentials"), ("scope", &scope)];
+            match credential.split_once(':') {
+                Some((id, secret)) => form.extend([("client_id", id), ("client_secret", secret)]),
+                None => form.push(("client_secret", &credential)),
+            }
+            let reply = parse_json(&session.send(session.client.post(server).form(&form)).await?)?;
+            session.token = Some(
+                reply["access_token"].as_str().ok_or(CallError::BadReply("it has no access token"))?.into(),
+            );
+        }
+        let query = Vec::from_iter(self.warehouse.iter().map(|name| ("warehouse", name)));
+        let config = parse_json(
+            &session.send(session.client.get(format!("{}/v1/config", self.uri)).query(&query)).await?,
+        )?;
+        let settings =
+            ["defaults", "overrides"].into_iter().filter_map(|part| config[part].as_object()).flatten();
+        session.settings =
+            settings.filter_map(|(key, value)| Some((key.clone(), value.as_str()?.into()))).collect();
+        session
+            .settings
+            .insert("uri".into(), config["overrides"]["uri"].as_str().unwrap_or(&self.uri).into());
+        Ok(session)
+    }
+
+    fn tables_url(&self, session: &Session) -> String {
+        let uri = session.settings["uri"].trim_end_matches('/');
+        let prefix = session
+            .settings
+            .get("prefix")
+            .filter(|it| !it.is_empty())
+            .map_or(String::new(), |it| format!("/{it}"));
+        let mut parts = Vec::from_iter(self.name.split('.').map(escaped));
+        parts.pop();
+        let separator = session.settings.get("namespace-separator").map_or("%1F", String::as_str);
+        format!("{uri}/v1{prefix}/namespaces/{}/tables", parts.join(separator))
+    }
+
+    fn table_url(&self, session: &Session) -> String {
+        format!("{}/{}", self.tables_url(session), escaped(self.name.rsplit('.').next().unwrap_or_default()))
+    }
+
+    fn failure(&self, verb: &str, error: &CallError) -> Failure {
+        let (kind, cause) = match error {
+            CallError::Status(status, kind) if kind == "NoSuchNamespaceException" => {
+                (FailureKind::Invalid, format!("it has no such namespace ({status})"))
+            }
+            CallError::Status(status @ StatusCode::BAD_REQUEST, kind) if verb == "create" => {
+                (FailureKind::Invalid, format!("it refuses these columns or partitions ({status} {kind})"))
+            }
+            CallError::Status(status, kind) => (FailureKind::Faults, format!("it answered {status} {kind}")),
+            CallError::BadReply(why) => (FailureKind::Faults, format!("its reply is not valid: {why}")),
+            CallError::Connection(error) => {
+                let causes = std::iter::successors(Some(error as &dyn Error), |&cause| cause.source());
+                (FailureKind::Faults, causes.last().expect("there is a first").to_string())
+            }
+        };
+        Failure::new(kind, self.message(verb, cause.trim_end()))
+    }
+
+    fn message(&self, verb: &str, cause: &str) -> String {
+        let message = format!("the catalog {} cannot {verb} {}: {cause}", self.uri, self.name);
+        without_secrets(&message, &[TOKEN_VARIABLE, CREDENTIAL_VARIABLE])
+    }
+}
+
+impl Session {
+    async fn post(&self, url: String, body: &Value) -> Result<Vec<u8>, CallError> {
+        self.send(self.client.post(url).header("Content-Type", "application/json").body(body.to_string()))
+            .await
+    }
+
+    async fn send(&self, mut request: RequestBuilder) -> Result<Vec<u8>, CallError> {
+        for (name, value) in
+            self.settings.iter().filter_map(|(key, value)| Some((key.strip_prefix("header.")?, value)))
+        {
+            request = request.header(name, value);
+        }
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token);
+        }
+        let reply = request.send().await.map_err(CallError::Connection)?;
+        let status = reply.status();
+        let body = reply.bytes().await.map_err(CallError::Connection)?;
+        if status.is_success() {
+            return Ok(body.into());
+        }
+        let described = parse_json(&body).unwrap_or_default();
+        let kind = described["error"]["type"]
+            .as_str()
+            .filter(|it| it.ends_with("Exception") && it.chars().all(|it| it.is_ascii_alphabetic()));
+        Err(CallError::Status(status, kind.unwrap_or_default().into()))
+    }
+}
+
+impl CallError {
+    /// Whether the catalog was busy, failed or did not answer. These are the faults that are retried for S3.
+    fn is_transient(&self) -> bool {
+        match self {
+            Self::Status(status, _) => matches!(status.as_u16(), 408 | 429 | 500 | 502..),
+            Self::Connection(error) => {
+                !error.is_builder() && !error.is_redirect() && !format!("{error:?}").contains("Certificate")
+            }
+            Self::BadReply(_) => false,
+        }
+    }
+}
+
+fn parse_json(reply: &[u8]) -> Result<Value, CallError> {
+    serde_json::from_slice(reply).map_err(|_| CallError::BadReply("it is not JSON"))
+}
+
+fn escaped(name: &str) -> String {
+    utf8_percent_encode(name, ESCAPED_IN_URL).to_string()
+}

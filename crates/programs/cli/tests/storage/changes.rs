@@ -1,0 +1,77 @@
+//! Statements that change tables of every kind, read back by other engines. The checks are in the Python files.
+
+use crate::common::{Cluster, Running, check_workers};
+use crate::lake::run_with_spark;
+use crate::server::Server;
+
+fn check_with_spark(call: &str) {
+    run_with_spark(&Cluster::start(3), &format!("import changes_spark; changes_spark.{call}"));
+}
+
+#[test]
+fn random_statements_leave_what_spark_leaves() {
+    check_with_spark("random_statements()");
+}
+
+#[test]
+fn tables_that_spark_has_changed_can_be_changed() {
+    check_with_spark("tables_of_spark()");
+}
+
+#[test]
+fn iceberg_partitions_and_bounds_are_those_of_spark() {
+    check_with_spark("iceberg_metadata()");
+}
+
+#[test]
+fn concurrent_and_killed_writers_of_a_cluster_table_each_count_once() {
+    check_with_spark("concurrent_writers('cluster')");
+}
+
+#[test]
+fn concurrent_and_killed_writers_of_a_delta_table_each_count_once() {
+    check_with_spark("concurrent_writers('delta')");
+}
+
+#[test]
+fn concurrent_and_killed_writers_of_an_iceberg_table_each_count_once() {
+    check_with_spark("concurrent_writers('iceberg')");
+}
+
+fn check_case(function: &str) {
+    let server = Server::start();
+    let cluster = server.cluster(3);
+    let mut python = cluster.python("storage", &format!("import changes_cases; changes_cases.{function}()"));
+    Running::start(python.env("PLAIN_ENDPOINT", server.plain_endpoint())).wait().succeeded();
+    check_workers(&cluster);
+}
+
+#[test]
+fn only_the_affected_files_are_rewritten_on_a_disk_and_in_s3() {
+    check_case("affected_files");
+}
+
+#[test]
+fn a_change_keeps_the_values_of_every_type() {
+    check_case("every_type");
+}
+
+#[test]
+fn a_request_changes_a_table_once() {
+    check_case("request_ids");
+}
+
+#[test]
+fn a_commit_counts_once_whatever_happens_on_its_way_to_the_catalog() {
+    check_case("interrupted_commits");
+}
+
+#[test]
+fn what_a_lake_table_does_not_allow_is_refused_before_any_job() {
+    check_case("refusals");
+}
+
+#[test]
+fn a_delta_write_has_statistics_and_can_add_a_column() {
+    check_case("statistics_and_columns");
+}

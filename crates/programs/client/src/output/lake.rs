@@ -1,0 +1,183 @@
+//! The Delta or Iceberg table that a statement changes. The rows of its last job are exported to a new folder in the table,
+//! and one commit then swaps them for the files that they replace.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidewater_control::protocol::change_conflict;
+use tidewater_datasource::{AllowedPaths, PathOpener};
+use tidewater_export::check_partition_columns;
+use tidewater_lake::delta::CommitError;
+use tidewater_lake::{ChangeIntent, FileSwap, LakeLayout, LakeWriter, SwapOutcome, WrittenStatistics};
+use tidewater_types::{Failure, JobId, TableOperation};
+
+use super::delta::{check_free_for_table, data_files, new_data_folder, remove_folder, transaction_id};
+use super::dispatch::{ExportDispatcher, ExportSummary};
+use super::tasks::{ExportSources, OutputLayout};
+use super::write_data_folder;
+use crate::planner::ChangeEffect;
+use crate::{Error, Planner, PublicationRecord, Result, TableSnapshot, run_blocking};
+
+/// A table that was opened before the statement read it, and that allows its change.
+pub(crate) struct LakeTarget {
+    pub name: String,
+    writer: LakeWriter,
+    pub intent: ChangeIntent,
+    layout: LakeLayout,
+    partition_columns: Vec<usize>,
+}
+
+/// Files that no reader sees yet.
+pub(crate) struct WrittenSwap {
+    pub swap: Arc<FileSwap>,
+    pub export: Option<ExportSummary>,
+    folder: PathBuf,
+}
+
+pub(crate) async fn open_lake_table(path: &str, allowed: &AllowedPaths) -> Result<Option<LakeWriter>> {
+    let (path, allowed) = (path.to_owned(), allowed.clone());
+    run_blocking(move || Ok(LakeWriter::open(&path, &allowed)?)).await
+}
+
+/// The id under which a table records the commit of a statement. An export of that job would have the same.
+pub(crate) fn commit_id(job: JobId) -> String {
+    transaction_id(&format!("job {job}"))
+}
+
+impl LakeTarget {
+    pub async fn prepare(name: String, mut writer: LakeWriter, intent: ChangeIntent) -> Result<Self> {
+        run_blocking(move || {
+            let layout = writer.prepare(&intent)?;
+            if matches!(writer, LakeWriter::Delta(_)) && !writer.exists() {
+                check_free_for_table(Path::new(&writer.data_folder()?))?;
+            }
+            let partition_columns = check_partition_columns(&layout.schema, &layout.partition_by)?;
+            Ok(Self { name, writer, intent, layout, partition_columns })
+        })
+        .await
+    }
+
+    pub async fn write(
+        &self,
+        rows: Option<&TableSnapshot>,
+        effect: ChangeEffect,
+        job: JobId,
+        digest: i64,
+    ) -> Result<WrittenSwap> {
+        let root = self.writer.data_folder()?;
+        let folder = new_data_folder(Path::new(&root));
+        let layout = OutputLayout {
+            schema: self.layout.schema.clone(),
+            partition_columns: self.partition_columns.clone(),
+        };
+        let mut added = Vec::new();
+        let mut export = None;
+        if let Some(rows) = rows.filter(|rows| rows.manifest().rows() > 0) {
+            let dispatcher = ExportDispatcher::for_snapshot(rows).await?;
+            let sources = ExportSources::of_snapshot(rows).await?;
+            added = data_files(
+                &folder,
+                &write_data_folder(&folder, sources, &layout, &dispatcher, &|_| {}).await?,
+            );
+            added.retain(|file| file.rows > 0);
+            export = Some(dispatcher.into_summary());
+        } else if let LakeWriter::Delta(_) = self.writer {
+            // Even an empty export creates the table's folder, and checks that S3 has the conditional writes that a commit needs.
+            let schema = Arc::new(layout.schema.clone());
+            let (_spooled, sources) =
+                run_blocking(move || ExportSources::spool(schema, std::iter::empty())).await?;
+            write_data_folder(
+                &folder,
+                sources,
+                &layout,
+                &ExportDispatcher::local(Arc::new(PathOpener)),
+                &|_| {},
+            )
+            .await?;
+        }
+        let (intent, layout) = (self.intent.clone(), self.layout.clone());
+        run_blocking(move || {
+            if added.is_empty() {
+                remove_folder(&folder);
+            }
+            let statistics =
+                WrittenStatistics::read(&root, &added, &layout).inspect_err(|_| remove_folder(&folder))?;
+            let ChangeEffect { removed_files: removed, reads_table, .. } = effect;
+            let swap = FileSwap {
+                intent,
+                layout,
+                id: commit_id(job),
+                digest,
+                reads_table,
+                removed,
+                added,
+                statistics,
+            };
+            Ok(WrittenSwap { swap: swap.into(), export, folder })
+        })
+        .await
+    }
+
+    /// Returns the digest that another attempt has recorded, if one was faster. `planner` has the statement.
+    pub async fn commit(
+        &self,
+        WrittenSwap { swap, folder, .. }: &WrittenSwap,
+        planner: &Planner,
+        record: &PublicationRecord,
+    ) -> Result<Option<i64>> {
+        let defines_table =
+            matches!(self.intent.operation, TableOperation::Create | TableOperation::AddColumns);
+        // A request that changes nothing is recorded too, since a retry might find rows to change.
+        if swap.added.is_empty() && swap.removed.is_empty() && swap.digest == 0 && !defines_table {
+            return Ok(None);
+        }
+        let mut writer = self.writer.clone();
+        let mut outcome = Err(change_conflict(&self.name).into());
+        let mut was_sent = false;
+        for _ in 0..MAX_REVALIDATIONS {
+            let pending = record.begin()?;
+            let sent = swap.clone();
+            let committed;
+            (committed, was_sent) =
+                run_blocking(move || Ok((writer.commit(&sent, &mut was_sent), was_sent))).await?;
+            let committed = match committed {
+                Ok(outcome) => Ok(outcome),
+                Err(CommitError::Failed(failure)) => Err(failure),
+                Err(CommitError::Unknown(failure)) => return Err(unknown(&failure, swap)),
+            };
+            pending.settle(matches!(committed, Ok(SwapOutcome::Committed)));
+            match committed {
+                Ok(SwapOutcome::Committed) => return Ok(None),
+                // The planner opens the table after `latest` was, so the next try looks at every commit that it has not.
+                Ok(SwapOutcome::Overtaken(latest)) if planner.is_change_valid().await.unwrap_or(false) => {
+                    writer = latest;
+                    continue;
+                }
+                Ok(SwapOutcome::Overtaken(_) | SwapOutcome::Redefined) => {}
+                Ok(SwapOutcome::Recorded(digest)) => outcome = Ok(Some(digest)),
+                Err(failure) => outcome = Err(failure.into()),
+            }
+            break;
+        }
+        // A commit that seemed to lose its race may have won, in a table that forgets ids.
+        if !was_sent {
+            let folder = folder.clone();
+            _ = tokio::task::spawn_blocking(move || remove_folder(&folder)).await;
+        }
+        outcome
+    }
+}
+
+/// How many changes to other files a commit lets pass before its statement starts again.
+const MAX_REVALIDATIONS: u32 = 100;
+
+fn unknown(failure: &Failure, swap: &FileSwap) -> Error {
+    Error::CommitUnknown(match swap.digest {
+        0 => format!(
+            "{failure}. Without --request-id, running the statement again could apply it twice. It was applied if the table's \
+             history has \"{}\"",
+            swap.id
+        ),
+        _ => format!("{failure}. Repeating it is safe"),
+    })
+}

@@ -1,0 +1,248 @@
+//! The parts of a statement's steps that concern a change to a table.
+//!
+//! The planner process finds the files that a change affects, and plans the job that rewrites them. If the table is the
+//! cluster's own, that job is the statement's last, and its end is the commit. A lake table gets its commit from the client,
+//! and records the request id itself, so all of that statement's jobs are intermediate ones.
+
+use std::time::Duration;
+
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use tidewater_control::protocol::InputFingerprint;
+use tidewater_lake::{ChangeIntent, LakeWriter};
+use tidewater_s3::without_passwords;
+use tidewater_sql::{DeclaredTimestamp, IfExists, StatementKind};
+use tidewater_types::format::encode_oldest;
+use tidewater_types::{Failure, FailureKind, TableOperation};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::CheckedQuery;
+use crate::fingerprint::FoundInput;
+use crate::output::{LakeTarget, commit_id, open_lake_table};
+use crate::table_names::find_path;
+use crate::{Client, Error, JobIdentity, Result, TableSnapshot, run_blocking};
+
+/// A request's digest has this many bits for its SQL, for the files of its other tables, and for those of them that it reads.
+const DIGEST_PART_BITS: u32 = 20;
+const MAX_CONFLICT_PAUSE: Duration = Duration::from_millis(200);
+
+/// How far a statement has come with its lake table.
+#[derive(Default)]
+pub(super) enum LakeProgress {
+    #[default]
+    NoLakeTable,
+    Prepared(Box<LakeTarget>),
+    /// The job that computes its rows has been handed out.
+    Rewriting(Box<LakeTarget>),
+    /// The text says what happened.
+    Done(String),
+}
+
+impl CheckedQuery {
+    /// Gives the statement the id under which a lake table records its change.
+    pub fn set_identity(&mut self, identity: JobIdentity) {
+        self.identity = identity;
+    }
+
+    /// The path of the table that it changes, unless that is the cluster's own.
+    pub fn changed_path(&self) -> Option<&str> {
+        find_path(&self.environment.paths, self.kind().target()?).ok()?
+    }
+
+    /// How many rows it has inserted, updated or deleted, unless those are the rows of its last job.
+    pub fn changed_rows(&self) -> Option<u64> {
+        self.effect.rows
+    }
+
+    /// Returns whether a lake table has recorded this request, which need not be possible to plan any more. It fails if a
+    /// different request had the id.
+    pub async fn was_committed(&mut self, client: Option<&Client>) -> Result<bool> {
+        let Some(path) = self.changed_path().filter(|_| self.identity.repeatable) else { return Ok(false) };
+        let id = commit_id(self.identity.id);
+        let recorded = async {
+            let table = open_lake_table(path, &self.environment.allowed).await?;
+            run_blocking(move || table.map_or(Ok(None), |table| Ok(table.recorded(&id)?))).await
+        };
+        match recorded.await {
+            Ok(None) => Ok(false),
+            Ok(Some(digest)) => {
+                _ = self.bind_tables(client).await;
+                self.check_same_request(digest).map(|()| true)
+            }
+            Err(Error::Failed(failure)) if failure.kind == FailureKind::Faults => {
+                Err(Error::CommitUnknown(format!("an earlier attempt may have made it, and {failure}")))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Binds a statement that changes the lake table at this path.
+    pub(super) async fn bind_to_lake(&mut self, path: &str, client: Option<&Client>) -> Result<()> {
+        let name = self.kind().target().expect("it changes a table").to_owned();
+        let refusal = |why: &str| {
+            Failure::invalid(format!("\"{name}\" is the files at {}, {why}", without_passwords(path)))
+        };
+        if matches!(self.kind(), StatementKind::DropTable { .. }) {
+            return Err(refusal("and SQL can drop only a cluster's own tables").into());
+        }
+        let writer = open_lake_table(path, &self.environment.allowed).await?.ok_or_else(|| {
+            refusal("and SQL can change only a cluster's own tables, and those of Delta and Iceberg. To create a Delta table, add #format=delta")
+        })?;
+        self.needs_job = true;
+        self.bind_tables(client).await?;
+        self.lake = match self.intent(&name, &writer)? {
+            Some(intent) => LakeProgress::Prepared(LakeTarget::prepare(name, writer, intent).await?.into()),
+            None => LakeProgress::Done(format!("The table {name} exists, so nothing ran.")),
+        };
+        Ok(())
+    }
+
+    /// Returns `None` if there is nothing to do.
+    fn intent(&self, name: &str, writer: &LakeWriter) -> Result<Option<ChangeIntent>> {
+        let (operation, listed) = match *self.kind() {
+            StatementKind::CreateTable { if_exists: IfExists::DoNothing, .. } if writer.exists() => {
+                return Ok(None);
+            }
+            StatementKind::CreateTable { .. } if writer.exists() => {
+                let advice = "a lake table cannot be replaced, but INSERT OVERWRITE replaces its rows";
+                return Err(Failure::invalid(format!("the table \"{name}\" exists already: {advice}")).into());
+            }
+            StatementKind::CreateTable { .. } => (TableOperation::Create, None),
+            _ if !writer.exists() => {
+                return Err(Failure::invalid(format!("the table \"{name}\" does not exist")).into());
+            }
+            StatementKind::Insert { ref columns, .. } => {
+                (TableOperation::Insert, Some(columns.len()).filter(|&it| it > 0))
+            }
+            StatementKind::Change { operation, listed_columns, .. } => (operation, listed_columns),
+            StatementKind::AddColumns { .. } => (TableOperation::AddColumns, None),
+            _ => {
+                return Err(Failure::invalid(format!(
+                    "this statement does not apply to the lake table \"{name}\""
+                ))
+                .into());
+            }
+        };
+        let result = self.result_schema()?;
+        // In UTC a query gives a TIMESTAMP no zone, and a lake has a type for each kind.
+        let as_declared = |(position, field): (usize, &FieldRef)| match (
+            self.summary.declared_timestamps.get(position),
+            field.data_type(),
+        ) {
+            (Some(Some(DeclaredTimestamp::Instant)), &DataType::Timestamp(unit, _)) => {
+                Field::new(field.name(), DataType::Timestamp(unit, Some(crate::UTC.into())), true).into()
+            }
+            _ => field.clone(),
+        };
+        Ok(Some(ChangeIntent {
+            operation,
+            columns: Schema::new(Vec::from_iter(result.fields().iter().enumerate().map(as_declared))),
+            partition_by: self
+                .summary
+                .partition_by
+                .iter()
+                .map(|it| (it.column.clone(), it.transform.clone()))
+                .collect(),
+            needs_defaults: listed.is_some_and(|count| count < result.fields().len()),
+        }))
+    }
+
+    /// Ends a statement whose lake table needs no more jobs, and says what happened.
+    pub(super) async fn finish_in_lake(&mut self, client: &Client) -> Result<Option<String>> {
+        if matches!(&self.lake, LakeProgress::Prepared(it) if it.intent.operation == TableOperation::AddColumns)
+        {
+            self.commit_to_lake(client, None).await?;
+        }
+        Ok(if let LakeProgress::Done(outcome) = &self.lake { Some(outcome.clone()) } else { None })
+    }
+
+    pub(super) async fn commit_to_lake(
+        &mut self,
+        client: &Client,
+        rows: Option<&TableSnapshot>,
+    ) -> Result<()> {
+        let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &self.lake else {
+            unreachable!("the statement has a lake table")
+        };
+        let written = target.write(rows, self.effect.clone(), self.identity.id, self.digest()).await?;
+        let [removed, added] = [written.swap.removed.len(), written.swap.added.len()];
+        let rows = self.effect.rows.unwrap_or(written.swap.added.iter().map(|file| file.rows).sum());
+        self.lake =
+            LakeProgress::Done(match target.commit(&written, &self.planner, &client.record).await? {
+                Some(digest) => {
+                    self.check_same_request(digest)?;
+                    client.record.record_published();
+                    format!("Another attempt at this request has changed {}.", target.name)
+                }
+                None => format!(
+                    "Committed to {}. Rows affected: {rows}. Files removed: {removed}, added: {added}.",
+                    target.name
+                ),
+            });
+        if let (LakeProgress::Done(text), Some(note)) =
+            (&mut self.lake, written.export.and_then(|it| it.warning()))
+        {
+            text.extend(["\n", &note]);
+        }
+        self.effect.rows = Some(rows);
+        Ok(())
+    }
+
+    /// Identifies the request by its SQL and its other tables. The target is left out, since the request changes it.
+    fn digest(&self) -> i64 {
+        if !self.identity.repeatable {
+            return 0;
+        }
+        let inputs = if self.bound.is_some() { self.found_inputs() } else { Vec::new() };
+        let others = inputs.iter().zip(self.sources()).filter(|(_, (_, path))| *path != self.changed_path());
+        let (listed, read): (Vec<_>, Vec<_>) = others
+            .map(|(input, _)| match *input {
+                FoundInput::Other(InputFingerprint::Files { listed, read }) => ((listed, 0), (read, 0)),
+                FoundInput::Cluster { state, .. } => {
+                    ((state.version, state.files), (state.version, state.files))
+                }
+                _ => Default::default(),
+            })
+            .unzip();
+        let parts = [
+            self.environment.request_text(&self.sql).into_bytes(),
+            encode_oldest(&listed),
+            encode_oldest(&read),
+        ];
+        parts.iter().fold(1, |digest, part| {
+            digest << DIGEST_PART_BITS | (xxh3_64(part) >> (64 - DIGEST_PART_BITS)) as i64
+        })
+    }
+
+    /// As on a cluster, a retry may list more files or read fewer, and its input may be gone.
+    fn check_same_request(&self, recorded: i64) -> Result<()> {
+        let difference = recorded ^ self.digest();
+        let [sql, listed, read] =
+            [2, 1, 0].map(|part| difference >> (part * DIGEST_PART_BITS) & ((1 << DIGEST_PART_BITS) - 1));
+        let difference = match (sql, listed, read) {
+            (1.., _, _) => "had different SQL",
+            (_, 1.., 1..) if self.bound.is_some() => "read other files",
+            _ => return Ok(()),
+        };
+        Err(Failure::invalid(format!(
+            "the table was changed under this request id by a request that {difference}. Use a new request id only if \
+             this request should run in addition to it"
+        ))
+        .into())
+    }
+
+    /// After a conflict, waits for the jobs that are changing the cluster's table, and then a little so that rivals fall out of step.
+    pub(super) async fn wait_for_rivals(&self, client: &Client) -> Result<()> {
+        if let Some(target) = &self.target {
+            let rivals = client
+                .jobs()
+                .await?
+                .into_iter()
+                .filter(|job| !job.state.has_ended() && job.table.as_ref() == Some(&target.name));
+            for job in rivals {
+                while client.watch(job.id).await?.is_some_and(|report| !report.state.has_ended()) {}
+            }
+        }
+        tokio::time::sleep(MAX_CONFLICT_PAUSE.mul_f64(rand::random())).await;
+        Ok(())
+    }
+}

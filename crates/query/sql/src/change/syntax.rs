@@ -1,0 +1,270 @@
+//! Reduces each statement that changes rows to a [`Change`].
+
+use datafusion_common::{Result, not_impl_err, plan_err};
+use datafusion_sql::sqlparser::ast::{self, BinaryOperator, Expr, MergeAction, MergeClauseKind, TableFactor};
+use datafusion_sql::sqlparser::keywords::Keyword;
+use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use tidewater_types::TableOperation;
+
+use super::queries::{all_of, column, truth};
+use super::{Change, Clause, NewRows, PartitionField, Source, Values};
+use crate::parse::{refuse, unqualified_name};
+use crate::statement::StatementKind;
+
+impl Change {
+    /// Returns `None` for a statement of another kind.
+    pub fn parse(statement: &ast::Statement) -> Result<Option<(StatementKind, Self)>> {
+        let (operation, (name, change)) = match statement {
+            ast::Statement::Delete(it) => (TableOperation::Delete, delete(it)?),
+            ast::Statement::Update(it) => (TableOperation::Update, update(it)?),
+            ast::Statement::Merge(it) => (TableOperation::Merge, merge(it)?),
+            ast::Statement::Insert(it) if it.overwrite => (TableOperation::Overwrite, overwrite(it)?),
+            ast::Statement::OptimizeTable {
+                name,
+                on_cluster: None,
+                partition: None,
+                include_final: false,
+                deduplicate: None,
+                predicate,
+                zorder,
+                ..
+            } => {
+                refuse(&[(
+                    zorder.is_some(),
+                    "ZORDER BY; to sort a table, use INSERT OVERWRITE with ORDER BY",
+                )])?;
+                let (name, mut change) = Self::of_table(name, None)?;
+                change.unmatched.push(Clause::new(predicate, Some(Values::Named(Vec::new()))));
+                (TableOperation::Optimize, (name, change))
+            }
+            _ => return Ok(None),
+        };
+        let counted = |clause: &Clause| match &clause.values {
+            Some(Values::Named(values)) => Some(values.len()),
+            _ => None,
+        };
+        let listed = change.new_rows.iter().filter(|it| !it.columns.is_empty());
+        let listed = listed.map(|it| it.columns.len() + it.partition.len());
+        let kind = StatementKind::Change {
+            name,
+            operation,
+            takes_all_files: matches!(operation, TableOperation::Overwrite | TableOperation::Optimize)
+                && change.unmatched[0].condition == truth(true),
+            updates_matches: change.matched.iter().any(|clause| clause.values.is_some()),
+            listed_columns: change.inserts.iter().filter_map(counted).chain(listed).min(),
+        };
+        Ok(Some((kind, change)))
+    }
+
+    /// Returns the table's name, and a change that does nothing to it.
+    fn of_table(table: &ast::ObjectName, alias: Option<&ast::Ident>) -> Result<(String, Self)> {
+        let name = unqualified_name(table)?;
+        let change = Self {
+            alias: alias.unwrap_or(name).value.clone(),
+            source: None,
+            matched: Vec::new(),
+            unmatched: Vec::new(),
+            inserts: Vec::new(),
+            new_rows: None,
+        };
+        Ok((name.value.clone(), change))
+    }
+
+    fn of_target(target: &TableFactor) -> Result<(String, Self)> {
+        match target {
+            TableFactor::Table {
+                name, alias, args: None, version: None, sample: None, partitions, ..
+            } if partitions.is_empty() && alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) => {
+                Self::of_table(name, alias.as_ref().map(|alias| &alias.name))
+            }
+            other => not_impl_err!("a change to {other}; name a table"),
+        }
+    }
+}
+
+impl Clause {
+    fn new(condition: &Option<Expr>, values: Option<Values>) -> Self {
+        Self { condition: condition.clone().unwrap_or(truth(true)), values }
+    }
+}
+
+fn delete(delete: &ast::Delete) -> Result<(String, Change)> {
+    let (ast::FromTable::WithFromKeyword(from) | ast::FromTable::WithoutKeyword(from)) = &delete.from;
+    refuse(&[
+        (
+            delete.using.is_some()
+                || !delete.tables.is_empty()
+                || from.len() != 1
+                || !from[0].joins.is_empty(),
+            "DELETE with USING or a join; use a subquery in WHERE, or MERGE",
+        ),
+        (!delete.order_by.is_empty() || delete.limit.is_some(), "DELETE with ORDER BY or LIMIT"),
+        (delete.returning.is_some() || delete.output.is_some(), "RETURNING"),
+    ])?;
+    let (name, mut change) = Change::of_target(&from[0].relation)?;
+    change.unmatched.push(Clause::new(&delete.selection, None));
+    Ok((name, change))
+}
+
+fn update(update: &ast::Update) -> Result<(String, Change)> {
+    refuse(&[
+        (update.from.is_some() || !update.table.joins.is_empty(), "UPDATE with FROM or a join; use MERGE"),
+        (!update.order_by.is_empty() || update.limit.is_some(), "UPDATE with ORDER BY or LIMIT"),
+        (update.or.is_some(), "UPDATE with conflict rules"),
+        (update.returning.is_some() || update.output.is_some(), "RETURNING"),
+    ])?;
+    let (name, mut change) = Change::of_target(&update.table.relation)?;
+    let values = assigned(&update.assignments, &change.alias)?;
+    change.unmatched.push(Clause::new(&update.selection, Some(values)));
+    Ok((name, change))
+}
+
+fn merge(merge: &ast::Merge) -> Result<(String, Change)> {
+    refuse(&[(merge.output.is_some(), "RETURNING"), (merge.clauses.is_empty(), "MERGE without WHEN")])?;
+    let (name, mut change) = Change::of_target(&merge.table)?;
+    let alias = match &merge.source {
+        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
+            &alias.name.value
+        }
+        TableFactor::Table { name, .. } => &unqualified_name(name)?.value,
+        TableFactor::Derived { .. } => "the source",
+        other => return not_impl_err!("USING {other}; put it in a subquery"),
+    };
+    change.source = Some(Source { table: merge.source.clone(), alias: alias.into(), on: *merge.on.clone() });
+    for clause in &merge.clauses {
+        let values = merged_values(&clause.action, &change.alias)?;
+        let list = match clause.clause_kind {
+            MergeClauseKind::Matched => &mut change.matched,
+            MergeClauseKind::NotMatched | MergeClauseKind::NotMatchedByTarget => &mut change.inserts,
+            MergeClauseKind::NotMatchedBySource => &mut change.unmatched,
+        };
+        if list.last().is_some_and(|last| last.condition == truth(true)) {
+            return plan_err!("only the last WHEN {} may have no condition", clause.clause_kind);
+        }
+        list.push(Clause::new(&clause.predicate, values));
+    }
+    Ok((name, change))
+}
+
+fn merged_values(action: &MergeAction, alias: &str) -> Result<Option<Values>> {
+    use ast::{MergeInsertExpr as Insert, MergeInsertKind, MergeUpdateExpr as Update, MergeUpdateKind};
+    Ok(Some(match action {
+        MergeAction::Delete { .. } => return Ok(None),
+        MergeAction::Update(Update { kind, update_predicate: None, delete_predicate: None, .. }) => {
+            match kind {
+                MergeUpdateKind::Wildcard => Values::FromSource,
+                MergeUpdateKind::Set(assignments) => assigned(assignments, alias)?,
+            }
+        }
+        MergeAction::Insert(Insert { kind: MergeInsertKind::Wildcard, .. }) => Values::FromSource,
+        MergeAction::Insert(Insert {
+            kind: MergeInsertKind::Values(list),
+            columns,
+            insert_predicate: None,
+            ..
+        }) if list.rows.len() == 1 => {
+            let values = list.rows[0].to_vec();
+            if columns.is_empty() {
+                return Ok(Some(Values::Positional(values)));
+            } else if columns.len() != values.len() {
+                return plan_err!("INSERT names {} columns, but has {} values", columns.len(), values.len());
+            }
+            let names = columns.iter().map(|name| column_name(name, alias)).collect::<Result<Vec<_>>>()?;
+            Values::Named(names.into_iter().zip(values).collect())
+        }
+        other => return not_impl_err!("THEN {other}"),
+    }))
+}
+
+fn overwrite(insert: &ast::Insert) -> Result<(String, Change)> {
+    let (table, columns, query) = crate::parse::parts_of_insert(insert)?;
+    let (name, mut change) = Change::of_table(table, None)?;
+    let constant = |entry: &Expr| match entry {
+        Expr::BinaryOp { left, op: BinaryOperator::Eq, right } if let Expr::Identifier(name) = &**left => {
+            Ok((name.value.clone(), *right.clone()))
+        }
+        // In Spark, a setting decides whether that replaces the whole table.
+        _ => not_impl_err!(
+            "PARTITION ({entry}) without a value; to replace the partitions that a result has, use --replace-partitions"
+        ),
+    };
+    let partition = insert.partitioned.iter().flatten().map(constant).collect::<Result<Vec<_>>>()?;
+    let is_replaced = |(name, value): &(String, Expr)| {
+        let value = super::queries::cast_to_column(value.clone(), name);
+        let column = Box::new(column(&change.alias, name));
+        // Only an equality prunes.
+        match &value {
+            Expr::Cast { expr, .. } if **expr == Expr::value(ast::Value::Null) => Expr::IsNull(column),
+            _ => Expr::BinaryOp { left: column, op: BinaryOperator::Eq, right: value.into() },
+        }
+    };
+    let condition = all_of(partition.iter().map(is_replaced));
+    change.unmatched.push(Clause { condition, values: None });
+    change.new_rows = Some(NewRows { query, columns, partition });
+    Ok((name, change))
+}
+
+fn assigned(assignments: &[ast::Assignment], alias: &str) -> Result<Values> {
+    let pair = |assignment: &ast::Assignment| match &assignment.target {
+        ast::AssignmentTarget::ColumnName(name) => Ok((column_name(name, alias)?, assignment.value.clone())),
+        ast::AssignmentTarget::Tuple(_) => not_impl_err!("SET of a list of columns; set each by itself"),
+    };
+    assignments.iter().map(pair).collect::<Result<_>>().map(Values::Named)
+}
+
+fn column_name(name: &ast::ObjectName, alias: &str) -> Result<String> {
+    match name.0.iter().map(|part| part.as_ident()).collect::<Option<Vec<_>>>().as_deref() {
+        Some([column]) => Ok(column.value.clone()),
+        Some([table, column]) if table.value.to_lowercase() == alias.to_lowercase() => {
+            Ok(column.value.clone())
+        }
+        _ => not_impl_err!("setting {name}; name a whole column of {alias}"),
+    }
+}
+
+/// The parser knows only Hive's PARTITIONED BY, which declares columns. After PARTITION BY, it takes any expression.
+pub fn respell(tokens: &mut [TokenWithSpan]) {
+    let is = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
+    let words = tokens.iter_mut().map(|it| &mut it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
+    let mut words = words.peekable();
+    while let Some(word) = words.next() {
+        if is(word, Keyword::PARTITIONED) && words.peek().is_some_and(|next| is(next, Keyword::BY)) {
+            *word = Token::make_keyword("PARTITION");
+        }
+    }
+}
+
+pub fn partition_fields(list: &Expr) -> Result<Vec<PartitionField>> {
+    let field =
+        |column: &ast::Ident, transform| Ok(vec![PartitionField { column: column.value.clone(), transform }]);
+    let refusal = || {
+        not_impl_err!(
+            "PARTITIONED BY {list}; give columns, or Iceberg's year, month, day, hour, bucket or truncate of them"
+        )
+    };
+    let call = match list {
+        Expr::Nested(inner) => return partition_fields(inner),
+        Expr::Tuple(items) => {
+            return Ok(items.iter().map(partition_fields).collect::<Result<Vec<_>>>()?.concat());
+        }
+        Expr::Identifier(column) => return field(column, "identity".into()),
+        Expr::Function(call) => call,
+        _ => return refusal(),
+    };
+    let ast::FunctionArguments::List(arguments) = &call.args else { return refusal() };
+    let arguments = arguments.args.iter().map(|argument| match argument {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) => Some(value),
+        _ => None,
+    });
+    match (call.name.to_string().to_lowercase().trim_end_matches('s'), &Vec::from_iter(arguments)[..]) {
+        (unit @ ("year" | "month" | "day" | "hour"), [Some(Expr::Identifier(column))]) => {
+            field(column, unit.into())
+        }
+        (name @ ("bucket" | "truncate"), [Some(count), Some(Expr::Identifier(column))])
+            if let Ok(count @ 1..) = count.to_string().parse::<i32>() =>
+        {
+            field(column, format!("{name}[{count}]"))
+        }
+        _ => refusal(),
+    }
+}
