@@ -61,10 +61,9 @@ fn build_wheel_and_tarball(folder: &str, maturin_arguments: &[&str]) -> TaskResu
     let binary = format!("{folder}/{name}/tidewater");
     run("strip", &["-o", &binary, BINARY])?;
 
-    // Maturin reads pyproject.toml from its working folder.
     let cargo = format!("CARGO={}/prebuilt-cargo", env!("CARGO_MANIFEST_DIR"));
-    let settings = ["--chdir=python", &cargo, &format!("PREBUILT_BINARY={binary}")];
-    let maturin = ["../target/venv/bin/maturin", "build", "--release", "--out", folder];
+    let settings = [&*cargo, &format!("PREBUILT_BINARY={binary}")];
+    let maturin = ["target/venv/bin/maturin", "build", "--release", "--out", folder];
     run("env", &[&settings[..], &maturin, maturin_arguments].concat())?;
 
     run("cp", &["-r", "LICENSE", "README.md", "deploy", "docs", "examples", &contents])?;

@@ -22,6 +22,7 @@ pub fn setup() -> TaskResult {
         Box::new(|| install("target/venv", "xtask/requirements.txt")),
         Box::new(|| install("target/spark-4.1-venv", "xtask/spark-4.1-requirements.txt")),
         Box::new(install_for_deployment),
+        Box::new(|| install("target/dbt-venv", "xtask/dbt-requirements.txt")),
         // Later versions of this S3 server need a newer Rust.
         Box::new(|| cache::install_tool("s3s-fs", "0.14.1", &["--features", "binary"])),
         Box::new(|| {

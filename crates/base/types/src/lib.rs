@@ -9,6 +9,7 @@
 
 mod column_uses;
 mod coverage;
+mod definitions;
 mod error;
 mod file_list;
 pub mod format;
@@ -36,6 +37,7 @@ pub mod zone_rules;
 
 pub use column_uses::ColumnUses;
 pub use coverage::{Coverage, CoverageOverlap};
+pub use definitions::{Definition, NameAction, NameChange, Namespace, ObjectKind, TEMPORARY_PREFIX};
 pub use error::{Failure, FailureKind, TaskError, ensure_valid};
 pub use file_list::FileList;
 pub use fragment::{Fragment, Partitioning};

@@ -11,8 +11,9 @@ pub use tidewater_consensus::{Affiliation, AffiliationState, FoundingRequest, MI
 use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{Build, FormatVersion, Since};
 use tidewater_types::{
-    Alert, ByteCount, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan, JobReport, JobState,
-    Member, QuorumRisk, SaveMode, Slowdown, Statement, TableManifest, TableState, WorkerId, abbreviated,
+    Alert, ByteCount, Definition, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan, JobReport,
+    JobState, Member, NameChange, QuorumRisk, SaveMode, Slowdown, Statement, TableManifest, TableState,
+    WorkerId, abbreviated,
 };
 
 pub use crate::fingerprint::{InputDetails, InputFingerprint, RequestFingerprint};
@@ -113,6 +114,20 @@ pub enum ClientRequest {
     /// Like [`ClientRequest::Submit`], for a small query whose plan lists its files. The leader may run it without a log
     /// entry or replicas. Any fault may then make the cluster forget the job or its result, and the client must start again.
     SubmitQuery(JobSubmission),
+    /// Returns [`ClientReply::Definitions`] with those that have one of these names, in any case, or else with all.
+    Definitions(Option<Vec<String>>),
+    /// Returns [`ClientReply::Done`]. It returns [`ClientReply::NotFound`] if the name to define is in use, or another is not.
+    ChangeName(Box<NameRequest>),
+    /// Renews the lease on a schema of temporary tables. Returns [`ClientReply::Done`].
+    KeepSchema(String),
+}
+
+/// `id` and `as_of` are as in [`ClientRequest::DropTable`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NameRequest {
+    pub id: JobId,
+    pub as_of: CatalogVersion,
+    pub change: NameChange,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,6 +162,7 @@ pub enum ClientReply {
     Affiliation(Affiliation),
     /// Answers [`ClientRequest::Open`] for a result that has no replicas. It stays for a lease, or until it is released.
     UnloggedResult(TableManifest),
+    Definitions(Vec<(String, Definition)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

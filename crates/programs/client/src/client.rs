@@ -222,8 +222,12 @@ impl Client {
         request: ClientRequest,
         not_found: impl FnOnce() -> Error,
     ) -> Result<()> {
-        let changes_table =
-            matches!(request, ClientRequest::DropTable { .. } | ClientRequest::Publish { name: Some(_), .. });
+        let changes_table = matches!(
+            request,
+            ClientRequest::DropTable { .. }
+                | ClientRequest::ChangeName(_)
+                | ClientRequest::Publish { name: Some(_), .. }
+        );
         let pending = changes_table.then(|| self.record.begin()).transpose()?;
         let outcome = self.leader.change(&request).await.and_then(|reply| match reply {
             ClientReply::Done => Ok(()),

@@ -1,11 +1,15 @@
 //! The tables and settings that a statement is planned with.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, Schema, SchemaRef};
+use futures::future::BoxFuture;
+use tidewater_control::protocol::ReadTarget;
 use tidewater_datasource::AllowedPaths;
-use tidewater_types::JobReport;
+use tidewater_types::{Definition, Failure, JobReport};
 
 use crate::table_names::find_path;
-use crate::{Client, Planner, Result, TableSnapshot};
+use crate::{CheckedQuery, Client, Planner, Result, TableSnapshot, TemporarySchema};
 
 /// The default time zone.
 pub const UTC: &str = "UTC";
@@ -36,12 +40,55 @@ pub struct QueryEnvironment {
     pub allowed: AllowedPaths,
     /// The zone in which timestamps are read and written. `None` means UTC.
     pub time_zone: Option<String>,
+    pub path_access: PathAccess,
+    pub temporary: Option<Arc<TemporarySchema>>,
+    /// Whether only the statement's columns are wanted, and not its rows.
+    pub only_describes: bool,
+}
+
+/// Which paths SQL may use, besides those of [`QueryEnvironment::paths`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PathAccess {
+    None,
+    /// Those of the cluster's remembered tables.
+    Remembered,
+    /// Those that the statement names itself, too.
+    Any,
 }
 
 impl QueryEnvironment {
     /// For a user who may read whatever this process can.
     pub fn unrestricted(paths: Vec<(String, String)>) -> Self {
-        Self { paths, allowed: AllowedPaths::unrestricted(), time_zone: None }
+        Self {
+            paths,
+            allowed: AllowedPaths::unrestricted(),
+            time_zone: None,
+            path_access: PathAccess::Any,
+            temporary: None,
+            only_describes: false,
+        }
+    }
+
+    pub(crate) fn require(&self, access: PathAccess) -> Result<(), Failure> {
+        if self.path_access < access {
+            return Err(Failure::invalid("to read this table's path, the gateway needs --allow-path"));
+        }
+        Ok(())
+    }
+
+    /// The name that a table has in the catalog if it is one of this session's temporary ones.
+    pub(crate) fn temporary_name(&self, name: &str) -> Option<String> {
+        self.temporary.as_ref().filter(|schema| schema.may_have_tables()).map(|schema| schema.qualify(name))
+    }
+
+    /// Opens the cluster's table that SQL means by this name.
+    pub(crate) async fn open(&self, client: &Client, name: &str) -> Result<TableSnapshot> {
+        if let Some(name) = self.temporary_name(name)
+            && let Some(snapshot) = TableSnapshot::try_open(client, ReadTarget::Table(name)).await?
+        {
+            return Ok(snapshot);
+        }
+        TableSnapshot::open_for_sql(client, name).await
     }
 
     /// The text that identifies a request. The zone changes its meaning as much as the SQL does.
@@ -49,16 +96,45 @@ impl QueryEnvironment {
         format!("{}{}", self.time_zone.as_deref().unwrap_or_default(), sql.trim())
     }
 
-    /// Returns the columns of a table of either kind.
+    /// Returns the columns of a table of any kind, or of a view.
     pub async fn table_schema(&self, client: &Client, name: &str, planner: &Planner) -> Result<SchemaRef> {
         if let Some(path) = find_path(&self.paths, name)? {
             return planner.describe_path(path, &self.allowed).await;
         }
-        let snapshot = TableSnapshot::open_for_sql(client, name).await?;
+        let names = [name.to_owned()].into_iter().chain(self.temporary_name(name)).collect();
+        for (_, definition) in client.definitions(Some(names)).await? {
+            match definition {
+                Definition::Location(path) => {
+                    self.require(PathAccess::Remembered)?;
+                    return planner.describe_path(&path, &self.allowed).await;
+                }
+                Definition::View(sql) => {
+                    let environment = Self { only_describes: true, ..self.clone() };
+                    return columns_of(sql, environment, client, planner.renewed()).await;
+                }
+                Definition::Macro { .. } | Definition::Schema => {}
+            }
+        }
+        let snapshot = self.open(client, name).await?;
         let schema = snapshot.schema();
         snapshot.close().await;
         Ok(schema)
     }
+}
+
+/// It is boxed, since binding a query may list the columns of views.
+fn columns_of(
+    sql: String,
+    environment: QueryEnvironment,
+    client: &Client,
+    planner: Planner,
+) -> BoxFuture<'_, Result<SchemaRef>> {
+    Box::pin(async move {
+        let mut query = CheckedQuery::check(sql, environment, planner).await?;
+        let schema = query.bind(Some(client)).await.and_then(|()| query.result_schema());
+        query.close().await;
+        schema
+    })
 }
 
 #[test]

@@ -21,6 +21,7 @@ mod leader;
 mod lease;
 mod links;
 mod long_lists;
+mod names;
 mod open_upload;
 mod options;
 mod output;
@@ -39,9 +40,10 @@ mod upload;
 mod written_types;
 
 pub use client::Client;
-pub use environment::{QueryEnvironment, UTC, time_zone_of};
+pub use environment::{PathAccess, QueryEnvironment, UTC, time_zone_of};
 pub use error::{Error, Result, run_blocking};
 pub use founding::InitializedCluster;
+pub use names::{Listing, Relation, TemporarySchema};
 pub use options::JobOptions;
 pub use output::{ExportSummary, JobStaging, OutputLocation, OutputOptions, OutputRequest};
 pub use planner::{
@@ -59,7 +61,10 @@ pub use tidewater_control::protocol::{
     RequestFingerprint, TableSummary, WorkerLiveness, WorkerStatus, is_lost_query, listed, lost_query,
 };
 pub use tidewater_planner::{CostEstimate, PlanOverrides};
-pub use tidewater_sql::{ExplainMode, StatementKind, split_script, sql_type_name};
+pub use tidewater_sql::{
+    ExplainMode, ScalarFunction, StatementKind, defines_names, is_complete_script, split_script,
+    sql_type_name, statements_of,
+};
 pub use tracker::StatementTracker;
 pub use upload::upload_files;
 

@@ -63,7 +63,7 @@ impl TableSnapshot {
         Ok(snapshot)
     }
 
-    async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {
+    pub(crate) async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {
         let name = if let ReadTarget::Table(name) = &what { Some(name.clone()) } else { None };
         let reader = ReaderId(rand::random());
         let request = ClientRequest::Open { what: what.clone(), reader };

@@ -19,8 +19,10 @@ mod coerce;
 mod column_uses;
 mod context;
 mod deferred;
+mod define;
 mod dialect;
 mod emit;
+mod expand;
 mod functions;
 mod insert;
 mod lower;
@@ -50,6 +52,8 @@ use tidewater_expr::relation::{Node, Relation, RelationalPlan};
 use tidewater_types::{ByteCount, Failure};
 
 pub use self::column_uses::column_uses;
+pub use self::define::{INFORMATION_SCHEMA, defines_names};
+pub use self::expand::expand;
 pub use self::functions::ScalarFunction;
 pub use self::names::sql_type_name;
 pub use self::origins::ColumnOrigins;
@@ -58,7 +62,7 @@ pub use self::statement::{
     DeclaredTimestamp, ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
 pub use self::statement_plan::StatementPlan;
-pub use self::text::{Placeholders, split_script};
+pub use self::text::{Placeholders, is_complete_script, split_script, statements_of};
 pub use self::wildcards::tables_read_whole;
 
 /// The stack is large enough to copy and drop the deepest tree that the longest query can produce.

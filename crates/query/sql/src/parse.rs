@@ -11,10 +11,11 @@ use datafusion_sql::sqlparser::tokenizer::Token;
 use tidewater_expr::parse_interval;
 
 use crate::change::{self, Change};
+use crate::define::{self, Defining};
 use crate::statement::{DeclaredTimestamp, ExplainMode, IfExists, StatementKind, StatementSummary};
 use crate::{precedence, tokens};
 
-/// Tools expect every table to be in a schema, and that in a catalog. There is one of each.
+/// Tools expect every table to be in a schema, and that in a catalog. There is one catalog, and this default schema.
 pub const CATALOG: &str = "tidewater";
 pub const SCHEMA: &str = "public";
 
@@ -31,6 +32,11 @@ pub struct ParsedStatement {
 }
 
 pub fn parse(sql: &str) -> Result<ParsedStatement> {
+    check_length(sql)?;
+    if let Some(Defining { kind, is_temporary, new_in_schema, check }) = define::parse(sql)? {
+        let summary = StatementSummary { is_temporary, new_in_schema, ..summarize(kind, &check)? };
+        return Ok(ParsedStatement { summary, query: check, change: None });
+    }
     let (explain, mut statement) = match parse_one(sql)? {
         ast::Statement::Explain {
             describe_alias: ast::DescribeAlias::Explain,
@@ -48,6 +54,12 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         }
         _ => Vec::new(),
     };
+    let (is_temporary, new_in_schema) = match &mut statement {
+        ast::Statement::CreateTable(create) => {
+            (std::mem::take(&mut create.temporary), schema_of(&create.name))
+        }
+        _ => (false, None),
+    };
     let mut partition_by = Vec::new();
     if let ast::Statement::CreateTable(create) = &mut statement
         && let Some(list) = create.partition_by.take()
@@ -61,17 +73,33 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
     if explain != ExplainMode::No && (query.is_none() || kind == StatementKind::Describe) {
         return not_impl_err!("EXPLAIN of a statement that runs no query");
     }
-    let mut finder = TableFinder::default();
-    if let ControlFlow::Break(error) = query.visit(&mut finder) {
-        return Err(error);
-    }
+    let summary = summarize(kind, &query)?;
+    let summary = StatementSummary {
+        explain,
+        declared_timestamps,
+        partition_by,
+        is_temporary,
+        new_in_schema,
+        ..summary
+    };
+    Ok(ParsedStatement { summary, query, change })
+}
+
+fn summarize(kind: StatementKind, query: &Option<ast::Query>) -> Result<StatementSummary> {
+    let mut finder = TableFinder::search(query)?;
     if let StatementKind::Insert { name, .. } | StatementKind::Change { name, .. } = &kind {
         finder.add(name);
     }
-    Ok(ParsedStatement {
-        summary: StatementSummary { explain, kind, tables: finder.tables, declared_timestamps, partition_by },
-        query,
-        change,
+    Ok(StatementSummary {
+        explain: ExplainMode::No,
+        kind,
+        paths: finder.references.iter().filter_map(|(name, _)| as_path(name).cloned()).collect(),
+        tables: finder.tables,
+        calls: crate::expand::calls(query).into_iter().map(|(name, _)| name).collect(),
+        is_temporary: false,
+        new_in_schema: None,
+        declared_timestamps: Vec::new(),
+        partition_by: Vec::new(),
     })
 }
 
@@ -97,10 +125,24 @@ fn declared_timestamp(column: &ast::ColumnDef) -> Option<DeclaredTimestamp> {
     }
 }
 
-fn parse_one(sql: &str) -> Result<ast::Statement> {
+fn check_length(sql: &str) -> Result<()> {
     if sql.len() > MAX_SQL_BYTES {
         return plan_err!("the query is longer than {MAX_SQL_BYTES} bytes");
     }
+    Ok(())
+}
+
+pub fn syntax_error(error: ParserError) -> datafusion_common::DataFusionError {
+    match error {
+        ParserError::TokenizerError(why) | ParserError::ParserError(why) => {
+            plan_datafusion_err!("syntax error: {why}")
+        }
+        ParserError::RecursionLimitExceeded => plan_datafusion_err!("the query is nested too deeply"),
+    }
+}
+
+pub fn parse_one(sql: &str) -> Result<ast::Statement> {
+    check_length(sql)?;
     let parse_all = || {
         let mut tokens = tokens::tokenize(sql)?;
         change::respell(&mut tokens);
@@ -113,12 +155,7 @@ fn parse_one(sql: &str) -> Result<ast::Statement> {
             stray => parser.expected("end of statement", stray),
         }
     };
-    let mut statements = parse_all().map_err(|error| match error {
-        ParserError::TokenizerError(why) | ParserError::ParserError(why) => {
-            plan_datafusion_err!("syntax error: {why}")
-        }
-        ParserError::RecursionLimitExceeded => plan_datafusion_err!("the query is nested too deeply"),
-    })?;
+    let mut statements = parse_all().map_err(syntax_error)?;
     let _ = ast::visit_expressions_mut(&mut statements, |expr| {
         restore_name(expr);
         precedence::regroup(expr);
@@ -211,7 +248,7 @@ fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Que
         ast::Statement::CreateTable(create) => create_table(create)?,
         ast::Statement::Insert(insert) => insert_into(insert)?,
         ast::Statement::AlterTable(ref alter) if let Some(columns) = added_columns(alter) => {
-            let name = unqualified_name(&alter.name)?.value.clone();
+            let name = table_name(&alter.name)?;
             (StatementKind::AddColumns { name }, Some(query_without_rows(&columns)?))
         }
         ast::Statement::Drop {
@@ -221,13 +258,9 @@ fn classify(statement: ast::Statement) -> Result<(StatementKind, Option<ast::Que
             if_exists,
             ref names,
             ..
-        } if names.len() == 1 => (
-            StatementKind::DropTable {
-                name: unqualified_name(&names[0])?.value.clone(),
-                must_exist: !if_exists,
-            },
-            None,
-        ),
+        } if names.len() == 1 => {
+            (StatementKind::DropTable { name: table_name(&names[0])?, must_exist: !if_exists }, None)
+        }
         other => {
             let text = other.to_string();
             let keywords = Vec::from_iter(text.split(' ').take(2)).join(" ");
@@ -275,7 +308,7 @@ fn create_table(mut create: ast::CreateTable) -> Result<(StatementKind, Option<a
             );
         }
     };
-    let name = unqualified_name(&create.name)?.value.clone();
+    let name = table_name(&create.name)?;
     let plain = CreateTableBuilder::new(create.name.clone())
         .or_replace(create.or_replace)
         .if_not_exists(create.if_not_exists);
@@ -286,7 +319,7 @@ fn create_table(mut create: ast::CreateTable) -> Result<(StatementKind, Option<a
 fn insert_into(insert: ast::Insert) -> Result<(StatementKind, Option<ast::Query>)> {
     refuse(&[(insert.partitioned.is_some(), "INSERT INTO with PARTITION; select its values as columns")])?;
     let (table, columns, query) = parts_of_insert(&insert)?;
-    Ok((StatementKind::Insert { name: unqualified_name(table)?.value.clone(), columns }, Some(query)))
+    Ok((StatementKind::Insert { name: table_name(table)?, columns }, Some(query)))
 }
 
 /// Returns the table, the columns that are named, and the query.
@@ -314,13 +347,27 @@ pub fn parse_query(sql: &str) -> Result<ast::Query> {
 
 /// Returns a table's name, without the catalog and the schema that may come before it.
 pub fn unqualified_name(whole: &ast::ObjectName) -> Result<&ast::Ident> {
-    let is = |part: &ast::Ident, wanted| part.value.eq_ignore_ascii_case(wanted);
     match whole.0.iter().map(|part| part.as_ident()).collect::<Option<Vec<_>>>().as_deref() {
-        Some([name]) => Ok(name),
-        Some([schema, name]) if is(schema, SCHEMA) => Ok(name),
-        Some([catalog, schema, name]) if is(catalog, CATALOG) && is(schema, SCHEMA) => Ok(name),
-        _ => plan_err!("there is no table {whole}: all are in {CATALOG}.{SCHEMA}, which may be left out"),
+        Some([name] | [_, name]) => Ok(name),
+        Some([catalog, _, name]) if catalog.value.eq_ignore_ascii_case(CATALOG) => Ok(name),
+        _ => plan_err!("there is no table {whole}: the only catalog is {CATALOG}, which may be left out"),
     }
+}
+
+/// Returns the schema that a table's name has, unless that is the default one.
+pub fn schema_of(whole: &ast::ObjectName) -> Option<String> {
+    Some(whole.0.iter().nth_back(1)?.as_ident()?.value.to_lowercase()).filter(|schema| schema != SCHEMA)
+}
+
+/// Returns the name by which the cluster knows a table.
+pub fn table_name(whole: &ast::ObjectName) -> Result<String> {
+    let name = &unqualified_name(whole)?.value;
+    Ok(schema_of(whole).map_or(name.clone(), |schema| format!("{schema}.{name}")))
+}
+
+pub fn as_path(name: &ast::ObjectName) -> Option<&String> {
+    let [part] = &name.0[..] else { return None };
+    part.as_ident().filter(|it| it.quote_style == Some('\'')).map(|it| &it.value)
 }
 
 /// Whether a name in FROM refers to the CTE that is called `cte`.
@@ -370,13 +417,20 @@ impl Visitor for NodeCounter {
 
 /// Collects the names in FROM clauses that are not those of CTEs.
 #[derive(Default)]
-struct TableFinder {
+pub struct TableFinder {
     tables: Vec<String>,
+    /// Each place that names a table, with whether it gives an alias.
+    pub references: Vec<(ast::ObjectName, bool)>,
     /// The CTEs of each enclosing query.
     enclosing: Vec<Ctes>,
 }
 
 impl TableFinder {
+    pub fn search(syntax: &impl Visit) -> Result<Self> {
+        let mut finder = Self::default();
+        syntax.visit(&mut finder).break_value().map_or(Ok(finder), Err)
+    }
+
     fn add(&mut self, name: &String) {
         if !self.tables.contains(name) {
             self.tables.push(name.clone());
@@ -409,13 +463,14 @@ impl Visitor for TableFinder {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
-        let ast::TableFactor::Table { name, args: None, .. } = factor else {
+        let ast::TableFactor::Table { name, alias, args: None, .. } = factor else {
             return ControlFlow::Continue(());
         };
         let mut visible = self.enclosing.iter().flat_map(|ctes| ctes.names.iter().take(ctes.visited));
         if visible.any(|cte| refers_to_cte(name, cte)) {
             return ControlFlow::Continue(());
         }
-        control_flow(unqualified_name(name).map(|name| self.add(&name.value)))
+        self.references.push((name.clone(), alias.is_some()));
+        control_flow(table_name(name).map(|name| self.add(&name)))
     }
 }

@@ -3,7 +3,7 @@
 use arrow::datatypes::Field;
 use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
-use tidewater_types::{ByteCount, CharColumn, TableOperation};
+use tidewater_types::{ByteCount, CharColumn, NameChange, TableOperation};
 
 use crate::change::{ChangeStep, PartitionField};
 
@@ -14,6 +14,14 @@ pub struct StatementSummary {
     pub kind: StatementKind,
     /// The tables that it reads, each once and spelled as in the statement.
     pub tables: Vec<String>,
+    /// Those of the tables whose names are paths in single quotes.
+    pub paths: Vec<String>,
+    /// The functions that it calls and that can only be macros.
+    pub calls: Vec<String>,
+    /// Whether it creates a temporary table or view.
+    pub is_temporary: bool,
+    /// The schema in which it gives something a name, unless that is the default one.
+    pub new_in_schema: Option<String>,
     /// For each column that a CREATE TABLE declares, what its stored type may fail to say.
     pub declared_timestamps: Vec<Option<DeclaredTimestamp>>,
     /// The PARTITIONED BY of a CREATE TABLE.
@@ -93,6 +101,11 @@ pub enum StatementKind {
         name: String,
         must_exist: bool,
     },
+    /// It `is_optional` if it has IF EXISTS or IF NOT EXISTS.
+    Define {
+        change: NameChange,
+        is_optional: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +116,11 @@ pub enum IfExists {
 }
 
 impl StatementKind {
+    /// Whether it only changes the cluster's catalog, and so has neither rows nor a job.
+    pub fn only_changes_names(&self) -> bool {
+        matches!(self, Self::DropTable { .. } | Self::Define { .. })
+    }
+
     /// The table that the statement changes, if any.
     pub fn target(&self) -> Option<&str> {
         match self {
@@ -110,6 +128,7 @@ impl StatementKind {
             | Self::Insert { name, .. }
             | Self::Change { name, .. }
             | Self::AddColumns { name }
+            | Self::Define { change: NameChange { name, .. }, .. }
             | Self::DropTable { name, .. } => Some(name),
             Self::Query | Self::Describe | Self::ShowTables | Self::SetTimeZone(_) => None,
         }

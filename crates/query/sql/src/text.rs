@@ -8,7 +8,7 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Time64NanosecondType, TimestampNanosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion_sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
 use tidewater_types::Failure;
 
 use crate::parse::MAX_SQL_BYTES;
@@ -19,6 +19,11 @@ const UTC: &str = "+00:00";
 
 /// Splits a script at its semicolons. A text with one statement, or with none, is returned whole.
 pub fn split_script(sql: &str) -> Result<Vec<&str>, Failure> {
+    statements_of(sql).map(|statements| if statements.len() > 1 { statements } else { vec![sql] })
+}
+
+/// Returns each statement from its first word on.
+pub fn statements_of(sql: &str) -> Result<Vec<&str>, Failure> {
     let mut statements = Vec::new();
     let mut start = None;
     for (token, offset) in tokenize(sql)? {
@@ -29,24 +34,48 @@ pub fn split_script(sql: &str) -> Result<Vec<&str>, Failure> {
         }
     }
     statements.extend(start.map(|start| &sql[start..]));
-    Ok(if statements.len() > 1 { statements } else { vec![sql] })
+    Ok(statements)
+}
+
+/// Whether every statement of a script has ended with a semicolon.
+pub fn is_complete_script(sql: &str) -> bool {
+    tokenize(sql).is_ok_and(|tokens| {
+        let last = tokens.iter().rfind(|(token, _)| !matches!(token, Token::Whitespace(_)));
+        last.is_none_or(|(token, _)| *token == Token::SemiColon)
+    })
+}
+
+/// Turns the parser's lines and columns, which count characters, into byte offsets.
+pub(crate) struct Offsets(Vec<Vec<usize>>);
+
+impl Offsets {
+    pub fn of(sql: &str) -> Self {
+        let mut lines = vec![Vec::new()];
+        for (offset, character) in sql.char_indices().chain([(sql.len(), ' ')]) {
+            lines.last_mut().expect("there is a line").push(offset);
+            lines.extend((character == '\n').then(Vec::new));
+        }
+        Self(lines)
+    }
+
+    fn at(&self, Location { line, column }: Location) -> Option<usize> {
+        self.0.get(line.checked_sub(1)? as usize)?.get(column.checked_sub(1)? as usize).copied()
+    }
+
+    pub fn range(&self, span: Span) -> datafusion_common::Result<Range<usize>> {
+        let range = self.at(span.start).zip(self.at(span.end)).map(|(start, end)| start..end);
+        range.ok_or_else(|| {
+            datafusion_common::plan_datafusion_err!("syntax error: the statement ends too early")
+        })
+    }
 }
 
 /// Returns each token with its byte offset.
-fn tokenize(sql: &str) -> Result<Vec<(Token, usize)>, Failure> {
+pub(crate) fn tokenize(sql: &str) -> Result<Vec<(Token, usize)>, Failure> {
     let tokens = crate::tokens::tokenize(sql);
     let tokens = tokens.map_err(|error| Failure::invalid(format!("syntax error: {error}")))?;
-    // The tokenizer gives a line and a column, in characters.
-    let locations = sql.char_indices().scan((1, 1), |next, (offset, character)| {
-        let (line, column) = *next;
-        *next = if character == '\n' { (line + 1, 1) } else { (line, column + 1) };
-        Some(((line, column), offset))
-    });
-    let mut locations = locations.peekable();
-    let with_offset = |TokenWithSpan { token, span }| {
-        while locations.next_if(|(at, _)| *at < (span.start.line, span.start.column)).is_some() {}
-        (token, locations.peek().map_or(sql.len(), |(_, offset)| *offset))
-    };
+    let offsets = Offsets::of(sql);
+    let with_offset = |TokenWithSpan { token, span }| (token, offsets.at(span.start).unwrap_or(sql.len()));
     Ok(tokens.into_iter().map(with_offset).collect())
 }
 

@@ -13,7 +13,7 @@ use tidewater_types::{
 
 use super::ReplicaMove;
 use crate::crash::CrashReport;
-use crate::protocol::{CatalogVersion, RequestFingerprint};
+use crate::protocol::{CatalogVersion, NameRequest, RequestFingerprint};
 
 /// Clients retry their requests, so every command must be idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +76,8 @@ pub(crate) enum CatalogCommand {
     RecordStatement(Box<Statement>),
     #[serde(serialize_with = "Since::<12>::variant")]
     DismissAlertsOf(JobId),
+    #[serde(serialize_with = "Since::<12>::variant")]
+    ChangeName(Box<NameRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 //! loses no worker costs two log entries, and its tasks cost none.
 
 mod command;
+mod definitions;
 mod jobs;
 pub(crate) mod listing;
 mod members;
@@ -30,6 +31,7 @@ use tidewater_types::{
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
+pub(crate) use self::definitions::Definitions;
 pub(crate) use self::jobs::{Jobs, OpenJob, Outcome, PlanSize};
 pub(crate) use self::listing::MAX_REPLICAS;
 pub(crate) use self::members::Members;
@@ -53,6 +55,8 @@ pub(crate) struct Catalog {
     pub tables: Tables,
     #[serde(with = "Since::<12>")]
     pub statements: Statements,
+    #[serde(with = "Since::<12>")]
+    pub definitions: Definitions,
 }
 
 /// The effects of a command that the leader and worker roles react to.
@@ -135,6 +139,9 @@ impl Catalog {
                 Ok(())
             }
             CatalogCommand::Drop { id, name, as_of } => return self.drop_table(id, &name, as_of),
+            CatalogCommand::ChangeName(request) => {
+                return self.change_name(request.id, request.change, request.as_of);
+            }
             CatalogCommand::Release(job) => {
                 self.tables.release(job);
                 Ok(())
@@ -219,7 +226,7 @@ impl Catalog {
     fn check_footprint(&self, footprint: ByteCount) -> Result<(), Failure> {
         let cap = self.members.smallest_cap();
         let room = WorkerBudget::max_catalog_size(cap);
-        if footprint + self.jobs.past_writes_size() > room {
+        if footprint + self.definitions.footprint() + self.jobs.past_writes_size() > room {
             return Err(refusal(format!(
                 "the list of tables and their files would outgrow the {room} that a worker of {cap} keeps \
                  for it: drop a table, let the results that are kept expire, or give the workers more memory"
@@ -349,6 +356,7 @@ impl Catalog {
             };
         }
         self.check_plan(&job.plan)?;
+        job.destination.table.iter().try_for_each(|name| self.definitions.check_unused(name))?;
         self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
         self.check_only_swap(&job.destination)?;
         let id = job.id;
@@ -458,6 +466,7 @@ impl Catalog {
         schema: &[u8],
         files: &[u8],
     ) -> Result<(), Failure> {
+        name.iter().try_for_each(|name| self.definitions.check_unused(name))?;
         self.tables.check_save(name, mode)?;
         if self.members.cluster_version() >= FormatVersion::V11 {
             self.tables.check_length(name, mode, removed, schema, listing::unpack(files))?;

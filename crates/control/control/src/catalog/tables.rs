@@ -403,6 +403,12 @@ impl Tables {
         table.map(|table| table.status = TableStatus::Retired).is_some()
     }
 
+    pub(super) fn rename(&mut self, name: &str, to: String) {
+        if let Some(version) = self.names.remove(name) {
+            self.names.insert(to, version);
+        }
+    }
+
     pub(super) fn release(&mut self, job: JobId) {
         for table in self.versions.values_mut() {
             if table.made_by == job && table.status == TableStatus::Unnamed {

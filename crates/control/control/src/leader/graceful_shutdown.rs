@@ -18,7 +18,11 @@ use crate::message::{ShutdownUrgency, WorkerCommand};
 
 /// Returns the stopping workers that may be released now. If the leader itself is stopping, it starts a transfer of
 /// leadership instead.
-pub(super) fn releasable(cx: &mut ControlContext, sessions: &Sessions, jobs: &JobManager) -> Vec<WorkerId> {
+pub(super) fn releasable(
+    cx: &mut ControlContext,
+    sessions: &mut Sessions,
+    jobs: &JobManager,
+) -> Vec<WorkerId> {
     let stopping: Vec<_> = sessions.stopping().collect();
     if stopping.is_empty() {
         return Vec::new();
@@ -32,13 +36,27 @@ pub(super) fn releasable(cx: &mut ControlContext, sessions: &Sessions, jobs: &Jo
         let _ = cx.consensus.transfer_leadership(cx.now, |id| sessions.is_active_voter(id));
         return Vec::new();
     }
+    let is_new = |worker: &WorkerId| {
+        !worker.is_elastic() && sessions.get(*worker).is_some_and(|it| it.stop_check.is_none())
+    };
+    let new = Vec::from_iter(stopping.iter().map(|&(worker, _)| worker).filter(is_new));
+    if !new.is_empty() {
+        let check = sessions.start_replica_check(cx.catalog.members.iter().map(|member| member.id));
+        new.into_iter()
+            .for_each(|worker| sessions.get_mut(worker).expect("it is stopping").stop_check = Some(check));
+    }
+    let sessions = &*sessions;
     let mut last_holders = BTreeSet::new();
     let may_stay = |id| {
         !sessions.liveness.is_reported_dead(id)
             && sessions.get(id).is_none_or(|it| it.is_active() || !it.is_ready())
     };
     if cx.consensus.membership().is_majority(may_stay) {
-        let files = cx.catalog.tables.files().filter(|(_, _, file)| is_about_to_vanish(sessions, file));
+        let files = cx
+            .catalog
+            .tables
+            .files()
+            .filter(|(_, _, file)| is_about_to_vanish(sessions, file) || awaits_answer(sessions, file));
         last_holders.extend(files.flat_map(|(_, _, file)| file.holders()));
     }
     // If every worker is stopping, no job can finish, so there is no reason to wait.
@@ -48,6 +66,15 @@ pub(super) fn releasable(cx: &mut ControlContext, sessions: &Sessions, jobs: &Jo
             || !(jobs.depends_on(worker) || last_holders.contains(&worker))
     };
     stopping.into_iter().filter(may_stop).map(|(worker, _)| worker).collect()
+}
+
+/// Whether no holder that seems to stay has answered since the others began to stop. It may have crashed just before.
+fn awaits_answer(sessions: &Sessions, file: &TableFile) -> bool {
+    let confirmed = || file.holders().filter(|&holder| sessions.has_confirmed_replica(holder, file.id));
+    let check = confirmed().filter_map(|holder| sessions.get(holder)?.stop_check).max();
+    let stays = |holder| sessions.get(holder).is_some_and(|it| it.is_active());
+    check
+        .is_some_and(|check| !confirmed().any(|holder| stays(holder) && sessions.has_answered(holder, check)))
 }
 
 /// Tells the targets of the files that are about to vanish to fetch them at full speed. Returns whether there is such a file.

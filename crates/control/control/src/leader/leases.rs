@@ -1,4 +1,5 @@
-//! Leases, which let the leader clean up retired versions, unread results, and abandoned uploads and statements.
+//! Leases, which let the leader clean up retired versions, unread results, and abandoned uploads, statements and
+//! temporary tables.
 //!
 //! Only the leader tracks leases, so they cost no log entries. A new leader cannot know who held a lease, so
 //! it acts as if every lease had just been renewed.
@@ -6,11 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_types::{ByteCount, Failure, JobId, Statement, StatementState};
+use tidewater_types::{
+    ByteCount, Failure, JobId, NameAction, NameChange, ObjectKind, Statement, StatementState,
+};
 
 use crate::catalog::{CatalogCommand, TableStatus, refusal};
 use crate::context::ControlContext;
-use crate::protocol::{CatalogVersion, LEASE_DURATION, ReaderId};
+use crate::protocol::{CatalogVersion, LEASE_DURATION, NameRequest, ReaderId};
 
 /// This gives a job's client time to open a result that another job replaces immediately.
 const RETIRED_RETENTION: Duration = Duration::from_secs(2);
@@ -18,6 +21,8 @@ const RETIRED_RETENTION: Duration = Duration::from_secs(2);
 const UNNAMED_RETENTION: Duration = Duration::from_secs(600);
 /// All the results that a new leader inherits expire together, and each takes a log entry.
 const MAX_RELEASES_PER_PASS: usize = 256;
+/// Temporary tables outlast a short sleep of their client's machine.
+const TEMPORARY_RETENTION: Duration = Duration::from_secs(600);
 const MAX_LEASES: usize = 4096;
 
 pub(super) struct Leases {
@@ -25,6 +30,7 @@ pub(super) struct Leases {
     readers: BTreeMap<(CatalogVersion, ReaderId), Duration>,
     uploads: BTreeMap<JobId, Duration>,
     statements: BTreeMap<JobId, Duration>,
+    temporary_schemas: BTreeMap<String, Duration>,
     /// Versions up to the first value may have readers from an earlier term, until the second value.
     inherited: (CatalogVersion, Duration),
     /// For each unnamed or retired version, its status and when this leader first saw that status.
@@ -39,6 +45,7 @@ impl Leases {
             readers: BTreeMap::new(),
             uploads: BTreeMap::new(),
             statements: BTreeMap::new(),
+            temporary_schemas: BTreeMap::new(),
             inherited: (cx.catalog.version, cx.uptime + LEASE_DURATION),
             noticed: BTreeMap::new(),
             forgetting: BTreeSet::new(),
@@ -79,6 +86,12 @@ impl Leases {
         self.statements.entry(id).and_modify(|until| *until = cx.uptime + LEASE_DURATION);
     }
 
+    pub fn renew_schema(&mut self, cx: &ControlContext, name: &str) {
+        if let Some(until) = self.temporary_schemas.get_mut(name) {
+            *until = cx.uptime + TEMPORARY_RETENTION;
+        }
+    }
+
     pub fn expire(&mut self, cx: &mut ControlContext) {
         self.readers.retain(|_, until| cx.uptime < *until);
         let uploads = cx.catalog.jobs.unfinished();
@@ -92,6 +105,18 @@ impl Leases {
         self.expire_versions(cx);
         self.expire_statements(cx);
         cx.unlogged.expire_results(now);
+        self.expire_schemas(cx);
+    }
+
+    fn expire_schemas(&mut self, cx: &mut ControlContext) {
+        let expiry =
+            |name| self.temporary_schemas.get(name).copied().unwrap_or(cx.uptime + TEMPORARY_RETENTION);
+        self.temporary_schemas = cx.catalog.temporary_schemas().map(|it| (it.into(), expiry(it))).collect();
+        if let Some((name, _)) = self.temporary_schemas.iter().find(|(_, until)| cx.uptime >= **until) {
+            let action = NameAction::Drop { kind: ObjectKind::Schema, cascades: true };
+            let (as_of, change) = (cx.catalog.version, NameChange { name: name.clone(), action });
+            cx.propose(&CatalogCommand::ChangeName(NameRequest { id: JobId(as_of.0), as_of, change }.into()));
+        }
     }
 
     /// Ends the statements that wait only for a client which has fallen silent.

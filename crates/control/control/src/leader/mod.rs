@@ -259,7 +259,7 @@ impl Leader {
         if self.sync_deadline.is_some() {
             return;
         }
-        for worker in graceful_shutdown::releasable(cx, &self.sessions, &self.jobs) {
+        for worker in graceful_shutdown::releasable(cx, &mut self.sessions, &self.jobs) {
             if let Some(session) = self.sessions.release_stopping(cx, worker) {
                 self.handle_session_lost(cx, worker, &session);
             }

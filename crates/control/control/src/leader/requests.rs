@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tidewater_consensus::ReadId;
 use tidewater_scheduler::JobScheduler;
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, JobPlan, MAX_FILE_SIZE, SaveMode,
-    StoredFile, TableManifest, WorkerId, ensure_valid,
+    ByteCount, Failure, FailureKind, JobId, JobInput, JobMetadata, JobPlan, MAX_FILE_SIZE, NameAction,
+    SaveMode, StoredFile, TEMPORARY_PREFIX, TableManifest, WorkerId, ensure_valid,
 };
 
 use super::jobs::JobManager;
@@ -168,6 +168,23 @@ impl RequestHandler<'_> {
             ClientRequest::DropTable { id, name, as_of } => {
                 check_name(name)?;
                 propose(cx, &CatalogCommand::Drop { id: *id, name: name.clone(), as_of: *as_of }, None, None)
+            }
+            ClientRequest::Definitions(names) => RequestAction::IfCurrent(ClientReply::Definitions(
+                cx.catalog.definitions.matching(names.as_deref()),
+            )),
+            ClientRequest::ChangeName(request) => {
+                check_name(&request.change.name)?;
+                if let NameAction::Rename { to } = &request.change.action {
+                    check_save(&cx.catalog, to)?;
+                }
+                if chunked_proposal::is_long(&cx.encode_request(request)?) {
+                    return Err(Failure::invalid("a definition may take 48 KiB: divide it into several"));
+                }
+                propose(cx, &CatalogCommand::ChangeName(request.clone()), None, None)
+            }
+            ClientRequest::KeepSchema(name) => {
+                self.leases.renew_schema(cx, name);
+                RequestAction::Reply(ClientReply::Done)
             }
             ClientRequest::Upload(upload) => self.upload(cx, upload)?,
             ClientRequest::Publish { id, name, manifest, mode } => {
@@ -535,7 +552,7 @@ pub(super) fn check_submission(
 }
 
 fn check_save(catalog: &Catalog, name: &str) -> Result<(), Failure> {
-    if catalog.members.is_temporary() {
+    if catalog.members.is_temporary() && !name.starts_with(TEMPORARY_PREFIX) {
         return Err(Failure::invalid("a temporary cluster saves no tables: give --cluster a standing one"));
     }
     check_name(name)

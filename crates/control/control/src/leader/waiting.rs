@@ -228,6 +228,7 @@ fn listed_items(reply: &ClientReply) -> usize {
         ClientReply::Tables(tables) => tables.iter().map(|table| 1 + table.files as usize).sum(),
         ClientReply::Opened { manifest, .. } | ClientReply::UnloggedResult(manifest) => manifest.files.len(),
         ClientReply::Copysets(copysets) => copysets.len(),
+        ClientReply::Definitions(definitions) => definitions.len(),
         ClientReply::NotLeader { .. }
         | ClientReply::Refused(_)
         | ClientReply::NotFound

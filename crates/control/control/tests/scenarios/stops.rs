@@ -143,6 +143,15 @@ fn a_stopping_holder_does_not_count_on_one_that_has_fallen_silent() {
 }
 
 #[test]
+fn stopping_holders_do_not_count_on_one_that_has_only_just_crashed() {
+    let mut cluster = TestCluster::new(7);
+    let (table, holders) = save_on(&mut cluster, [1, 2, 3], 1);
+    cluster.crash(holders[0]);
+    assert!(stop(&mut cluster, &holders[1..]) < GRACE);
+    assert!(is_on_running_workers(&cluster, &table));
+}
+
+#[test]
 fn a_running_job_does_not_slow_the_rescue_of_files_whose_holders_all_stop() {
     let mut cluster = TestCluster::new(7);
     cluster.submit(plan(10_000, 100, None));

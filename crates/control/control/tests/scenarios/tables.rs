@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, LEASE_DURATION, UploadRequest, WorkerLiveness,
+    ClientReply, ClientRequest, LEASE_DURATION, NameRequest, UploadRequest, WorkerLiveness,
 };
-use tidewater_types::{ByteCount, JobId, SaveMode, TableManifest, TableState};
+use tidewater_types::{
+    ByteCount, JobId, NameAction, NameChange, SaveMode, TEMPORARY_PREFIX, TableManifest, TableState,
+};
 
 use crate::client::{READER, plan};
 use crate::cluster::{MS, SECOND, TestCluster};
@@ -52,6 +54,34 @@ fn a_repeated_drop_spares_a_newer_table() {
     cluster.put("scans", 1);
     assert_eq!(cluster.request(drop), ClientReply::Done);
     assert!(cluster.open("scans").is_some());
+}
+
+#[test]
+fn a_repeated_rename_spares_a_newer_table() {
+    let mut cluster = TestCluster::new(3);
+    let first = cluster.put("scans", 1);
+    let change = NameChange { name: "scans".into(), action: NameAction::Rename { to: "old".into() } };
+    let request = NameRequest { id: JobId(cluster.next_id()), as_of: cluster.cluster_status().as_of, change };
+    let rename = ClientRequest::ChangeName(request.into());
+    assert_eq!(cluster.request(rename.clone()), ClientReply::Done);
+    assert_eq!(cluster.open("old").unwrap().1.files[0].id, first.files[0].id);
+    cluster.drop_table("old");
+    cluster.put("scans", 1);
+    assert_eq!(cluster.request(rename), ClientReply::Done);
+    assert!(cluster.open("scans").is_some() && cluster.open("old").is_none());
+}
+
+#[test]
+fn temporary_tables_go_only_when_their_client_falls_silent() {
+    let mut cluster = TestCluster::new(3);
+    let [kept, abandoned] = [1, 2].map(|id| format!("{TEMPORARY_PREFIX}{id}"));
+    let names = [format!("{kept}.t"), format!("{abandoned}.t"), "other.t".into()];
+    names.iter().for_each(|name| _ = cluster.put(name, 1));
+    for _ in 0..11 {
+        cluster.run_for(60 * SECOND);
+        assert_eq!(cluster.request(ClientRequest::KeepSchema(kept.clone())), ClientReply::Done);
+    }
+    assert_eq!(names.map(|name| cluster.open(&name).is_some()), [true, false, true]);
 }
 
 #[test]

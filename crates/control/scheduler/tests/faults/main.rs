@@ -318,7 +318,7 @@ fn work_that_does_not_add_up_is_never_committed() {
 fn a_malformed_plan_is_refused() {
     let members = [member(0, 0, 1)];
     for exchanges in [
-        vec![exchange(1, &[]); 255],
+        vec![exchange(1, &[]); 4096],
         vec![exchange(0, &[])],
         vec![exchange(9, &[(2, 2, 2)])],
         vec![exchange(4, &[(0, 2, 2)])],

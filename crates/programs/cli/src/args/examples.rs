@@ -19,6 +19,11 @@ Examples:
   tidewater demo
   tidewater demo --rows 100000000 --workers 8";
 
+pub const SHELL: &str = "\
+Examples:
+  tidewater shell --table trips=trips.csv
+  tidewater shell --cluster night";
+
 pub const RUN: &str = "\
 Examples:
   Print a result, from a cluster that lasts as long as the command:

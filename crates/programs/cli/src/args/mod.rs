@@ -6,6 +6,7 @@ mod logging;
 pub mod security;
 mod servers;
 pub mod settings;
+mod shell;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tidewater_types::{ByteCount, ClusterId, IoLimits, WorkerId};
 use self::deadline::Deadline;
 use self::security::{AccessArgs, CredentialArgs, CredentialsCommand};
 pub use self::servers::{NodeArgs, ServeArgs};
+pub use self::shell::ShellArgs;
 use crate::terminal::rows::Format;
 
 /// The most workers that a local cluster may have.
@@ -37,6 +39,9 @@ pub enum Command {
     /// Run a query
     #[command(after_help = examples::RUN)]
     Run(Box<RunArgs>),
+    /// Run statements at a prompt, with history and completion
+    #[command(after_help = examples::SHELL)]
+    Shell(ShellArgs),
     /// Start, stop and inspect a cluster
     #[command(subcommand, after_help = examples::CLUSTER)]
     Cluster(ClusterCommand),
@@ -169,7 +174,7 @@ pub struct RunArgs {
     /// The query. EXPLAIN shows its plan, and EXPLAIN ANALYZE runs it and adds each stage's statistics
     #[arg(group = "query")]
     pub sql: Option<String>,
-    /// Read the query from a file
+    /// Read the query from a file, or with - from standard input
     #[arg(short, long, group = "query")]
     pub file: Option<PathBuf>,
     /// A Parquet, CSV or JSON file, a folder, a glob, or a Delta or Iceberg table, in s3:// or at a path that every
@@ -187,6 +192,9 @@ pub struct RunArgs {
     /// Cancel the query when standard input closes, so that it cannot outlive the program that started it
     #[arg(long, conflicts_with = "detach")]
     pub cancel_on_eof: bool,
+    /// Share the temporary tables of the shell that has this id
+    #[arg(long, hide = true)]
+    pub session: Option<u64>,
     /// The output is a folder for this run alone, so raise no alert if it is not written
     #[arg(long, requires = "output")]
     pub temporary_output: bool,

@@ -30,6 +30,11 @@ pub fn flag() -> Arg {
 
 /// Parses the command line and the settings. It exits the process if they are wrong, or ask for help.
 pub fn parse() -> Result<Command, Failure> {
+    words().map(Command::parse_from)
+}
+
+/// Returns the command line, with the settings as flags.
+pub fn words() -> Result<Vec<OsString>, Failure> {
     let mut words: Vec<OsString> = std::env::args_os().collect();
     let given = Command::command().ignore_errors(true).try_get_matches_from(&words).unwrap_or_default();
     let added = match given.try_get_one::<PathBuf>(CONFIG) {
@@ -42,7 +47,7 @@ pub fn parse() -> Result<Command, Failure> {
     let added = added.map_err(Failure::invalid)?;
     let end = words.iter().position(|word| word == "--").unwrap_or(words.len());
     words.splice(end..end, added.into_iter().map(OsString::from));
-    Ok(Command::parse_from(words))
+    Ok(words)
 }
 
 /// Returns the flags that a file adds to those that were given.

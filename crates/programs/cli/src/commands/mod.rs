@@ -12,6 +12,7 @@ pub mod recover;
 pub mod run;
 pub mod scans;
 pub mod serve;
+pub mod shell;
 pub mod table;
 mod users;
 

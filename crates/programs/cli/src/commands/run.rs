@@ -1,12 +1,14 @@
 //! `tidewater run`, which checks a query, plans it, submits it, follows the job and fetches the result.
 
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_client::{
     CheckedQuery, Client, ExplainMode, Explanation, InputFingerprint, JobIdentity, JobOptions, LocalResult,
     OutputRequest, PathInput, PlanOverrides, Planner, PlanningTarget, PreparedJob, PublicationState,
-    QueryEnvironment, QueryStep, RequestFingerprint, StatementKind, StatementTracker, UTC, check_table_names,
-    split_script,
+    QueryEnvironment, QueryStep, RequestFingerprint, StatementKind, StatementTracker, TemporarySchema, UTC,
+    check_table_names, defines_names, split_script,
 };
 use tidewater_types::{Failure, FailureKind, IoLimits, JobState, OutputDestination, TableManifest};
 
@@ -29,6 +31,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     if args.events {
         events::enable();
     }
+    let script = read_script(&args);
     let interrupts = Interrupts::listen()?;
     if args.cancel_on_eof {
         interrupts.raise_at_end_of_input();
@@ -43,7 +46,15 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     let monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery))?;
     let save = args.save.take();
     let time_zone = args.planning.time_zone.take();
+    let statements = script.as_deref().ok().and_then(|script| split_script(script).ok()).unwrap_or_default();
+    let mut _workers = None;
+    if args.cluster.is_none() && statements.len() > 1 && statements.into_iter().any(defines_names) {
+        (args.cluster, _workers) =
+            Some(interrupts.guard(TemporaryCluster::for_session(args.size)).await?).unzip();
+    }
+    let temporary_schema = Arc::new(TemporarySchema::new(args.session));
     let mut last = QueryRun {
+        temporary_schema: temporary_schema.clone(),
         args: &args,
         name,
         monitor,
@@ -59,7 +70,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         has_begun_rows: false,
         plan: None,
     };
-    let outcome = match (last.run_script(&interrupts).await, &args.request_id) {
+    let outcome = match (last.run_script(script, &interrupts).await, &args.request_id) {
         (Err(Error::Failed(failure)), _) if last.has_nothing_left_to_do() => {
             note(format!("warning: {failure}"));
             last.skip_published_request()
@@ -68,6 +79,7 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         (outcome, _) => outcome,
     };
     let plan = last.plan.take();
+    temporary_schema.close().await;
     last.finish(outcome, &interrupts).await?;
     if args.events {
         events::Event::Succeeded { plan: plan.as_deref() }.emit();
@@ -78,6 +90,16 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
 /// The cluster's keys name nobody, so this is only a label.
 fn user_name() -> Option<String> {
     std::env::var("USER").ok().filter(|name| !name.is_empty())
+}
+
+fn read_script(args: &RunArgs) -> Result<String> {
+    Ok(match &args.file {
+        Some(path) if path == Path::new("-") => {
+            std::io::read_to_string(std::io::stdin()).map_err(invalid_path(path))?
+        }
+        Some(path) => std::fs::read_to_string(path).map_err(invalid_path(path))?,
+        None => args.sql.clone().unwrap_or_default(),
+    })
 }
 
 /// Runs one statement.
@@ -95,6 +117,7 @@ struct QueryRun<'a> {
     /// The paths that the script has read so far.
     path_inputs: Vec<PathInput>,
     temporary: Option<TemporaryCluster>,
+    temporary_schema: Arc<TemporarySchema>,
     /// Whether the cluster had accepted this request before.
     is_retry: bool,
     /// The request, if it has an id and the cluster had not accepted it.
@@ -106,14 +129,11 @@ struct QueryRun<'a> {
 }
 
 impl QueryRun<'_> {
-    async fn run_script(&mut self, interrupts: &Interrupts) -> Result<()> {
+    async fn run_script(&mut self, script: Result<String>, interrupts: &Interrupts) -> Result<()> {
         // The options for the result apply to the last statement, but are checked before the first one runs.
         interrupts.guard(self.monitor.check_output()).await?;
         check_table_names(&self.args.tables)?;
-        let sql = match &self.args.file {
-            Some(path) => std::fs::read_to_string(path).map_err(invalid_path(path))?,
-            None => self.args.sql.clone().unwrap_or_default(),
-        };
+        let sql = script?;
         let statements = split_script(&sql)?;
         let (last, earlier) = statements.split_last().expect("a script has a statement");
         self.tracker.set_sql(last);
@@ -144,6 +164,7 @@ impl QueryRun<'_> {
                 time_zone: self.time_zone.take(),
                 path_inputs: std::mem::take(&mut self.path_inputs),
                 temporary: None,
+                temporary_schema: self.temporary_schema.clone(),
                 is_retry: false,
                 new_request: None,
                 has_begun_rows: false,
@@ -650,6 +671,7 @@ impl QueryRun<'_> {
     fn environment(&self) -> QueryEnvironment {
         QueryEnvironment {
             time_zone: self.time_zone.clone(),
+            temporary: Some(self.temporary_schema.clone()),
             ..QueryEnvironment::unrestricted(self.args.tables.clone())
         }
     }

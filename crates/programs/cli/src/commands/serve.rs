@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::SocketAddr;
 
-use tidewater_client::{PlannerPool, QueryEnvironment, check_table_names};
+use tidewater_client::{PathAccess, PlannerPool, QueryEnvironment, check_table_names};
 use tidewater_gateway::{Gateway, GatewayListener};
 use tidewater_rpc::credentials::{self, GATEWAY_FILE};
 use tidewater_types::Failure;
@@ -28,7 +28,13 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     )?;
     let flight = listen(&args, args.flight).await?;
     let http = listen(&args, args.http).await?;
-    // The gateway reads only the tables that its operator has named, so any path is allowed by default.
+    // By default the gateway reads only the tables that its operator has named, wherever they are. A local cluster has no
+    // other client that could make it remember one.
+    let path_access = match ClusterLocation::of(&args.cluster)? {
+        _ if !args.listener.access.allow_paths.is_empty() => PathAccess::Any,
+        ClusterLocation::Local(_) => PathAccess::Remembered,
+        ClusterLocation::Addresses(_) => PathAccess::None,
+    };
     let allowed = args.listener.access.allowed(true)?;
     let allowed = args
         .token_file
@@ -52,9 +58,10 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         client: client.clone(),
         users,
         environment: QueryEnvironment {
-            paths: args.tables,
             allowed,
             time_zone: args.planning.time_zone.clone(),
+            path_access,
+            ..QueryEnvironment::unrestricted(args.tables)
         },
         priority: args.priority,
         max_long_queries: args.max_long_queries,

@@ -42,6 +42,13 @@ impl TemporaryCluster {
         Ok(Self { folder: folder.keep(), cleaner, started: None })
     }
 
+    /// Starts a cluster for several statements, and returns it with the value of `--cluster` that reaches it.
+    pub async fn for_session(size: ClusterSize) -> Result<(String, Self)> {
+        let mut cluster = Self::new()?;
+        cluster.start(super::size_for_one_query(size), ClusterKind::Temporary).await?;
+        Ok((cluster.folder.join(CLUSTER).display().to_string(), cluster))
+    }
+
     /// Returns the folder, for other files that should be removed with the cluster.
     pub fn folder(&self) -> &Path {
         &self.folder

@@ -12,6 +12,7 @@ mod healing;
 mod identity;
 mod jobs;
 mod late_requests;
+mod names;
 mod overload;
 mod pipelines;
 #[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]

@@ -7,6 +7,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod dbt;
 mod kubernetes;
 mod nightly;
 mod pipeline;

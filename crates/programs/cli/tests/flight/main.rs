@@ -194,3 +194,8 @@ fn a_write_whose_job_is_forgotten_is_not_reported_as_failed() {
     let count = cluster.run(&["run", "SELECT count(*) AS n FROM t", "--format", "csv"]).succeeded();
     assert_eq!(count.stdout.trim(), "n\n1");
 }
+
+#[test]
+fn views_are_listed_and_a_statement_names_no_path_of_its_own() {
+    check(3, &[], "names", "paths_and_views");
+}

@@ -99,7 +99,7 @@ def tables():
     columns = pyarrow.parquet.read_schema("outside/0.parquet")
     with connect() as connection:
         assert_equal(connection.adbc_get_info()["vendor_name"], "Tidewater")
-        assert_equal(connection.adbc_get_table_types(), ["TABLE"])
+        assert_equal(connection.adbc_get_table_types(), ["TABLE", "VIEW"])
         assert_equal(connection.adbc_get_table_schema("trips"), columns)
         assert_equal(connection.adbc_get_table_schema("outside", catalog_filter="tidewater"), columns)
 

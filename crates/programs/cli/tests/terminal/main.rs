@@ -46,3 +46,8 @@ fn the_hottest_keys_are_exact_even_where_the_sample_missed_them() {
     let long = format!("depot={}…", "x".repeat(74));
     assert_eq!(report["hot_keys"], json!([hot(&long, 396_000), hot("depot=NULL", 300_000)]));
 }
+
+#[test]
+fn the_shell_has_history_completion_and_a_session_that_outlasts_ctrl_c() {
+    check("shell");
+}

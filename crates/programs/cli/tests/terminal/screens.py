@@ -132,3 +132,30 @@ def completion():
         bash.type("\x15")
     bash.type("exit\n")
     bash.end()
+
+
+def shell():
+    start = ["env", f"HOME={os.getcwd()}", "tidewater", "shell"]
+    terminal = Terminal(100, *start)
+
+    def enter(keys, pattern):
+        terminal.wait_for(r"tidewater>\Z")
+        terminal.type(keys)
+        terminal.wait_for(pattern)
+
+    enter("CREATE TEMPORARY TABLE parcels AS\r", r"->\Z")
+    terminal.type("SELECT 6 * 7 AS weight_in_grams;\r")
+    terminal.wait_for("Saved")
+    enter("SELECT weight_i\t FROM parc\t;\r", " 42 ")
+    enter("SET TIME ZONE 'Asia/Tokyo'; SELECT hour(TIMESTAMPTZ '2027-01-01 10:00:00Z');\r", " 19 ")
+    duckdb.sql("COPY (FROM range(3000000) AS r(i)) TO 'n.parquet'")
+    enter("SELECT count(*) FROM 'n.parquet' a, 'n.parquet' b WHERE a.i % 7 <> b.i % 9;\r", r"\d%")
+    terminal.type("\x03")
+    terminal.wait_for("cancelled")
+    enter("SELECT weight_in_grams + 1 FROM parcels;\r", r" 43 (.|\n)*tidewater>\Z")
+    terminal.type("\x04")
+    terminal.end()
+    terminal = Terminal(100, *start)
+    enter("\x1b[A\r", r"no table(.|\n)*tidewater>\Z")
+    terminal.type("exit\r")
+    terminal.end()

@@ -68,6 +68,7 @@ fn run_step(
     let bound = session.as_mut().ok_or_else(out_of_order);
     match step {
         PlannerStep::Summarize { sql } => reply(tidewater_sql::summarize(&sql)),
+        PlannerStep::Expand { sql, definitions } => reply(tidewater_sql::expand(&sql, &definitions)),
         PlannerStep::CountParameters { sql } => reply(Placeholders::find(&sql).map(|found| found.values())),
         PlannerStep::BindParameters { sql, messages } => reply(bind_parameters(&sql, &messages)),
         PlannerStep::DescribePath { path, allowed } => reply(describe_path(&path, allowed)),

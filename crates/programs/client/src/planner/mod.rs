@@ -107,6 +107,14 @@ impl Planner {
         self.run(PlannerStep::Summarize { sql: sql.into() }).await
     }
 
+    pub(crate) async fn expand(
+        &self,
+        sql: String,
+        definitions: Vec<(String, tidewater_types::Definition)>,
+    ) -> Result<String> {
+        self.run(PlannerStep::Expand { sql, definitions }).await
+    }
+
     /// Returns how many values a statement with placeholders takes.
     pub async fn count_parameters(&self, sql: String) -> Result<usize> {
         self.run(PlannerStep::CountParameters { sql }).await

@@ -55,6 +55,10 @@ pub enum PlannerStep {
         path: String,
         allowed: AllowedPaths,
     },
+    Expand {
+        sql: String,
+        definitions: Vec<(String, tidewater_types::Definition)>,
+    },
     Bind(Box<BindRequest>),
     FingerprintOutside {
         table: usize,

@@ -45,7 +45,8 @@ impl CheckedQuery {
 
     /// The path of the table that it changes, unless that is the cluster's own.
     pub fn changed_path(&self) -> Option<&str> {
-        find_path(&self.environment.paths, self.kind().target()?).ok()?
+        let only_names = self.summary.is_temporary || matches!(self.kind(), StatementKind::Define { .. });
+        find_path(&self.environment.paths, self.kind().target().filter(|_| !only_names)?).ok()?
     }
 
     /// How many rows it has inserted, updated or deleted, unless those are the rows of its last job.
@@ -56,6 +57,9 @@ impl CheckedQuery {
     /// Returns whether a lake table has recorded this request, which need not be possible to plan any more. It fails if a
     /// different request had the id.
     pub async fn was_committed(&mut self, client: Option<&Client>) -> Result<bool> {
+        if self.identity.repeatable {
+            _ = self.resolve_names(client).await;
+        }
         let Some(path) = self.changed_path().filter(|_| self.identity.repeatable) else { return Ok(false) };
         let id = commit_id(self.identity.id);
         let recorded = async {

@@ -11,6 +11,7 @@
 mod changes;
 mod fingerprints;
 mod local_result;
+mod names;
 mod planning_target;
 mod steps;
 
@@ -31,13 +32,14 @@ use crate::fingerprint::resolved;
 use crate::options::JobOptions;
 use crate::planner::{BindRequest, BoundStatement, ChangeEffect, StoredTable, TableSource};
 use crate::provenance::PathInput;
-use crate::table_names::find_path;
 use crate::target::TargetTable;
 use crate::{Client, JobIdentity, Planner, QueryEnvironment, Result, TableSnapshot, run_blocking};
 
 /// A statement that has been checked as far as it can be without a cluster.
 pub struct CheckedQuery {
     sql: String,
+    /// The text with the definitions of its views and macros in their place, once it has been bound.
+    expanded: String,
     environment: QueryEnvironment,
     summary: StatementSummary,
     /// One entry for each of the summary's tables.
@@ -71,6 +73,7 @@ impl CheckedQuery {
     pub async fn check(sql: String, environment: QueryEnvironment, planner: Planner) -> Result<Self> {
         let mut query = Self::parse(sql, environment, planner).await?;
         if query.cluster_table().is_none()
+            && query.summary.calls.is_empty()
             && matches!(query.kind(), StatementKind::Query | StatementKind::Describe)
         {
             query.bind_to(Vec::new()).await?;
@@ -80,16 +83,12 @@ impl CheckedQuery {
 
     async fn parse(sql: String, environment: QueryEnvironment, planner: Planner) -> Result<Self> {
         let summary = planner.summarize(&sql).await?;
-        let table = |name: &String| {
-            Ok(find_path(&environment.paths, name)?
-                .map_or(QueryTable::Cluster(None), |path| QueryTable::Path(path.into())))
-        };
-        let tables = summary.tables.iter().map(table).collect::<Result<_>>()?;
-        Ok(Self {
+        let mut query = Self {
+            expanded: sql.clone(),
             sql,
             environment,
             summary,
-            tables,
+            tables: Vec::new(),
             bound: None,
             target: None,
             lake: LakeProgress::default(),
@@ -102,7 +101,8 @@ impl CheckedQuery {
             may_skip_log: false,
             earlier_inputs: Vec::new(),
             planner,
-        })
+        };
+        query.locate_tables().map(|()| query)
     }
 
     pub fn kind(&self) -> &StatementKind {
@@ -120,8 +120,7 @@ impl CheckedQuery {
 
     /// The cluster table that its own text tells it to fill, spelled as in the catalog once it has been bound.
     pub fn written_table(&self) -> Option<&str> {
-        let named =
-            self.kind().target().filter(|_| !matches!(self.kind(), StatementKind::DropTable { .. }))?;
+        let named = self.kind().target().filter(|_| !self.kind().only_changes_names())?;
         self.changed_path().is_none().then(|| self.target.as_ref().map_or(named, |target| &target.name))
     }
 
@@ -143,6 +142,7 @@ impl CheckedQuery {
         if self.bound.is_some() {
             return Ok(());
         }
+        self.resolve_names(client).await?;
         if let Some(path) = self.changed_path().map(String::from) {
             return self.bind_to_lake(&path, client).await;
         }
@@ -152,9 +152,7 @@ impl CheckedQuery {
             )
             .into());
         }
-        if let Some(name) = self.summary.kind.target() {
-            self.target = Some(TargetTable::find(name, client).await?);
-        }
+        self.target = self.find_target(client).await?;
         self.bind_tables(client).await
     }
 
@@ -163,14 +161,15 @@ impl CheckedQuery {
         if let Some(client) = client {
             self.planner.read_stored_files_with(client.file_opener()).await;
             if self.summary.kind == StatementKind::ShowTables {
-                listing.extend(client.tables().await?.into_iter().map(|table| table.name));
+                let relations = crate::Listing::of(client, &self.environment).await?.relations;
+                listing.extend(relations.into_iter().map(|relation| relation.name));
             }
         }
         let mut opened = HashMap::new();
         for (name, table) in self.summary.tables.iter().zip(&mut self.tables) {
             if let QueryTable::Cluster(snapshot) = table {
                 let client = client.ok_or_else(|| crate::no_table(name))?;
-                let latest = TableSnapshot::open_for_sql(client, name).await?;
+                let latest = self.environment.open(client, name).await?;
                 let own_name = latest.name.clone();
                 if opened.contains_key(&own_name) {
                     latest.close().await;
@@ -208,7 +207,7 @@ impl CheckedQuery {
         };
         let tables = self.summary.tables.iter().cloned().zip(self.tables.iter().map(source)).collect();
         let request = BindRequest {
-            sql: self.sql.clone(),
+            sql: self.expanded.clone(),
             kind: self.kind().clone(),
             tables,
             allowed: self.environment.allowed.clone(),
@@ -276,12 +275,12 @@ impl CheckedQuery {
 
     /// Makes even a tiny statement a job, which the cluster finishes without its client and recognizes in a retry.
     pub fn require_job(&mut self) {
-        self.needs_job = !matches!(self.kind(), StatementKind::DropTable { .. });
+        self.needs_job = !self.kind().only_changes_names();
     }
 
     /// Whether its rows come from a job, and not from the planner process.
     pub fn has_jobs(&self) -> bool {
-        self.needs_job || !self.bound().is_tiny
+        !self.kind().only_changes_names() && (self.needs_job || !self.bound().is_tiny)
     }
 
     /// Releases the tables. Otherwise they stay until their leases expire.

@@ -73,6 +73,9 @@ impl CheckedQuery {
         {
             return Ok(QueryStep::Done(outcome));
         }
+        if let Some(outcome) = self.apply_definition(client).await? {
+            return Ok(QueryStep::Done(outcome));
+        }
         if let Some(outcome) = self.finish_in_lake(client).await? {
             return Ok(QueryStep::Done(outcome));
         }

@@ -1,14 +1,14 @@
 //! Flight SQL's metadata requests: the list of tables, and the server's capabilities.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::{Command, CommandGetTables};
-use tidewater_client::Error;
-use tidewater_sql::{CATALOG, SCHEMA};
+use tidewater_client::{Error, Listing};
+use tidewater_sql::CATALOG;
+use tidewater_types::Definition;
 use tonic::Status;
 
 use super::sql_info;
@@ -17,38 +17,65 @@ use crate::Gateway;
 
 /// External tables have this type too, because tools filter by it and hide tables of any other type.
 const TABLE_TYPE: &str = "TABLE";
+const VIEW_TYPE: &str = "VIEW";
+
+#[derive(Default)]
+struct Contents {
+    schemas: Vec<String>,
+    tables: Vec<ListedTable>,
+}
+
+struct ListedTable {
+    schema: String,
+    name: String,
+    kind: &'static str,
+    columns: SchemaRef,
+}
 
 pub fn schema(command: Command) -> Result<SchemaRef, Status> {
-    Ok(batch(command, &[], false)?.schema())
+    Ok(batch(command, &Contents::default(), false)?.schema())
 }
 
 pub async fn answer(gateway: &Gateway, user: &crate::User, command: Command) -> Result<RecordBatch, Status> {
-    let tables = match &command {
-        Command::CommandGetTables(request) => tables(gateway, request).await?,
-        _ => Vec::new(),
-    };
-    batch(command, &tables, !user.may_write)
+    let mut contents = Contents::default();
+    if matches!(command, Command::CommandGetTables(_) | Command::CommandGetDbSchemas(_)) {
+        let listing = Listing::of(&gateway.client, &gateway.environment).await.map_err(status)?;
+        if let Command::CommandGetTables(request) = &command {
+            contents.tables = tables(gateway, &listing, request).await?;
+        }
+        contents.schemas = listing.schemas;
+    }
+    batch(command, &contents, !user.may_write)
 }
 
 /// The tables whose names match, with their columns if those were asked for.
-async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(String, SchemaRef)>, Status> {
-    let stored = gateway.client.tables().await.map_err(status)?.into_iter().map(|table| table.name);
-    let names: BTreeSet<_> =
-        stored.chain(gateway.environment.paths.iter().map(|(name, _)| name.clone())).collect();
+async fn tables(
+    gateway: &Gateway,
+    listing: &Listing<'_>,
+    request: &CommandGetTables,
+) -> Result<Vec<ListedTable>, Status> {
     let mut tables = Vec::new();
-    for name in names {
-        let mut entry = (name, Arc::new(Schema::empty()));
+    for relation in &listing.relations {
+        let (schema, name) = listing.parts(&relation.name);
+        let kind =
+            if matches!(relation.definition, Some(Definition::View(_))) { VIEW_TYPE } else { TABLE_TYPE };
+        let mut entry = ListedTable {
+            schema: schema.into(),
+            name: name.into(),
+            kind,
+            columns: Arc::new(Schema::empty()),
+        };
         // Finding an external table's columns means opening all its files, so the request's filters are
         // applied first.
         if request.include_schema
             && list(request.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
         {
             let planner = gateway.planners.planner();
-            match gateway.environment.table_schema(&gateway.client, &entry.0, &planner).await {
-                Ok(schema) => entry.1 = schema,
+            match gateway.environment.table_schema(&gateway.client, &relation.name, &planner).await {
+                Ok(schema) => entry.columns = schema,
                 // A table that was just dropped, or whose files are missing, must not hide the others.
                 Err(Error::Failed(failure)) => {
-                    tracing::warn!(table = entry.0, %failure, "left out of the list of tables");
+                    tracing::warn!(table = relation.name, %failure, "left out of the list of tables");
                     continue;
                 }
                 Err(unknown) => return Err(status(unknown)),
@@ -59,11 +86,7 @@ async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(St
     Ok(tables)
 }
 
-fn batch(
-    command: Command,
-    tables: &[(String, SchemaRef)],
-    is_read_only: bool,
-) -> Result<RecordBatch, Status> {
+fn batch(command: Command, contents: &Contents, is_read_only: bool) -> Result<RecordBatch, Status> {
     let built = match command {
         Command::CommandGetCatalogs(request) => {
             let mut builder = request.into_builder();
@@ -72,15 +95,16 @@ fn batch(
         }
         Command::CommandGetDbSchemas(request) => {
             let mut builder = request.into_builder();
-            builder.append(CATALOG, SCHEMA);
+            contents.schemas.iter().for_each(|schema| builder.append(CATALOG, schema));
             builder.build()
         }
         Command::CommandGetTableTypes(request) => {
             let mut builder = request.into_builder();
             builder.append(TABLE_TYPE);
+            builder.append(VIEW_TYPE);
             builder.build()
         }
-        Command::CommandGetTables(request) => list(request, tables),
+        Command::CommandGetTables(request) => list(request, &contents.tables),
         Command::CommandGetSqlInfo(request) => {
             sql_info::describe_server(is_read_only).and_then(|server| request.into_builder(&server).build())
         }
@@ -93,10 +117,10 @@ fn batch(
     built.map_err(internal)
 }
 
-fn list(request: CommandGetTables, tables: &[(String, SchemaRef)]) -> Result<RecordBatch, FlightError> {
+fn list(request: CommandGetTables, tables: &[ListedTable]) -> Result<RecordBatch, FlightError> {
     let mut builder = request.into_builder();
-    for (name, schema) in tables {
-        builder.append(CATALOG, SCHEMA, name, TABLE_TYPE, schema)?;
+    for table in tables {
+        builder.append(CATALOG, &table.schema, &table.name, table.kind, &table.columns)?;
     }
     builder.build()
 }

@@ -40,6 +40,7 @@ use tidewater_nested::is_field;
 use self::constant_keys::WrittenKeys;
 use self::expr::{BindSubquery, ExprBinder};
 pub use self::outer_aggregates::OUTER_AGGREGATE;
+pub use self::rewrite::plain_arguments;
 use self::rewrite::{call_of, number};
 use self::scope::{OutputColumn, Scope, ScopeColumn, is_same_name, quoted};
 use self::select::SelectBinder;
@@ -267,8 +268,9 @@ impl Binder<'_> {
                 let (id, columns) = match self.ctes.iter().rfind(|cte| refers_to_cte(name, &cte.name)) {
                     Some(cte) => (cte.id.clone(), cte.columns.clone()),
                     None => {
-                        char_columns = &table.insert(self.context.table(&own_name)?).char_columns;
-                        (own_name.clone(), self.table_columns(&own_name)?)
+                        let listed = crate::parse::table_name(name)?;
+                        char_columns = &table.insert(self.context.table(&listed)?).char_columns;
+                        (listed.clone(), self.table_columns(&listed)?)
                     }
                 };
                 *name = vec![quoted(&id)].into();

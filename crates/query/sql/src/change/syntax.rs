@@ -8,7 +8,7 @@ use tidewater_types::TableOperation;
 
 use super::queries::{all_of, column, truth};
 use super::{Change, Clause, NewRows, PartitionField, Source, Values};
-use crate::parse::{refuse, unqualified_name};
+use crate::parse::{refuse, table_name, unqualified_name};
 use crate::statement::StatementKind;
 
 impl Change {
@@ -67,7 +67,7 @@ impl Change {
             inserts: Vec::new(),
             new_rows: None,
         };
-        Ok((name.value.clone(), change))
+        Ok((table_name(table)?, change))
     }
 
     fn of_target(target: &TableFactor) -> Result<(String, Self)> {

@@ -95,6 +95,8 @@ pub(super) struct Session {
     /// It is `None` until a heartbeat of this session has arrived.
     pub source_hash: Option<u64>,
     stop: Option<ShutdownUrgency>,
+    /// The replica check that was sent to all members after this one had begun to stop.
+    pub stop_check: Option<u64>,
     pub resources: WorkerResources,
     disk_reserve: DiskReserve,
     /// The attempts that were started in this session and have not ended.
@@ -676,6 +678,7 @@ impl Sessions {
             build: cx.build,
             source_hash: None,
             stop: None,
+            stop_check: None,
             resources: WorkerResources::default(),
             disk_reserve: DiskReserve::for_cap(cap),
             attempts: BTreeSet::new(),

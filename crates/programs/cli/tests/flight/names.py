@@ -1,0 +1,26 @@
+"""Views, schemas and remembered tables through the gateway."""
+
+import os
+
+import duckdb
+from adbc_driver_flightsql import dbapi
+from fixture import connect, raises, rows
+from harness import tidewater
+
+
+def paths_and_views():
+    path = os.path.abspath("private.parquet")
+    duckdb.sql(f"COPY (SELECT 5 AS n) TO '{path}'")
+    with connect() as connection:
+        for sql in [f"SELECT * FROM '{path}'", f"CREATE TABLE p LOCATION '{path}'", f"CREATE VIEW p AS SELECT * FROM '{path}'"]:
+            with raises(dbapi.Error, "--allow-path"):
+                rows(connection, sql)
+        with raises(dbapi.Error, "keeps nothing"):
+            rows(connection, "CREATE TEMPORARY TABLE x AS SELECT 1")
+        tidewater("run", f"CREATE TABLE p LOCATION '{path}'")
+        rows(connection, "CREATE SCHEMA s")
+        rows(connection, "CREATE VIEW s.v AS SELECT n + 1 AS m FROM p")
+        assert rows(connection, "SELECT m FROM s.v WHERE m > ?", (1,)) == [(6,)]
+        (catalog,) = connection.adbc_get_objects(db_schema_filter="s").read_all().to_pylist()
+        (view,) = catalog["catalog_db_schemas"][0]["db_schema_tables"]
+        assert (view["table_name"], view["table_type"], view["table_columns"][0]["column_name"]) == ("v", "VIEW", "m")

@@ -1,0 +1,185 @@
+//! Replaces the views and macros in a statement by their definitions.
+//!
+//! It edits the text, so that the planner, the job's report and a request id all see one ordinary statement. One call
+//! expands one level, and the caller repeats it for the names that this brings in.
+
+use std::ops::{ControlFlow, Range};
+
+use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion_sql::sqlparser::ast::{self, Spanned, Visit};
+use datafusion_sql::sqlparser::tokenizer::Token;
+use tidewater_types::{Definition, Failure};
+
+use crate::parse::{MAX_SQL_BYTES, SCHEMA, TableFinder, as_path, parse_one, parse_query, table_name};
+use crate::text::{Offsets, tokenize};
+
+type Edit = (Range<usize>, String);
+
+/// A view's name must be spelled as in the statement's summary.
+pub fn expand(sql: &str, definitions: &[(String, Definition)]) -> Result<String, Failure> {
+    let expand = || {
+        let statement = parse_one(sql)?;
+        let offsets = Offsets::of(sql);
+        let views = view_edits(&statement, &offsets, definitions)?;
+        apply(sql, [views, macro_edits(sql, &statement, &offsets, definitions)?].concat())
+    };
+    expand().map_err(|error| crate::statement_plan::planning_failure(&error))
+}
+
+/// An edit that lies within another is left for the next level.
+fn apply(text: &str, mut edits: Vec<Edit>) -> Result<String> {
+    edits.sort_by_key(|(range, _)| range.start);
+    let (mut edited, mut copied) = (String::new(), 0);
+    for (range, replacement) in edits {
+        if range.start >= copied {
+            edited.extend([&text[copied..range.start], &replacement]);
+            copied = range.end;
+        }
+        if edited.len() > MAX_SQL_BYTES {
+            return plan_err!("with its views and macros, the query is longer than {MAX_SQL_BYTES} bytes");
+        }
+    }
+    Ok(edited + &text[copied..])
+}
+
+fn view_edits(
+    statement: &ast::Statement,
+    offsets: &Offsets,
+    definitions: &[(String, Definition)],
+) -> Result<Vec<Edit>> {
+    let mut edits = Vec::new();
+    let references = TableFinder::search(statement)?.references;
+    for (view, definition) in definitions {
+        let Definition::View(query) = definition else { continue };
+        let is_view = |name: &ast::ObjectName| table_name(name).is_ok_and(|name| name == *view);
+        let query = qualified(query)?;
+        if let ast::Statement::ExplainTable { table_name: name, .. } = statement
+            && is_view(name)
+        {
+            edits.push((offsets.range(name.span())?, format!("SELECT * FROM ({query})")));
+        }
+        for (name, has_alias) in references.iter().filter(|(name, _)| is_view(name)) {
+            let alias = name.0.last().filter(|_| !has_alias).map_or(String::new(), |it| format!(" AS {it} "));
+            edits.push((offsets.range(name.span())?, format!("({query}){alias}")));
+        }
+    }
+    Ok(edits)
+}
+
+/// Gives each table its schema, so that a CTE of the enclosing statement cannot take its place.
+fn qualified(query: &str) -> Result<String> {
+    let offsets = Offsets::of(query);
+    let references = TableFinder::search(&parse_query(query)?)?.references;
+    let bare = references.iter().filter(|(name, _)| name.0.len() == 1 && as_path(name).is_none());
+    let edits = bare.map(|(name, _)| Ok((offsets.range(name.span())?, format!(" {SCHEMA}.{name}"))));
+    apply(query, edits.collect::<Result<_>>()?)
+}
+
+fn macro_edits(
+    sql: &str,
+    statement: &ast::Statement,
+    offsets: &Offsets,
+    definitions: &[(String, Definition)],
+) -> Result<Vec<Edit>> {
+    let tokens = tokenize(sql).map_err(|failure| plan_datafusion_err!("{failure}"))?;
+    let mut edits = Vec::new();
+    let calls = calls(statement);
+    for (name, definition) in definitions {
+        let Definition::Macro { parameters, body } = definition else { continue };
+        let uses = parameter_uses(parameters, body)?;
+        for (_, call) in calls.iter().filter(|(called, _)| called == name) {
+            let start = offsets.range(call.name.span())?.start;
+            let (arguments, end) = arguments(sql, &tokens[tokens.partition_point(|it| it.1 <= start)..]);
+            if plain_argument_count(call) != Some(parameters.len())
+                || arguments.len() != parameters.len().max(1)
+            {
+                return plan_err!("the macro {name} takes ({}), and no other clause", parameters.join(", "));
+            }
+            let values = uses.iter().map(|(range, at)| (range.clone(), format!("({})", arguments[*at])));
+            edits.push((start..end, format!("({})", apply(body, values.collect())?)));
+        }
+    }
+    Ok(edits)
+}
+
+/// Returns the text of each argument in the parentheses that the tokens begin with, and the offset after them.
+fn arguments<'a>(sql: &'a str, tokens: &[(Token, usize)]) -> (Vec<&'a str>, usize) {
+    let (mut arguments, mut depth, mut start) = (Vec::new(), 0, 0);
+    for (token, offset) in tokens {
+        match (token, depth) {
+            (Token::LParen, 0) => (depth, start) = (1, offset + 1),
+            (Token::Comma | Token::RParen, 1) => {
+                arguments.push(&sql[start..*offset]);
+                start = offset + 1;
+                if *token == Token::RParen {
+                    break;
+                }
+            }
+            (Token::LParen | Token::LBracket | Token::LBrace, _) => depth += 1,
+            (Token::RParen | Token::RBracket | Token::RBrace, _) => depth -= 1,
+            _ => {}
+        }
+    }
+    (arguments, start)
+}
+
+fn plain_argument_count(call: &ast::Function) -> Option<usize> {
+    let ast::FunctionArguments::List(list) = &call.args else { return None };
+    let is_plain = call.over.is_none() && call.filter.is_none() && list.duplicate_treatment.is_none();
+    crate::bind::plain_arguments(list).filter(|_| is_plain).map(|arguments| arguments.len())
+}
+
+/// The calls of functions that are not built in, with their names in lower case.
+pub(crate) fn calls(syntax: &impl Visit) -> Vec<(String, ast::Function)> {
+    let mut calls = Vec::new();
+    let _ = ast::visit_expressions(syntax, |expr| {
+        if let ast::Expr::Function(call) = expr
+            && let [part] = &call.name.0[..]
+            && let Some(name) = part.as_ident().map(|it| it.value.to_lowercase())
+            && !is_built_in(&name)
+        {
+            calls.push((name, call.clone()));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    calls
+}
+
+pub(crate) fn is_built_in(name: &str) -> bool {
+    crate::ScalarFunction::named(name).is_some()
+        || crate::context::is_aggregate_name(name)
+        || datafusion_functions_window::all_default_window_functions().iter().any(|it| it.name() == name)
+}
+
+/// Returns where a macro's body uses each parameter. It may name nothing else, since that would mean whatever its caller has.
+pub(crate) fn parameter_uses(parameters: &[String], body: &str) -> Result<Vec<(Range<usize>, usize)>> {
+    const BEFORE: &str = "SELECT (";
+    let sql = format!("{BEFORE}{body})");
+    let (query, offsets) = (parse_query(&sql)?, Offsets::of(&sql));
+    let tokens = tokenize(&sql).map_err(|failure| plan_datafusion_err!("{failure}"))?;
+    if arguments(&sql, &tokens).0 != [body] {
+        return plan_err!("a macro's body must be one expression");
+    }
+    if let Some((_, twice)) = parameters.iter().enumerate().find(|(at, it)| parameters[..*at].contains(it)) {
+        return plan_err!("the parameter {twice} is named twice");
+    }
+    let mut uses = Vec::new();
+    let mut visit = |expr: &ast::Expr| match expr {
+        ast::Expr::Identifier(name)
+            if let Some(at) = parameters.iter().position(|it| *it == name.value.to_lowercase()) =>
+        {
+            let range = offsets.range(name.span)?;
+            uses.push((range.start - BEFORE.len()..range.end - BEFORE.len(), at));
+            Ok(())
+        }
+        ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => {
+            plan_err!("{expr} is not a parameter of the macro")
+        }
+        ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => {
+            not_impl_err!("a subquery in a macro")
+        }
+        _ => Ok(()),
+    };
+    let visited = ast::visit_expressions(&query, |expr| crate::parse::control_flow(visit(expr)));
+    visited.break_value().map_or(Ok(uses), Err)
+}

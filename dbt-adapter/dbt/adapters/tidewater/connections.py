@@ -1,0 +1,104 @@
+"""Gives dbt a cursor over the Python package. Every statement commits at once, so there are no transactions."""
+
+import datetime
+import decimal
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any
+
+import tidewater_engine as tw
+from dbt.adapters.contracts.connection import AdapterResponse, Connection, Credentials
+from dbt.adapters.sql import SQLConnectionManager
+from dbt_common.exceptions import DbtDatabaseError
+
+
+@dataclass
+class TidewaterCredentials(Credentials):
+    database: str = "tidewater"
+    schema: str = "public"
+    cluster: str = ""
+    credentials: str | None = None
+    priority: str | None = None
+    time_zone: str | None = None
+
+    @property
+    def type(self) -> str:
+        return "tidewater"
+
+    @property
+    def unique_field(self) -> str:
+        return self.cluster
+
+    def _connection_keys(self) -> tuple[str, ...]:
+        return ("cluster", "database", "schema", "priority", "time_zone")
+
+
+def literal(value: object) -> str:
+    if value is None:
+        return "NULL"
+    if isinstance(value, (bool, int)):
+        return str(value)
+    if isinstance(value, decimal.Decimal):
+        return f"{value:f}"
+    kind = "TIMESTAMP " if isinstance(value, datetime.datetime) else "DATE " if isinstance(value, datetime.date) else ""
+    return kind + "'" + str(value).replace("'", "''") + "'"
+
+
+class Cursor:
+    """It is also its own connection."""
+
+    def __init__(self, settings: TidewaterCredentials) -> None:
+        self.cluster = tw.Connection(settings.cluster, credentials=settings.credentials)
+        self.options = {"priority": settings.priority, "time_zone": settings.time_zone}
+        self.is_cancelled = False
+
+    def cursor(self) -> "Cursor":
+        return self
+
+    def execute(self, sql: str, values: Sequence[object] | None = None) -> None:
+        if values:
+            # Only seeds have values. Their placeholders come after all names, which may have a % too.
+            first, *rest = sql.rsplit("%s", len(values))
+            sql = first + "".join(literal(value) + text for value, text in zip(values, rest, strict=True))
+        self.table = self.cluster.sql(sql, progress=self.check_cancelled, **self.options).to_arrow()
+        self.description = [(field.name, field.type) for field in self.table.schema] or None
+
+    def check_cancelled(self, _: tw.Progress) -> None:
+        if self.is_cancelled:
+            raise DbtDatabaseError("the statement was cancelled")
+
+    def fetchmany(self, count: int | None) -> list[tuple[Any, ...]]:
+        return list(zip(*(column.to_pylist() for column in self.table.slice(0, count).columns), strict=True))
+
+    def fetchall(self) -> list[tuple[Any, ...]]:
+        return self.fetchmany(None)
+
+
+class TidewaterConnections(SQLConnectionManager):
+    TYPE = "tidewater"
+
+    @classmethod
+    def open(cls, connection: Connection) -> Connection:
+        connection.handle, connection.state = Cursor(connection.credentials), "open"
+        return connection
+
+    @contextmanager
+    def exception_handler(self, sql: str) -> Iterator[None]:
+        try:
+            yield
+        except tw.Error as error:
+            raise DbtDatabaseError(str(error)) from error
+
+    @classmethod
+    def get_response(cls, cursor: Cursor) -> AdapterResponse:
+        return AdapterResponse(_message="OK")
+
+    def cancel(self, connection: Connection) -> None:
+        connection.handle.is_cancelled = True
+
+    def begin(self) -> None:
+        pass
+
+    def commit(self) -> None:
+        pass

@@ -1,0 +1,3 @@
+name: dbt_tidewater
+config-version: 2
+macro-paths: [macros]
