@@ -202,8 +202,9 @@ impl SourceList {
 /// The leader's notice to a running attempt that a worker which it reads from or writes to has been lost.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Redirect {
-    /// Some of its input is being recomputed, so a source that fails is no reason to end. [`Self::Moved`] follows.
-    Wait,
+    /// The runs of these holders are being recomputed, so a source that fails is no reason to end. It reads the other sources
+    /// meanwhile, and reports when it has stalled. [`Self::Moved`] follows.
+    Wait(Arc<[WorkerId]>),
     /// A merge must leave out what it has not read from these holders, unless [`Self::Moved`] comes before it ends. Its
     /// coverage then says what is left for another task. One that cannot do so ends as cancelled.
     Skip(Arc<[WorkerId]>),
@@ -211,6 +212,11 @@ pub enum Redirect {
     Moved(Arc<[RunRedirect]>),
     /// Its files need no replica on this target. It has another.
     DropTarget(WorkerId),
+}
+
+impl Redirect {
+    /// A task starts to read if it must wait for at most one run in this many. More could hide that it is oversize.
+    pub const RUNS_PER_AWAITED_RUN: usize = 4;
 }
 
 /// States that the run `new` on `holder` has the rows of the run `old`. If its task was split meanwhile, one list

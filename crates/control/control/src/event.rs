@@ -50,6 +50,11 @@ pub enum ControlEvent {
         attempt: AttemptId,
         error: TaskError,
     },
+    /// An attempt that has been told to wait for lost runs has done all that it can without them.
+    AttemptStalled {
+        job: JobId,
+        attempt: AttemptId,
+    },
     /// The driver must send this once for each [`ControlAction::CheckRuns`], with the runs that are corrupt or gone.
     RunsChecked {
         job: JobId,

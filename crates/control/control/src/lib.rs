@@ -160,6 +160,7 @@ impl ControlPlane {
             ControlEvent::InputLost { job, attempt, error } => {
                 self.worker.report_lost_input(job, attempt, error)
             }
+            ControlEvent::AttemptStalled { job, attempt } => self.worker.report_stall(job, attempt),
             ControlEvent::RunsChecked { job, lost } => self.worker.report_checked_runs(job, lost),
             ControlEvent::FileStored { file, owner } => self.worker.reconciler.stored(file, owner),
             ControlEvent::FileDamaged(file) => self.worker.reconciler.damaged(file),

@@ -349,6 +349,8 @@ pub(crate) enum WorkerEvent {
         run: AttemptId,
         has_succeeded: bool,
     },
+    /// See [`crate::ControlEvent::AttemptStalled`].
+    Stalled(JobId, AttemptId),
 }
 
 /// A worker's disk and memory, as last measured.

@@ -1,9 +1,10 @@
 //! Preemption. A ready task that finds no free slot takes the slot of the youngest attempt with a lower
 //! priority.
 //!
-//! An attempt that is only waiting for lost input has a lower priority than any ready task. It holds its slot's memory,
-//! so it cannot lend the slot and keep its progress. The readers that have done least give theirs up, for as long as that
-//! saves the others more waiting than it throws away. An attempt that
+//! An attempt that lacks an input has a lower priority than any ready task. It holds its slot's memory, so it cannot lend
+//! the slot and keep its progress. But most such readers still have other input to read, and some end without the lost one. So
+//! a recomputation gets the slots that become free, and the readers that have done least give up theirs only for as long as
+//! that saves the others more time in stalls than it throws away. An attempt that
 //! is working yields only to another job, and only while its own job has more than its share of the slots. The oldest
 //! attempts, which make up that share, yield at most once for each task. So every job has attempts that finish.
 
@@ -14,6 +15,11 @@ use tidewater_types::WorkerId;
 
 use crate::execution::Execution;
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
+
+/// A reader that has not stalled is expected to spend this share of a recomputation's time stalled.
+const STALL_RISK: f64 = 0.15;
+/// A slot that changes to another stage and back loses about this much to cold caches and new pages.
+const SWITCH_TIME: Duration = Duration::from_millis(250);
 
 /// Preempts attempts that wait for lost input, in favour of this job's own ready tasks.
 pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
@@ -27,9 +33,12 @@ pub fn preempt_waiting_readers(execution: &mut Execution, now: Duration) {
     for demand in demand(execution, now) {
         let free_slots: usize = demand.workers.iter().map(|&worker| free_slots(execution, worker, now)).sum();
         let is_candidate = |&(_, worker): &(TaskId, WorkerIdx)| demand.workers.binary_search(&worker).is_ok();
+        let stall = |&(task, worker): &(TaskId, WorkerIdx)| {
+            if execution.attempts.get(task, worker).is_stalled() { 1.0 } else { STALL_RISK }
+        };
         let candidates =
-            waiting.iter().copied().filter(is_candidate).map(|attempt| worked(execution, attempt));
-        let count = demand.worth_preempting(free_slots, waiting.len(), candidates);
+            waiting.iter().copied().filter(is_candidate).map(|it| (worked(execution, it), stall(&it)));
+        let count = demand.worth_preempting(free_slots, waiting.iter().map(stall).sum(), candidates);
         for (task, worker) in waiting.extract_if(.., |attempt| is_candidate(attempt)).take(count) {
             preempt(execution, task, worker, now);
         }
@@ -48,24 +57,28 @@ struct Demand {
 }
 
 impl Demand {
-    /// Returns how many of the `candidates` to preempt, given how long each has worked, in ascending order. It minimizes
-    /// the sum of the work that is thrown away and of the time for which the other `waiting` attempts stand still.
+    /// Returns how many of the `candidates` to preempt. Each comes with how long it has worked, in ascending order, and with
+    /// its part of the `stalled` readers. This minimizes the sum of the work that is thrown away and of the others' stalls.
     fn worth_preempting(
         &self,
         free_slots: usize,
-        waiting: usize,
-        candidates: impl Iterator<Item = Duration>,
+        mut stalled: f64,
+        candidates: impl Iterator<Item = (Duration, f64)>,
     ) -> usize {
         let candidates = candidates.take(self.ready.saturating_sub(free_slots));
         let Some(task_time) = self.task_time.filter(|time| !time.is_zero()) else {
             return candidates.count();
         };
         let mut thrown_away_s = 0.0;
-        let costs = [Duration::ZERO].into_iter().chain(candidates).enumerate().map(|(count, worked)| {
-            thrown_away_s += worked.as_secs_f64();
-            let waves = (self.ready + self.running) as f64 / (free_slots + self.running + count) as f64;
-            (count, thrown_away_s + (waiting - count) as f64 * waves * task_time.as_secs_f64())
-        });
+        let candidates = candidates.map(|(worked, stall)| (worked + SWITCH_TIME.min(task_time), stall));
+        let costs = [(Duration::ZERO, 0.0)].into_iter().chain(candidates).enumerate().map(
+            |(count, (lost, stall))| {
+                thrown_away_s += lost.as_secs_f64();
+                stalled -= stall;
+                let waves = (self.ready + self.running) as f64 / (free_slots + self.running + count) as f64;
+                (count, thrown_away_s + stalled * waves * task_time.as_secs_f64())
+            },
+        );
         costs.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(count, _)| count)
     }
 }

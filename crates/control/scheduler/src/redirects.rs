@@ -7,10 +7,11 @@
 //! |---|---|---|
 //! | has a copy, or has been recomputed | any | go on with that |
 //! | is being recomputed | a whole merge | end without it. What it leaves out becomes a fragment of its task |
-//! | is being recomputed | any other | wait |
+//! | is being recomputed | any other | read its other sources, and then wait |
 //!
-//! A task that has not started waits only for the losses that first held it up. Later ones do not keep it from starting,
-//! or a job that loses a worker during each recovery would never start another.
+//! A task that has not started need not wait either, while its batch has work for every slot and lacks only a few runs of a map.
+//! Any other waits, because it may be split once its inputs are back, but only for the losses that first held it up. Otherwise a
+//! job that loses a worker during each recovery would never start another.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -72,7 +73,10 @@ pub fn startable_tasks(
     let graph = &execution.graph;
     let batches = execution.stale_runs.iter().filter(move |&(&(stage, batch), stale)| {
         let is_wanted = graph[stage].batch(batch).closed && graph[stage].batch(batch).wanted > 0;
-        stage < open_stages && is_wanted && stale.has_waited_enough() && graph.has_files(stage)
+        stage < open_stages
+            && is_wanted
+            && (stale.has_waited_enough() || lacks_little(execution, stage, batch))
+            && graph.has_files(stage)
     });
     batches.map(move |(&(stage, batch), _)| {
         let tasks = graph[stage].shape().tasks_of(batch);
@@ -81,12 +85,25 @@ pub fn startable_tasks(
     })
 }
 
+/// Whether a reduce task of this batch that starts now has most of its input to read while the rest is mapped again.
+fn lacks_little(execution: &Execution, stage: usize, batch: u32) -> bool {
+    let graph = &execution.graph;
+    let batch = graph[stage].batch(batch);
+    let group = &graph[stage].groups[batch.group as usize];
+    !graph[stage].is_merge()
+        && graph.producers(stage).all(|producer| producer.is_map())
+        && batch.missing as usize * Redirect::RUNS_PER_AWAITED_RUN <= batch.inputs.len()
+        && 2 * batch.wanted.saturating_sub(group.running()) >= group.slots()
+}
+
 /// The inputs of one batch that are lost, and not recomputed yet.
 struct MissingInputs {
     /// A missing fragment's whole task is here too.
     tasks: BTreeSet<TaskId>,
-    /// Their former holders, if the batch's whole tasks can end without them.
-    skippable: Option<Arc<[WorkerId]>>,
+    /// Their former holders.
+    holders: Arc<[WorkerId]>,
+    /// Whether the batch's whole tasks can end without them.
+    is_skippable: bool,
 }
 
 impl MissingInputs {
@@ -101,7 +118,8 @@ impl MissingInputs {
             && missing.iter().all(|it| !it.task.is_fragment());
         Self {
             tasks: missing.iter().flat_map(|it| [it.task, it.task.parent()]).collect(),
-            skippable: is_skippable.then(|| holders.into_iter().collect()),
+            holders: holders.into_iter().collect(),
+            is_skippable,
         }
     }
 
@@ -115,10 +133,10 @@ impl MissingInputs {
             // It would take the slot that the recomputation needs.
             execution.cancel(task, worker, now);
             execution.requeue_if_stopped(task, now);
-        } else if let Some(holders) = self.skippable.clone().filter(|_| !task.is_fragment()) {
-            execution.redirect(task, worker, Redirect::Skip(holders), now);
-        } else if !attempt.is_waiting() {
-            execution.redirect(task, worker, Redirect::Wait, now);
+        } else if self.is_skippable && !task.is_fragment() {
+            execution.redirect(task, worker, Redirect::Skip(self.holders.clone()), now);
+        } else {
+            execution.redirect(task, worker, Redirect::Wait(self.holders.clone()), now);
         }
     }
 }

@@ -225,6 +225,12 @@ impl JobScheduler {
         }
     }
 
+    /// Records that an attempt which waits for lost input has done all that it can without it.
+    pub fn attempt_stalled(&mut self, worker: WorkerId, attempt: AttemptId, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        self.execution.attempts.record_stall(worker, attempt, now);
+    }
+
     /// Records the runs that a worker has found corrupt or gone, in answer to [`SchedulerAction::CheckRuns`].
     pub fn runs_checked(&mut self, worker: WorkerId, lost: &[AttemptId], now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };

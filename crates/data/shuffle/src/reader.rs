@@ -30,6 +30,8 @@ pub struct AttemptHandle {
     pub redirects: RedirectLog,
     /// Tells the leader of a lost run or a broken connection while the attempt waits for a redirect. It must not block.
     pub report_lost_run: Option<Arc<dyn Fn(TaskError) + Send + Sync>>,
+    /// Tells the leader that the attempt can do nothing more until lost runs have been recomputed. It must not block.
+    pub report_stall: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 /// The sizes that sources have given so far for one span of buckets. They outlast a redirect, because a task could otherwise
@@ -63,6 +65,10 @@ pub(crate) struct AttemptReader {
 impl AttemptReader {
     pub fn new_retry(&self) -> RequestRetry {
         RequestRetry::new(self.attempt.clone())
+    }
+
+    pub fn report_stall(&self) {
+        self.attempt.report_stall.iter().for_each(|report| report());
     }
 
     /// Blocks until `work` ends. Returns `None` as soon as the attempt has more than `seen` redirects.

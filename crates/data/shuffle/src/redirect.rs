@@ -1,6 +1,8 @@
 //! Redirects: the leader's notices that some of an attempt's input is being recomputed, and where the new
 //! runs are.
 
+use std::sync::Arc;
+
 use tidewater_types::{Redirect, SourceList, TaskError, WorkerId};
 use tokio::sync::watch;
 
@@ -10,7 +12,7 @@ pub struct RedirectLog(watch::Sender<Redirects>);
 
 #[derive(Debug, Default)]
 struct Redirects {
-    /// Those that change its sources.
+    /// Those that concern its sources.
     moves: Vec<Redirect>,
     is_suspended: bool,
     dropped_targets: Vec<WorkerId>,
@@ -19,10 +21,9 @@ struct Redirects {
 impl RedirectLog {
     pub fn add(&self, redirect: Redirect) {
         self.0.send_modify(|state| match redirect {
-            Redirect::Wait => state.is_suspended = true,
             Redirect::DropTarget(target) => state.dropped_targets.push(target),
-            Redirect::Skip(_) | Redirect::Moved(_) => {
-                state.is_suspended = false;
+            Redirect::Wait(_) | Redirect::Skip(_) | Redirect::Moved(_) => {
+                state.is_suspended = matches!(redirect, Redirect::Wait(_));
                 state.moves.push(redirect);
             }
         });
@@ -36,6 +37,14 @@ impl RedirectLog {
     /// Returns the changes to the sources after the first `seen`.
     pub(crate) fn since(&self, seen: usize) -> Vec<Redirect> {
         self.0.borrow().moves[seen..].to_vec()
+    }
+
+    /// Returns the holders whose runs were being recomputed, as of the first `seen` redirects.
+    pub(crate) fn awaited(&self, seen: usize) -> Arc<[WorkerId]> {
+        match self.0.borrow().moves[..seen].last() {
+            Some(Redirect::Wait(holders)) => holders.clone(),
+            _ => Arc::default(),
+        }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -66,6 +75,7 @@ impl RedirectLog {
 pub(crate) fn apply_redirects(sources: &SourceList, redirects: &[Redirect]) -> Result<SourceList, TaskError> {
     redirects.iter().try_fold(sources.clone(), |sources, redirect| match redirect {
         Redirect::Moved(moves) => Ok(sources.redirected(moves)),
+        Redirect::Wait(_) => Ok(sources),
         _ => Err(TaskError::Cancelled),
     })
 }

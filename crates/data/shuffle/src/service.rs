@@ -9,7 +9,10 @@ use parking_lot::Mutex;
 use tidewater_rpc::Dialer;
 use tidewater_run::RunMemory;
 use tidewater_sys::{CancellationToken, SharedSlice};
-use tidewater_types::{AttemptId, ByteCount, JobId, ResourceProbe, TaskDescription, TaskError, WorkerId};
+use tidewater_types::{
+    AttemptId, ByteCount, JobId, Redirect, ResourceProbe, RunSource, SourceList, TaskDescription, TaskError,
+    WorkerId,
+};
 use tokio::runtime::Handle;
 
 use crate::client::ShuffleClient;
@@ -18,7 +21,7 @@ use crate::link_meter::LinkMeter;
 use crate::probe;
 use crate::reader::{AttemptHandle, AttemptReader, SizeAnswers};
 use crate::redirect::apply_redirects;
-use crate::stats::{MapOutputStats, SourceSizes};
+use crate::stats::{MapOutputStats, SourceSizes, count_runs};
 use crate::store::RunStore;
 use crate::target::FetchTarget;
 
@@ -54,7 +57,8 @@ impl ShuffleService {
     }
 
     /// Returns the sizes of `buckets` in a task's sources. It fails if the sources overlap, cover anything but what
-    /// the task says, or hold more than the task's limit.
+    /// the task says, or hold more than the task's limit. It does not wait for a few sources that are being recomputed. Their
+    /// sizes are estimated from the others', and the fetcher checks the coverage.
     ///
     /// A worker's next task usually reads the next buckets of the same runs, and on a real network a request costs
     /// as much as a hundred kilobytes. So the buckets up to `ahead` are requested too, and cached.
@@ -72,6 +76,11 @@ impl ShuffleService {
             let moves = attempt.redirects.since(0);
             let reader = self.reader(task, attempt, moves.len());
             let sources = apply_redirects(&task.sources, &moves)?;
+            let awaited = attempt.redirects.awaited(moves.len());
+            let (sources, lost) = leave_out(sources, &awaited);
+            if sources.iter().any(|source| awaited.contains(&source.holder)) {
+                reader.report_stall();
+            }
             let cached = self.cached_sizes.lock().clone();
             let mut sizes = cached.filter(|sizes| sizes.include(reader.target, &sources, &buckets));
             if sizes.is_none() {
@@ -81,9 +90,11 @@ impl ShuffleService {
                 }
             }
             if let Some(sizes) = sizes {
-                reader.target.check(sizes.coverage(), &task.coverage)?;
+                if lost.is_empty() {
+                    reader.target.check(sizes.coverage(), &task.coverage)?;
+                }
                 sizes.check_limit(&buckets, task.max_input_bytes, ByteCount(0))?;
-                return Ok(MapOutputStats::new(sizes, moves.len(), buckets));
+                return Ok(MapOutputStats::new(sizes, lost, moves.len(), buckets));
             }
         }
     }
@@ -98,7 +109,7 @@ impl ShuffleService {
         attempt: &AttemptHandle,
     ) -> ShuffleFetcher {
         let reader = self.reader(task, attempt, stats.redirects_seen);
-        ShuffleFetcher::with_known_sizes(reader, &stats.sizes, spans, memory)
+        ShuffleFetcher::with_known_sizes(reader, task, stats, spans, memory)
     }
 
     /// Starts fetching `buckets` as one span, usually with one request to each source.
@@ -154,5 +165,17 @@ impl ShuffleService {
             target: FetchTarget::new(task),
             redirects_seen,
         }
+    }
+}
+
+/// Separates the sources on these holders from the others, unless they have too many of the runs.
+fn leave_out(sources: SourceList, holders: &[WorkerId]) -> (SourceList, Vec<RunSource>) {
+    if holders.is_empty() {
+        return (sources, Vec::new());
+    }
+    let (lost, kept): (Vec<_>, Vec<_>) = sources.iter().cloned().partition(|it| holders.contains(&it.holder));
+    match count_runs(&lost) * Redirect::RUNS_PER_AWAITED_RUN <= count_runs(sources.iter()) {
+        true => (SourceList::new(kept.into(), 0), lost),
+        false => (sources, Vec::new()),
     }
 }

@@ -11,6 +11,8 @@ use crate::target::FetchTarget;
 /// What a task's sources hold of its buckets.
 pub struct MapOutputStats {
     pub(crate) sizes: Arc<SourceSizes>,
+    /// The sources that are being recomputed, and have not been asked.
+    pub(crate) lost: Vec<RunSource>,
     /// How many of the attempt's redirects its sources reflect.
     pub(crate) redirects_seen: usize,
     pub buckets: Range<u32>,
@@ -97,18 +99,33 @@ impl SourceSizes {
     }
 }
 
+pub(crate) fn count_runs<'a>(sources: impl IntoIterator<Item = &'a RunSource>) -> usize {
+    sources.into_iter().map(|source| source.runs.len()).sum()
+}
+
 impl MapOutputStats {
-    pub(crate) fn new(sizes: Arc<SourceSizes>, redirects_seen: usize, buckets: Range<u32>) -> Self {
+    /// Whether some sources have not given their sizes, so that a bucket may be far larger than it seems.
+    pub fn is_extrapolated(&self) -> bool {
+        !self.lost.is_empty()
+    }
+
+    pub(crate) fn new(
+        sizes: Arc<SourceSizes>,
+        lost: Vec<RunSource>,
+        redirects_seen: usize,
+        buckets: Range<u32>,
+    ) -> Self {
+        let scale = 1.0 + count_runs(&lost) as f64 / count_runs(sizes.sources.iter()).max(1) as f64;
         let mut packed_sizes = vec![0; buckets.len()];
         let mut rows = 0.0;
         for (source, (response, _)) in sizes.responses.iter().enumerate() {
             let described = response.sizes.iter().map(|&size| size as f64).sum::<f64>().max(1.0);
             for (total, &size) in packed_sizes.iter_mut().zip(sizes.of_source(source, &buckets)) {
-                let packed = (size as f64 / described * response.packed_bytes as f64).ceil() as u64;
+                let packed = (size as f64 / described * response.packed_bytes as f64 * scale).ceil() as u64;
                 *total = packed.saturating_add(*total);
-                rows += size as f64 / described * response.rows as f64;
+                rows += size as f64 / described * response.rows as f64 * scale;
             }
         }
-        Self { sizes, redirects_seen, buckets, packed_sizes, estimated_rows: rows.ceil() as u64 }
+        Self { sizes, lost, redirects_seen, buckets, packed_sizes, estimated_rows: rows.ceil() as u64 }
     }
 }

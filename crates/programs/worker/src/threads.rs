@@ -113,7 +113,13 @@ impl WorkerThreads {
         let TaskDescription { job, attempt, .. } = task;
         let events = self.shared.events.clone();
         let report = move |error| send_event(&events, ControlEvent::InputLost { job, attempt, error });
-        let handle = AttemptHandle { report_lost_run: Some(Arc::new(report)), ..AttemptHandle::default() };
+        let events = self.shared.events.clone();
+        let report_stall = move || send_event(&events, ControlEvent::AttemptStalled { job, attempt });
+        let handle = AttemptHandle {
+            report_lost_run: Some(Arc::new(report)),
+            report_stall: Some(Arc::new(report_stall)),
+            ..AttemptHandle::default()
+        };
         self.shared.running.lock().insert((task.job, task.attempt), handle.clone());
         self.attempts
             .send(SlotWork::Attempt(QueuedAttempt { plan, plans, tables, task, handle }))

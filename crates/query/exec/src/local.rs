@@ -271,6 +271,7 @@ impl WorkerServices for Services<'_> {
             packed_sizes: Run::sizes(&runs, &buckets).unwrap().by_bucket,
             buckets,
             estimated_rows,
+            is_extrapolated: false,
         })
     }
 

@@ -52,6 +52,8 @@ pub struct InputStats {
     /// The approximate size of each bucket's records when they are packed but not compressed.
     pub packed_sizes: Vec<u64>,
     pub estimated_rows: u64,
+    /// Whether a lost source's sizes were estimated from the others'. A bucket may then be far larger than it seems.
+    pub is_extrapolated: bool,
 }
 
 impl InputStats {

@@ -59,7 +59,7 @@ pub enum ExecutorCall {
     Progress,
     /// `Option<TaskDescription>`.
     NextTask,
-    /// `(Vec<u64>, u64)`: each bucket's packed size, and the number of rows.
+    /// `(Vec<u64>, u64, bool)`: each bucket's packed size, the number of rows, and whether those are extrapolated.
     InputStats { buckets: Range<u32>, ahead: u32 },
     /// `()`. The worker uses the first `memory` bytes of [`SharedLayout::transfers`]. Without an earlier
     /// [`ExecutorCall::InputStats`], there must be exactly one span.

@@ -393,6 +393,7 @@ impl Leader {
             WorkerEvent::InputLost { job, attempt, error } => {
                 self.jobs.input_lost(cx, worker, job, attempt, &error)
             }
+            WorkerEvent::Stalled(job, attempt) => self.jobs.attempt_stalled(cx, worker, job, attempt),
             WorkerEvent::CopyEnded { job, run, has_succeeded } => {
                 self.jobs.copy_ended(cx, worker, job, run, has_succeeded)
             }

@@ -232,6 +232,10 @@ impl Worker {
         self.channel.push(WorkerEvent::InputLost { job, attempt, error });
     }
 
+    pub fn report_stall(&mut self, job: JobId, attempt: AttemptId) {
+        self.channel.push(WorkerEvent::Stalled(job, attempt));
+    }
+
     pub fn report_checked_runs(&mut self, job: JobId, mut lost: Vec<AttemptId>) {
         lost.truncate(MAX_REPORTED_RUNS);
         self.channel.push(WorkerEvent::RunsChecked { job, lost });

@@ -28,18 +28,24 @@ pub struct RunningAttempt {
     /// Whether it has been told to end without some of its input.
     pub may_skip: bool,
     pub wave: Option<Box<WaveAttempt>>,
-    waiting_since: Option<Duration>,
+    is_waiting: bool,
+    stalled_since: Option<Duration>,
 }
 
 impl RunningAttempt {
-    /// How long it has run, apart from its waits for lost input.
+    /// How long it has run, apart from its stalls.
     pub fn time_worked(&self, now: Duration) -> Duration {
-        self.waiting_since.unwrap_or(now).saturating_sub(self.started)
+        self.stalled_since.unwrap_or(now).saturating_sub(self.started)
     }
 
-    /// Whether it has been told to wait for lost input.
+    /// Whether it has been told to wait for lost input. It may still be reading other input, or need no more.
     pub fn is_waiting(&self) -> bool {
-        self.waiting_since.is_some()
+        self.is_waiting
+    }
+
+    /// Whether it can do nothing until that input is back.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_since.is_some()
     }
 }
 
@@ -110,6 +116,13 @@ impl Attempts {
         self.by_task.entry((task, worker)).and_modify(|attempt| attempt.speculations += 1);
     }
 
+    pub fn record_stall(&mut self, worker: WorkerIdx, id: AttemptId, now: Duration) {
+        let attempt = self.task_of(worker, id).and_then(|task| self.by_task.get_mut(&(task, worker)));
+        if let Some(attempt) = attempt.filter(|attempt| attempt.is_waiting) {
+            attempt.stalled_since.get_or_insert(now);
+        }
+    }
+
     pub(super) fn record_redirect(
         &mut self,
         task: TaskId,
@@ -119,12 +132,13 @@ impl Attempts {
     ) {
         let attempt = self.by_task.get_mut(&(task, worker)).expect("only a running attempt is redirected");
         match redirect {
-            Redirect::Wait => _ = attempt.waiting_since.get_or_insert(now),
+            Redirect::Wait(_) => attempt.is_waiting = true,
             Redirect::DropTarget(target) => attempt.replicas.retain(|other| other != target),
             Redirect::Skip(_) | Redirect::Moved(_) => {
                 attempt.may_skip |= matches!(redirect, Redirect::Skip(_));
+                attempt.is_waiting = false;
                 // The wait must not make it look like a straggler, or count in the stage's mean time.
-                let wait = now.saturating_sub(attempt.waiting_since.take().unwrap_or(now));
+                let wait = now.saturating_sub(attempt.stalled_since.take().unwrap_or(now));
                 attempt.started = now.min(attempt.started + wait);
             }
         }
@@ -151,7 +165,8 @@ impl Attempts {
             speculations: 0,
             wave: None,
             may_skip: false,
-            waiting_since: None,
+            is_waiting: false,
+            stalled_since: None,
         };
         let earlier = self.by_task.insert((task, worker), attempt);
         assert!(earlier.is_none(), "a worker has at most one attempt at a task");

@@ -349,7 +349,9 @@ impl SimCluster {
         let Some(position) = tasks.iter().position(|task| task.attempt == attempt) else { return };
         let task = &mut tasks[position];
         match redirect {
-            Redirect::Wait => return,
+            Redirect::Wait(_) => {
+                return self.scheduler.attempt_stalled(WorkerId(worker as u64), attempt, self.now());
+            }
             Redirect::DropTarget(target) => task.replica_targets.retain(|&other| other != target),
             Redirect::Skip(holders) => {
                 self.skips += 1;

@@ -361,7 +361,7 @@ impl Cluster {
                 task.sources = SourceList::new(kept.into(), 0);
             }
             Redirect::DropTarget(target) => task.replica_targets.retain(|other| other != target),
-            Redirect::Wait => {}
+            Redirect::Wait(_) => self.scheduler.attempt_stalled(WorkerId(worker as u64), id, self.now),
         }
         let attempt = SimAttempt { left, ..self.estimate_cost(worker, task) };
         self.machines[worker].attempts.insert(position, attempt);

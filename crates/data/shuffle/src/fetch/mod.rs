@@ -9,7 +9,8 @@
 //! When a source is lost, the task keeps what it has read. The leader *redirects* the attempt to copies of the source's
 //! runs, or to their recomputations (`sources`). A run has the same rows for a span in every attempt, so the fetcher
 //! can change runs between spans, and within a span unless only part of that source has been delivered. A merge has
-//! only one span, so it can also end without a source.
+//! only one span, so it can also end without a source. Any other task goes on with the other sources while the lost one is
+//! recomputed, and tells the leader when it has *stalled*: its span lacks only what is lost.
 
 mod buffers;
 mod projection;
@@ -29,25 +30,14 @@ pub use self::window::ShuffleTransfer;
 use self::window::{Response, TransferWindow};
 use crate::protocol::TransferExtent;
 use crate::reader::{AttemptReader, SizeAnswers};
-use crate::stats::SourceSizes;
-
-/// How a fetcher learns how many bytes each source holds.
-enum SizeMode {
-    /// It asks every source before it requests any data.
-    Known,
-    /// A task that reads all its buckets as one span has no use for their sizes, and asking for them would double
-    /// its requests. So it offers each source a buffer of an estimated size. A source that holds more answers with
-    /// its size instead, and is asked again.
-    ///
-    /// The projection is present while the task has a limit that has not been checked. The fetcher asks for all
-    /// the sizes only if the projection exceeds that limit.
-    Estimated(Option<SizeProjection>),
-}
+use crate::stats::MapOutputStats;
 
 /// Delivers a task's input, one transfer at a time.
 pub struct ShuffleFetcher {
     reader: AttemptReader,
-    mode: SizeMode,
+    /// This is present while the task has a limit that has not been checked. The fetcher asks for all the sizes only if the
+    /// projection exceeds that limit.
+    projection: Option<SizeProjection>,
     sources: SourceSet,
     queue: RequestQueue,
     window: TransferWindow,
@@ -57,19 +47,25 @@ pub struct ShuffleFetcher {
     continuation: Option<TransferId>,
     /// The transfer that the task is reading.
     delivered: Option<ShuffleTransfer>,
+    /// How many redirects the fetcher had followed when it last reported a stall.
+    stalled_at: usize,
 }
 
 impl ShuffleFetcher {
     pub(crate) fn with_known_sizes(
         reader: AttemptReader,
-        sizes: &SourceSizes,
+        task: &TaskDescription,
+        stats: &MapOutputStats,
         spans: Vec<Range<u32>>,
         memory: SharedSlice,
     ) -> Self {
         let queue = RequestQueue::new(memory.len(), 0.0);
-        Self::start(reader, SizeMode::Known, SourceSet::with_sizes(sizes, &spans), queue, spans, memory)
+        Self::start(reader, None, SourceSet::with_sizes(task, stats, &spans), queue, spans, memory)
     }
 
+    /// A task that reads all its buckets as one span has no use for their sizes, and asking for them would double
+    /// its requests. So it offers each source a buffer of an estimated size. A source that holds more answers with
+    /// its size instead, and is asked again.
     pub(crate) fn with_estimated_sizes(
         reader: AttemptReader,
         task: &TaskDescription,
@@ -77,14 +73,14 @@ impl ShuffleFetcher {
         memory: SharedSlice,
     ) -> Self {
         let runs: usize = task.sources.iter().map(|source| source.runs.len()).sum();
-        let mode = SizeMode::Estimated(task.max_input_bytes.map(|limit| SizeProjection::new(limit, runs)));
+        let projection = task.max_input_bytes.map(|limit| SizeProjection::new(limit, runs));
         let queue = RequestQueue::new(memory.len(), task.input_bytes.0 as f64 / runs.max(1) as f64);
-        Self::start(reader, mode, SourceSet::new(task), queue, vec![buckets], memory)
+        Self::start(reader, projection, SourceSet::new(task), queue, vec![buckets], memory)
     }
 
     fn start(
         reader: AttemptReader,
-        mode: SizeMode,
+        projection: Option<SizeProjection>,
         sources: SourceSet,
         queue: RequestQueue,
         spans: Vec<Range<u32>>,
@@ -93,7 +89,8 @@ impl ShuffleFetcher {
         let window = TransferWindow::new(reader.client.runtime.clone(), memory);
         let mut fetcher = Self {
             reader,
-            mode,
+            projection,
+            stalled_at: 0,
             sources,
             queue,
             window,
@@ -128,6 +125,10 @@ impl ShuffleFetcher {
                 return Ok(None);
             }
             let seen = self.reader.redirects_seen;
+            if self.stalled_at < seen && self.is_stalled() {
+                self.stalled_at = seen;
+                self.reader.report_stall();
+            }
             if let Some(response) = self.reader.unless_redirected(self.window.next_response(), seen)? {
                 self.record(response?, stats)?;
             }
@@ -143,6 +144,12 @@ impl ShuffleFetcher {
     pub fn coverage(&self) -> Result<&Coverage, TaskError> {
         let coverage = self.sources.checked_coverage().filter(|_| self.is_finished());
         coverage.ok_or_else(|| Failure::internal("a task did not read all of its input").into())
+    }
+
+    fn is_stalled(&self) -> bool {
+        let awaited = self.reader.attempt.redirects.awaited(self.reader.redirects_seen);
+        let is_lost = |id: TransferId| awaited.contains(&self.sources[id.source].source.holder);
+        !awaited.is_empty() && self.window.requested().all(is_lost)
     }
 
     fn request_more(&mut self) {
@@ -175,13 +182,13 @@ impl ShuffleFetcher {
         }
         if matches!(extent, TransferExtent::AllIfAtMost(_)) {
             self.sources.set_coverage(id.source, self.reader.target.join(&header.coverage)?);
-            if let SizeMode::Estimated(Some(projection)) = &mut self.mode {
+            if let Some(projection) = &mut self.projection {
                 projection.add_source(header.coverage.len(), header.selection_bytes);
             }
             data.truncate(body_bytes as usize);
+            self.queue.offer_answered(id.source, if body_bytes == 0 { header.selection_bytes } else { 0 });
             if body_bytes == 0 {
                 self.window.discard(id);
-                self.queue.push_source(id.source, header.selection_bytes);
                 return Ok(());
             }
         }
@@ -206,8 +213,7 @@ impl ShuffleFetcher {
 
     /// Checks the exact size of the input against the task's limit, once the projection has exceeded it.
     fn check_size(&mut self, stats: &TaskStats) -> Result<(), TaskError> {
-        let SizeMode::Estimated(projection) = &mut self.mode else { return Ok(()) };
-        let Some(projection) = projection.take_if(|it| it.is_over_limit()) else { return Ok(()) };
+        let Some(projection) = self.projection.take_if(|it| it.is_over_limit()) else { return Ok(()) };
         let buckets = &self.spans[0];
         let sizes = self.reader.request_sizes(
             self.sources.without_sizes(),
@@ -224,36 +230,24 @@ impl ShuffleFetcher {
             return Ok(());
         }
         let span = self.current_span;
-        let answers = SizeAnswers::default();
-        loop {
-            for redirect in self.reader.attempt.redirects.since(self.reader.redirects_seen) {
-                self.reader.redirects_seen += 1;
-                let given_up = self.sources.redirect(&redirect, span + 1 >= self.spans.len());
-                if given_up.is_empty() {
-                    continue;
-                }
-                // Another source has the same rows in different bytes, so it cannot continue this one.
-                let is_partly_read = self.continuation.is_some_and(|next| given_up.contains(&next.source));
-                if is_partly_read || (matches!(redirect, Redirect::Skip(_)) && self.spans.len() > 1) {
-                    return Err(TaskError::Cancelled);
-                }
-                tracing::debug!(span, "a task goes on with other runs");
-                self.window.give_up(|id| id.span > span || given_up.contains(&id.source));
-                self.queue.give_up(&given_up, span);
+        let partly_read = self.continuation.map(|next| next.source);
+        for redirect in self.reader.attempt.redirects.since(self.reader.redirects_seen) {
+            self.reader.redirects_seen += 1;
+            let given_up = self.sources.redirect(&redirect, span + 1 >= self.spans.len(), partly_read);
+            if given_up.is_empty() {
+                continue;
             }
-            if !matches!(self.mode, SizeMode::Known) || self.request_missing_sizes(&answers)? {
-                let added = self.sources.take_new();
-                self.queue.add_sources(&self.sources, added, span);
-                return Ok(());
+            // Another source has the same rows in different bytes, so it cannot continue this one.
+            let is_cut_short = partly_read.is_some_and(|source| given_up.contains(&source));
+            if is_cut_short || (matches!(redirect, Redirect::Skip(_)) && self.spans.len() > 1) {
+                return Err(TaskError::Cancelled);
             }
+            tracing::debug!(span, "a task goes on with other runs");
+            self.window.give_up(|id| id.span > span || given_up.contains(&id.source));
+            self.queue.give_up(&given_up, span);
         }
-    }
-
-    /// Asks the new sources for their sizes. Returns false if another redirect arrives meanwhile.
-    fn request_missing_sizes(&mut self, answers: &SizeAnswers) -> Result<bool, TaskError> {
-        let start = self.spans.iter().map(|span| span.start).min().unwrap_or(0);
-        let end = self.spans.iter().map(|span| span.end).max().unwrap_or(0);
-        let sizes = self.reader.request_sizes(self.sources.without_sizes(), start..end, answers)?;
-        Ok(sizes.map(|sizes| self.sources.set_sizes(&sizes, &self.spans)).is_some())
+        let added = self.sources.take_new();
+        self.queue.add_sources(&self.sources, added, span);
+        Ok(())
     }
 }

@@ -45,13 +45,22 @@ pub struct RequestQueue {
     /// What is left to request of span `queued_spans - 1`.
     pending: VecDeque<PendingBytes>,
     queued_spans: usize,
+    /// The sources that have yet to say how much they hold of that span. The next span waits for them, or its transfers could
+    /// take all the buffers.
+    unanswered: BTreeSet<usize>,
 }
 
 impl RequestQueue {
     /// Creates a queue for a task that receives into `memory_bytes` of buffers.
     pub fn new(memory_bytes: usize, estimated_run_bytes: f64) -> Self {
         let max_transfer_bytes = (memory_bytes / MIN_TRANSFERS_IN_MEMORY).clamp(1, MAX_TRANSFER_BYTES) as u64;
-        Self { max_transfer_bytes, estimated_run_bytes, pending: VecDeque::new(), queued_spans: 0 }
+        Self {
+            max_transfer_bytes,
+            estimated_run_bytes,
+            pending: VecDeque::new(),
+            queued_spans: 0,
+            unanswered: BTreeSet::new(),
+        }
     }
 
     /// Queues further spans until there is something to request, and returns the size of the buffer that it needs.
@@ -61,7 +70,7 @@ impl RequestQueue {
         current_span: usize,
         span_count: usize,
     ) -> Option<usize> {
-        while self.pending.is_empty() && self.queued_spans < span_count {
+        while self.pending.is_empty() && self.unanswered.is_empty() && self.queued_spans < span_count {
             self.queue_next_span(sources, current_span);
         }
         self.pending.front().map(|next| next.buffer_bytes as usize)
@@ -83,8 +92,14 @@ impl RequestQueue {
         TransferRequest { id, extent, reported_bytes }
     }
 
+    /// Records a source's answer to an offer, and queues the `unsent` bytes that did not fit it.
+    pub fn offer_answered(&mut self, source: usize, unsent: u64) {
+        self.unanswered.remove(&source);
+        self.push_source(source, unsent);
+    }
+
     /// Queues equal transfers for the `size` bytes that a source holds of the latest queued span.
-    pub fn push_source(&mut self, source: usize, size: u64) {
+    fn push_source(&mut self, source: usize, size: u64) {
         if size > 0 {
             let buffer_bytes = size.div_ceil(size.div_ceil(self.max_transfer_bytes));
             self.pending.push_back(PendingBytes { source, bytes: Some(0..size), buffer_bytes });
@@ -99,6 +114,7 @@ impl RequestQueue {
     pub fn give_up(&mut self, sources: &BTreeSet<usize>, span: usize) {
         let is_ahead = self.queued_spans > span + 1;
         self.pending.retain(|pending| !is_ahead && !sources.contains(&pending.source));
+        self.unanswered.retain(|source| !is_ahead && !sources.contains(source));
         self.queued_spans = self.queued_spans.min(span + 1);
     }
 
@@ -115,7 +131,9 @@ impl RequestQueue {
     }
 
     fn queue_span(&mut self, sources: &SourceSet, positions: Range<usize>, span: usize, current_span: usize) {
-        for source in positions {
+        // A source without sizes needs two round trips, so it goes first.
+        let has_sizes = |&source: &usize| sources[source].span_bytes.is_some();
+        for source in positions.clone().filter(|it| !has_sizes(it)).chain(positions.filter(has_sizes)) {
             let state = &sources[source];
             match &state.span_bytes {
                 _ if !state.is_in_use() || (state.is_read && span == current_span) => {}
@@ -123,6 +141,7 @@ impl RequestQueue {
                 None => {
                     let buffer_bytes = self.offer_bytes(state.source.runs.len());
                     self.pending.push_back(PendingBytes { source, bytes: None, buffer_bytes });
+                    self.unanswered.insert(source);
                 }
             }
         }

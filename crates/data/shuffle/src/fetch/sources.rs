@@ -6,18 +6,20 @@ use std::sync::Arc;
 
 use tidewater_types::{Coverage, Redirect, RunRedirect, RunSource, SourceList, TaskDescription, TaskError};
 
-use crate::stats::SourceSizes;
+use crate::stats::MapOutputStats;
 use crate::target::FetchTarget;
 
 /// The runs that one worker holds for a task, and what is known about them so far.
 pub struct SourceState {
     pub source: RunSource,
-    /// The size of each of the task's spans.
+    /// The size of each of the task's spans. Without it, the first request for each span asks for its size.
     pub span_bytes: Option<Vec<u64>>,
     /// The coverage that the runs themselves report.
     coverage: Option<Arc<Coverage>>,
     /// Whether all of its bytes for the current span have been delivered.
     pub is_read: bool,
+    /// Whether those came from the source that it replaces.
+    is_read_elsewhere: bool,
     status: SourceStatus,
 }
 
@@ -36,6 +38,7 @@ impl SourceState {
             span_bytes: None,
             coverage: None,
             is_read: false,
+            is_read_elsewhere: false,
             status: SourceStatus::InUse,
         }
     }
@@ -48,8 +51,16 @@ impl SourceState {
     fn replacements(&self, moves: &[RunRedirect]) -> Option<Vec<Self>> {
         let own = SourceList::new([self.source.clone()].into(), 0);
         let moved = own.redirected(moves);
-        let replace = |source| Self { is_read: self.is_read, ..Self::new(source) };
-        (moved != own || !self.is_in_use()).then(|| moved.iter().map(replace).collect())
+        (moved != own || !self.is_in_use()).then(|| moved.iter().map(|it| self.replaced_by(it)).collect())
+    }
+
+    fn replaced_by(&self, source: &RunSource) -> Self {
+        Self { is_read: self.is_read, is_read_elsewhere: self.is_read, ..Self::new(source) }
+    }
+
+    /// Whether the task's rows of the current span come from it.
+    fn supplies_span(&self) -> bool {
+        !self.is_read_elsewhere && (self.is_in_use() || self.is_read)
     }
 }
 
@@ -70,17 +81,17 @@ impl SourceSet {
         Self { sources, coverage: task.coverage.clone(), is_checked: false, first_new: None }
     }
 
-    /// Creates a set from sizes whose coverage has already been checked against the task's.
-    pub fn with_sizes(sizes: &SourceSizes, spans: &[Range<u32>]) -> Self {
-        let sources = sizes.by_source(spans).map(|(source, coverage, span_bytes)| SourceState {
+    /// Unless they are extrapolated, the coverage of `stats` has already been checked against the task's.
+    pub fn with_sizes(task: &TaskDescription, stats: &MapOutputStats, spans: &[Range<u32>]) -> Self {
+        let sources = stats.sizes.by_source(spans).map(|(source, coverage, span_bytes)| SourceState {
             span_bytes: Some(span_bytes),
             coverage: Some(coverage),
             ..SourceState::new(source)
         });
         Self {
-            sources: sources.collect(),
-            coverage: sizes.coverage().clone(),
-            is_checked: true,
+            sources: sources.chain(stats.lost.iter().map(SourceState::new)).collect(),
+            coverage: task.coverage.clone(),
+            is_checked: !stats.is_extrapolated(),
             first_new: None,
         }
     }
@@ -95,15 +106,6 @@ impl SourceSet {
         SourceList::new(unknown.map(|state| state.source.clone()).collect(), 0)
     }
 
-    /// Records the responses of the sources that [`SourceSet::without_sizes`] listed.
-    pub fn set_sizes(&mut self, sizes: &SourceSizes, spans: &[Range<u32>]) {
-        let unknown = self.sources.iter_mut().filter(|state| state.is_in_use() && state.span_bytes.is_none());
-        for (state, (_, coverage, span_bytes)) in unknown.zip(sizes.by_source(spans)) {
-            state.span_bytes = Some(span_bytes);
-            state.coverage = Some(coverage);
-        }
-    }
-
     pub fn set_coverage(&mut self, source: usize, coverage: Coverage) {
         self.sources[source].coverage = Some(Arc::new(coverage));
     }
@@ -115,7 +117,7 @@ impl SourceSet {
     /// Checks that the sources cover exactly what the task must count, and marks them unread for the next span.
     pub fn finish_span(&mut self, target: FetchTarget) -> Result<(), TaskError> {
         if !self.is_checked {
-            let read = self.iter().filter(|state| state.is_in_use());
+            let read = self.iter().filter(|state| state.supplies_span());
             let found = target.join(read.filter_map(|state| state.coverage.as_deref()))?;
             if self.iter().any(|state| state.status == SourceStatus::Skipped) {
                 // The leader checks that this is made of whole inputs of the task, and has the others merged separately.
@@ -123,9 +125,9 @@ impl SourceSet {
             } else {
                 target.check(&found, &self.coverage)?;
             }
-            self.is_checked = true;
+            self.is_checked = !self.sources.iter().any(|state| state.is_read_elsewhere);
         }
-        self.sources.iter_mut().for_each(|state| state.is_read = false);
+        self.sources.iter_mut().for_each(|state| (state.is_read, state.is_read_elsewhere) = (false, false));
         Ok(())
     }
 
@@ -136,7 +138,12 @@ impl SourceSet {
 
     /// Follows a redirect, and returns the positions of the sources that it gives up. In the last span, one that has been
     /// read is no longer needed, and stays as it is.
-    pub fn redirect(&mut self, redirect: &Redirect, is_last_span: bool) -> BTreeSet<usize> {
+    pub fn redirect(
+        &mut self,
+        redirect: &Redirect,
+        is_last_span: bool,
+        partly_read: Option<usize>,
+    ) -> BTreeSet<usize> {
         let moved = match redirect {
             Redirect::Moved(moves) => moves.iter().map(|it| it.old).collect(),
             _ => BTreeSet::new(),
@@ -147,6 +154,15 @@ impl SourceSet {
             state.status = match redirect {
                 _ if state.status == SourceStatus::Replaced || (state.is_read && is_last_span) => continue,
                 Redirect::Skip(holders) if holders.contains(&state.source.holder) => SourceStatus::Skipped,
+                // Without sizes it has only one small request, which leaves the buffers to the sources that answer.
+                Redirect::Wait(holders)
+                    if holders.contains(&state.source.holder)
+                        && state.span_bytes.is_some()
+                        && partly_read != Some(position) =>
+                {
+                    added.push(state.replaced_by(&state.source));
+                    SourceStatus::Replaced
+                }
                 Redirect::Moved(moves) if state.source.runs.iter().any(|run| moved.contains(&run)) => {
                     let Some(replacements) = state.replacements(moves) else { continue };
                     added.extend(replacements);

@@ -140,6 +140,11 @@ impl TransferWindow {
         Some((id, transfer))
     }
 
+    /// Returns the transfers that have not arrived.
+    pub fn requested(&self) -> impl Iterator<Item = TransferId> {
+        self.transfers.iter().filter(|(_, it)| matches!(it, Undelivered::Requested(_))).map(|(&id, _)| id)
+    }
+
     pub fn has_delivered_all_of(&self, span: usize) -> bool {
         self.transfers.keys().next().is_none_or(|id| id.span > span)
     }

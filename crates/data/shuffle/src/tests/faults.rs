@@ -88,7 +88,7 @@ fn a_suspended_reader_waits_for_as_long_as_the_runs_of_a_restarted_source_take_t
     let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(BUFFER_BYTES), &attempt);
     let mut fetched = Contents::new();
     std::thread::scope(|scope| {
-        attempt.redirects.add(Redirect::Wait);
+        attempt.redirects.add(Redirect::Wait([SOURCE].into()));
         scope.spawn(|| read_span(&mut fetcher, 0, &mut fetched).unwrap());
         std::thread::sleep(crate::retry::LOSS_NOTICE_TIMEOUT + Duration::from_secs(1));
         attempt.redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
@@ -228,4 +228,47 @@ fn a_reader_keeps_the_sizes_that_it_has_across_a_redirect() {
         cluster.workers[0].runs().remove(JOB, |_| true);
         attempt.redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
     });
+}
+
+/// The lost source would fill all the buffers. The leader recomputes it only when the reader has stalled.
+#[test]
+fn a_reader_reads_the_other_sources_before_it_stalls_and_checks_the_replacement() {
+    for (is_lost_at_start, split) in [(true, 4), (false, 4), (true, 5), (false, 5)] {
+        let mut cluster = Cluster::start(4);
+        (0..4).for_each(|split| _ = cluster.add_run(4, split, 700));
+        let old = cluster.add_run(2, 4, 5000);
+        let task = cluster.task(5, 0);
+        let new = cluster.add_run(3, split, 2100);
+        let mut attempt = AttemptHandle::default();
+        let redirects = attempt.redirects.clone();
+        let delivered = Arc::new(AtomicUsize::new(0));
+        let before_stall = delivered.clone();
+        attempt.report_stall = Some(Arc::new(move || {
+            assert_eq!(before_stall.load(Relaxed), 4 * 700);
+            redirects.add(Redirect::Moved([RunRedirect { old, new, holder: WorkerId(3) }].into()));
+        }));
+        let stats = || cluster.workers[0].map_output_stats(&task, 0..BUCKETS, BUCKETS, &attempt).unwrap();
+        let early = (!is_lost_at_start).then(stats);
+        cluster.workers[1].runs().remove(JOB, |_| true);
+        attempt.redirects.add(Redirect::Wait([SOURCE].into()));
+        let stats = early.unwrap_or_else(stats);
+        assert_eq!((stats.is_extrapolated(), stats.estimated_rows), (is_lost_at_start, 5));
+
+        let mut fetcher =
+            cluster.workers[0].fetch_spans(&task, &stats, vec![0..1, 1..2], buffers(BUFFER_BYTES), &attempt);
+        let first_span = loop {
+            match fetcher.next(&mut TaskStats::default()) {
+                Ok(Some(transfer)) => delivered.fetch_add(transfer.data.len(), Relaxed),
+                end => break end.map(drop),
+            };
+        };
+        assert_eq!(first_span.is_ok(), split == 4, "{first_span:?}");
+        if first_span.is_ok() {
+            assert_eq!(delivered.load(Relaxed), 4 * 700 + 2100);
+            let mut fetched = Contents::new();
+            read_span(&mut fetcher, 1, &mut fetched).unwrap();
+            cluster.contents.retain(|&(run, bucket), _| run != old && bucket == 1);
+            assert!(fetched == cluster.contents && fetcher.coverage() == Ok(&Coverage::all(5)));
+        }
+    }
 }

@@ -95,7 +95,7 @@ fn presorted_partitions(span: &Range<u32>, reduce: ReduceContext) -> Option<Buck
     let are_small =
         estimated_rows(bytes, input) / count <= MAX_PRESORTED_ROWS && bytes / count <= MAX_PRESORTED_BYTES;
     // A block is moved whole, and one block may hold nearly all of its bucket.
-    let fits = bytes <= budget.max_span() as u64;
+    let fits = bytes <= budget.max_span() as u64 && !input.is_extrapolated;
     (sub_buckets > 1 && budget.rows > 0 && are_small && fits).then_some(partitions)
 }
 

@@ -56,9 +56,9 @@ impl WorkerServices for RemoteServices {
     }
 
     fn input_stats(&self, buckets: Range<u32>, ahead: u32) -> Result<InputStats, TaskError> {
-        let (packed_sizes, estimated_rows) =
+        let (packed_sizes, estimated_rows, is_extrapolated) =
             self.channel.call(&ExecutorCall::InputStats { buckets: buckets.clone(), ahead })?;
-        Ok(InputStats { buckets, packed_sizes, estimated_rows })
+        Ok(InputStats { buckets, packed_sizes, estimated_rows, is_extrapolated })
     }
 
     fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError> {

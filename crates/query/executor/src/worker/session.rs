@@ -120,11 +120,11 @@ impl<'a> AttemptSession<'a> {
         })
     }
 
-    fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64), TaskError> {
+    fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64, bool), TaskError> {
         require(!self.task.sources.is_empty() && buckets.len() <= self.worker.memory.max_call_bytes())?;
         let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, self.attempt)?;
         let input = self.input.insert(input);
-        Ok((input.packed_sizes.clone(), input.estimated_rows))
+        Ok((input.packed_sizes.clone(), input.estimated_rows, input.is_extrapolated()))
     }
 
     fn start_fetch(&mut self, spans: Vec<Range<u32>>, memory: usize) -> Result<(), TaskError> {

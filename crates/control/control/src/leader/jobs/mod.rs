@@ -327,6 +327,13 @@ impl JobManager {
         }
     }
 
+    pub fn attempt_stalled(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, attempt: AttemptId) {
+        tracing::trace!(job = %id, %attempt, %worker, "attempt stalled");
+        if let Some(job) = self.running.get_mut(&id) {
+            job.schedule.attempt_stalled(worker, attempt, cx.uptime);
+        }
+    }
+
     pub fn runs_checked(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, lost: &[AttemptId]) {
         if let Some(job) = self.running.get_mut(&id) {
             job.schedule.runs_checked(worker, lost, cx.uptime);
