@@ -26,7 +26,7 @@ impl LossSeries {
     }
 
     /// Returns the mean time between the losses, unless the series is over or has only one.
-    fn mean_gap(&self, now: Duration) -> Option<Duration> {
+    pub fn mean_gap(&self, now: Duration) -> Option<Duration> {
         let mean_gap = (self.last - self.first).checked_div(self.count.saturating_sub(1))?;
         (now <= self.last + mean_gap * QUIET_GAPS).then_some(mean_gap)
     }

@@ -54,6 +54,8 @@ const MAX_MERGE_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 48;
 /// After a loss, a task is split if each slot has less than this much of a task left to do in the stage.
 const MAX_WORK_LEFT_PER_SLOT: f64 = 0.5;
 const MIN_FRAGMENT_TIME: Duration = Duration::from_millis(100);
+/// A task that is split in two steps takes up to this share of its usual time.
+const TIME_OF_TWO_STEPS: f64 = 0.7;
 
 /// Returns the input size above which an attempt must report `InputTooLarge`, or `None` if the task cannot be
 /// split.
@@ -154,7 +156,11 @@ fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId, now: Durati
     if task.is_fragment() || !stage.shape().is_splittable || graph.state(task) != TaskState::Ready {
         return None;
     }
-    if waves::next_wave(execution, task).is_some() {
+    // Any loss during two steps costs a fragment, whose inputs are then needed again. A whole task needs each input only once.
+    let task_time = stage.metrics.mean_task_time().filter(|_| !stage.is_merge()).unwrap_or_default();
+    let is_loss_due =
+        execution.losses.mean_gap(now).is_some_and(|gap| gap < task_time.mul_f64(TIME_OF_TWO_STEPS));
+    if is_loss_due || waves::next_wave(execution, task).is_some() {
         return None;
     }
     let worthwhile = |count: u32| Some(count).filter(|&count| count >= MIN_FRAGMENTS_FOR_IDLE_SLOTS);

@@ -36,6 +36,8 @@ pub struct Copier {
     costs: StageCosts,
     /// For each stage, whether its runs are worth copying.
     is_worthwhile: Vec<bool>,
+    /// Whether losses follow each other. The next may then come before a lost copy has been replaced, so a run gets two.
+    expects_losses: bool,
     /// By holder.
     outgoing: BTreeMap<WorkerIdx, Outgoing>,
     /// By run.
@@ -104,6 +106,11 @@ impl Copier {
         self.outgoing.entry(holder).or_default().in_flight -= 1;
         if has_succeeded && execution.workers[target].state().serves_runs() {
             holders::add(execution, task, target, run, now);
+            self.outgoing
+                .entry(holder)
+                .or_default()
+                .waiting
+                .splice(..0, self.expects_losses.then(|| InputRun::of(task)));
             self.departures.entry(holder).and_modify(|it| it.record_move(&execution.graph, task));
         } else {
             *self.failures.entry(run).or_default() += 1;
@@ -131,6 +138,7 @@ impl Copier {
         let is_worthwhile = self.costs.worth_copying(execution, execution.losses.expected(now));
         self.needs_review |= is_worthwhile != self.is_worthwhile;
         self.is_worthwhile = is_worthwhile;
+        self.expects_losses = execution.losses.expected(now) > 1;
     }
 
     fn give_up(&mut self, is_hopeless: impl Fn(&Transfer) -> bool) {
@@ -186,7 +194,7 @@ impl Copier {
             Vec::from_iter(self.in_flight.values().filter(|it| it.holder == holder).map(|it| it.task));
         let bytes_in_flight = in_flight.iter().map(|&task| departure::run_bytes(graph, task)).sum();
         let mut unmoved = tasks;
-        let moved = Vec::from_iter(unmoved.extract_if(.., |task| has_copy(execution, *task)));
+        let moved = Vec::from_iter(unmoved.extract_if(.., |task| count_copies(execution, *task) > 0));
         unmoved.retain(|task| self.wants_copy(execution, *task) && !in_flight.contains(task));
         // The time in which it had nothing to move says nothing about its rate.
         if in_flight.is_empty()
@@ -213,7 +221,8 @@ impl Copier {
             true => graph.is_needed(task) || graph[graph.consumer(task.stage)].is_merge(),
             false => is_leaving && graph.is_needed(task),
         };
-        is_wanted && !graph.fragments().is_repartition(task) && !has_copy(execution, task)
+        let wanted = 1 + usize::from(self.expects_losses && is_worthwhile && !is_leaving);
+        is_wanted && !graph.fragments().is_repartition(task) && count_copies(execution, task) < wanted
     }
 
     fn start_copies(&mut self, execution: &mut Execution, holder: WorkerIdx, now: Duration) {
@@ -228,7 +237,7 @@ impl Copier {
                 && !self.in_flight.contains_key(&run)
                 && self.failures.get(&run).is_none_or(|&failures| failures < MAX_FAILURES_PER_RUN)
                 && self.wants_copy(execution, task)
-                && let Some(target) = self.next_target(execution, holder)
+                && let Some(target) = self.next_target(execution, task, holder)
             {
                 outgoing.in_flight += 1;
                 self.in_flight.insert(run, Transfer { task, holder, target, started: now });
@@ -241,10 +250,11 @@ impl Copier {
     }
 
     /// Returns a usable worker of another failure domain, or if there is none, any other usable worker.
-    fn next_target(&mut self, execution: &Execution, holder: WorkerIdx) -> Option<WorkerIdx> {
+    fn next_target(&mut self, execution: &Execution, task: TaskId, holder: WorkerIdx) -> Option<WorkerIdx> {
         let workers = &execution.workers;
         let in_turn = (self.last_target + 1..workers.all().end).chain(0..=self.last_target);
-        let mut others = in_turn.filter(|&other| other != holder && workers[other].is_usable());
+        let has_run = |other| other == holder || execution.spare_holders.of(task).any(|spare| spare == other);
+        let mut others = in_turn.filter(|&other| !has_run(other) && workers[other].is_usable());
         let is_apart =
             |&other: &WorkerIdx| workers[other].failure_domain() != workers[holder].failure_domain();
         self.last_target = others.clone().find(is_apart).or_else(|| others.next())?;
@@ -252,6 +262,6 @@ impl Copier {
     }
 }
 
-fn has_copy(execution: &Execution, task: TaskId) -> bool {
-    execution.spare_holders.of(task).any(|holder| execution.workers[holder].is_usable())
+fn count_copies(execution: &Execution, task: TaskId) -> usize {
+    execution.spare_holders.of(task).filter(|&holder| execution.workers[holder].is_usable()).count()
 }
