@@ -466,7 +466,7 @@ impl World {
             ControlAction::Redirect { job, attempt, redirect } => {
                 process.redirects.entry((job, attempt)).or_default().push(redirect)
             }
-            ControlAction::CopyRun { job, run, holder } => {
+            ControlAction::CopyRun { job, run, holder, .. } => {
                 self.operations.push((pid, Operation::CopyRun(job, run, holder)))
             }
             ControlAction::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),

@@ -14,7 +14,7 @@ use tidewater_types::{
 
 use crate::crash::CrashCause;
 use crate::message::{ControlMessage, WorkerResources};
-use crate::protocol::{ClientReply, ClientRequest};
+use crate::protocol::{CatalogVersion, ClientReply, ClientRequest};
 
 /// How long a peer has to answer in a [`ControlAction::CheckLinks`]. A reader waits as long for its ping.
 pub const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,6 +49,13 @@ pub enum ControlEvent {
         job: JobId,
         attempt: AttemptId,
         error: TaskError,
+    },
+    /// The driver serves a run that an earlier process made or copied, for the job that was `accepted` at this version.
+    /// Deliver this before the first poll.
+    RunFound {
+        job: JobId,
+        accepted: CatalogVersion,
+        output: TaskOutput,
     },
     /// An attempt that has been told to wait for lost runs has done all that it can without them.
     AttemptStalled {
@@ -143,6 +150,8 @@ pub enum ControlAction {
         plans: ByteCount,
         /// The size of the catalog's tables. The attempt should leave room for them if it can.
         tables: ByteCount,
+        /// See [`ControlEvent::RunFound`].
+        accepted: CatalogVersion,
         task: TaskDescription,
     },
     /// Tell a running attempt which task is likely to get its slot next, so that it can read ahead.
@@ -167,6 +176,7 @@ pub enum ControlAction {
     /// Copy a run from its holder, serve it from then on, and deliver [`ControlEvent::CopyEnded`].
     CopyRun {
         job: JobId,
+        accepted: CatalogVersion,
         run: AttemptId,
         holder: WorkerId,
     },

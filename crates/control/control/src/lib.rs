@@ -161,6 +161,7 @@ impl ControlPlane {
                 self.worker.report_lost_input(job, attempt, error)
             }
             ControlEvent::AttemptStalled { job, attempt } => self.worker.report_stall(job, attempt),
+            ControlEvent::RunFound { job, accepted, output } => self.worker.run_found(job, accepted, output),
             ControlEvent::RunsChecked { job, lost } => self.worker.report_checked_runs(job, lost),
             ControlEvent::FileStored { file, owner } => self.worker.reconciler.stored(file, owner),
             ControlEvent::FileDamaged(file) => self.worker.reconciler.damaged(file),

@@ -19,7 +19,7 @@ const MAX_CACHED_LAYOUTS: usize = 8;
 const MAX_CACHED_LAYOUT_BYTES: usize = 64 << 10;
 
 /// The seed of a run's checksums. It differs between runs, so an intact block of another run is rejected too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ChecksumSeed(u64);
 
 impl ChecksumSeed {

@@ -59,7 +59,7 @@ pub struct SpillSummary {
 /// Builds a [`Run`] from spills. It owns the run's file from the start, so the file is removed even if its
 /// writer is killed.
 pub struct RunBuilder {
-    run: Run,
+    pub(crate) run: Run,
     memory: RunMemory,
     owner: Option<RunOwner>,
     incoming: Option<IncomingSpill>,

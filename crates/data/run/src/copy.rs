@@ -161,6 +161,28 @@ mod tests {
     }
 
     #[test]
+    fn a_run_is_reopened_only_with_an_intact_trailer_and_the_same_stamp() {
+        let folder = tempfile::tempdir().unwrap();
+        let run = write_copy(folder.path().join("run"), &[spill([100, 9000]), spill([40, 50])]).unwrap();
+        let unfinished = std::fs::read(&run.file.path).unwrap();
+        run.write_trailer(5, "label").unwrap();
+        let finished = std::fs::read(&run.file.path).unwrap();
+        let reopen = |bytes: &[u8], stamp| {
+            std::fs::write(folder.path().join("left"), bytes).unwrap();
+            Run::reopen::<String>(folder.path().join("left"), stamp, RunMemory::new(0))
+        };
+        assert!(reopen(&unfinished, 5).is_none() && reopen(&finished, 6).is_none());
+        for at in unfinished.len()..finished.len() {
+            let mut flipped = finished.clone();
+            flipped[at] ^= 1;
+            assert!(reopen(&flipped, 5).is_none() && reopen(&finished[..at], 5).is_none());
+        }
+        let (reopened, label) = reopen(&finished, 5).unwrap();
+        assert_eq!((reopened.bytes(), reopened.rows, &*label), (run.bytes(), 7, "label"));
+        assert_eq!(Run::sizes(&[&reopened], &(0..2)).unwrap().by_bucket, [140, 9050]);
+    }
+
+    #[test]
     fn a_copy_has_every_bucket_of_every_spill_and_refuses_a_corrupt_block() {
         let path = std::env::temp_dir().join(format!("tidewater-copy-{}", std::process::id()));
         let mut spills = [spill([100, 9000]), spill([ALIGN, ALIGN]), spill([40, 50])];

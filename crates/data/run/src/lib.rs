@@ -22,6 +22,7 @@ mod file;
 mod memory;
 mod run;
 mod slice;
+mod trailer;
 mod writer;
 
 pub use block::{BlockChecker, BlockReader, ChecksumSeed};

@@ -17,6 +17,7 @@
 //! | `client`, `protocol` | One request to one source |
 //! | `store`, `serve` | Holding runs, and answering requests for them |
 //! | `copy` | Copying a whole run from another worker |
+//! | `restart` | Serving the runs that an earlier process has left |
 //! | `link_meter`, `probe` | The measurements for detecting a slow link |
 
 mod client;
@@ -27,6 +28,7 @@ mod probe;
 mod protocol;
 mod reader;
 mod redirect;
+mod restart;
 mod retry;
 mod serve;
 mod service;
@@ -41,6 +43,7 @@ pub use link_meter::{LinkMeter, LinkWindow};
 pub use protocol::RunSegment;
 pub use reader::AttemptHandle;
 pub use redirect::RedirectLog;
+pub use restart::KeptRun;
 pub use service::ShuffleService;
 pub use stats::MapOutputStats;
 pub use store::{RunStore, StoredRun};

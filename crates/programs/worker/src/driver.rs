@@ -170,9 +170,9 @@ impl Driver {
             ControlAction::AnnounceSuccessor { job, attempt, next } => {
                 self.blocking.announce(job, attempt, next)
             }
-            ControlAction::StartAttempt { plan, plans, tables, task } => {
+            ControlAction::StartAttempt { plan, plans, tables, accepted, task } => {
                 self.dialer.prefetch_addresses(task.sources.iter().map(|source| source.holder));
-                self.blocking.run(plan, plans, tables, task)
+                self.blocking.run(plan, plans, tables, accepted, task)
             }
             ControlAction::CancelAttempt { job, attempt } => self.blocking.cancel(job, attempt),
             ControlAction::Redirect { job, attempt, redirect } => {
@@ -181,7 +181,9 @@ impl Driver {
                 }
                 self.blocking.redirect(job, attempt, redirect)
             }
-            ControlAction::CopyRun { job, run, holder } => self.blocking.copy_run(job, run, holder),
+            ControlAction::CopyRun { job, accepted, run, holder } => {
+                self.blocking.copy_run(job, accepted, run, holder)
+            }
             ControlAction::PeersFound(peers) => {
                 peers.iter().for_each(|(peer, address)| self.dialer.record_lookup(*peer, address.as_deref()))
             }

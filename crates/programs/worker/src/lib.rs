@@ -182,6 +182,7 @@ async fn serve(
     allowed.resolve_in_background();
     let executors = ExecutorPoolConfig {
         folder: runs,
+        run_stamp: threads::run_stamp(config.source_hash),
         memory,
         store: store.clone(),
         allowed,
@@ -193,6 +194,13 @@ async fn serve(
     let disk_reserve =
         DiskReserve::for_cap(config.memory).left_by_queries(tidewater_types::ByteCount(disk_size));
     tidewater_sys::reserve_disk(disk_reserve.0);
+    let mut kept_runs = executors.reopen_runs().map_err(unusable)?;
+    // An elastic worker has no catalog to tell it whether their jobs are still open.
+    if config.is_elastic
+        || tidewater_sys::disk_space(&folder.runs()).map_err(unusable)?.free_bytes < disk_reserve.0
+    {
+        kept_runs.drain(..).for_each(|run| executors.drop_job(run.job));
+    }
     let mut raft_config =
         tidewater_consensus::ConsensusConfig::new(me.clone(), config.peers.clone(), rand::random());
     raft_config.peers.extend(std::env::var(REJOIN_SEED_VARIABLE));
@@ -235,6 +243,10 @@ async fn serve(
     for held in store.inventory() {
         control
             .handle(Duration::ZERO, ControlEvent::FileStored { file: held.meta.id, owner: held.meta.owner });
+    }
+    for run in kept_runs {
+        let accepted = tidewater_control::protocol::CatalogVersion(run.submission);
+        control.handle(Duration::ZERO, ControlEvent::RunFound { job: run.job, accepted, output: run.output });
     }
     process::release_free_memory();
     let scrubbed = store.clone();

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_consensus::LogWrite;
+use tidewater_control::protocol::CatalogVersion;
 use tidewater_control::{ControlEvent, WorkerResources};
 use tidewater_data_folder::MarkedLog;
 use tidewater_executor::{AttemptHandle, ExecutorPool, TaskSlot};
@@ -53,6 +54,7 @@ struct QueuedAttempt {
     plan: Arc<JobPlan>,
     plans: ByteCount,
     tables: ByteCount,
+    accepted: CatalogVersion,
     task: TaskDescription,
     handle: AttemptHandle,
 }
@@ -109,7 +111,14 @@ impl WorkerThreads {
         Ok(Self { shared, attempts, cleanups, writes, data_runtime })
     }
 
-    pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, tables: ByteCount, task: TaskDescription) {
+    pub fn run(
+        &self,
+        plan: Arc<JobPlan>,
+        plans: ByteCount,
+        tables: ByteCount,
+        accepted: CatalogVersion,
+        task: TaskDescription,
+    ) {
         let TaskDescription { job, attempt, .. } = task;
         let events = self.shared.events.clone();
         let report = move |error| send_event(&events, ControlEvent::InputLost { job, attempt, error });
@@ -122,7 +131,7 @@ impl WorkerThreads {
         };
         self.shared.running.lock().insert((task.job, task.attempt), handle.clone());
         self.attempts
-            .send(SlotWork::Attempt(QueuedAttempt { plan, plans, tables, task, handle }))
+            .send(SlotWork::Attempt(QueuedAttempt { plan, plans, tables, accepted, task, handle }))
             .expect("task threads outlive their queue");
     }
 
@@ -169,13 +178,14 @@ impl WorkerThreads {
         });
     }
 
-    pub fn copy_run(&self, job: JobId, run: AttemptId, holder: WorkerId) {
+    pub fn copy_run(&self, job: JobId, accepted: CatalogVersion, run: AttemptId, holder: WorkerId) {
         let shared = self.shared.clone();
         self.data_runtime.spawn(async move {
             let outcome = shared.executors.copy_run(job, run, holder).await;
             let output =
                 outcome.inspect_err(|error| tracing::debug!(%job, %run, %error, "could not copy a run")).ok();
             send_event(&shared.events, ControlEvent::CopyEnded { job, run, output });
+            tokio::task::spawn_blocking(move || shared.executors.keep_run(job, accepted.0, run));
         });
     }
 
@@ -229,7 +239,7 @@ impl ThreadContext {
                 Some(interval) => waiting.recv_timeout(interval),
                 None => waiting.recv().map_err(Into::into),
             };
-            let QueuedAttempt { plan, plans, tables, task, handle } = match next {
+            let QueuedAttempt { plan, plans, tables, accepted, task, handle } = match next {
                 Ok(SlotWork::Attempt(attempt)) => attempt,
                 Ok(SlotWork::Export(export)) => {
                     export.run(&mut slot);
@@ -255,6 +265,7 @@ impl ThreadContext {
             self.running.lock().remove(&(job, attempt));
             self.report_vitals();
             send_event(&self.events, ControlEvent::AttemptEnded { job, attempt, result });
+            self.executors.keep_run(job, accepted.0, attempt);
         }
     }
 
@@ -307,10 +318,20 @@ impl ThreadContext {
     }
 }
 
+static BOOT_ID: LazyLock<Vec<u8>> =
+    LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+
+/// Runs are not fsynced and have no format version, so they are valid only for one boot of the machine, and one build.
+pub(crate) fn run_stamp(source_hash: u64) -> u64 {
+    if BOOT_ID.is_empty() {
+        rand::random()
+    } else {
+        xxhash_rust::xxh3::xxh3_64_with_seed(&BOOT_ID, source_hash)
+    }
+}
+
 /// Device numbers repeat from one machine to the next, so the id includes the kernel's boot id.
 fn file_system_id(device: u64) -> u64 {
-    static BOOT_ID: LazyLock<Vec<u8>> =
-        LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
     xxhash_rust::xxh3::xxh3_64_with_seed(&BOOT_ID, device)
 }
 

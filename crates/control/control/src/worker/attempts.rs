@@ -28,6 +28,8 @@ pub(super) struct LocalAttempts {
     /// Each of these occupies a slot until the driver reports its end, even if it was cancelled.
     running: BTreeMap<(JobId, AttemptId), LocalAttempt>,
     jobs: BTreeMap<JobId, LocalJob>,
+    /// The runs that an earlier process has left, until the first session shows whether their jobs are still open.
+    found: BTreeMap<JobId, Vec<(CatalogVersion, TaskOutput)>>,
     /// The runs that are being copied to this worker, each with the version at which its job was accepted.
     copying: BTreeMap<(JobId, AttemptId), CatalogVersion>,
     relocations_are_stale: bool,
@@ -73,6 +75,7 @@ impl LocalAttempts {
             waiting: VecDeque::new(),
             running: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            found: BTreeMap::new(),
             copying: BTreeMap::new(),
             relocations_are_stale: false,
             has_relocations: false,
@@ -86,6 +89,7 @@ impl LocalAttempts {
         // The leader will announce the end only of the jobs that an elastic worker reports here.
         cx.job_copies.retain(|job| cx.me.is_elastic() && self.jobs.contains_key(&job));
         self.drop_ended_jobs(cx);
+        self.resume_found_jobs(cx);
         for (&job, LocalJob { accepted, outputs, counts, timeline, .. }) in &self.jobs {
             for output in outputs.values().cloned() {
                 events.push(WorkerEvent::ExistingOutput { job, accepted: *accepted, output });
@@ -93,6 +97,23 @@ impl LocalAttempts {
             events.push(WorkerEvent::History { job, counts: *counts, timeline: timeline.clone() });
         }
         events.push(WorkerEvent::Ready { stopping: self.running.keys().copied().collect() });
+    }
+
+    pub fn run_found(&mut self, job: JobId, accepted: CatalogVersion, output: TaskOutput) {
+        self.found.entry(job).or_default().push((accepted, output));
+    }
+
+    /// Two jobs of the same id have attempts of the same ids, so one run of an earlier job spoils them all.
+    fn resume_found_jobs(&mut self, cx: &mut ControlContext) {
+        for (id, runs) in mem::take(&mut self.found) {
+            let (accepted, _) = runs[0];
+            if runs.iter().all(|run| run.0 == accepted) && self.plan(cx, id, accepted).is_ok() {
+                let outputs = runs.into_iter().map(|(_, output)| (output.attempt, Arc::new(output)));
+                self.jobs.entry(id).and_modify(|job| job.outputs.extend(outputs));
+            } else {
+                cx.act(ControlAction::DropJob(id));
+            }
+        }
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -156,6 +177,7 @@ impl LocalAttempts {
                         plan,
                         plans,
                         tables: cx.catalog.tables.footprint(0),
+                        accepted,
                         task: Arc::unwrap_or_clone(task),
                     });
                     starting.extend(redirects.into_iter().map(|redirect| ControlAction::Redirect {
@@ -258,7 +280,7 @@ impl LocalAttempts {
             events.push(WorkerEvent::CopyEnded { job, run, has_succeeded: is_open });
         } else if let Entry::Vacant(entry) = self.copying.entry((job, run)) {
             entry.insert(accepted);
-            cx.act(ControlAction::CopyRun { job, run, holder });
+            cx.act(ControlAction::CopyRun { job, accepted, run, holder });
         }
     }
 
@@ -309,6 +331,7 @@ impl LocalAttempts {
     /// Drops every job, and returns whether there were any. This is used when the log cannot be written: the
     /// worker will not learn that the jobs have ended, and their runs may be what fills the disk.
     pub fn drop_all_jobs(&mut self, cx: &mut ControlContext) -> bool {
+        cx.actions.extend(mem::take(&mut self.found).into_keys().map(ControlAction::DropJob));
         if self.jobs.is_empty() {
             return false;
         }

@@ -30,6 +30,7 @@ use crate::message::{
     CommandBatch, ElasticCommand, HealthReport, Heartbeat, SessionId, SessionMessage, WorkerCommand,
     WorkerEvent, WorkerResources,
 };
+use crate::protocol::CatalogVersion;
 use crate::repeated_sources::RepeatedSources;
 
 /// The heartbeat interval of an idle worker. Six consecutive heartbeats must be lost for it to be declared
@@ -230,6 +231,10 @@ impl Worker {
 
     pub fn report_lost_input(&mut self, job: JobId, attempt: AttemptId, error: TaskError) {
         self.channel.push(WorkerEvent::InputLost { job, attempt, error });
+    }
+
+    pub fn run_found(&mut self, job: JobId, accepted: CatalogVersion, output: TaskOutput) {
+        self.attempts.run_found(job, accepted, output);
     }
 
     pub fn report_stall(&mut self, job: JobId, attempt: AttemptId) {

@@ -437,7 +437,7 @@ impl TestCluster {
                 }
             }
             ControlAction::Redirect { .. } => {}
-            ControlAction::CopyRun { job, run, holder } => self.copy_run(index, job, run, holder),
+            ControlAction::CopyRun { job, run, holder, .. } => self.copy_run(index, job, run, holder),
             ControlAction::DropRun { job, attempt } => _ = machine.runs.remove(&(job, attempt)),
             ControlAction::CheckRuns { job, runs: mut lost } => {
                 lost.retain(|&run| !machine.runs.contains(&(job, run)));

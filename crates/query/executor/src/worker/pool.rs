@@ -10,7 +10,7 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_memory::WorkerBudget;
 use tidewater_rpc::{Connection, Dialer};
 use tidewater_run::RunMemory;
-use tidewater_shuffle::{RunStore, ShuffleService};
+use tidewater_shuffle::{KeptRun, RunStore, ShuffleService};
 use tidewater_storage::ReplicaStore;
 use tidewater_types::{AttemptId, ByteCount, JobId, TaskError, TaskOutput, WorkerId, format};
 use tokio::runtime::Handle;
@@ -25,8 +25,10 @@ use super::usage::UsageMonitor;
 const MAX_STACK_BYTES: u64 = 4 << 20;
 
 pub struct ExecutorPoolConfig {
-    /// The folder for runs. Its contents are removed at start, because runs do not outlive their worker's process.
+    /// The folder for runs. Call [`ExecutorPool::reopen_runs`] before it is used.
     pub folder: PathBuf,
+    /// A run is kept through a restart only if this is the same afterwards.
+    pub run_stamp: u64,
     pub memory: WorkerBudget,
     pub store: Arc<ReplicaStore>,
     /// The paths that plans may read, besides cluster tables.
@@ -39,6 +41,7 @@ pub struct ExecutorPoolConfig {
 /// The state that all of a worker's slots share.
 pub struct ExecutorPool {
     pub(super) folder: PathBuf,
+    run_stamp: u64,
     pub(super) memory: WorkerBudget,
     pub(super) slot_memory: SlotMemory,
     pub(super) run_memory: RunMemory,
@@ -57,12 +60,9 @@ pub struct ExecutorPool {
 
 impl ExecutorPool {
     pub fn new(config: ExecutorPoolConfig) -> io::Result<Arc<Self>> {
-        let ExecutorPoolConfig { folder, memory, store, allowed, dialer, runtime } = config;
+        let ExecutorPoolConfig { folder, run_stamp, memory, store, allowed, dialer, runtime } = config;
         // Executors inherit this. If they set it themselves, the runtime would not recognise a stack overflow.
         tidewater_sys::process::limit_main_stack(MAX_STACK_BYTES)?;
-        if folder.exists() {
-            std::fs::remove_dir_all(&folder)?;
-        }
         std::fs::create_dir_all(&folder)?;
         Ok(Arc::new(Self {
             memory,
@@ -73,11 +73,22 @@ impl ExecutorPool {
             shuffle: ShuffleService::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
             runtime,
             folder,
+            run_stamp,
             monitor: Arc::default(),
             usage_monitor: Arc::default(),
             sealing: Mutex::default(),
             plans: Mutex::default(),
         }))
+    }
+
+    /// Serves the runs that an earlier process has kept, and deletes whatever else it has left.
+    pub fn reopen_runs(&self) -> io::Result<Vec<KeptRun>> {
+        self.shuffle.runs().reopen(&self.folder, self.run_stamp, &self.run_memory)
+    }
+
+    /// See [`RunStore::keep`].
+    pub fn keep_run(&self, job: JobId, submission: u64, run: AttemptId) {
+        self.shuffle.runs().keep(job, submission, run, self.run_stamp);
     }
 
     /// Answers a connection for [`tidewater_rpc::Service::Shuffle`] until it ends.
