@@ -120,8 +120,10 @@ impl Copier {
     }
 
     /// Forgets the copies that a worker was making. It will not report them, even if it is back by the next review.
+    /// The loss also explains the copies that have failed, whose runs would otherwise soon be given up.
     pub fn worker_lost(&mut self, worker: WorkerIdx) {
         self.give_up(|transfer| transfer.target == worker);
+        self.failures.clear();
     }
 
     pub fn tick(&mut self, execution: &mut Execution, now: Duration) {

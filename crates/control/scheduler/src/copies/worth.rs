@@ -13,6 +13,8 @@ use crate::execution::Execution;
 /// The chance that a run is lost while it is needed, before the job has lost a worker. It is far above the true one,
 /// because a late loss idles the whole cluster. Copies then add at most this share to the work that they protect.
 const MIN_RISK: f64 = 1.0 / 16.0;
+/// Beyond this, a run would seem more than likely to be lost, and copies of the largest would crowd out those that matter.
+const MAX_LOST_SHARE: f64 = 0.5;
 /// A job that computes much and moves little still copies at this rate.
 const MIN_BYTES_PER_MILLISECOND: f64 = 4000.0;
 /// The messages and the file of one copy cost about as much as this many bytes.
@@ -43,7 +45,8 @@ impl StageCosts {
     /// Returns for each stage whether its runs are worth copying.
     pub fn worth_copying(&self, execution: &Execution, expected_losses: u32) -> Vec<bool> {
         let graph = &execution.graph;
-        let lost_share = f64::from(expected_losses) / execution.workers.all().len() as f64;
+        let lost_share =
+            (f64::from(expected_losses) / execution.workers.all().len() as f64).min(MAX_LOST_SHARE);
         let bytes: f64 = self.0.iter().map(|cost| cost.read_bytes + cost.run_bytes).sum();
         let milliseconds: f64 = self.0.iter().map(|cost| cost.milliseconds).sum();
         let bytes_per_millisecond = (bytes / milliseconds.max(1.0)).max(MIN_BYTES_PER_MILLISECOND);
