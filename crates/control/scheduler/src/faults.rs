@@ -14,16 +14,14 @@ use tidewater_types::{AttemptId, Failure, FailureKind, TaskError, TaskKey, Worke
 
 use crate::backoff::backoff;
 use crate::crashes::{CrashRecord, CrashTracker};
-use crate::exclusion::{Evidence, Exclusion, ExclusionTracker, LinkFailure, has_room_for_exclusion};
+use crate::exclusion::{ExclusionTracker, Symptom};
 use crate::execution::{Execution, RunningAttempt};
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
-use crate::lost_runs::LostRun;
 use crate::retry::{FailureCause, MAX_TASK_FAILURES, RetryTracker, TaskFailure};
 use crate::run_checks::RunChecks;
-use crate::workers::WorkerState;
-use crate::{lineage, speculation, transitions};
+use crate::{lineage, speculation};
 
 /// A task's retries are meant to span a fixed time, so an attempt that waited this long for its input counts
 /// as several failures.
@@ -45,7 +43,7 @@ pub struct FailedAttempt {
 pub struct FaultTracker {
     job: Arc<JobInfo>,
     retries: RetryTracker,
-    exclusions: ExclusionTracker,
+    pub exclusions: ExclusionTracker,
     crashes: CrashTracker,
     run_checks: RunChecks,
     /// For each task, the live workers that could not serve it a run.
@@ -57,18 +55,14 @@ pub struct FaultTracker {
 impl FaultTracker {
     pub fn new(job: Arc<JobInfo>) -> Self {
         Self {
+            exclusions: ExclusionTracker::new(job.created),
             job,
             retries: RetryTracker::default(),
-            exclusions: ExclusionTracker::default(),
             crashes: CrashTracker::default(),
             run_checks: RunChecks::default(),
             holders_of_lost_inputs: BTreeMap::new(),
             last_failure: None,
         }
-    }
-
-    pub fn exclusions(&self) -> &ExclusionTracker {
-        &self.exclusions
     }
 
     pub fn retries(&self) -> &RetryTracker {
@@ -152,10 +146,10 @@ impl FaultTracker {
                 Ok(())
             }
             TaskError::Peer { peer, .. } => {
-                self.handle_link_error(execution, failed, peer, false, message, now)
+                self.handle_link_error(execution, failed, peer, Symptom::Refusal, message, now)
             }
             TaskError::Unresponsive { peer, .. } => {
-                self.handle_link_error(execution, failed, peer, true, message, now)
+                self.handle_link_error(execution, failed, peer, Symptom::Timeout, message, now)
             }
             TaskError::FileUnreadable { .. } | TaskError::ObjectStoreOutage(_) => {
                 self.handle_unavailable_input(execution, failed, &message, now)
@@ -200,9 +194,6 @@ impl FaultTracker {
                 || attempt.replicas.contains(&execution.workers[peer].id)
         };
         self.exclusions.record_success(worker, attempt.started, reached);
-        if !execution.graph[task.stage].is_map() {
-            self.exclusions.record_read(worker, attempt.started);
-        }
     }
 
     /// Records that a task's output from `worker` has been accepted, and excludes the workers that could not run it.
@@ -215,16 +206,19 @@ impl FaultTracker {
         now: Duration,
     ) {
         let id = execution.workers[worker].id;
-        let exclusion = |(worker, failure)| Exclusion {
-            worker,
-            state: WorkerState::Excluded,
-            reason: format!("it cannot run a task that {id} can: {failure}"),
-            evidence: Evidence::Unsuitable,
-        };
-        let unsuitable =
-            self.retries.unsuitable_workers(task).into_iter().filter(|&(other, _)| other != worker);
-        for exclusion in unsuitable.map(exclusion).collect::<Vec<_>>() {
-            self.exclude(execution, exclusion, now);
+        let mut unsuitable = self.retries.unsuitable_workers(task);
+        unsuitable.remove(&worker);
+        for (&other, failure) in &unsuitable {
+            self.exclusions.record(
+                Symptom::Unsuitable,
+                other,
+                None,
+                &format!("that {id} can: {failure}"),
+                now,
+            );
+        }
+        if !unsuitable.is_empty() {
+            self.exclusions.review(execution, now);
         }
         self.retries.task_succeeded(task);
         if !is_recomputation {
@@ -241,56 +235,6 @@ impl FaultTracker {
         self.holders_of_lost_inputs.values_mut().for_each(|holders| _ = holders.remove(&worker));
     }
 
-    pub fn worker_keeps_being_lost(
-        &mut self,
-        execution: &mut Execution,
-        worker: WorkerIdx,
-        until: Duration,
-        now: Duration,
-    ) {
-        if execution.workers[worker].is_usable() {
-            let reason = "it has died or restarted repeatedly, and has not stayed up for long since".into();
-            let evidence = Evidence::RepeatedLosses { until };
-            self.exclude(
-                execution,
-                Exclusion { worker, state: WorkerState::Excluded, reason, evidence },
-                now,
-            );
-        }
-    }
-
-    pub fn wants_link_check(&self) -> bool {
-        self.exclusions.broken_links.wants_check
-    }
-
-    /// Excludes one end of each of these links that the job may still use, if it has asked for the check.
-    pub fn links_checked(
-        &mut self,
-        execution: &mut Execution,
-        broken: &[(WorkerId, WorkerId)],
-        now: Duration,
-    ) {
-        if !std::mem::take(&mut self.exclusions.broken_links.wants_check) {
-            return;
-        }
-        let workers = &execution.workers;
-        let links = broken.iter().filter_map(|&(caller, peer)| workers.find(caller).zip(workers.find(peer)));
-        self.exclusions.broken_links.record_check(links, now);
-        self.avoid_broken_links(execution, now);
-    }
-
-    fn avoid_broken_links(&mut self, execution: &mut Execution, now: Duration) {
-        let Some((cleared, exclusions)) = self.exclusions.review_timeouts(&execution.workers, now) else {
-            return;
-        };
-        for worker in cleared {
-            if !execution.workers.is_suspected(worker) {
-                transitions::reinstate(execution, worker, false, now);
-            }
-        }
-        exclusions.into_iter().for_each(|exclusion| self.exclude(execution, exclusion, now));
-    }
-
     /// Pins the retries that are due to workers. Tasks beyond the first `open_stages` stages wait.
     pub fn assign_retries(&self, execution: &mut Execution, open_stages: usize, now: Duration) {
         self.crashes.retry_first(execution, now);
@@ -299,13 +243,7 @@ impl FaultTracker {
 
     /// Deals with broken links, slow attempts, and workers that keep failing or do not ask for tasks.
     pub fn tick(&mut self, execution: &mut Execution, now: Duration) -> Result<(), Failure> {
-        self.avoid_broken_links(execution, now);
-        while let Some(exclusion) = self.exclusions.check_links(&execution.workers, now) {
-            self.exclude(execution, exclusion, now);
-        }
-        if let Some(exclusion) = self.exclusions.check_lost_runs(&execution.workers, now) {
-            self.exclude(execution, exclusion, now);
-        }
+        self.exclusions.review_if_due(execution, now);
         let excluded = self.exclusions.current().map(|(worker, ..)| worker);
         // Most of the workers that are in use may be failing only because those that have recovered are still excluded.
         if let Err(failure) = self.retries.check_progress(&execution.workers, excluded, now)
@@ -313,7 +251,7 @@ impl FaultTracker {
         {
             return Err(failure);
         }
-        self.end_exclusions(execution, now);
+        self.exclusions.end_exclusions(execution, now);
         let slow = speculation::find_slow_attempts(&self.job, execution, &self.retries, now);
         for (task, worker, elapsed) in slow.timed_out {
             // An earlier timeout may have excluded this worker, and so cancelled the attempt.
@@ -393,7 +331,7 @@ impl FaultTracker {
         execution: &mut Execution,
         failed: &FailedAttempt,
         peer: WorkerId,
-        is_timeout: bool,
+        symptom: Symptom,
         error: String,
         now: Duration,
     ) -> Result<(), Failure> {
@@ -408,16 +346,8 @@ impl FaultTracker {
         execution.workers[worker].back_off(now);
         self.retry(execution, task, worker, FailureCause::Unreachable(peer), &error, now)?;
         // A failure to reach a worker that is known to be lost says nothing about the caller.
-        match execution.workers[peer].state().serves_runs() {
-            true if is_timeout => self.exclusions.broken_links.record_timeout((worker, peer), now),
-            true => self.exclusions.record_link_failure(LinkFailure {
-                caller: worker,
-                peer,
-                at: now,
-                is_lost_run: false,
-                error,
-            }),
-            false => {}
+        if execution.workers[peer].state().serves_runs() {
+            self.exclusions.record(symptom, worker, Some(peer), &error, now);
         }
         Ok(())
     }
@@ -438,16 +368,19 @@ impl FaultTracker {
         let Some((input, holder)) = find_input(execution, task, holder, run) else { return Ok(None) };
         let error = error.to_string();
         lineage::delete(execution, vec![input], now);
-        let lost_runs = self.exclusions.lost_runs();
-        if lost_runs.holders().next().is_some() {
-            lost_runs.holders().chain([holder]).for_each(|it| self.run_checks.request(execution, it, now));
+        let earlier_holders = self.exclusions.holders_of_lost_runs();
+        if !earlier_holders.is_empty() {
+            earlier_holders
+                .into_iter()
+                .chain([holder])
+                .for_each(|it| self.run_checks.request(execution, it, now));
         }
-        if lost_runs.keeps_losing_runs(holder, now) {
+        if self.exclusions.keeps_losing_runs(holder, now) {
             self.retries.forget_lost_runs(holder);
         } else {
             self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
         }
-        self.exclusions.record_lost_run(holder, LostRun { task: input, reader: worker, at: now, error });
+        self.exclusions.record(Symptom::LostRun(input), worker, Some(holder), &error, now);
         Ok(Some(holder))
     }
 
@@ -477,7 +410,7 @@ impl FaultTracker {
         holders.insert(holder);
         // If most workers keep losing runs, the first would be lost again before the last had been recomputed.
         if holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS
-            && !self.exclusions.lost_runs().are_widespread(&execution.workers)
+            && !self.exclusions.are_losses_widespread(&execution.workers)
         {
             holders.clear();
             lineage::invalidate_inputs(execution, task, now);
@@ -510,6 +443,10 @@ impl FaultTracker {
         error: &str,
         now: Duration,
     ) -> Result<(), Failure> {
+        self.exclusions
+            .take_new()
+            .into_iter()
+            .for_each(|excluded| self.retries.forget_link_failures(excluded));
         let failures = self.retries.record(task, TaskFailure { worker, cause });
         if failures >= MAX_TASK_FAILURES {
             let worker = execution.workers[worker].id;
@@ -550,37 +487,8 @@ impl FaultTracker {
         error: &str,
         now: Duration,
     ) {
-        if let Some(exclusion) = self.exclusions.record_failure(worker, started, error, now) {
-            self.exclude(execution, exclusion, now);
-        }
-    }
-
-    /// Excludes a worker, unless it is the last usable one or too many are excluded already.
-    fn exclude(&mut self, execution: &mut Execution, exclusion: Exclusion, now: Duration) {
-        let Exclusion { worker, state, evidence, .. } = exclusion;
-        let workers = &execution.workers;
-        let has_room = evidence.is_conclusive() || has_room_for_exclusion(workers);
-        if has_room
-            && workers.any_usable_besides(worker)
-            && transitions::restrict(execution, worker, state, now)
-        {
-            let age = now.saturating_sub(self.job.created);
-            self.exclusions.start(&execution.workers, exclusion, age, now);
-            self.retries.forget_link_failures(worker);
-        }
-    }
-
-    /// Uses excluded workers again when their time is up, or when no other worker is left.
-    fn end_exclusions(&mut self, execution: &mut Execution, now: Duration) {
-        self.exclusions.shorten_if_most_are_excluded(&execution.workers, now);
-        let is_none_usable = execution.workers.usable().next().is_none();
-        let over = self.exclusions.current().filter(|&(_, until, _)| is_none_usable || now >= until);
-        for worker in over.map(|(worker, ..)| worker).collect::<Vec<_>>() {
-            self.exclusions.forget(worker);
-            if !execution.workers.is_suspected(worker) {
-                transitions::reinstate(execution, worker, false, now);
-            }
-        }
+        self.exclusions.record_failure(worker, started, error, now);
+        self.exclusions.review_if_due(execution, now);
     }
 }
 

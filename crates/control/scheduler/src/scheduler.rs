@@ -277,7 +277,7 @@ impl JobScheduler {
     /// repeat the call.
     pub fn worker_keeps_being_lost(&mut self, worker: WorkerId, until: Duration, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
-        self.faults.worker_keeps_being_lost(&mut self.execution, worker, until, now);
+        self.faults.exclusions.exclude_for_restarts(&mut self.execution, worker, until, now);
     }
 
     /// Records that a worker is draining. It gets no new tasks or replicas, but still serves its runs.
@@ -319,7 +319,7 @@ impl JobScheduler {
     pub fn worker_cleared(&mut self, worker: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         if self.execution.workers.clear_suspicion(worker) {
-            let is_excluded = self.faults.exclusions().is_excluded(worker);
+            let is_excluded = self.faults.exclusions.is_excluded(worker);
             transitions::reinstate(&mut self.execution, worker, is_excluded, now);
         }
     }
@@ -342,32 +342,36 @@ impl JobScheduler {
     /// Returns whether attempts have timed out on links that no single worker explains. The caller should then have all
     /// workers check their links, and call [`Self::links_checked`].
     pub fn wants_link_check(&self) -> bool {
-        self.outcome.is_none() && self.faults.wants_link_check()
+        self.outcome.is_none() && self.faults.exclusions.wants_link_check()
     }
 
     /// Records the pairs of live workers that could not reach each other.
     pub fn links_checked(&mut self, broken: &[(WorkerId, WorkerId)], now: Duration) {
         if self.outcome.is_none() {
-            self.faults.links_checked(&mut self.execution, broken, now);
+            let workers = &self.execution.workers;
+            let links =
+                broken.iter().filter_map(|&(caller, peer)| workers.find(caller).zip(workers.find(peer)));
+            self.faults.exclusions.links_checked(links, now);
+            self.faults.exclusions.review(&mut self.execution, now);
         }
     }
 
     /// Sets the complete list of slow workers. Call it before the scheduler starts, and with every tick.
     pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowdown)], now: Duration) {
         if self.outcome.is_none() {
-            self.slow.update(&self.job, &mut self.execution, self.faults.exclusions(), slow, now);
+            self.slow.update(&self.job, &mut self.execution, &self.faults.exclusions, slow, now);
         }
     }
 
     /// Returns the live workers that are excluded for their failures. Slow workers are not among them.
     pub fn excluded_workers(&self) -> impl Iterator<Item = (WorkerId, &ExcludedWorkerReport)> {
-        let current = self.faults.exclusions().current();
-        current.map(|(worker, _, report)| (self.execution.workers[worker].id, report))
+        let current = self.faults.exclusions.current();
+        current.map(|(worker, report)| (self.execution.workers[worker].id, report))
     }
 
     /// Returns whether most workers keep losing the job's runs. It then ends only if it makes them faster than that.
     pub fn keeps_losing_runs(&self) -> bool {
-        self.faults.exclusions().lost_runs().are_widespread(&self.execution.workers)
+        self.faults.exclusions.are_losses_widespread(&self.execution.workers)
     }
 
     /// Returns whether a worker is running an attempt, or holds a run or a replica that the job may still
@@ -515,7 +519,7 @@ impl JobScheduler {
     pub fn report(&self) -> JobReport {
         let receipt = self.outcome.as_ref().and_then(|outcome| Some(&outcome.as_ref().ok()?.receipt));
         let report = self.metrics.report(&self.job, &self.execution, &self.result, receipt);
-        let excluded_workers = self.faults.exclusions().history().to_vec();
+        let excluded_workers = self.faults.exclusions.history().to_vec();
         JobReport { progress: self.progress(), redone: self.redone(), excluded_workers, ..report }
     }
 
@@ -606,7 +610,7 @@ impl JobScheduler {
         let execution = &mut self.execution;
         let mut replicas = Vec::new();
         if execution.graph.writes_files(task) {
-            replicas = self.result.choose_replicas(&execution.workers, self.faults.exclusions(), worker);
+            replicas = self.result.choose_replicas(&execution.workers, &self.faults.exclusions, worker);
         }
         let inputs = execution.inputs_of(task);
         self.metrics.connections.add(worker, &inputs.holders);
