@@ -179,6 +179,8 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Keeping readers at work through a loss](readers-through-a-loss.md) | Merges end without a lost source, and the whole cluster redoes a lost worker's parts. Starting tasks early gained nothing | |
 | [Steady losses](steady-losses.md) | Preempt the cheapest readers. Copying the map's runs lost, and so did splitting tasks to fit between two losses | |
 | [Clean and bad nights, against 0.2.1](nights-after-copies.md) | A bad night takes 0.47 of the time with the default options, and 0.78 with the same plan. Clean nights miss their target | `36714258`, `da14360d` |
+| [Ending a job under steady losses](ending-under-steady-losses.md) | Readers report stalls, a restarted process keeps its runs, and the result's replicas are restored before the commit. Pausing readers was not built | |
+| [One rule for excluding a worker](one-rule-for-blame.md) | One list of incidents, and a limit above twice the median in each role | |
 | [Retrying a link](retrying-links.md) | One timeout excludes nobody, and the excluded workers are a vertex cover of the links that keep failing | |
 
 ## The leader

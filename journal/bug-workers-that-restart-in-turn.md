@@ -1,6 +1,6 @@
 # A job stalls while the workers restart in turn
 
-Bug 152, found by [the distributed audit](audit-runs.md). It is partly fixed.
+Bug 152, found by [the distributed audit](audit-runs.md).
 
 **How it shows.** With a different one of 56 workers killed every 1.5 s, a job of 28 s took 293 s. That is within promise 4.3, but the audit allows 150 s.
 
@@ -10,5 +10,5 @@ Bug 152, found by [the distributed audit](audit-runs.md). It is partly fixed.
 
 **Test.** `a_job_ends_while_the_workers_restart_in_turn` in `crates/control/control/tests/scenarios/jobs.rs`.
 
-**Still open.** [Faster losses](steady-losses.md) stall a job, because recovery takes the slots of waiting readers. On 20 real workers, a job of 13 s did not end in 55 s with a
-restart every 1.2 s. The test is `a_job_ends_while_the_whole_fleet_restarts_sooner_than_it_would_end`, and is expected to fail.
+**Faster losses** still stalled a job after that fix: on 20 real workers, a job of 13 s did not end in 55 s with a restart every 1.2 s.
+[Five more changes](ending-under-steady-losses.md) ended that. The test is `a_job_ends_while_the_whole_fleet_restarts_sooner_than_it_would_end`.

@@ -19,7 +19,7 @@ from typing import NamedTuple
 HERE = Path(__file__).resolve().parent
 README = HERE.parents[1] / "README.md"
 ALLOWED_OUTCOMES = {"fixed": {"holds"}, "open": {"BUG"}, "racy": {"holds", "BUG"}}
-OPEN_BUGS_WITH_RUST_TESTS = {108, 144, 152, 383}
+OPEN_BUGS_WITH_RUST_TESTS = {108, 144, 383}
 CASE_TIMEOUT_S = 1200
 CORES_PER_CASE = 5
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{Consensus, LogWrite, Membership, PersistentState, WriteId};
+use tidewater_control::protocol::CatalogVersion;
 use tidewater_control::{CallId, ControlPlane, CrashCause};
 use tidewater_types::{
     AttemptId, Coverage, FileId, HashRanges, JobId, Member, Redirect, Resource, RunTag, TaskOutput, WorkerId,
@@ -59,6 +60,8 @@ impl Machines {
             slow_resource: None,
             crash: None,
             unsynced: Vec::new(),
+            left_runs: BTreeMap::new(),
+            accepted: BTreeMap::new(),
         });
     }
 
@@ -121,6 +124,10 @@ pub struct Machine {
     pub process: Option<Process>,
     pub disk: Disk,
     pub marker: Marker,
+    /// The runs that the last process has left.
+    pub left_runs: BTreeMap<(JobId, AttemptId), Run>,
+    /// The version at which the job of each attempt or copy was accepted.
+    pub accepted: BTreeMap<(JobId, AttemptId), CatalogVersion>,
     /// The last write that a process was told is durable.
     pub reported_write: Option<WriteId>,
     /// Whether any process has been allowed to vote since this was last cleared.

@@ -260,6 +260,14 @@ impl World {
         for (&file, replica) in &machine.disk.files {
             control.handle(Duration::ZERO, ControlEvent::FileStored { file, owner: replica.owner });
         }
+        let runs = std::mem::take(&mut machine.left_runs);
+        for (&(job, attempt), run) in &runs {
+            self.recorder
+                .count("runs kept through a restart", format_args!("{job} {attempt} on machine {at}"));
+            let accepted = machine.accepted[&(job, attempt)];
+            control
+                .handle(Duration::ZERO, ControlEvent::RunFound { job, accepted, output: run.output.clone() });
+        }
         crash_note.into_iter().for_each(|found| control.handle(Duration::ZERO, found));
         machine.is_off = false;
         machine.process = Some(Process {
@@ -272,7 +280,7 @@ impl World {
             writing: None,
             attempts: BTreeMap::new(),
             activities: BTreeMap::new(),
-            runs: BTreeMap::new(),
+            runs,
             transient_files: BTreeMap::new(),
             dead: BTreeSet::new(),
             membership: None,
@@ -291,6 +299,11 @@ impl World {
     pub fn kill(&mut self, at: usize) {
         self.resume(at);
         let Some(process) = self.machines[at].process.take() else { return };
+        if self.scenario.keeps_runs_through_restarts && !self.machines[at].member.id.is_elastic() {
+            // The others were in its memory.
+            self.machines[at].left_runs =
+                process.runs.into_iter().filter(|((_, run), _)| run.serial % 5 != 0).collect();
+        }
         let Some(write) = process.writing else { return };
         let has_reached_log = self.chance(0.5);
         let update =
@@ -310,6 +323,7 @@ impl World {
         machine.is_off = true;
         machine.marker = Marker::default();
         machine.crash = None;
+        machine.left_runs.clear();
         for (_, undo) in machine.unsynced.drain(..).rev().take_while(|(until, _)| self.now < *until) {
             match undo {
                 Undo::Log(log) => machine.disk.log = log,
@@ -445,7 +459,7 @@ impl World {
                 let (call, _) = process.call_ids.remove(&call_id).expect("one reply to a request");
                 self.transmit(pid.at, || SimEvent::Reply { call, reply: Box::new(reply.clone()) });
             }
-            ControlAction::StartAttempt { plan, task, .. } => {
+            ControlAction::StartAttempt { plan, task, accepted, .. } => {
                 let cancel = Rc::<Cell<bool>>::default();
                 let is_new = process.attempts.insert((task.job, task.attempt), cancel.clone()).is_none();
                 let count = process.attempts.len();
@@ -458,6 +472,7 @@ impl World {
                 if let Some(write) = self.history.writes.get_mut(&task.job) {
                     write.record_plan(&plan);
                 }
+                self.machines[pid.at].accepted.insert((task.job, task.attempt), accepted);
                 self.operations.push((pid, Operation::Attempt { plan, task, cancel }));
             }
             ControlAction::CancelAttempt { job, attempt } => {
@@ -466,7 +481,8 @@ impl World {
             ControlAction::Redirect { job, attempt, redirect } => {
                 process.redirects.entry((job, attempt)).or_default().push(redirect)
             }
-            ControlAction::CopyRun { job, run, holder, .. } => {
+            ControlAction::CopyRun { job, accepted, run, holder } => {
+                self.machines[pid.at].accepted.insert((job, run), accepted);
                 self.operations.push((pid, Operation::CopyRun(job, run, holder)))
             }
             ControlAction::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),

@@ -167,7 +167,7 @@ impl ControlPlane {
             ControlEvent::FileDamaged(file) => self.worker.reconciler.damaged(file),
             ControlEvent::FileDeleted(file) => self.worker.reconciler.gone(file),
             ControlEvent::FetchEnded { file, has_succeeded } => {
-                self.worker.reconciler.fetch_ended(cx, file, has_succeeded)
+                self.worker.fetch_ended(cx, file, has_succeeded)
             }
             ControlEvent::VerificationEnded { file, are_intact } => {
                 self.worker.reconciler.verification_ended(cx, file, are_intact)

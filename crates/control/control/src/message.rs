@@ -15,7 +15,7 @@ use tidewater_consensus::Membership;
 use tidewater_types::format::{self, Build, FormatError, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
     AttemptId, ByteCount, ClusterId, FileId, IoLimits, JobId, Member, Redirect, ResourceProbe, Slowdown,
-    TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId, WorkerLoad,
+    StoredFile, TaskDescription, TaskError, TaskKey, TaskOutput, WorkerId, WorkerLoad,
 };
 
 use crate::channel::Batch;
@@ -255,6 +255,8 @@ pub(crate) enum WorkerCommand {
     JobEnded(JobId),
     /// Lists all the files that are being moved to the worker from their last holders, which are stopping.
     Hurry(Vec<FileId>),
+    /// Fetch a replica of a file of this open job's result, or verify the one that is here.
+    FetchFile(JobId, Box<StoredFile>),
 }
 
 /// Tells an elastic worker what a member would read in its log.
@@ -351,6 +353,12 @@ pub(crate) enum WorkerEvent {
     },
     /// See [`crate::ControlEvent::AttemptStalled`].
     Stalled(JobId, AttemptId),
+    /// Answers [`WorkerCommand::FetchFile`].
+    FetchEnded {
+        job: JobId,
+        file: FileId,
+        has_succeeded: bool,
+    },
 }
 
 /// A worker's disk and memory, as last measured.

@@ -1,6 +1,6 @@
 //! What the scheduler asks its caller to do.
 
-use tidewater_types::{AttemptId, Redirect, WorkerId};
+use tidewater_types::{AttemptId, Redirect, StoredFile, WorkerId};
 
 /// An action that the caller must carry out for the scheduler.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,6 +13,8 @@ pub enum SchedulerAction {
     Redirect(WorkerId, AttemptId, Redirect),
     /// Have `target` copy a run from `holder`, and then call [`crate::JobScheduler::copy_ended`].
     CopyRun { run: AttemptId, holder: WorkerId, target: WorkerId },
+    /// Have the worker fetch a replica of this file, and then call [`crate::JobScheduler::fetch_ended`].
+    FetchFile(WorkerId, Box<StoredFile>),
     /// Delete this attempt's run and the record of it. This action never names a file of the result.
     DropRun(WorkerId, AttemptId),
     /// Have the worker read all its runs of the job, and then call [`crate::JobScheduler::runs_checked`].

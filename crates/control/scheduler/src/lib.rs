@@ -42,7 +42,7 @@
 //! | | `copies` | Which runs are copied to a second worker |
 //! | | `remapping` | When splits are mapped again, to spread their runs over more workers |
 //! | | `splitting` | When a task is split into fragments |
-//! | | `placement`, `result` | The files that stages write, and their replicas |
+//! | | `placement`, `result`, `restoring` | The files that stages write, and their replicas |
 //! | | `metrics` | The counts for the coverage check, the report and the progress bar |
 //! | Entry | `scheduler` | [`JobScheduler`], which passes events to the other modules |
 
@@ -73,6 +73,7 @@ mod preemption;
 mod redirects;
 mod reduce_side;
 mod remapping;
+mod restoring;
 mod result;
 mod retry;
 mod run_checks;

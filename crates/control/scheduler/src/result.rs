@@ -161,12 +161,7 @@ impl ResultTracker {
         let attempts = self.attempts.entry(writer).or_default();
         let serial = u64::from(writer) + *attempts;
         *attempts += 1;
-        let placement = self.placement.get_or_insert_with(|| {
-            let members = workers.iter().filter(|it| !it.id.is_elastic());
-            ReplicaPlacement::from_failure_domains(
-                members.filter_map(|it| Some((it.id, it.failure_domain()?))).collect(),
-            )
-        });
+        let placement = self.placement.get_or_insert_with(|| placement_of(workers));
         let mut holders = Vec::from_iter(Some(workers[writer].id).filter(|id| !id.is_elastic()));
         let local_replicas = holders.len();
         let mut add = |replicas: usize, admits: &dyn Fn(WorkerIdx) -> bool| {
@@ -177,6 +172,29 @@ impl ResultTracker {
         add(self.replicas_wanted, &|worker| exclusions.may_have_recovered(workers, worker));
         add(self.replicas_wanted.min(2), &|worker| is_live_member(&workers[worker]));
         holders.split_off(local_replicas)
+    }
+
+    pub fn lacking_replicas(&self) -> impl Iterator<Item = &StoredFile> {
+        self.iter().filter(|file| file.holders.len() < self.replicas_wanted)
+    }
+
+    /// Chooses a usable worker that `admits` accepts, in a failure domain that has no replica of the file.
+    pub fn choose_new_holder(
+        &mut self,
+        workers: &Workers,
+        file: &StoredFile,
+        admits: impl Fn(WorkerId) -> bool,
+    ) -> Option<WorkerId> {
+        let placement = self.placement.get_or_insert_with(|| placement_of(workers));
+        let usable = |id| admits(id) && workers.find(id).is_some_and(|worker| workers[worker].is_usable());
+        placement.choose(&file.holders, file.holders.len() + 1, file.id.0, usable).pop()
+    }
+
+    /// Records that a live worker has fsynced a replica.
+    pub fn add_holder(&mut self, file: FileId, holder: WorkerId) {
+        let lacking =
+            self.files.values_mut().flatten().filter(|it| it.id == file && !it.holders.contains(&holder));
+        lacking.for_each(|file| file.holders.push(holder));
     }
 
     /// Fails once the remaining workers have been unable to finish the result for too long.
@@ -195,6 +213,13 @@ impl ResultTracker {
         let message = format!("the job was abandoned after {} s in which {cause}", STALL_TIMEOUT.as_secs());
         Err(Failure::new(FailureKind::Faults, message))
     }
+}
+
+fn placement_of(workers: &Workers) -> ReplicaPlacement {
+    let members = workers.iter().filter(|it| !it.id.is_elastic());
+    ReplicaPlacement::from_failure_domains(
+        members.filter_map(|it| Some((it.id, it.failure_domain()?))).collect(),
+    )
 }
 
 fn is_live_member(worker: &WorkerInfo) -> bool {

@@ -24,6 +24,7 @@ use crate::job::JobInfo;
 use crate::layout::GridLayout;
 use crate::metrics::JobMetrics;
 use crate::remapping::Remapper;
+use crate::restoring::ReplicaRestorer;
 use crate::result::ResultTracker;
 use crate::slow::SlowExclusions;
 use crate::{
@@ -53,6 +54,7 @@ pub struct JobScheduler {
     faults: FaultTracker,
     slow: SlowExclusions,
     result: ResultTracker,
+    restorer: ReplicaRestorer,
     metrics: JobMetrics,
     /// The tasks that have given up a slot to another job.
     yielded: BTreeSet<TaskId>,
@@ -89,6 +91,7 @@ impl JobScheduler {
             faults: FaultTracker::new(job.clone()),
             slow: SlowExclusions::default(),
             result: ResultTracker::new(&job.plan.destination, last_stage),
+            restorer: ReplicaRestorer::default(),
             metrics: JobMetrics::new(&job.plan.inputs),
             yielded: BTreeSet::new(),
             extension: Duration::ZERO,
@@ -147,6 +150,13 @@ impl JobScheduler {
     pub fn copy_ended(&mut self, target: WorkerId, run: AttemptId, has_succeeded: bool, now: Duration) {
         let Some(target) = self.find_if_running(target) else { return };
         self.copier.copy_ended(&mut self.execution, target, run, has_succeeded, now);
+    }
+
+    /// Records the end of a [`SchedulerAction::FetchFile`].
+    pub fn fetch_ended(&mut self, target: WorkerId, file: FileId, has_succeeded: bool) {
+        if self.outcome.is_none() && self.restorer.fetch_ended(target, file, has_succeeded) && has_succeeded {
+            self.result.add_holder(file, target);
+        }
     }
 
     /// Returns the next task for a worker. `is_queued` says that all of the worker's slots are busy, so the
@@ -261,6 +271,7 @@ impl JobScheduler {
             self.add_member(member, now);
             if !member.id.is_elastic() {
                 self.recompute_unreplicated_results(now);
+                self.restorer.start_fetches(&mut self.execution, &mut self.result, now);
             }
         }
     }
@@ -333,6 +344,7 @@ impl JobScheduler {
             self.copier.worker_lost(worker);
             self.faults.worker_lost(worker);
             let id = self.execution.workers[worker].id;
+            self.restorer.worker_lost(&self.result, id, now);
             if !id.is_elastic() || self.result.is_holder(id) {
                 self.recompute_unreplicated_results(now);
             }
@@ -408,6 +420,7 @@ impl JobScheduler {
         waves::tick(&mut self.execution, now);
         self.remapper.tick(&mut self.execution, now);
         self.copier.tick(&mut self.execution, now);
+        self.restorer.start_fetches(&mut self.execution, &mut self.result, now);
         redirects::update_all(&mut self.execution, now);
         preemption::preempt_waiting_readers(&mut self.execution, now);
         let open_stages = self.open_stages();

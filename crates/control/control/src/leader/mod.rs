@@ -394,6 +394,9 @@ impl Leader {
                 self.jobs.input_lost(cx, worker, job, attempt, &error)
             }
             WorkerEvent::Stalled(job, attempt) => self.jobs.attempt_stalled(cx, worker, job, attempt),
+            WorkerEvent::FetchEnded { job, file, has_succeeded } => {
+                self.jobs.fetch_ended(worker, job, file, has_succeeded)
+            }
             WorkerEvent::CopyEnded { job, run, has_succeeded } => {
                 self.jobs.copy_ended(cx, worker, job, run, has_succeeded)
             }

@@ -13,7 +13,9 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, ClusterId, JobId, Member, TaskError, TaskOutput, WorkerId, WorkerLoad};
+use tidewater_types::{
+    AttemptId, ClusterId, FileId, JobId, Member, TaskError, TaskOutput, WorkerId, WorkerLoad,
+};
 
 use self::attempts::LocalAttempts;
 use self::crashes::CrashReporter;
@@ -143,6 +145,7 @@ impl Worker {
                 WorkerCommand::CheckLinks(peers) => cx.act(ControlAction::CheckLinks(peers)),
                 WorkerCommand::Slow(slowness) => self.health.slowness = slowness,
                 WorkerCommand::Probe(probe) => cx.act(ControlAction::Probe(probe)),
+                WorkerCommand::FetchFile(job, file) => self.reconciler.fetch_for_job(cx, job, *file),
                 WorkerCommand::Hurry(files) => self.reconciler.hurry(files),
                 WorkerCommand::CurrentVersion { query_id, version } => {
                     self.reconciler.handle_current_version(query_id, version)
@@ -235,6 +238,10 @@ impl Worker {
 
     pub fn run_found(&mut self, job: JobId, accepted: CatalogVersion, output: TaskOutput) {
         self.attempts.run_found(job, accepted, output);
+    }
+
+    pub fn fetch_ended(&mut self, cx: &ControlContext, file: FileId, has_succeeded: bool) {
+        self.reconciler.fetch_ended(cx, &mut self.channel, file, has_succeeded);
     }
 
     pub fn report_stall(&mut self, job: JobId, attempt: AttemptId) {

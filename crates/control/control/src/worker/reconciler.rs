@@ -40,6 +40,8 @@ pub(crate) struct ReplicaReconciler {
     next_sweep: Duration,
     /// The listed replicas to fetch, and the corrupt surplus ones to rebuild.
     fetches: FileQueue,
+    /// The running fetches of [`crate::message::WorkerCommand::FetchFile`].
+    fetches_for_jobs: BTreeMap<FileId, JobId>,
     /// See [`crate::message::WorkerCommand::Hurry`].
     vanishing: BTreeSet<FileId>,
     /// The files that are being moved here, and whose fetch has succeeded.
@@ -119,8 +121,23 @@ impl ReplicaReconciler {
         self.has_changed = true;
     }
 
-    pub fn fetch_ended(&mut self, cx: &ControlContext, file: FileId, has_succeeded: bool) {
+    pub(super) fn fetch_for_job(&mut self, cx: &mut ControlContext, job: JobId, file: StoredFile) {
+        if !self.fetches.is_running(file.id) && self.fetches_for_jobs.insert(file.id, job).is_none() {
+            cx.act(ControlAction::FetchReplica(file));
+        }
+    }
+
+    pub(super) fn fetch_ended(
+        &mut self,
+        cx: &ControlContext,
+        events: &mut Channel<WorkerEvent>,
+        file: FileId,
+        has_succeeded: bool,
+    ) {
         let has_succeeded = has_succeeded && self.has(file);
+        if let Some(job) = self.fetches_for_jobs.remove(&file) {
+            events.push(WorkerEvent::FetchEnded { job, file, has_succeeded });
+        }
         if self.fetches.ended(file, has_succeeded, cx.now) && has_succeeded {
             self.fetched.insert(file);
         }
@@ -199,6 +216,8 @@ impl ReplicaReconciler {
             let mut stored = file.stored();
             stored.holders.retain(|&holder| holder != cx.me);
             let action = match self.state_of(id) {
+                // The end of that fetch causes another sweep.
+                _ if self.fetches_for_jobs.contains_key(&id) => continue,
                 _ if is_listed(cx, file) => ControlAction::FetchReplica(stored),
                 Some(ReplicaState::Surplus) => ControlAction::RebuildReplica(stored),
                 _ => continue,
@@ -252,8 +271,10 @@ impl ReplicaReconciler {
         let moves =
             cx.catalog.tables.moves().filter(|&(file, _)| self.fetched.contains(&file) && self.has(file));
         let received = moves.map(|(file, planned)| (file, planned.planned)).collect();
-        let is_drained =
-            cx.catalog.members.is_draining(cx.me) && self.files.is_empty() && self.fetches.is_idle();
+        let is_drained = cx.catalog.members.is_draining(cx.me)
+            && self.files.is_empty()
+            && self.fetches.is_idle()
+            && self.fetches_for_jobs.is_empty();
         ReplicaReport { missing, received, unlisted, unverified_for, is_drained }
     }
 

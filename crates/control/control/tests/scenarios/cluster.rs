@@ -43,6 +43,7 @@ pub struct Machine {
     pub runs: BTreeSet<(JobId, AttemptId)>,
     /// The output of every run that it has had.
     outputs: BTreeMap<(JobId, AttemptId), TaskOutput>,
+    accepted: BTreeMap<JobId, tidewater_control::protocol::CatalogVersion>,
     pub known_dead: BTreeSet<WorkerId>,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
     pub queries: BTreeSet<JobId>,
@@ -209,6 +210,24 @@ impl TestCluster {
             control.handle(self.now, ControlEvent::FileStored { file, owner });
         }
         self.machines[index].control = Some(control);
+    }
+
+    /// Restarts a worker whose runs are all on its disk.
+    pub fn restart_with_runs(&mut self, index: usize) {
+        let Machine { runs, outputs, accepted, .. } = &mut self.machines[index];
+        let (runs, outputs, accepted) =
+            (std::mem::take(runs), std::mem::take(outputs), std::mem::take(accepted));
+        self.restart(index);
+        let machine = &mut self.machines[index];
+        for &(job, run) in &runs {
+            let found = ControlEvent::RunFound {
+                job,
+                accepted: accepted[&job],
+                output: outputs[&(job, run)].clone(),
+            };
+            machine.control.as_mut().unwrap().handle(self.now, found);
+        }
+        (machine.runs, machine.outputs, machine.accepted) = (runs, outputs, accepted);
     }
 
     pub fn next_id(&mut self) -> u64 {
@@ -405,7 +424,8 @@ impl TestCluster {
                 self.schedule(index, time, Pending::LogWrite(write))
             }
             ControlAction::Reply { call_id, reply } => assert!(self.replies.insert(call_id, reply).is_none()),
-            ControlAction::StartAttempt { plan, plans, task, .. } => {
+            ControlAction::StartAttempt { plan, plans, task, accepted, .. } => {
+                machine.accepted.insert(task.job, accepted);
                 assert!(!machine.due.values().any(|due| matches!(due, Pending::Attempt(..))), "one slot");
                 self.started.push(task.clone());
                 self.reserved_for_plans = plans;
@@ -437,7 +457,10 @@ impl TestCluster {
                 }
             }
             ControlAction::Redirect { .. } => {}
-            ControlAction::CopyRun { job, run, holder, .. } => self.copy_run(index, job, run, holder),
+            ControlAction::CopyRun { job, accepted, run, holder } => {
+                machine.accepted.insert(job, accepted);
+                self.copy_run(index, job, run, holder)
+            }
             ControlAction::DropRun { job, attempt } => _ = machine.runs.remove(&(job, attempt)),
             ControlAction::CheckRuns { job, runs: mut lost } => {
                 lost.retain(|&run| !machine.runs.contains(&(job, run)));

@@ -594,18 +594,55 @@ fn jobs_that_share_the_slots_still_end_within_twice_their_bounds_and_an_hour() {
 
 #[test]
 fn a_job_ends_while_the_workers_restart_in_turn() {
-    check_job_ends_with_a_restart_every(1500);
+    check_job_ends_with_a_restart_every(1500, TestCluster::restart);
 }
 
-/// This is bug 152, which is open.
 #[test]
-#[should_panic(expected = "the job has stalled")]
 fn a_job_ends_while_the_whole_fleet_restarts_sooner_than_it_would_end() {
-    check_job_ends_with_a_restart_every(400);
+    check_job_ends_with_a_restart_every(400, TestCluster::restart);
+}
+
+#[test]
+fn a_job_ends_while_the_whole_fleet_restarts_and_keeps_its_runs() {
+    check_job_ends_with_a_restart_every(400, TestCluster::restart_with_runs);
+}
+
+#[test]
+fn a_restart_costs_only_the_running_attempt_and_leaves_no_runs_behind() {
+    let mut cluster = TestCluster::new(3);
+    let job = cluster.submit(plan(60, 500, None));
+    let follower = cluster.follower();
+    cluster.run_until(20 * SECOND, |cluster| cluster.machines[follower].runs.len() == 10);
+    cluster.restart_with_runs(follower);
+    assert!(cluster.finish(job).redone.tasks <= 4);
+
+    let job = cluster.submit(plan(60, 500, None));
+    cluster.run_for(3 * SECOND);
+    cluster.machines[follower].is_paused = true;
+    cluster.finish(job);
+    cluster.restart_with_runs(follower);
+    assert!(!cluster.machines[follower].runs.is_empty());
+    cluster.run_until(10 * SECOND, |cluster| cluster.machines[follower].runs.is_empty());
+}
+
+/// Every holder of the first files restarts during the last stage.
+#[test]
+fn files_of_the_result_are_not_computed_again_while_their_holders_restart_in_turn() {
+    let mut cluster = TestCluster::new(7);
+    let leader = cluster.leader().unwrap();
+    let mut plan = plan(7, 1000, Some("saved"));
+    plan.exchanges[0].ranges = 140;
+    let job = cluster.submit(plan);
+    for worker in (0..7).filter(|&worker| worker != leader) {
+        cluster.run_for(3 * SECOND);
+        cluster.restart_with_runs(worker);
+    }
+    let redone = cluster.finish(job).stages[1].redone;
+    assert!(redone <= 24, "{redone}");
 }
 
 /// The distributed audit allows a call 150 s.
-fn check_job_ends_with_a_restart_every(gap_ms: u32) {
+fn check_job_ends_with_a_restart_every(gap_ms: u32, restart: fn(&mut TestCluster, usize)) {
     let mut cluster = TestCluster::new(56);
     let leader = cluster.leader().unwrap();
     let mut plan = plan(56, 3000, None);
@@ -617,7 +654,7 @@ fn check_job_ends_with_a_restart_every(gap_ms: u32) {
     let job = cluster.submit(plan);
     for worker in (0..56).filter(|&worker| worker != leader).cycle().take(150_000 / gap_ms as usize) {
         cluster.run_for(gap_ms * MS);
-        cluster.restart(worker);
+        restart(&mut cluster, worker);
     }
     let state = cluster.report(ClientRequest::Job(job)).state;
     assert_ne!(state, JobState::Failed);

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, Coverage, JobPlan, Redirect, WorkerId};
+use tidewater_types::{AttemptId, Coverage, JobPlan, Redirect, StoredFile, WorkerId};
 
 pub use self::attempts::{Attempts, RunningAttempt};
 pub use self::batch_inputs::BatchInputs;
@@ -444,6 +444,10 @@ impl Execution {
             target: self.workers[target].id,
         };
         self.actions.push_back(action);
+    }
+
+    pub fn fetch_file(&mut self, target: WorkerId, file: StoredFile) {
+        self.actions.push_back(SchedulerAction::FetchFile(target, file.into()));
     }
 
     pub fn check_runs(&mut self, holder: WorkerIdx) {

@@ -430,6 +430,14 @@ impl SimCluster {
                     let copied = Event::Copied { run, holder: holder.0 as usize, target: target.0 as usize };
                     self.after(self.copy_ms + hash(run) % 50, copied);
                 }
+                SchedulerAction::FetchFile(target, file) => {
+                    let machine = &self.machines[target.0 as usize];
+                    self.scheduler.fetch_ended(
+                        target,
+                        file.id,
+                        machine.is_alive && machine.health == Health::Healthy,
+                    );
+                }
                 // No job may depend on the answer.
                 SchedulerAction::CheckRuns(_) => {}
                 SchedulerAction::DropRun(worker, run) => {

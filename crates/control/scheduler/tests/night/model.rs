@@ -296,6 +296,9 @@ impl Cluster {
                     let [holder, target] = [holder, target].map(|worker| worker.0 as usize);
                     self.copies.push(SimCopy { run, holder, target, left_s: cost_s });
                 }
+                SchedulerAction::FetchFile(target, file) => {
+                    self.scheduler.fetch_ended(target, file.id, !self.machines[target.0 as usize].is_dead)
+                }
                 SchedulerAction::DropRun(..) | SchedulerAction::CheckRuns(_) => {}
             }
         }

@@ -334,6 +334,14 @@ impl JobManager {
         }
     }
 
+    pub fn fetch_ended(&mut self, worker: WorkerId, id: JobId, file: FileId, has_succeeded: bool) {
+        if let Some(job) = self.running.get_mut(&id) {
+            job.update_schedule(|schedule| schedule.fetch_ended(worker, file, has_succeeded));
+            // The list of holders may have changed.
+            job.replica_check = None;
+        }
+    }
+
     pub fn runs_checked(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, lost: &[AttemptId]) {
         if let Some(job) = self.running.get_mut(&id) {
             job.schedule.runs_checked(worker, lost, cx.uptime);
@@ -546,6 +554,9 @@ impl JobManager {
                             target,
                             WorkerCommand::CopyRun { job: id, accepted: job.accepted, run, holder },
                         )
+                    }
+                    SchedulerAction::FetchFile(worker, file) => {
+                        sessions.send(worker, WorkerCommand::FetchFile(id, file))
                     }
                     SchedulerAction::CheckRuns(worker) => sessions.send(worker, WorkerCommand::CheckRuns(id)),
                     SchedulerAction::DropRun(worker, attempt) => {

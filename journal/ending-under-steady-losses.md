@@ -1,0 +1,56 @@
+# Ending a job under steady losses
+
+## The problem
+
+On 20 workers, the rollup takes 12 to 14 s. With a worker restarted every 1.05 s, which is 60% of them in that time, it did not end in 50 s.
+[An earlier entry](steady-losses.md) blamed the killing of waiting readers, and proposed to pause them.
+
+We drew each worker's attempts on a time line, from the leader's log. Each fix uncovered the next cause.
+
+| What the time line showed | Cause | Change |
+|---|---|---|
+| At each loss, 13 readers were killed half a second after they had started, to run one map task each. That threw away 270 slot-seconds, and 137 were useful | The leader took every reader for stalled. But those that it spared took only 2.0 to 2.8 s, against 2.0: they had other sources to read, or had read the lost one | A reader gives the lost source's buffers to the others, and **reports when it has stalled.** Until then it counts as 0.15 of a stalled one. A preemption is also charged for the change of stage. 55 slot-seconds were then thrown away, and 271 useful |
+| The last few tasks never ended | They were split in two steps. Each loss took a fragment, whose inputs had to be mapped again | No task is split in two steps while losses are closer together than 0.7 of its time |
+| The group stage went back to the map again and again | A run lost its holder, and then its copy before that was copied again. Three failed copies from a dead holder also gave a run up for good | Two copies while losses follow each other. A loss clears the failures |
+| The job succeeded, and then ran one group task after another for 20 s | A restart struck the worker from the result's holders, though it still had the files. Most files were down to two replicas, so each loss cost a task | A file that loses a replica before the commit **gets another.** A holder that has returned only verifies its own |
+| Mapping again took 37% of all slots | The worker that is restarted has been up longest, and holds twice the mean share of the runs | **A restarted process keeps its runs** |
+
+## Each change by itself
+
+These are runs of `bad_night.py` with a direct exchange, on a machine whose load was 140 in the first round and 245 in the second. Undisturbed nights took 14.2 and 15.7 s.
+Every job that ended was exact. To time replaced workers, a wrapper deleted each victim's runs.
+
+| Seconds | A loss every 1.05 s | Every 2.1 s |
+|---|---|---|
+| Before | no end in 50 | |
+| All changes | 21.6, 27.7 | 17.4, 21.0 |
+| The runs are deleted | 44.7, 44.0 | 23.0, 35.0 |
+| Deleted, and the victims are drawn at random | 35.4, 43.4 | |
+| Deleted, and every reader counts as stalled | no end, no end | |
+| Deleted, and one copy | no end, no end | |
+| Deleted, and no replica is restored (an earlier round) | no end | 28.5, 30.3 |
+| Deleted, and tasks are split in two steps | 49.9, no end | 21.8, 26.3 |
+| Deleted, and no task starts while a run is missing | 41.8, 46.5 | 22.8, 35.7 |
+
+These runs kept tasks whole at both rates. Splitting was better at the lower one, so the limit was moved between them.
+
+## Options that were not built
+
+**Pausing a reader.** Its executor holds the slot's memory, so on a small worker it would have to write about 30 MB to the disk and read them back. We estimate 0.5 s for that on
+this rig, to run a map task of 0.2 to 0.45 s. The readers that are still killed had worked for about as long.
+
+**Ending a reader early, with the buckets that it has finished.** A task here has one span, so it has finished none.
+
+## Keeping runs
+
+A run that is wholly in its own file gets a trailer that describes it. The trailer's checksum is seeded with the machine's boot id and the build, because runs are neither fsynced nor
+versioned. It names the log entry that accepted the job, because a job that is submitted again has the same id and the same attempts. The new process reports such runs as a worker that was wrongly declared dead does.
+
+A separate list of runs was the first design. It would have to be kept in step with every deletion, and a trailer goes with its file.
+
+Runs that are partly in memory are lost, which on a large worker is most of them. So are an elastic worker's.
+
+## Wrong guesses
+
+- Starting tasks while a run is missing gained nothing before, because they waited for its sizes. They now estimate those and read the rest, and under steady losses it still gains nothing.
+- The risk of a loss grew without limit, so after about 40 losses the map's runs were copied too, which crowded out the copies that matter. It is now capped.
