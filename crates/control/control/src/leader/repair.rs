@@ -37,7 +37,7 @@ const MOVE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MOVE_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_MOVES_IN_ENTRY: usize = 1024;
 const MAX_MOVES_TO_WORKER: usize = 32;
-/// The limit while a target finishes that many between two passes, and so waits for the leader most of the time. A few
+/// The limit while a target finishes half that many between two passes, and so waits for the leader most of the time. A few
 /// members that hold the results of thousands of elastic workers have very many small files.
 const MAX_MOVES_TO_FAST_WORKER: usize = 256;
 /// A search for a target fails if the pass has already filled the workers that could take the file. It then visits
@@ -133,8 +133,9 @@ impl Repair {
             *finished_by.entry(planned.to).or_default() += 1;
         }
         if let Some(most) = finished_by.into_values().max() {
+            // A move can take two passes to come round, so each pass may see only half of them.
             self.max_moves_to_worker =
-                if most < MAX_MOVES_TO_WORKER { MAX_MOVES_TO_WORKER } else { MAX_MOVES_TO_FAST_WORKER };
+                if 2 * most < MAX_MOVES_TO_WORKER { MAX_MOVES_TO_WORKER } else { MAX_MOVES_TO_FAST_WORKER };
         }
         if mem::take(&mut self.has_changed) {
             self.propose_moves(cx, sessions, placement);
