@@ -104,7 +104,11 @@ fn a_remembered_table_needs_no_flag_and_keeps_its_files_when_it_is_dropped() {
     cluster.run(&["run", "SELECT 1 AS n", "--output", &path, "--output-format", "delta"]).succeeded();
     let mut remember = cluster.command(&["run", "CREATE TABLE d USING delta LOCATION 'lake'"]);
     Running::start(remember.current_dir(cluster.path(""))).wait().succeeded();
-    rows(&cluster, "INSERT INTO d VALUES (2), (3); DELETE FROM d WHERE n = 1");
+    for _ in 0..2 {
+        cluster.run(&["run", "INSERT INTO d VALUES (2), (3)", "--request-id", "once"]).succeeded();
+    }
+    cluster.run(&["run", "DELETE FROM d", "--detach"]).ended_with(2, "lake table");
+    rows(&cluster, "DELETE FROM d WHERE n = 1");
     assert_eq!(rows(&cluster, "SELECT sum(n) FROM D"), "5");
     run(&cluster, "CREATE TABLE e LOCATION '/no/such/folder'").ended_with(2, "/no/such/folder");
     run(&cluster, "DROP TABLE d; SELECT * FROM d").ended_with(2, "no table");

@@ -57,9 +57,6 @@ impl CheckedQuery {
     /// Returns whether a lake table has recorded this request, which need not be possible to plan any more. It fails if a
     /// different request had the id.
     pub async fn was_committed(&mut self, client: Option<&Client>) -> Result<bool> {
-        if self.identity.repeatable {
-            _ = self.resolve_names(client).await;
-        }
         let Some(path) = self.changed_path().filter(|_| self.identity.repeatable) else { return Ok(false) };
         let id = commit_id(self.identity.id);
         let recorded = async {

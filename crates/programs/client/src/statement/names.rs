@@ -25,8 +25,8 @@ impl CheckedQuery {
         Ok(())
     }
 
-    /// Afterwards, each table has a path or is the cluster's own.
-    pub(super) async fn resolve_names(&mut self, client: Option<&Client>) -> Result<()> {
+    /// Afterwards, each table has a path or is the cluster's own. Binding does this too.
+    pub async fn resolve_names(&mut self, client: Option<&Client>) -> Result<()> {
         let Some(client) = client else {
             return match self.kind() {
                 StatementKind::Define { .. } => {

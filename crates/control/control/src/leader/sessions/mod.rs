@@ -8,7 +8,9 @@ mod briefings;
 mod congestion;
 mod elastic;
 mod false_deaths;
+mod heartbeats;
 mod liveness;
+mod session;
 mod suspicion;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,23 +19,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_memory::DiskReserve;
-use tidewater_types::format::Build;
 use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
 use self::briefings::Briefings;
 use self::congestion::{Congestion, Lateness};
-use self::elastic::{Admission, ElasticFleet};
+use self::elastic::ElasticFleet;
 use self::false_deaths::FalseDeaths;
+pub(super) use self::heartbeats::HeartbeatOutcome;
 use self::liveness::Liveness;
+pub(super) use self::session::Session;
+use self::session::SessionPhase;
 pub(super) use self::suspicion::busy_heartbeat_interval;
 use self::suspicion::{SUSPICION_TIMEOUT, Silence, Suspects};
-use super::repair::DISK_RESERVE;
 use super::slow::SlowWorkerDetector;
 use crate::channel::Channel;
 use crate::context::ControlContext;
 use crate::message::{
-    CommandBatch, ElasticCommand, ElasticMessage, HealthReport, Heartbeat, SessionId, SessionMessage,
-    ShutdownUrgency, WorkerCommand, WorkerEvent, WorkerResources,
+    CommandBatch, ElasticCommand, HealthReport, SessionId, SessionMessage, ShutdownUrgency, WorkerCommand,
+    WorkerResources,
 };
 use crate::repeated_sources::RepeatedSources;
 
@@ -67,98 +70,6 @@ pub(super) struct Sessions {
     ready: usize,
     /// The sum of `memory_size` over all sessions.
     memory_size: usize,
-}
-
-pub(super) struct Session {
-    pub session_id: SessionId,
-    incarnation: u64,
-    /// The worker's previous incarnation, whose heartbeats may still arrive.
-    previous_incarnation: Option<u64>,
-    channel: Channel<WorkerCommand>,
-    pub sources: RepeatedSources,
-    /// The memory that the unacknowledged commands take.
-    memory_size: usize,
-    last_heartbeat_at: Duration,
-    heartbeat_interval: Duration,
-    /// Whether a peer has failed to connect to the worker since its last heartbeat.
-    has_refused: bool,
-    lateness: Lateness,
-    phase: SessionPhase,
-    /// The latest replica check that the worker has answered, or that began before this session.
-    pub last_replica_check: u64,
-    /// See [`WorkerEvent::UnverifiedFor`].
-    pub unverified_for: Vec<WorkerId>,
-    pub votes: bool,
-    /// Whether the worker runs another build than the leader, and so takes no part in computing its jobs.
-    has_other_build: bool,
-    pub build: Build,
-    /// It is `None` until a heartbeat of this session has arrived.
-    pub source_hash: Option<u64>,
-    stop: Option<ShutdownUrgency>,
-    /// The replica check that was sent to all members after this one had begun to stop.
-    pub stop_check: Option<u64>,
-    pub resources: WorkerResources,
-    disk_reserve: DiskReserve,
-    /// The attempts that were started in this session and have not ended.
-    pub attempts: BTreeSet<(JobId, AttemptId)>,
-    /// The cancelled attempts from an earlier session that still occupy slots.
-    pub stopping: BTreeSet<(JobId, AttemptId)>,
-    /// The files that the worker should hold and does not, sorted by id.
-    missing: Vec<FileId>,
-    /// The latest [`WorkerEvent::Drained`].
-    is_drained: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum SessionPhase {
-    /// The worker's heartbeats arrive, but it has not yet shown that it receives commands.
-    Opening,
-    /// The worker is reporting the output that it holds.
-    Syncing,
-    Ready,
-}
-
-pub(super) enum HeartbeatOutcome {
-    Nothing,
-    /// The worker has restarted. This is the session of its previous process.
-    Restarted(Box<Session>),
-    Events {
-        is_first: bool,
-        events: Vec<WorkerEvent>,
-    },
-}
-
-impl Session {
-    pub fn is_up(&self) -> bool {
-        self.phase > SessionPhase::Opening
-    }
-
-    pub fn is_ready(&self) -> bool {
-        self.phase == SessionPhase::Ready
-    }
-
-    /// Whether the worker is ready and not stopping, so that it may be given new replicas.
-    pub fn is_active(&self) -> bool {
-        self.is_ready() && self.stop.is_none()
-    }
-
-    pub fn is_late(&self) -> bool {
-        self.lateness.is_late()
-    }
-
-    /// Returns the free space that the worker's store lets replicas take.
-    pub fn room_for_replicas(&self) -> ByteCount {
-        let reserve = self.disk_reserve.on_disk_of(self.resources.disk_size).max(DISK_RESERVE);
-        ByteCount(self.resources.free_disk.0.saturating_sub(reserve.0))
-    }
-
-    pub fn is_missing(&self, file: FileId) -> bool {
-        self.missing.binary_search(&file).is_ok()
-    }
-
-    pub fn is_drained(&self) -> bool {
-        self.is_drained
-    }
 }
 
 impl Sessions {
@@ -343,120 +254,6 @@ impl Sessions {
         if let Some(session) = self.sessions.get_mut(&worker) {
             session.is_drained = is_drained;
         }
-    }
-
-    pub fn handle_heartbeat(
-        &mut self,
-        cx: &mut ControlContext,
-        worker: WorkerId,
-        heartbeat: Heartbeat,
-    ) -> HeartbeatOutcome {
-        // A worker that restarted with other resources is silent until it has applied its new record, which may be before
-        // this leader has. Jobs would then keep the old figures for it. It repeats its heartbeat at every tick.
-        let opens_session =
-            self.get(worker).is_none_or(|session| session.incarnation != heartbeat.incarnation);
-        if opens_session && cx.consensus.has_unapplied_resources(worker) {
-            return HeartbeatOutcome::Nothing;
-        }
-        if worker.is_elastic() && !self.handle_lease_request(cx, worker, &heartbeat) {
-            return HeartbeatOutcome::Nothing;
-        }
-        let Some(session) = self.sessions.get_mut(&worker) else {
-            if self.liveness.stop_awaiting(worker) {
-                if self.liveness.is_reported_dead(worker) {
-                    self.declare(cx, [(worker, true)].into());
-                }
-                self.open(cx, worker, heartbeat.incarnation, None);
-            } else if heartbeat.stopping.is_some() {
-                cx.send(worker, SessionMessage::ShutdownAck { incarnation: heartbeat.incarnation });
-            } else {
-                self.liveness.record_return(worker, heartbeat.incarnation);
-            }
-            return HeartbeatOutcome::Nothing;
-        };
-        if session.incarnation != heartbeat.incarnation {
-            if session.previous_incarnation == Some(heartbeat.incarnation) && session.is_up() {
-                return HeartbeatOutcome::Nothing;
-            }
-            tracing::warn!(%worker, "restarted");
-            let previous_incarnation = Some(session.incarnation);
-            let ended = self.close(worker);
-            if let Some((known, record)) = cx.roster.get_mut(&worker).zip(heartbeat.lease_request) {
-                *known = *record;
-            }
-            self.open(cx, worker, heartbeat.incarnation, previous_incarnation);
-            return ended
-                .map_or(HeartbeatOutcome::Nothing, |session| HeartbeatOutcome::Restarted(Box::new(session)));
-        }
-        session.last_heartbeat_at = cx.uptime;
-        session.has_refused = false;
-        session.heartbeat_interval = heartbeat.interval.min(SUSPICION_TIMEOUT);
-        session.votes = heartbeat.votes;
-        session.build = heartbeat.build;
-        session.has_other_build = (heartbeat.build, heartbeat.source_hash) != (cx.build, cx.source_hash);
-        if session.source_hash.replace(heartbeat.source_hash).is_none() && session.has_other_build {
-            tracing::warn!(%worker, "runs another build than the leader, and gets no tasks");
-        }
-        session.resources = heartbeat.resources;
-        session.stop = session.stop.max(heartbeat.stopping);
-        if heartbeat.session_id != session.session_id {
-            return HeartbeatOutcome::Nothing;
-        }
-        let is_first = session.phase == SessionPhase::Opening;
-        session.phase = session.phase.max(SessionPhase::Syncing);
-        let events = session.channel.receive(heartbeat.batch);
-        let left = session.channel.unacknowledged().map(WorkerCommand::memory_size).sum();
-        self.memory_size -= mem::replace(&mut session.memory_size, left) - left;
-        // A syncing worker is acknowledged at once, because it cannot send more than one window until then.
-        if session.channel.has_unsent() || (!session.is_ready() && !events.is_empty()) {
-            self.due.insert(worker);
-        }
-        HeartbeatOutcome::Events { is_first, events }
-    }
-
-    /// Answers an elastic worker that asks for that, and admits it if it has no session. Returns whether the heartbeat
-    /// concerns a session that was open already.
-    fn handle_lease_request(
-        &mut self,
-        cx: &mut ControlContext,
-        worker: WorkerId,
-        heartbeat: &Heartbeat,
-    ) -> bool {
-        let incarnation = heartbeat.incarnation;
-        let Some(record) = heartbeat.lease_request.as_deref().filter(|record| record.id == worker) else {
-            return self.get(worker).is_some_and(|session| session.incarnation == incarnation);
-        };
-        let admission = match cx.roster.get(&worker) {
-            Some(known) if known.address == record.address => {
-                self.due.insert(worker);
-                return true;
-            }
-            Some(known) => Admission::Refuse(format!(
-                "the worker at {} has the same id: use another port",
-                known.address
-            )),
-            None if heartbeat.stopping.is_some() && self.elastic.has_departed(worker) => {
-                cx.send_at(record.address.clone(), worker, SessionMessage::ShutdownAck { incarnation });
-                return false;
-            }
-            None => self.elastic.admit(cx, record, heartbeat.session_id == SessionId::default()),
-        };
-        match admission {
-            Admission::Admit => {
-                tracing::info!(%worker, address = record.address, "admitted an elastic worker");
-                cx.roster.insert(worker, record.clone());
-                self.open(cx, worker, incarnation, None);
-            }
-            Admission::Defer => {}
-            Admission::Refuse(reason) => {
-                tracing::warn!(address = record.address, reason, "refused an elastic worker");
-                cx.send_outside_session(
-                    record.address.clone(),
-                    ElasticMessage::Refused { incarnation, reason },
-                );
-            }
-        }
-        false
     }
 
     /// Applies a membership change, and returns the sessions of the workers that have left.

@@ -1,0 +1,93 @@
+//! Recognizes a request whose id has been used before.
+
+use tidewater_client::{CheckedQuery, Client, ExplainMode, InputFingerprint};
+use tidewater_types::{Failure, FailureKind};
+
+use super::QueryRun;
+use crate::commands::other_attempts::OtherAttempts;
+use crate::error::{Error, PUBLICATION, Result};
+use crate::terminal::note;
+
+impl QueryRun<'_> {
+    /// A lake table remembers its own request ids. Returns whether it has this one, which then counts as a success.
+    pub(super) async fn is_lake_change_done(&mut self, query: &mut CheckedQuery) -> Result<bool> {
+        if self.args.detach {
+            return Err(Failure::invalid(
+                "--detach cannot change a lake table, whose commit the client makes",
+            )
+            .into());
+        }
+        self.tracker.expect_no_final_job();
+        self.monitor.expect_no_final_job();
+        let path = query.changed_path().unwrap_or_default();
+        self.tracker.set_output(path.split('#').next().unwrap_or(path).as_ref());
+        let client = self.args.cluster.as_ref().map(|cluster| self.connect(cluster)).transpose()?;
+        if query.explain_mode() == ExplainMode::Plan || !query.was_committed(client.as_ref()).await? {
+            return Ok(false);
+        }
+        PUBLICATION.record_published();
+        self.monitor.succeed_locally(Some(0));
+        note("The table records that this request has changed it, so nothing new runs.");
+        Ok(true)
+    }
+
+    pub(super) fn other_attempts<'a>(&'a self, request_id: &'a str) -> OtherAttempts<'a> {
+        let cluster = self.args.cluster.as_ref().map(|cluster| (self.connect(cluster), request_id));
+        OtherAttempts { monitor: &self.monitor, cluster, new_request: self.new_request }
+    }
+
+    /// Whether the command asks only for an output, and this very request had written that before it began.
+    pub(super) fn has_nothing_left_to_do(&self) -> bool {
+        let asks_for_more = self.save.is_some() || self.monitor.format().is_some() || self.args.detach;
+        self.monitor.was_written_before() && self.monitor.request().is_some() && !asks_for_more
+    }
+
+    pub(super) fn skip_published_request(&mut self) -> Result<()> {
+        PUBLICATION.record_published();
+        self.tracker.speak_for_earlier_attempt();
+        self.monitor.expect_no_final_job();
+        self.monitor.succeed_locally(None);
+        note("This request has written its output before, so nothing new runs.");
+        match self.monitor.format() {
+            Some(_) => {
+                Err(Failure::invalid("the rows cannot be printed again, since the query reads its output")
+                    .into())
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Succeeds if a request whose planning failed with `cause` is a retry of one that was accepted.
+    pub(super) async fn recognize_unplanned(
+        &mut self,
+        client: &Client,
+        sql: &str,
+        cause: Failure,
+    ) -> Result<()> {
+        let fingerprint = CheckedQuery::fingerprint_unplanned(
+            client,
+            sql,
+            self.environment(),
+            &self.options(),
+            self.planner(),
+            &cause,
+        )
+        .await?;
+        let is_unreadable = fingerprint.input == InputFingerprint::Unreadable;
+        match client.recognize(self.name.id, fingerprint).await {
+            Ok(true) => self.is_retry = true,
+            Ok(false) => return Err(cause.into()),
+            // The input's storage is down or hangs, so this may be a retry of a job that has succeeded.
+            Err(tidewater_client::Error::Failed(_))
+                if is_unreadable && matches!(cause.kind, FailureKind::Faults | FailureKind::Refused) =>
+            {
+                return Err(Error::Unknown(format!("the input cannot be compared with the job's: {cause}")));
+            }
+            Err(tidewater_client::Error::Failed(refusal)) if is_unreadable => {
+                return Err(Failure::new(refusal.kind, format!("{cause}.\nAlso, {refusal}")).into());
+            }
+            Err(error) => return Err(error.into()),
+        }
+        self.monitor.bind_to_accepted_job(client, Some(fingerprint)).await
+    }
+}
