@@ -1,7 +1,9 @@
-//! Scans a split of a table, without the row groups and the rows that its first filter rules out.
+//! Scans a split of a table, without the row groups and the rows that its first filter or its joins rule out.
 
 use tidewater_datasource::{RowFilter, ScanOutput, SplitScan};
-use tidewater_expr::{AggregateQuery, NamedExpr, PruningPredicate, RowEvaluator, ScalarExpr, schema_of};
+use tidewater_expr::{
+    AggregateQuery, NamedExpr, Operation, PruningPredicate, RowEvaluator, ScalarExpr, schema_of,
+};
 use tidewater_memory::OperatorBudgets;
 use tidewater_physical_plan::{Branch, Operator, Source};
 use tidewater_types::{JobInput, Split, TaskError, TaskStats};
@@ -10,6 +12,8 @@ use crate::context::TaskContext;
 use crate::next_split::NextSplit;
 use crate::pipeline::Pipeline;
 use crate::stage::Output;
+
+const MAX_KEY_CONDITIONS: usize = 16;
 
 pub struct TableScan<'a> {
     pub attempt: &'a TaskContext<'a>,
@@ -32,7 +36,18 @@ impl TableScan<'_> {
         if let Some(columns) = self.columns_for_extremes() {
             scan = scan.with_only_extremes_of(columns);
         }
-        match self.pruning(pipeline) {
+        let Some(keys) = pipeline.key_conditions(&branch.operators) else {
+            return scan.with_pruning(Box::new(|_| false));
+        };
+        let predicate = |condition| PruningPredicate::for_filter(schema_of(&branch.columns), &condition);
+        let and = |left, right| ScalarExpr::Apply(Operation::Binary("AND".into()), vec![left, right]);
+        match self
+            .filter(pipeline)
+            .into_iter()
+            .chain(keys.into_iter().take(MAX_KEY_CONDITIONS))
+            .reduce(and)
+            .map(predicate)
+        {
             Some(pruning) => scan.with_pruning(Box::new(move |bounds| pruning.may_match(bounds))),
             None => scan,
         }
@@ -101,14 +116,13 @@ impl TableScan<'_> {
     }
 
     /// The filter may come after scalar subqueries, whose values are known by now.
-    fn pruning(&self, pipeline: &Pipeline) -> Option<PruningPredicate> {
+    fn filter(&self, pipeline: &Pipeline) -> Option<ScalarExpr> {
         let (subqueries, values) = pipeline.leading_constants();
         let filter: &NamedExpr = match self.branch.operators.get(subqueries) {
             None => self.aggregation?.0.filter.as_ref()?,
             Some(Operator::Project { filter, .. }) => filter.as_ref()?,
             Some(_) => return None,
         };
-        let filter = filter.scalar.with_constants(self.branch.columns.len(), &values);
-        Some(PruningPredicate::for_filter(schema_of(&self.branch.columns), &filter))
+        Some(filter.scalar.with_constants(self.branch.columns.len(), &values))
     }
 }

@@ -99,6 +99,14 @@ def run_cases(tidewater, folder, seeds, tally):
         if outcome.returncode != 0 or found != wanted:
             print(f"\nTIDEWATER_SEED={seed}: {len(found)} rows for {len(wanted)}. {outcome.stderr[-400:]}\n  {sql}\n  {', '.join(map(str, columns))}")
 
+    for column in columns:
+        first = random.randrange(ROWS)
+        keys = f"SELECT {column.name} FROM t WHERE row BETWEEN {first} AND {first + random.choice([0, 5, 50])}"
+        sql = f"SELECT DISTINCT row FROM t {random.choice(['', 'SEMI'])} JOIN ({keys}) k USING ({column.name}) ORDER BY 1"
+        outcome = tidewater("run", sql, *source, "--format", "csv")
+        wanted = [str(row) for row, in database.sql(sql).fetchall()]
+        assert (outcome.returncode, outcome.stdout.split()[1:]) == (0, wanted), f"TIDEWATER_SEED={seeds[0]}: {sql} {column} {outcome.stderr}"
+
 
 def main(binary, scratch, first, count):
     def tidewater(*arguments):

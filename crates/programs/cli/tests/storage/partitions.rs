@@ -66,6 +66,17 @@ upload('in'); upload('csv')"#,
     let reads_of = |day| requests.lock().matches(day).count();
     assert_eq!(reads_of("2027-01-01"), 3, "a pruned file is read only by the client, for its footer");
     assert!(reads_of("2027-01-02") > 3);
+
+    // Only the job knows the day here. CSV has no statistics, so its folders must do the pruning.
+    let days = "(VALUES (DATE '2027-01-02'), (NULL)) AS days(day)";
+    for source in
+        [format!("t WHERE day = (SELECT max(day) FROM {days})"), format!("t JOIN {days} USING (day)")]
+    {
+        let (rows, report) =
+            answer(&cluster, &format!("SELECT sum(n) FROM {source}"), &["--table", "t=s3://lake/csv"]);
+        assert_eq!(rows, ["180300"], "{source}");
+        assert_eq!(report["input"]["rows"], 300, "{source}");
+    }
 }
 
 #[test]

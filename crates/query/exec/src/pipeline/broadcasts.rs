@@ -13,6 +13,7 @@ use tidewater_join::BuildSide;
 use tidewater_physical_plan::{Branch, Source};
 use tidewater_types::{InputSplits, TaskError};
 
+use super::key_bounds::KeyBounds;
 use super::{Pipeline, compile_join};
 use crate::context::TaskContext;
 use crate::materialized;
@@ -26,6 +27,7 @@ pub type LoadedBroadcasts = BTreeMap<usize, LoadedBroadcast>;
 #[derive(Clone)]
 pub struct LoadedBroadcast {
     pub(super) built: Arc<BuildSide>,
+    pub(super) bounds: Vec<KeyBounds>,
     /// If it has spilled, this includes the buffers for joining what is on disk.
     memory: usize,
 }
@@ -96,14 +98,20 @@ impl Loader<'_> {
         if let Some(bytes) = broadcast.filter_bytes {
             builder = builder.approximate(bytes.as_usize());
         }
+        let mut bounds = KeyBounds::of(&broadcast.join);
+        let add = &mut |batch: &_| {
+            bounds.iter_mut().try_for_each(|key| key.add(batch, workspace.batch_limit()))?;
+            builder.push(batch)
+        };
         for branch in &broadcast.branches {
             let mut pipeline = Pipeline::new(self.attempt, branch, &inner, &workspace.with_memory(room / 8))?;
-            self.read(branch, &mut pipeline, &mut |batch| builder.push(batch))?;
-            pipeline.finish(&mut |batch| builder.push(batch))?;
+            self.read(branch, &mut pipeline, add)?;
+            pipeline.finish(add)?;
         }
         let built = builder.finish()?;
         let memory = if built.is_spilled() { workspace.memory() } else { built.memory_bytes() };
-        Ok(LoadedBroadcast { built, memory })
+        bounds.retain(KeyBounds::is_small);
+        Ok(LoadedBroadcast { built, bounds, memory })
     }
 
     /// Passes all the rows of a branch's source to its pipeline.

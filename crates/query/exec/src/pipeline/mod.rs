@@ -4,6 +4,7 @@
 //! no more memory than one that does not. An operator that holds rows emits them when it is flushed, and then starts anew.
 
 mod broadcasts;
+mod key_bounds;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use arrow::array::{Int64Array, RecordBatch, new_null_array};
 use tidewater_batch::{Rows, Sink, Workspace, batch_of, hash_rows};
 use tidewater_expr::relation::{GenerateSpec, SortSpec, WindowSpec};
-use tidewater_expr::{ColumnDef, Literal, RowEvaluator, schema_of};
+use tidewater_expr::{ColumnDef, Literal, Operation, RowEvaluator, ScalarExpr, schema_of};
 use tidewater_join::{HashJoin, Prober, Side};
 use tidewater_physical_plan::{Branch, JoinPlan, Operator};
 use tidewater_sort::Sorter;
@@ -142,6 +143,42 @@ impl<'a> Pipeline<'a> {
     pub fn leading_constants(&self) -> (usize, Vec<Literal>) {
         let values = Vec::from_iter(self.steps.iter().map_while(Step::constants));
         (values.len(), values.concat())
+    }
+
+    /// What an input row must satisfy to pass the joins among the pipeline's `operators`. Returns `None` if none can.
+    pub fn key_conditions(&self, operators: &[Operator]) -> Option<Vec<ScalarExpr>> {
+        let width = self.steps.first().map_or(0, |step| step.columns.len());
+        let mut origins = Vec::from_iter((0..width).map(|at| Some(ScalarExpr::Column(at))));
+        let mut conditions = Vec::new();
+        for (step, operator) in self.steps.iter().zip(operators) {
+            origins = match (&step.state, operator) {
+                (_, Operator::Project { outputs, .. }) => {
+                    outputs.iter().map(|it| origin(&it.scalar, &origins)).collect()
+                }
+                (State::Join { plan, loaded, .. }, _) => {
+                    for bounds in &loaded.bounds {
+                        if let Some(key) = &origins[bounds.probe_column] {
+                            conditions.extend(bounds.conditions(key)?);
+                        }
+                    }
+                    let first = if plan.builds_left { plan.left.len() } else { 0 };
+                    plan.outputs.iter().map(|at| origins.get(at.checked_sub(first)?)?.clone()).collect()
+                }
+                _ => break,
+            };
+        }
+        Some(conditions)
+    }
+}
+
+/// Restates a column, or a cast of one, over the pipeline's input.
+fn origin(scalar: &ScalarExpr, origins: &[Option<ScalarExpr>]) -> Option<ScalarExpr> {
+    match scalar {
+        ScalarExpr::Column(at) => origins[*at].clone(),
+        ScalarExpr::Apply(cast @ Operation::Cast(_), value) => {
+            Some(ScalarExpr::Apply(cast.clone(), vec![origin(value.first()?, origins)?]))
+        }
+        _ => None,
     }
 }
 
