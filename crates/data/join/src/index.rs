@@ -4,10 +4,15 @@ use arrow::buffer::NullBuffer;
 use tidewater_batch::{Column, MAX_BATCH_ROWS, NO_ROW, PageVec, Rows, Value, hash_rows, match_values};
 use tidewater_sys::prefetch;
 
+use crate::bloom::BloomFilter;
+use crate::output::select;
+
 /// Partitions use the seeds after it.
 pub const TABLE_SEED: u64 = 0;
 /// An index may be sparser than it must be, as long as it fits the processor's cache.
 const CACHE_BYTES: usize = 1 << 20;
+const FILTER_BYTES_PER_KEY: usize = 2;
+const MIN_FILTERED_KEYS: usize = 20_000;
 const PREFETCH_ROWS: usize = 24;
 
 pub struct KeyIndex {
@@ -33,6 +38,8 @@ struct Slots {
     words: PageVec<u32>,
     /// Whether the hash identifies the key, so that a lookup touches only its slot.
     is_exact: bool,
+    /// A large table has this if there is room, so that a key without a match misses no cache.
+    filter: Option<BloomFilter>,
 }
 
 /// The halves of a hash, and a row.
@@ -104,7 +111,10 @@ impl KeyIndex {
         } else {
             let words = slots.min(max_bytes / size_of::<Slot>()) * size_of::<Slot>() / size_of::<u32>();
             let is_exact = only_number(&keys, skipped.as_ref()).is_some();
-            Heads::Hashed(Slots { words: PageVec::filled(NO_ROW, words), is_exact })
+            let has_room = words * size_of::<u32>() + FILTER_BYTES_PER_KEY * count < max_bytes;
+            let filter = (has_room && count >= MIN_FILTERED_KEYS)
+                .then(|| BloomFilter::new(FILTER_BYTES_PER_KEY * count));
+            Heads::Hashed(Slots { words: PageVec::filled(NO_ROW, words), is_exact, filter })
         };
         let mut index = Self { keys, heads, next: PageVec::with_len(0), distinct_keys: count };
         for start in (0..index.keys.count).step_by(MAX_BATCH_ROWS).rev() {
@@ -130,9 +140,10 @@ impl KeyIndex {
                     _ => unreachable!("a dense key is a number"),
                 );
             }
-            Heads::Hashed(Slots { words, is_exact }) => {
+            Heads::Hashed(Slots { words, is_exact, filter }) => {
                 let slots = words.as_chunks_mut().0;
                 let hashes = hash_rows(&keys.slice(batch.clone()), TABLE_SEED);
+                filter.iter_mut().for_each(|filter| filter.insert(&hashes));
                 for row in rows {
                     prefetch(slots, home(hashes[(row - start).saturating_sub(PREFETCH_ROWS)], slots));
                     let hash = hashes[row - start];
@@ -196,7 +207,8 @@ impl KeyIndex {
 
     pub fn memory_bytes(&self) -> usize {
         let (Heads::Dense { rows: words, .. } | Heads::Hashed(Slots { words, .. })) = &self.heads;
-        size_of_val(&words[..]) + size_of_val(&self.next[..])
+        let filter = if let Heads::Hashed(slots) = &self.heads { slots.filter.as_ref() } else { None };
+        size_of_val(&words[..]) + size_of_val(&self.next[..]) + filter.map_or(0, BloomFilter::bytes)
     }
 }
 
@@ -208,14 +220,19 @@ impl Slots {
     fn first_rows(&self, keys: &Rows, stored: &Rows) -> Vec<u32> {
         let slots = self.slots();
         let hashes = hash_rows(keys, TABLE_SEED);
-        let by_hash = |(at, &hash): (usize, &u64)| {
-            prefetch(slots, home(hashes[(at + PREFETCH_ROWS).min(hashes.len() - 1)], slots));
-            slots[find(slots, hash, |_| true)][2]
+        let candidates = match &self.filter {
+            Some(filter) => select(&filter.test(&hashes), 0, |may_match| may_match != 0),
+            None => Vec::from_iter(0..hashes.len() as u32),
         };
-        let mut rows = Vec::from_iter(hashes.iter().enumerate().map(by_hash));
+        let mut rows = vec![NO_ROW; hashes.len()];
+        let later = |position: usize| candidates[position.min(candidates.len() - 1)] as usize;
+        for (position, &at) in candidates.iter().enumerate() {
+            prefetch(slots, home(hashes[later(position + PREFETCH_ROWS)], slots));
+            rows[at as usize] = slots[find(slots, hashes[at as usize], |_| true)][2];
+        }
         if !self.is_exact {
-            for at in 0..rows.len() {
-                let ahead = |distance: usize| rows.get(at + distance).map_or(0, |&row| row as usize);
+            for (position, at) in candidates.iter().map(|&at| at as usize).enumerate() {
+                let ahead = |distance: usize| rows[later(position + distance)] as usize;
                 for column in &stored.columns {
                     match_values!(&column.values,
                         numbers => prefetch(numbers, ahead(PREFETCH_ROWS)),
