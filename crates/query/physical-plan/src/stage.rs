@@ -174,6 +174,11 @@ impl JoinPlan {
         self.outputs.iter().map(|&at| all[at].clone()).collect()
     }
 
+    /// The same join, with its other side in the hash table.
+    pub fn swapped(&self) -> Self {
+        Self { builds_left: !self.builds_left, ..self.clone() }
+    }
+
     /// A build row that several tasks hold looks unmatched in some of them, so the output must not depend on that.
     pub fn may_copy_build_rows(&self) -> bool {
         self.spec.kind == JoinType::Inner || !self.builds_left && self.spec.kind != JoinType::Full

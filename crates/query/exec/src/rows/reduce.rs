@@ -12,6 +12,7 @@ use tidewater_window::Carry;
 
 use super::codec;
 use super::segments::carry_of;
+use super::split::ChosenPartitions;
 use crate::context::TaskContext;
 use crate::pipeline::{Pipeline, compile_join};
 use crate::reader::ShuffleReader;
@@ -38,6 +39,9 @@ pub(super) struct Work {
     pub part: Part,
     pub build: Vec<Range<u32>>,
     pub probe: Vec<Range<u32>>,
+    /// If this is the exchange's build side, the join is swapped.
+    pub probe_side: usize,
+    pub chosen: Option<ChosenPartitions>,
 }
 
 pub(super) struct RowReader<'a> {
@@ -60,6 +64,8 @@ impl Reducer<'_> {
             part: Part::Whole,
             build: vec![build],
             probe: Vec::from_iter(probe),
+            probe_side: PROBE,
+            chosen: None,
         };
         let all: Vec<_> = match self.exchange.join {
             Some(_) => {
@@ -87,8 +93,10 @@ impl Reducer<'_> {
         let spans = Vec::from_iter(all.iter().flat_map(|work| work.build.iter().chain(&work.probe)).cloned());
         let mut input = RowReader::new(attempt, exchange, &spans, self.fetch_memory)?;
         let join = exchange.join.as_ref().map(compile_join).transpose()?;
-        for Work { part, build, probe } in all {
-            match join.as_ref().map(|join| join.part(*part)) {
+        for Work { part, build, probe, probe_side, chosen } in all {
+            let swapped =
+                exchange.join.as_ref().filter(|_| *probe_side == BUILD).map(|it| compile_join(&it.swapped()));
+            match swapped.transpose()?.as_ref().or(join.as_ref()).map(|join| join.part(*part)) {
                 None => {
                     if self.segments().contains(&build[0].start) {
                         pipeline.segment()?;
@@ -101,10 +109,19 @@ impl Reducer<'_> {
                 }
                 Some(join) => {
                     let output = &mut |batch: &_| pipeline.push(batch, sink);
+                    let mut read = |spans: &[Range<u32>], side: usize, sink: &mut Sink| {
+                        let schema = input.sides[side].0.clone();
+                        let visit = &mut |_, rows: Rows| {
+                            let rows =
+                                chosen.as_ref().map(|it| it.select(exchange, &rows, side)).unwrap_or(rows);
+                            sink(&rows.into_batch(&schema))
+                        };
+                        spans.iter().try_for_each(|span| input.read_rows(span, side, visit))
+                    };
                     let mut builder = join.builder(&self.workspace);
-                    input.read(build, BUILD, &mut |batch| builder.push(batch))?;
+                    read(build, PROBE - probe_side, &mut |batch| builder.push(batch))?;
                     let mut prober = join.prober(builder.finish()?, &self.workspace)?;
-                    input.read(probe, PROBE, &mut |batch| prober.push(batch, output))?;
+                    read(probe, *probe_side, &mut |batch| prober.push(batch, output))?;
                     prober.finish(output)?;
                 }
             }
@@ -148,13 +165,6 @@ impl<'a> RowReader<'a> {
             sides,
             received: RowTally::default(),
         })
-    }
-
-    fn read(&mut self, spans: &[Range<u32>], side: usize, sink: &mut Sink) -> Result<(), TaskError> {
-        let schema = self.sides[side].0.clone();
-        spans
-            .iter()
-            .try_for_each(|span| self.read_rows(span, side, &mut |_, rows| sink(&rows.into_batch(&schema))))
     }
 
     pub fn read_rows(

@@ -1,12 +1,14 @@
 //! The two steps of a task that the leader has split because its range is too large.
 //!
 //! The first step divides the range into new *partitions*, by another hash. That cannot divide a hot key of a join. So each
-//! fragment first counts its probe rows, and those of a partition with far too many are *spread* over all partitions by
-//! their content. Every fragment of the second step then also joins its spread rows to the build rows of those few
-//! partitions.
+//! fragment first counts its rows, and if one side of a partition has far too many, those are *spread* over all partitions
+//! by their content. Every fragment of the second step then also probes the other side of those few partitions with its
+//! spread rows. If they are build rows, the join is *swapped* for that.
 //!
-//! If the join keeps build rows without a match, only the fragment that owns them may emit them. So it gets *witnesses*:
-//! the spread rows again, without those that would match the same build rows as another.
+//! If the join keeps that other side's rows without a match, only the fragment that owns them may emit them. So it gets
+//! *witnesses*: the spread rows again, without those that would match the same rows as another.
+//!
+//! If fragments have spread different sides of one partition, its spread build rows count as if they had stayed.
 //!
 //! Counts do not depend on the order of the rows, so every attempt of a fragment spreads the same ones.
 
@@ -38,9 +40,9 @@ const SEED_STEP: u64 = 0x9e37_79b9;
 #[derive(Clone, Copy)]
 struct Layout(u32);
 
-/// After those of the two sides.
-const WITNESSES: usize = 2;
-const SPREAD: usize = 3;
+/// The sections for each side, after those of the rows that stay.
+const WITNESSES: [usize; 2] = [2, 3];
+const SPREAD: [usize; 2] = [4, 5];
 
 impl Layout {
     fn bucket(self, section: usize, partition: u32) -> u32 {
@@ -51,9 +53,51 @@ impl Layout {
         self.bucket(section, partitions.start)..self.bucket(section, partitions.end)
     }
 
-    /// Each of its records has a hot partition or -1, and a part of the tally of what the first step has read.
+    /// Each of its records has a hot partition and its side, or -1 and a part of the tally of what the first step has read.
     fn directory(self) -> Range<u32> {
-        self.span(SPREAD + 1, &(0..1))
+        self.span(SPREAD[PROBE] + 1, &(0..1))
+    }
+
+    /// What the fragment with the partitions `own` does for the `hot` ones, of which `side` is spread and probes in `join`.
+    fn hot_work(
+        self,
+        join: &JoinPlan,
+        side: usize,
+        hot: &BTreeSet<u32>,
+        has_spread_build: bool,
+        own: &Range<u32>,
+    ) -> Vec<Work> {
+        let homes = |section, partitions: &BTreeSet<u32>| {
+            Vec::from_iter(partitions.iter().map(|&at| self.span(section, &(at..at + 1))))
+        };
+        let work = |part, partitions: &BTreeSet<u32>, probe| {
+            let mut build = homes(PROBE - side, partitions);
+            build.extend(has_spread_build.then(|| self.span(SPREAD[BUILD], &(0..self.0))));
+            Work {
+                part,
+                build,
+                probe,
+                probe_side: side,
+                chosen: Some(ChosenPartitions(self, partitions.clone())),
+            }
+        };
+        let owned = BTreeSet::from_iter(hot.range(own.clone()).copied());
+        let mut all = Vec::new();
+        if !hot.is_empty() && join.emits_for_probe_rows() {
+            all.push(work(
+                Part::OfProbeRows,
+                hot,
+                [homes(side, &owned), vec![self.span(SPREAD[side], own)]].concat(),
+            ));
+        }
+        if !owned.is_empty() && !join.may_copy_build_rows() {
+            all.push(work(
+                Part::BuildRowsAlone,
+                &owned,
+                [homes(side, &owned), homes(WITNESSES[side], &owned)].concat(),
+            ));
+        }
+        all
     }
 }
 
@@ -66,9 +110,10 @@ pub fn input_stats(attempt: &TaskContext, partitioning: Partitioning) -> Result<
 struct Repartitioner<'a> {
     exchange: &'a RowExchange,
     layout: Layout,
-    is_hot: Vec<bool>,
-    /// The columns in which witnesses differ, if the join needs any.
-    witnessed: Option<Vec<usize>>,
+    /// For each partition, the side that is spread.
+    hot_sides: Vec<Option<usize>>,
+    /// The join in which each side probes, and the columns in which its witnesses differ, if it needs any.
+    joins: Vec<(JoinPlan, Option<Vec<usize>>)>,
     /// Equal rows of different fragments go to different partitions.
     salt: u32,
     output: BucketWriter<'a>,
@@ -84,32 +129,41 @@ pub fn repartition(
     let buckets = attempt.input_stats(attempt.input_exchange())?.buckets;
     let sides = exchange.sides.len();
     let spans = Vec::from_iter(buckets.map(|bucket| (bucket as usize % sides, bucket..bucket + 1)));
-    let may_spread =
-        partitioning.spreads_values && exchange.join.as_ref().is_some_and(JoinPlan::may_spread_probe_rows);
-    let counted = Vec::from_iter(spans.iter().filter(|(side, _)| may_spread && *side == PROBE));
+    let with_witnesses = |join: JoinPlan| {
+        let compiled = (!join.may_copy_build_rows()).then(|| compile_join(&join)).transpose()?;
+        Ok((join, compiled.map(|it| it.matched_columns())))
+    };
+    let joins = exchange.join.iter().flat_map(|join| [join.swapped(), join.clone()]).map(with_witnesses);
+    let joins = joins.collect::<Result<Vec<_>, TaskError>>()?;
+    let may_spread = |side: usize| {
+        partitioning.spreads_values && joins.get(side).is_some_and(|it| it.0.may_spread_probe_rows())
+    };
+    let counted = Vec::from_iter(spans.iter().filter(|(side, _)| may_spread(*side)));
     let all = counted.iter().copied().chain(&spans).map(|(_, span)| span.clone());
     let mut input = RowReader::new(attempt, exchange, &Vec::from_iter(all), budget.input)?;
-    let keeps_build_rows = exchange.join.as_ref().filter(|join| !join.may_copy_build_rows());
     let mut step = Repartitioner {
         exchange,
         layout,
-        is_hot: Vec::new(),
-        witnessed: keeps_build_rows.map(compile_join).transpose()?.map(|join| join.matched_columns()),
+        hot_sides: Vec::new(),
+        joins,
         salt: attempt.task.coverage.iter().next().unwrap_or(0),
         output: BucketWriter::with_buckets(attempt, layout.directory().end, budget.buffer)?,
     };
 
-    let mut counts = vec![0; layout.0 as usize];
-    for (_, span) in counted {
-        input.read_rows(span, PROBE, &mut |_, rows| {
-            step.partitions_of(&rows, PROBE)
+    let mut counts = vec![[0; 2]; layout.0 as usize];
+    for (side, span) in counted {
+        input.read_rows(span, *side, &mut |_, rows| {
+            partitions_of(exchange, layout, &rows, *side)
                 .into_iter()
-                .for_each(|partition| counts[partition as usize] += 1);
+                .for_each(|at| counts[at as usize][*side] += 1);
             Ok(())
         })?;
     }
-    let most_rows = counts.iter().sum::<u64>() / (u64::from(layout.0) / HOT_PARTITIONS).max(2);
-    step.is_hot = counts.iter().map(|&rows| rows > most_rows).collect();
+    let most_rows = counts.as_flattened().iter().sum::<u64>() / (u64::from(layout.0) / HOT_PARTITIONS).max(2);
+    let hot_side = |rows: &[u64; 2]| {
+        [BUILD, PROBE].into_iter().max_by_key(|&side| rows[side]).filter(|&side| rows[side] > most_rows)
+    };
+    step.hot_sides = counts.iter().map(hot_side).collect();
 
     input.received = RowTally::default();
     for (side, span) in &spans {
@@ -118,43 +172,55 @@ pub fn repartition(
     step.finish(input.received)
 }
 
-impl Repartitioner<'_> {
-    fn partitions_of(&self, rows: &Rows, side: usize) -> Vec<u32> {
-        let Routing::Hash(keys) = &self.exchange.sides[side].routing else {
-            unreachable!("only hashed rows are split")
-        };
-        let hashes = hash_rows(&rows.project(keys), self.exchange.seed.wrapping_add(SEED_STEP));
-        hashes.into_iter().map(|hash| Buckets::all(self.layout.0).bucket_of(hash)).collect()
-    }
+fn partitions_of(exchange: &RowExchange, layout: Layout, rows: &Rows, side: usize) -> Vec<u32> {
+    let Routing::Hash(keys) = &exchange.sides[side].routing else {
+        unreachable!("only hashed rows are split")
+    };
+    let hashes = hash_rows(&rows.project(keys), exchange.seed.wrapping_add(SEED_STEP));
+    hashes.into_iter().map(|hash| Buckets::all(layout.0).bucket_of(hash)).collect()
+}
 
+/// The partitions whose rows some work takes, from buckets that have the spread rows of others too.
+pub(super) struct ChosenPartitions(Layout, BTreeSet<u32>);
+
+impl ChosenPartitions {
+    pub fn select(&self, exchange: &RowExchange, rows: &Rows, side: usize) -> Rows {
+        let partitions = (0..).zip(partitions_of(exchange, self.0, rows, side));
+        rows.take(&Vec::from_iter(
+            partitions.filter(|(_, partition)| self.1.contains(partition)).map(|it| it.0),
+        ))
+    }
+}
+
+impl Repartitioner<'_> {
     fn add(&mut self, rows: &Rows, side: usize) -> Result<(), TaskError> {
-        let partitions = self.partitions_of(rows, side);
+        let partitions = partitions_of(self.exchange, self.layout, rows, side);
         let (hot, cold): (Vec<u32>, Vec<u32>) = (0..rows.count as u32)
-            .partition(|&row| side == PROBE && self.is_hot[partitions[row as usize] as usize]);
+            .partition(|&row| self.hot_sides[partitions[row as usize] as usize] == Some(side));
         if hot.is_empty() {
             return self.send(side, rows, &partitions);
         }
         let homes = |rows: &[u32]| Vec::from_iter(rows.iter().map(|&row| partitions[row as usize]));
         self.send(side, &rows.take(&cold), &homes(&cold))?;
-        if let Some(columns) = &self.witnessed {
+        if let Some(columns) = &self.joins[side].1 {
             let witnesses = Vec::from_iter(unrepeated(&rows.project(columns).take(&hot)).map(|at| hot[at]));
-            self.send(WITNESSES, &rows.take(&witnesses), &homes(&witnesses))?;
+            self.send(WITNESSES[side], &rows.take(&witnesses), &homes(&witnesses))?;
         }
-        if self.exchange.join.as_ref().is_some_and(JoinPlan::emits_for_probe_rows) {
+        if side == BUILD || self.joins[side].0.emits_for_probe_rows() {
             let spread = rows.take(&hot);
-            self.send(SPREAD, &spread, &scattered(&spread, self.salt, self.layout.0))?;
+            self.send(SPREAD[side], &spread, &scattered(&spread, self.salt, self.layout.0))?;
         }
         Ok(())
     }
 
     fn send(&mut self, section: usize, rows: &Rows, partitions: &[u32]) -> Result<(), TaskError> {
         let buckets = partitions.iter().map(|&partition| i64::from(self.layout.bucket(section, partition)));
-        self.output.push_kind(RecordKindId::at(section.min(PROBE)), &codec::encode(buckets.collect(), rows))
+        self.output.push_kind(RecordKindId::at(section % 2), &codec::encode(buckets.collect(), rows))
     }
 
     fn finish(mut self, received: RowTally) -> Result<TaskStats, TaskError> {
         let hot =
-            (0..).zip(&self.is_hot).filter(|(_, is_hot)| **is_hot).map(|(partition, _)| [partition, 0, 0]);
+            (0..).zip(&self.hot_sides).filter_map(|(partition, side)| Some([partition, (*side)? as i64, 0]));
         let entries = Vec::from_iter(hot.chain([[-1, received.rows as i64, received.checksum as i64]]));
         let mut vectors = vec![ColumnVector::Constant(self.layout.directory().start.into())];
         vectors
@@ -187,49 +253,47 @@ impl Reducer<'_> {
     ) -> Result<RowTally, TaskError> {
         let layout = Layout(partitioning.buckets);
         let (hot, received) = self.read_directory(layout)?;
-        let work = |part, partitions: &Range<u32>, sections: &[usize]| Work {
-            part,
+        let whole = |partitions: &Range<u32>, sides: usize| Work {
+            part: Part::Whole,
             build: vec![layout.span(BUILD, partitions)],
-            probe: sections.iter().map(|&section| layout.span(section, partitions)).collect(),
+            probe: (PROBE..sides).map(|side| layout.span(side, partitions)).collect(),
+            probe_side: PROBE,
+            chosen: None,
         };
         let mut all = Vec::new();
-        for partitions in &self.coalesce(own.clone()) {
-            match &self.exchange.join {
-                None => all.push(work(Part::Whole, partitions, &[])),
-                Some(join)
-                    if join.may_copy_build_rows() || hot.range(partitions.clone()).next().is_none() =>
-                {
-                    all.push(work(Part::Whole, partitions, &[PROBE]));
-                }
-                Some(join) => {
-                    all.extend(
-                        join.emits_for_probe_rows().then(|| work(Part::OfProbeRows, partitions, &[PROBE])),
-                    );
-                    all.push(work(Part::BuildRowsAlone, partitions, &[PROBE, WITNESSES]));
-                }
-            }
+        let owned_hot = Vec::from_iter((&hot[BUILD] | &hot[PROBE]).range(own.clone()).copied());
+        let starts = [own.start].into_iter().chain(owned_hot.iter().map(|partition| partition + 1));
+        for (start, &end) in
+            starts.zip(owned_hot.iter().chain([&own.end])).filter(|&(start, &end)| start < end)
+        {
+            all.extend(
+                self.coalesce(start..end)
+                    .iter()
+                    .map(|partitions| whole(partitions, self.exchange.sides.len())),
+            );
         }
-        if !hot.is_empty() && self.exchange.join.as_ref().is_some_and(JoinPlan::emits_for_probe_rows) {
-            let build =
-                hot.iter().map(|&partition| layout.span(BUILD, &(partition..partition + 1))).collect();
-            all.push(Work { part: Part::OfProbeRows, build, probe: vec![layout.span(SPREAD, own)] });
+        if let Some(join) = &self.exchange.join {
+            all.extend(layout.hot_work(&join.swapped(), BUILD, &(&hot[BUILD] - &hot[PROBE]), false, own));
+            all.extend(layout.hot_work(join, PROBE, &hot[PROBE], !hot[BUILD].is_disjoint(&hot[PROBE]), own));
         }
         self.run_all(&all, pipeline, sink)?;
         Ok(if own.start == 0 { received } else { RowTally::default() })
     }
 
-    fn read_directory(&self, layout: Layout) -> Result<(BTreeSet<u32>, RowTally), TaskError> {
+    fn read_directory(&self, layout: Layout) -> Result<([BTreeSet<u32>; 2], RowTally), TaskError> {
         let context = self.attempt.input_exchange();
         let spans = [layout.directory()];
         let mut reader =
             ShuffleReader::new(self.attempt, context, context.reduce_level(), &spans, self.fetch_memory)?;
-        let mut hot = BTreeSet::new();
+        let mut hot = [BTreeSet::new(), BTreeSet::new()];
         let mut received = RowTally::default();
         reader.read_span(&spans[0], &mut |_, entries| {
             for row in 0..entries.rows {
                 let field = |at: usize| entries.vectors.get(at).map_or(0, |vector| vector.word(row));
-                hot.extend(u32::try_from(field(1)));
-                received += RowTally { rows: field(2) as u64, checksum: field(3) as u64 };
+                match u32::try_from(field(1)) {
+                    Ok(partition) => hot[field(2) as usize].extend([partition]),
+                    Err(_) => received += RowTally { rows: field(2) as u64, checksum: field(3) as u64 },
+                }
             }
             Ok(())
         })?;
