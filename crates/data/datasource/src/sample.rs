@@ -20,6 +20,8 @@ use crate::table::InputTable;
 const MAX_SAMPLE_BYTES: usize = 48 << 20;
 /// Each column of each stratum has its own buffers, so a sample of many columns has fewer strata.
 const MAX_OPEN_COLUMNS: usize = 320;
+/// One file of this size is sampled in less time than the threads for its strata would take to start.
+const MAX_BYTES_FOR_ONE_THREAD: u64 = 16 << 20;
 /// The most files that one stratum opens, which matters when files are tiny.
 const MAX_FILES_PER_STRATUM: usize = 32;
 /// Each stratum starts this fraction further into a file than the previous one. Otherwise files of equal size would
@@ -60,6 +62,10 @@ fn take_sample(
 ) -> Result<InputSample, TaskError> {
     let total: u64 = table.files.iter().map(|file| file.size.0).sum();
     let count = (MAX_OPEN_COLUMNS / columns.fields().len().max(1)).clamp(1, THREADS);
+    // Without columns, only footers are read.
+    let count = if columns.fields().is_empty() { count.min(table.files.len().max(1)) } else { count };
+    let is_quick =
+        total <= MAX_BYTES_FOR_ONE_THREAD && matches!(&table.files[..], [file] if !file.is_object_store());
     let bound = |stratum: usize| (u128::from(total) * stratum as u128 / count as u128) as u64;
     let stratum = |stratum| {
         let start = bound(stratum);
@@ -84,7 +90,11 @@ fn take_sample(
         let read = |stratum: &mut Stratum| {
             stratum.read(rows_left.div_ceil(unfinished), bytes_left.div_ceil(unfinished), open)
         };
-        parallel_map(strata.iter_mut().filter(|stratum| stratum.has_more), read)?;
+        let mut open_strata = strata.iter_mut().filter(|stratum| stratum.has_more);
+        match is_quick || unfinished == 1 {
+            true => open_strata.try_for_each(read)?,
+            false => drop(parallel_map(open_strata, read)?),
+        }
     }
     let seen =
         strata.iter().map(|stratum| stratum.slices.stats()).fold(ScanStats::default(), ScanStats::merge);

@@ -3,9 +3,10 @@
 //! A sample is drawn from each scanned table, and passes through the same operators that the workers run.
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 use tidewater_batch::{Rows, Sink, SizeLimit, Workspace, batch_of, hash_rows};
 use tidewater_datasource::{FileOpener, InputTable};
-use tidewater_expr::{ColumnDef, NamedExpr, RowEvaluator, schema_of};
+use tidewater_expr::{ColumnDef, NamedExpr, RowEvaluator, ScalarExpr, SerializedType, schema_of};
 use tidewater_types::{ByteCount, Failure, InputFormat, TaskError};
 
 use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
@@ -50,6 +51,7 @@ pub struct RowSample {
 }
 
 /// What sampling has shown about a table that is scanned.
+#[derive(Clone, Copy)]
 pub struct InputEstimate {
     pub sampled_rows: usize,
     pub rows: f64,
@@ -72,19 +74,43 @@ pub fn workspace() -> Workspace<'static> {
     Workspace::new(OPERATOR_MEMORY, &std::env::temp_dir(), || {})
 }
 
+/// The share of a table's rows that pass a filter, unless a sample of some of them has none that do.
+pub fn kept_share(
+    table: &InputTable,
+    columns: &[ColumnDef],
+    filter: &ScalarExpr,
+    open: &dyn FileOpener,
+) -> Option<f64> {
+    /// A small table is often in the order of what it is filtered by, as a calendar is, so it is read whole.
+    const MAX_SMALL_TABLE_SIZE: ByteCount = ByteCount::mib(4);
+    let rows = if table.size() <= MAX_SMALL_TABLE_SIZE { 128 << 10 } else { 16 << 10 };
+    let (sample, _) = RowSample::scan(table, columns, open, rows, usize::MAX, 1.0).ok()?;
+    let column = ColumnDef { name: String::new(), data_type: SerializedType(DataType::Boolean) };
+    let kept =
+        sample.project(columns, Some(&NamedExpr { column, scalar: filter.clone() }), &[], true).ok()?.rows();
+    (kept > 0 || !sample.is_partial()).then(|| kept as f64 / sample.rows().max(1) as f64)
+}
+
 impl RowSample {
-    /// Samples about `wanted` rows of a table. The estimates are multiplied by `scale`.
+    /// Samples about `wanted` rows of a table, and keeps about `max_rows` at most. The estimates are multiplied by `scale`.
     pub fn scan(
         table: &InputTable,
         columns: &[ColumnDef],
         open: &dyn FileOpener,
         wanted: usize,
+        max_rows: usize,
         scale: f64,
     ) -> Result<(Self, InputEstimate), Failure> {
-        let wanted = wanted.max(MIN_ROWS_PER_TABLE);
+        let wanted = wanted.min(max_rows).max(MIN_ROWS_PER_TABLE);
         let sample = crate::cached_sample(table, &schema_of(columns), wanted, open)?;
         let total_rows = sample.estimated_rows as f64 * scale;
-        let rows = Self { batches: sample.batches, total_rows, ignores_filter: false };
+        let mut rows = Self { batches: sample.batches, total_rows, ignores_filter: false };
+        let count = rows.rows();
+        if rows.is_partial() && count > max_rows {
+            rows.batches
+                .iter_mut()
+                .for_each(|batch| *batch = batch.slice(0, (batch.num_rows() * max_rows).div_ceil(count)));
+        }
         let estimate = InputEstimate {
             sampled_rows: rows.rows(),
             rows: total_rows,

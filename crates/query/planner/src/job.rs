@@ -198,7 +198,11 @@ impl StagedJob {
             });
             let producers = tasks.fold(0, u32::saturating_add);
             let plan = &mut self.physical.aggregations[position];
-            strategies.push(Strategy::choose(&self.draft.samples[position], plan, producers));
+            let mut strategy = Strategy::choose(&self.draft.samples[position], plan, producers);
+            if strategy.flows[0].kind == ExchangeKind::Group {
+                strategy.flows[0].feared_groups = self.draft.feared_groups[position];
+            }
+            strategies.push(strategy);
             // Combined records shrink too little for compression to pay.
             plan.compresses &= plan.routes_by_value() || overrides.compress.is_some();
         }
@@ -220,6 +224,7 @@ impl StagedJob {
         ExchangeFlow {
             kind: ExchangeKind::Rows,
             parts: exchange.sides.clone(),
+            feared_groups: 0.0,
             max_ranges: exchange.max_partitions,
             is_final,
             producer: stage_budget(budget, if scans { scan } else { SourceKind::Rows }, SinkKind::Rows),

@@ -36,6 +36,7 @@ use tidewater_types::{
 };
 
 pub use cost::CostEstimate;
+pub use input_sample::kept_share;
 pub use overrides::PlanOverrides;
 pub use sample_cache::cached_sample;
 

@@ -40,6 +40,8 @@ const FEW_RESULT_RANGES: f64 = 128.0;
 const MIN_TASK_BYTES: u64 = 8 << 20;
 /// A task may read fewer bytes if they are so well compressed that they hold this many rows.
 const MIN_TASK_ROWS: f64 = 1e6;
+/// Finishing this many groups pays for a task, however small their partials are.
+const GROUPS_PER_TASK: f64 = 100_000.0;
 /// A request costs about as much as fetching and reducing this many bytes.
 const REQUEST_COST_BYTES: f64 = (150 << 10) as f64;
 /// A merge task of a grid reads about this much.
@@ -587,8 +589,8 @@ impl<'a> ExchangePlanner<'a> {
         let Self { flow, cluster, .. } = self;
         // Small tasks make small runs, whose blocks are small whatever the memory.
         let smallest = (MIN_TASK_BYTES as f64).min(flow.reducer.table.max(flow.reducer.rows) as f64);
-        let tasks = (bytes / smallest).ceil().max(1.0);
         let slots = f64::from(cluster.slots);
+        let tasks = (bytes / smallest).max((flow.feared_groups / GROUPS_PER_TASK).min(slots)).ceil().max(1.0);
         if tasks <= slots {
             return (tasks as u32).min(flow.max_ranges);
         }

@@ -34,6 +34,8 @@ pub struct RecordFlow {
 pub struct ExchangeFlow {
     pub kind: ExchangeKind,
     pub parts: Vec<RecordFlow>,
+    /// Its ranges and buckets must do for this many groups, even if fewer are expected.
+    pub feared_groups: f64,
     /// Hashes can be cut into any number of ranges, but sort keys only at the bounds that the sample offers.
     pub max_ranges: u32,
     /// Whether its reduce tasks write the result, or sort it.
@@ -116,7 +118,9 @@ impl ExchangeFlow {
         }
         let memory_fills = |part: &RecordFlow| match part.key_stats {
             Some(key_stats) => {
-                key_stats.distinct_in(part.records) * key_stats.table_bytes / self.reducer.table as f64
+                key_stats.distinct_in(part.records).max(self.feared_groups / self.parts.len() as f64)
+                    * key_stats.table_bytes
+                    / self.reducer.table as f64
             }
             None if self.kind == ExchangeKind::Distinct => {
                 part.records * part.record_bytes / self.reducer.rows as f64
@@ -251,6 +255,7 @@ fn flows(
         ExchangeFlow {
             kind,
             parts,
+            feared_groups: 0.0,
             max_ranges,
             is_final: physical.is_last && kind != ExchangeKind::Distinct,
             producer: std::mem::replace(&mut producer, reducer),

@@ -106,6 +106,7 @@ pub struct Context {
     planners: [Arc<dyn ExprPlanner>; 3],
     /// The one instant that `now()` gives throughout the statement.
     pub now: ScalarValue,
+    pub sampler: Option<Arc<dyn crate::FilterSampler>>,
     /// The bound aggregates that were written in subqueries, and belong to enclosing queries.
     pub outer_aggregates: RefCell<Vec<ast::Expr>>,
 }
@@ -120,6 +121,7 @@ impl Context {
             tables,
             deferred: RefCell::default(),
             next_id: Cell::new(0),
+            sampler: None,
             outer_aggregates: RefCell::default(),
             char_lengths: RefCell::default(),
             functions: RefCell::default(),

@@ -224,3 +224,30 @@ fn dependent_keys_and_shifted_sums_are_computed_for_each_group() {
     // These can overflow.
     assert_eq!(sizes("SELECT k, k + 1, sum(k + 2), sum(k + 3) FROM t GROUP BY 1, 2"), (2, 2));
 }
+
+#[test]
+fn a_join_that_drops_rows_comes_before_those_that_only_add_columns() {
+    check(
+        "SELECT b.v FROM a LEFT JOIN b USING (k) JOIN c ON a.v = c.k WHERE c.v = 1",
+        "Left=(Inner=(a, c?), b)",
+    );
+    check(
+        "SELECT b.v FROM a LEFT JOIN b USING (k) JOIN c ON b.v = c.k WHERE c.v = 1",
+        "Inner=(Inner=(a, b?), c?)",
+    );
+    check(
+        "SELECT b.v FROM a LEFT JOIN b USING (k) JOIN c ON coalesce(b.v, 0) = c.k WHERE c.v = 1",
+        "Inner=(Left=(a, b)?, c?)",
+    );
+    check(
+        "SELECT c.v FROM a, b, c WHERE a.k = b.k AND b.v = c.k AND a.v = 1 AND b.k > b.v",
+        "Inner=(Inner=(a?, b?), c)",
+    );
+}
+
+#[test]
+fn an_aggregation_computes_only_the_groups_that_a_selective_join_needs() {
+    let sql = |filter| format!("SELECT (SELECT avg(v) FROM a WHERE a.k = c.k) FROM c {filter}");
+    check(&sql("WHERE v = 1"), "Left=(c?, Aggregate(Semi=(a, c?)))");
+    check(&sql(""), "Left=(c, Aggregate(a))");
+}

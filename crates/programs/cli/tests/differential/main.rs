@@ -85,6 +85,11 @@ fn large_skewed_joins_windows_and_sorts_agree_with_duckdb_while_workers_die() {
 }
 
 #[test]
+fn hot_build_keys_and_dense_ranks_agree_with_duckdb() {
+    check_chosen_seeds("hot_rows.py", "1", &[]);
+}
+
+#[test]
 fn the_h2o_queries_agree_with_duckdb() {
     let scratch = common::scratch();
     let mut command = Command::new(common::python_path());

@@ -24,6 +24,10 @@ use super::tail_cache::TailCache;
 
 /// Runs steps until the parent closes the socket.
 pub fn main() -> ExitCode {
+    // Sampling starts many short threads. An arena for each, which grows page by page, took a third of that time.
+    const ARENAS: u32 = 1;
+    const RETAINED_HEAP_BYTES: usize = 8 << 20;
+    tidewater_sys::process::configure_allocator(ARENAS, RETAINED_HEAP_BYTES);
     child::run(c"tidewater-plan", serve)
 }
 

@@ -10,6 +10,12 @@ use super::{Cutter, Demand, DraftExchange, DraftStage};
 use crate::range_bounds::SortKeys;
 use crate::sample::SampleStats;
 
+/// A sample that has come through a join or an exchange can miss nearly all groups. If it shows the first number, the
+/// exchange is shaped for this many times more, up to the last number.
+const MIN_DOUBTED_GROUPS: f64 = 10_000.0;
+const FEARED_ERROR: f64 = 20.0;
+const MAX_FEARED_GROUPS: f64 = 4e6;
+
 impl Cutter<'_> {
     pub(super) fn aggregate(
         &mut self,
@@ -33,6 +39,7 @@ impl Cutter<'_> {
             columns.clone_from(&flow.columns);
         }
         plan.is_first = flow.branches.iter().all(|branch| matches!(branch.source, Source::Table(_)));
+        let is_doubtful = flow.sample.is_partial() && (!plan.is_first || flow.broadcast_bytes > 0.0);
         plan.input_columns = flow.branches.iter().map(|branch| branch.columns.len()).max().unwrap_or(0);
         self.end_in(&mut flow, StageSink::Exchange(self.job.exchanges.len()), 0);
         plan.input_dictionaries = self.job.stages[self.job.stages.len() - 1].stage.dictionaries;
@@ -46,6 +53,9 @@ impl Cutter<'_> {
         self.job.has_guess |= stats.ignores_filter;
         self.job.max_row_bytes = self.job.max_row_bytes.max(stats.max_row_bytes);
         self.job.processed_rows += stats.rows.max(flow.source_rows) * query.sets().len() as f64;
+        let groups: f64 = stats.groups.iter().map(|it| it.distinct_in(stats.rows)).sum();
+        let error = if is_doubtful && groups > MIN_DOUBTED_GROUPS { FEARED_ERROR } else { 0.0 };
+        self.job.feared_groups.push((groups * error).min(MAX_FEARED_GROUPS));
         self.job.aggregations.push(plan);
         self.job.samples.push(stats);
 

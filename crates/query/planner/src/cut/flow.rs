@@ -3,7 +3,7 @@
 use tidewater_expr::relation::GenerateSpec;
 use tidewater_expr::{ColumnDef, NamedExpr, ScalarExpr};
 use tidewater_physical_plan::{Branch, Operator, Source};
-use tidewater_types::TaskError;
+use tidewater_types::{Failure, TaskError};
 
 use crate::input_sample::{MIN_ROWS_PER_TABLE, PIECE, RowSample};
 
@@ -88,6 +88,18 @@ impl Flow {
     /// Leaves the columns and the sample to the caller.
     pub fn push(&mut self, operator: &Operator) {
         self.branches.iter_mut().for_each(|branch| branch.operators.push(operator.clone()));
+    }
+
+    pub fn project(mut self, filter: Option<NamedExpr>, outputs: Vec<NamedExpr>) -> Result<Self, Failure> {
+        let keeps_columns =
+            (outputs.iter().map(|it| it.scalar.clone())).eq((0..self.columns.len()).map(ScalarExpr::Column));
+        let columns = outputs.iter().map(|output| output.column.clone()).collect();
+        if filter.is_some() || !keeps_columns {
+            self.set_sample(self.sample.project(&self.columns, filter.as_ref(), &outputs, self.is_exact)?);
+            self.distribution = self.distribution.after_projecting(&outputs);
+            self.push(&Operator::Project { filter, outputs });
+        }
+        Ok(Self { columns, ..self })
     }
 
     pub fn set_sample(&mut self, sample: RowSample) {

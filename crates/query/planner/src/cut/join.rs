@@ -3,7 +3,7 @@
 //! Either way the join spills what does not fit, so a wrong choice costs only time.
 
 use tidewater_expr::relation::{JoinKey, JoinType, NodeId, Relation};
-use tidewater_physical_plan::{Broadcast, ExchangeContent, JoinPlan, Operator, Routing};
+use tidewater_physical_plan::{Broadcast, ExchangeContent, JoinPlan, Operator, Routing, Source};
 use tidewater_types::Failure;
 
 use super::flow::{Distribution, Flow};
@@ -12,15 +12,18 @@ use super::{BroadcastSize, Cutter, Demand};
 use crate::hot_partitions::{count_keys, hot_keys};
 
 /// A right side of up to this many rows is read whole, which tells exactly what the join does to the left sample.
-const DIMENSION_SAMPLE_ROWS: usize = 128 << 10;
+pub(super) const DIMENSION_SAMPLE_ROWS: usize = 128 << 10;
 /// What a hash table takes for each row, beside the row itself.
 const INDEX_BYTES_PER_ROW: f64 = 24.0;
 /// Shuffling a row takes about as long as adding this many rows to a hash table.
 pub(super) const SHUFFLE_COST_ROWS: f64 = 3.0;
 /// Building a table of this many rows takes less time than one more stage.
-pub(super) const STAGE_COST_ROWS: f64 = 1e6;
+pub(super) const STAGE_COST_ROWS: f64 = 3e5;
+const STAGE_COST_BYTES: f64 = (4 << 20) as f64;
 /// Each executor scans a build side itself, unless that reads this many times more rows than it keeps.
 const MAX_SCANNED_PER_KEPT_ROW: f64 = 3.0;
+/// A side whose size is a guess is broadcast only if this many times that size would fit.
+const MARGIN_OF_A_GUESS: f64 = 4.0;
 /// A stage has only a few tasks if its rows derive from scans of at most this size.
 const FEW_TASKS_BYTES: f64 = (256 << 20) as f64;
 
@@ -48,7 +51,10 @@ impl Cutter<'_> {
         let estimate = JoinEstimate::new(&plan, &left, &right)?;
         let left_bytes = left.rows() * (left.row_bytes() + INDEX_BYTES_PER_ROW);
         let right_bytes = estimate.right_table_rows * (right.row_bytes() + INDEX_BYTES_PER_ROW);
-        plan.builds_left = left_bytes < right_bytes;
+        let stage_bytes = |side: &Flow| if self.is_cheap_to_repeat(side) { 0.0 } else { STAGE_COST_BYTES };
+        let is_right_ready = self.suits_broadcast(&right, &left, right_bytes)
+            && right_bytes + stage_bytes(&right) <= left_bytes + stage_bytes(&left);
+        plan.builds_left = left_bytes < right_bytes && !is_right_ready;
         let has_keys = !partition_keys(&plan).is_empty();
         let fits = |build: &Flow, probe: &Flow, bytes| !has_keys || self.suits_broadcast(build, probe, bytes);
 
@@ -77,7 +83,12 @@ impl Cutter<'_> {
     /// Every executor builds a broadcast at the same time, while the work of a shuffle is divided among them.
     fn suits_broadcast(&self, build: &Flow, probe: &Flow, bytes: f64) -> bool {
         let shuffle_cost = SHUFFLE_COST_ROWS * (build.rows() + probe.rows()) / f64::from(self.cluster.slots);
-        probe.broadcast_bytes + bytes <= self.max_broadcast_bytes()
+        // Each executor would spill a broadcast that is far larger than guessed, while a key filter gains from a small side too.
+        let margin = match build.sample.ignores_filter {
+            true => (build.unfiltered_rows / build.rows().max(1.0)).clamp(1.0, MARGIN_OF_A_GUESS),
+            false => 1.0,
+        };
+        probe.broadcast_bytes + bytes * margin <= self.max_broadcast_bytes()
             && build.rows() <= STAGE_COST_ROWS + shuffle_cost
     }
 
@@ -85,11 +96,22 @@ impl Cutter<'_> {
         self.resources.max_broadcast_bytes(self.request.overrides).0 as f64
     }
 
+    /// Whether every executor can compute a flow in less time than a stage of its own would take.
+    pub(super) fn is_cheap_to_repeat(&self, build: &Flow) -> bool {
+        let table_bytes = build.branches.iter().map(|branch| match branch.source {
+            Source::Table(scan) => self.job.scans[scan].estimate.column_bytes,
+            _ => 0.0,
+        });
+        build.is_repeatable()
+            && build.source_rows <= STAGE_COST_ROWS + MAX_SCANNED_PER_KEPT_ROW * build.rows()
+            && table_bytes.sum::<f64>() + build.broadcast_bytes
+                <= STAGE_COST_BYTES + MAX_SCANNED_PER_KEPT_ROW * build.bytes()
+    }
+
     pub(super) fn broadcast(&mut self, join: JoinPlan, mut build: Flow, mut probe: Flow, bytes: f64) -> Flow {
-        let is_cheap = build.source_rows <= STAGE_COST_ROWS + MAX_SCANNED_PER_KEPT_ROW * build.rows();
         let has_room = build.broadcast_bytes == 0.0
             || probe.broadcast_bytes + 2.0 * build.broadcast_bytes + bytes <= self.max_broadcast_bytes();
-        if !(build.is_repeatable() && is_cheap && has_room) {
+        if !(self.is_cheap_to_repeat(&build) && has_room) {
             // Every task is told all the files of a broadcast, so they must be few.
             let has_many_tasks =
                 build.distribution != Distribution::OneTask && build.scanned_bytes > FEW_TASKS_BYTES;

@@ -40,7 +40,7 @@ impl Cutter<'_> {
         };
         sides.rotate_left(filters_left.into());
         let [mut smaller, larger] = sides;
-        if !smaller.is_repeatable() {
+        if !self.is_cheap_to_repeat(&smaller) {
             smaller = self.materialize(smaller);
         }
         let columns =

@@ -5,6 +5,7 @@
 //! sizes on which the choices depend.
 
 mod aggregate;
+mod dense_rank;
 mod flow;
 mod join;
 mod join_estimate;
@@ -27,6 +28,7 @@ use tidewater_physical_plan::{
 use tidewater_types::{ByteCount, Failure, InputFormat, StageSink};
 
 use self::flow::{Distribution, Flow};
+use self::join::DIMENSION_SAMPLE_ROWS;
 use crate::PlanRequest;
 use crate::cost::ClusterModel;
 use crate::hot_partitions::{HotKey, HotPartitions};
@@ -40,6 +42,10 @@ use crate::strategy::RecordFlow;
 const DEFAULT_SAMPLE_ROWS: usize = 32 << 10;
 /// The samples of a plan with many scans are made smaller, so that they have about this many rows in all.
 const MAX_TOTAL_SAMPLE_ROWS: usize = 1 << 20;
+/// With at most this many scans, that does not apply to small tables.
+const MAX_WHOLE_SCANS: usize = 64;
+/// A sampled row that passes through joins costs many times what a scanned one does. So a slot must scan this many for each.
+const SCANNED_PER_JOINED_ROW: usize = 256;
 const MAX_SLOTS_FOR_A_SAMPLE: u32 = 8;
 /// Each operator holds a batch, so a longer pipeline is ended in files.
 const MAX_PIPELINE_OPERATORS: usize = 24;
@@ -62,6 +68,7 @@ pub struct DraftJob {
     pub aggregations: Vec<AggregationPlan>,
     /// One for each aggregation.
     pub samples: Vec<SampleStats>,
+    pub feared_groups: Vec<f64>,
     /// The most memory that the broadcasts of one task are expected to take.
     pub broadcast_bytes: f64,
     /// An upper estimate of the string bytes in one row.
@@ -122,6 +129,7 @@ struct Cutter<'a> {
     streamed_bytes: Vec<f64>,
     shared: HashMap<NodeId, Flow>,
     max_sample_rows: usize,
+    max_joined_rows: usize,
     dictionary_room: usize,
     job: DraftJob,
 }
@@ -133,6 +141,9 @@ pub fn into_stages(
 ) -> Result<DraftJob, Failure> {
     let plan = request.query;
     let scans = plan.nodes.iter().filter(|node| matches!(node.relation, Relation::Scan { .. })).count();
+    let scanned = plan.nodes.iter().filter(|node| matches!(node.relation, Relation::Scan { .. }));
+    let rows_per_slot =
+        scanned.map(|node| node.estimated_rows as usize).max().unwrap_or(0) / cluster.slots as usize;
     let query_bytes = request.sql.len() + tidewater_types::format::encode_oldest(plan).len();
     let mut cutter = Cutter {
         request,
@@ -142,6 +153,10 @@ pub fn into_stages(
         streamed_bytes: streamed_bytes(request),
         shared: HashMap::new(),
         max_sample_rows: MAX_TOTAL_SAMPLE_ROWS / scans.max(1),
+        max_joined_rows: match plan.nodes.iter().any(|node| matches!(node.relation, Relation::Join { .. })) {
+            true => (rows_per_slot / SCANNED_PER_JOINED_ROW).max(DEFAULT_SAMPLE_ROWS),
+            false => usize::MAX,
+        },
         dictionary_room: resources.dictionary_room(query_bytes),
         job: DraftJob::default(),
     };
@@ -225,8 +240,14 @@ impl Cutter<'_> {
             true => rows,
             false => rows.min(crate::input_sample::worthwhile_rows(&table, columns, &**open)?),
         };
-        let (sample, estimate) =
-            RowSample::scan(&table, columns, &**open, rows.min(self.max_sample_rows), scale)?;
+        // Only a table that is read whole tells exactly what a join to it does.
+        let is_whole = rows == DIMENSION_SAMPLE_ROWS && query.nodes[node].estimated_rows <= rows as u64;
+        let (rows, max_rows) =
+            match is_whole && self.max_sample_rows >= MAX_TOTAL_SAMPLE_ROWS / MAX_WHOLE_SCANS {
+                true => (rows, usize::MAX),
+                false => (rows.min(self.max_sample_rows), self.max_joined_rows),
+            };
+        let (sample, estimate) = RowSample::scan(&table, columns, &**open, rows, max_rows, scale)?;
         let flow = Flow::new(Source::Table(self.job.scans.len()), columns, name, sample);
         // Text is sampled only at the starts of files, and any table at too few places to divide it among many slots.
         let is_coarse = table.format != InputFormat::Parquet || self.cluster.slots > MAX_SLOTS_FOR_A_SAMPLE;
@@ -248,16 +269,8 @@ impl Cutter<'_> {
     ) -> Result<Flow, Failure> {
         let mut filter = filter.clone();
         let mut outputs = outputs.to_vec();
-        let mut flow = self.cut_for(input, filter.iter_mut().chain(&mut outputs).collect(), demand)?;
-        let keeps_columns =
-            (outputs.iter().map(|it| it.scalar.clone())).eq((0..flow.columns.len()).map(ScalarExpr::Column));
-        let columns = outputs.iter().map(|output| output.column.clone()).collect();
-        if filter.is_some() || !keeps_columns {
-            flow.set_sample(flow.sample.project(&flow.columns, filter.as_ref(), &outputs, flow.is_exact)?);
-            flow.distribution = flow.distribution.after_projecting(&outputs);
-            flow.push(&Operator::Project { filter, outputs });
-        }
-        Ok(Flow { columns, ..flow })
+        let flow = self.cut_for(input, filter.iter_mut().chain(&mut outputs).collect(), demand)?;
+        flow.project(filter, outputs)
     }
 
     /// Cuts a node that only these `expressions` read. A join then leaves out the columns that they do not need, and they

@@ -47,6 +47,9 @@ impl Cutter<'_> {
                 count_keys(&flow.sample, &flow.columns, &spec.partition, 0),
                 self.cluster.slots,
             );
+            if let Some(counting) = hot.first().and_then(|key| self.counting_marks(&flow, spec, key.share)) {
+                return self.count_marks(flow, &counting);
+            }
             if kept_share <= 1.0 - MIN_DROPPED_SHARE || spec.top.is_some() && !hot.is_empty() {
                 flow.push(&Operator::Window(WindowSpec { calls: Vec::new(), ..spec.clone() }));
                 flow.sample.total_rows *= kept_share;

@@ -19,6 +19,7 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, io_limits
             key_stats: None,
             compression_ratio: 0.82,
         }],
+        feared_groups: 0.0,
         max_ranges: u32::MAX,
         is_final: false,
         checkpoints: None,

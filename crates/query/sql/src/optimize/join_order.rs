@@ -10,12 +10,17 @@ use tidewater_expr::relation::JoinType;
 use super::conditions::{implied, normalized, transferred};
 use super::estimate::{Estimate, selectivity};
 use super::filters::Pushdown;
-use super::keys;
+use super::{keys, needed_groups};
 use crate::algebra::scalars::{self, EQUALS};
 use crate::algebra::{Columns, Join, Rel, Term};
 
 /// With more parts than this, only the joins to the first are considered, which keeps the search quadratic.
 const MAX_SEARCHED_PARTS: usize = 32;
+
+/// A join to an unfiltered smaller table drops no rows, and makes them wider. It waits unless all others are this much larger.
+const LOOKUP_PENALTY: f64 = 100.0;
+/// A filter that keeps this share of its table counts as none.
+const LOOKUP_SHARE: f64 = 0.9;
 
 /// Returns the optimized form of an inner join with a filter of `above` over it.
 pub fn push(pushdown: &mut Pushdown, join: Rel, above: Vec<Term>) -> Rel {
@@ -37,17 +42,31 @@ pub fn push(pushdown: &mut Pushdown, join: Rel, above: Vec<Term>) -> Rel {
         if term.can_fail { can_fail.push(term) } else { graph.add(term) }
     }
     graph.transfer(&mut filters);
+    // A key that an outer join leaves NULL matches nothing, so that join need not keep the row.
+    for Member { input, value, reads, text } in graph.classes.iter().flatten() {
+        let may_add_nulls = |it: &Rel| matches!(it, Rel::Join(join) if join.kind == JoinType::Full || join.kind == JoinType::Left && reads.is_subset(&join.right.columns()));
+        if inputs[*input].operators().any(may_add_nulls) {
+            filters[*input]
+                .push(Term::total(scalars::not(scalars::is_null(value.clone())), format!("part of {text}")));
+        }
+    }
 
     let mut parts = Vec::new();
     for (input, filter) in inputs.into_iter().zip(filters) {
         let rel = pushdown.push(input, filter);
+        if graph.inputs.len() > 2 {
+            pushdown.estimator.measure(pushdown.plan, &rel);
+        }
         let estimate = pushdown.estimator.of(pushdown.plan, &rel);
         graph.domains.push(estimate.domain);
         parts.push(Part { columns: rel.columns(), rel, estimate });
     }
+    graph.restrict_groups(pushdown, &mut parts);
     let mut joined = graph.join_all(parts);
     match &mut joined {
-        Rel::Join(join) if graph.inputs.len() > 1 => join.terms.extend(can_fail),
+        Rel::Join(join) if graph.inputs.len() > 1 && join.kind == JoinType::Inner => {
+            join.terms.extend(can_fail)
+        }
         _ => return joined.filter(can_fail),
     }
     joined
@@ -107,6 +126,7 @@ struct Part {
 struct Rank {
     has_no_key: bool,
     has_no_condition: bool,
+    cost: f64,
     rows: f64,
 }
 
@@ -158,6 +178,17 @@ impl Graph {
         }
     }
 
+    fn restrict_groups(&self, pushdown: &mut Pushdown, parts: &mut [Part]) {
+        let count = parts.len().min(MAX_SEARCHED_PARTS);
+        for pair in (0..count).flat_map(|one| (0..count).map(move |other| [one, other])) {
+            let Ok([source, target]) = parts.get_disjoint_mut(pair) else { continue };
+            let terms = Vec::from_iter(self.keys(source, target).map(|(one, other, _)| one.equals(other)));
+            if !terms.is_empty() {
+                needed_groups::restrict(pushdown, &mut source.rel, &mut target.rel, &terms);
+            }
+        }
+    }
+
     fn join_all(&mut self, mut parts: Vec<Part>) -> Rel {
         while parts.len() > 1 {
             let firsts = if parts.len() > MAX_SEARCHED_PARTS { 1 } else { parts.len() };
@@ -197,7 +228,13 @@ impl Graph {
             }
         }
         let rows = left.estimate.matches(right.estimate, &domains) * fraction.unwrap_or(1.0);
+        let looks_up = |table: Estimate, other: Estimate| {
+            table.rows >= LOOKUP_SHARE * table.domain && table.domain <= other.domain
+        };
+        let is_lookup = fraction.is_none()
+            && (looks_up(left.estimate, right.estimate) || looks_up(right.estimate, left.estimate));
         Rank {
+            cost: rows.max(1.0) * if is_lookup { LOOKUP_PENALTY } else { 1.0 },
             has_no_key: domains.is_empty(),
             has_no_condition: domains.is_empty() && fraction.is_none(),
             rows: rows.max(1.0),
@@ -210,12 +247,43 @@ impl Graph {
         Part {
             columns: &left.columns | &right.columns,
             estimate: Estimate { rows, domain: left.estimate.domain.max(right.estimate.domain) },
-            rel: Join {
-                estimated_rows: Some(rows),
-                ..Join::new(JoinType::Inner, left.rel, right.rel, terms)
-            }
-            .into(),
+            rel: below_outer_joins(
+                Join { estimated_rows: Some(rows), ..Join::new(JoinType::Inner, left.rel, right.rel, terms) },
+                [left.estimate, right.estimate].map(|side| rows < side.rows),
+            ),
         }
+    }
+}
+
+/// Turns `(a LEFT JOIN b) JOIN c` into `(a JOIN c) LEFT JOIN b`, if it does not read `b` and `shrinks` that side.
+fn below_outer_joins(mut inner: Join, shrinks: [bool; 2]) -> Rel {
+    let reads = Term::all(&inner.terms).reads();
+    for position in (0..2).filter(|&position| shrinks[position]) {
+        let side = if position == 0 { &mut inner.left } else { &mut inner.right };
+        let mut outer = std::mem::take(side);
+        match preserved_input(&mut outer, &reads) {
+            Some(input) => {
+                *side = std::mem::take(input);
+                *input = below_outer_joins(inner, shrinks);
+                return outer;
+            }
+            None => *side = outer,
+        }
+    }
+    inner.into()
+}
+
+/// The left input of a join that only adds to its rows or filters them, if that has all the columns which are `read`.
+fn preserved_input<'a>(rel: &'a mut Rel, read: &Columns) -> Option<&'a mut Rel> {
+    if rel.own_columns().iter().any(|column| read.contains(column)) {
+        return None;
+    }
+    match rel {
+        Rel::Filter { input, .. } | Rel::Map { input, .. } => preserved_input(input, read),
+        Rel::Join(join) if !matches!(join.kind, JoinType::Inner | JoinType::Full | JoinType::Semi) => {
+            join.right.columns().is_disjoint(read).then_some(&mut join.left)
+        }
+        _ => None,
     }
 }
 

@@ -6,7 +6,7 @@ use tidewater_expr::relation::JoinType;
 
 use super::conditions::{normalized, rejects_nulls, transferred};
 use super::filters::Pushdown;
-use super::keys;
+use super::{keys, needed_groups};
 use crate::algebra::{Definition, Join, Plan, Rel, Term, scalars};
 
 /// A null-aware join with no other key must broadcast its right side. Beyond this size, two more scans of that cost less.
@@ -49,6 +49,9 @@ pub fn push(pushdown: &mut Pushdown, mut join: Join, mut terms: Vec<Term>) -> Re
     }
     pushdown.push_into(&mut join.left, on_left);
     pushdown.push_into(&mut join.right, on_right);
+    if !matches!(join.kind, JoinType::Full | JoinType::NullAwareMark) {
+        needed_groups::restrict(pushdown, &mut join.left, &mut join.right, &join.terms);
+    }
     sink(pushdown, join).filter(terms)
 }
 
@@ -114,7 +117,7 @@ fn drop_outer_side(join: &mut Join, terms: &[Term]) -> bool {
 
 /// A semi or an anti join is a filter, though a costly one. So it moves down to an input of another join if that input is no
 /// larger than the join's result, or if it is likely to drop most of that input.
-fn sink(pushdown: &Pushdown, mut join: Join) -> Rel {
+pub fn sink(pushdown: &Pushdown, mut join: Join) -> Rel {
     const SELECTIVE_RATIO: f64 = 10.0;
     if !matches!(join.kind, JoinType::Semi | JoinType::Anti) || join.terms.iter().any(|term| term.can_fail) {
         return join.into();

@@ -3,7 +3,8 @@
 //! - `prune` removes the columns that nothing reads, and the operators that only compute those.
 //! - `late_columns` moves the columns that can fail above the joins and limits that do not read them.
 //! - `filters` moves each condition as far down as it may go. On the way, `joins` turns a join into a cheaper kind where a
-//!   condition allows that, `join_order` orders inner joins, `keys` makes keys of equalities that can fail, and
+//!   condition allows that, `join_order` orders inner joins, `keys` makes keys of equalities that can fail,
+//!   `needed_groups` spares an aggregation the groups that a join drops, and
 //!   `windows` finds the windows of which only the first rows are needed.
 //! - `aggregates` computes once for each group what need not be computed for each row.
 //!
@@ -17,6 +18,7 @@ mod join_order;
 mod joins;
 mod keys;
 mod late_columns;
+mod needed_groups;
 mod prune;
 mod windows;
 
