@@ -1,4 +1,4 @@
-"""Runs joins and a window with one key of 30% on workers of 64 MiB, loses one worker, and checks answers and balance.
+"""Runs joins and windows with one key of 30% on workers of 64 MiB, loses one worker, and checks answers and balance.
 
     python bench/skew.py target/release/tidewater --rows 80000000 --folder /data/skew
 
@@ -25,6 +25,9 @@ JOINED = "SELECT count(*), sum(amount + weight), sum(length(note) + weight) FROM
 QUERIES = {
     "left join": JOINED.format("LEFT"),
     "full join": JOINED.format("FULL"),
+    "hot build side": """SELECT count(*), sum(a.amount), sum(length(b.note))
+        FROM facts a FULL JOIN facts b ON a.key = b.moment""",
+    "dense_rank": "SELECT sum(place) FROM (SELECT dense_rank() OVER (ORDER BY moment) AS place FROM facts)",
     "window": """SELECT sum(total), sum(place), sum(length(note) + step) FROM (
         SELECT note, sum(amount) OVER w AS total, rank() OVER w AS place, moment - lag(moment) OVER w AS step
         FROM facts WINDOW w AS (PARTITION BY key ORDER BY moment))""",

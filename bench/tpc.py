@@ -103,7 +103,9 @@ def run_query(
         ours.append(time.monotonic() - started)
         if done.returncode != 0:
             return min(ours), min(theirs), (done.stderr.strip() or "timed out").splitlines()[-1][:200]
-    expected = database.execute(without_ties(sql, len(database.sql(sql).columns))).fetchall()
+    # TPC-DS 49 ranks quotients of decimals. As DuckDB's floats, two that are equal can differ in the last bit.
+    exact = re.sub(r"ORDER BY (\w+_ratio)\)", r"ORDER BY round(\1, 12))", sql)
+    expected = database.execute(without_ties(exact, len(database.sql(sql).columns))).fetchall()
     found = database.execute(f"FROM '{output}/*.parquet'").fetchall()
     return min(ours), min(theirs), "same" if is_same(found, expected) else "DIFFERENT"
 
