@@ -3,10 +3,9 @@
 //! A sample is drawn from each scanned table, and passes through the same operators that the workers run.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::DataType;
 use tidewater_batch::{Rows, Sink, SizeLimit, Workspace, batch_of, hash_rows};
 use tidewater_datasource::{FileOpener, InputTable};
-use tidewater_expr::{ColumnDef, NamedExpr, RowEvaluator, ScalarExpr, SerializedType, schema_of};
+use tidewater_expr::{ColumnDef, NamedExpr, RowEvaluator, schema_of};
 use tidewater_types::{ByteCount, Failure, InputFormat, TaskError};
 
 use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
@@ -72,23 +71,6 @@ pub struct KeySample {
 /// The resources of an operator that runs on a sample.
 pub fn workspace() -> Workspace<'static> {
     Workspace::new(OPERATOR_MEMORY, &std::env::temp_dir(), || {})
-}
-
-/// The share of a table's rows that pass a filter, unless a sample of some of them has none that do.
-pub fn kept_share(
-    table: &InputTable,
-    columns: &[ColumnDef],
-    filter: &ScalarExpr,
-    open: &dyn FileOpener,
-) -> Option<f64> {
-    /// A small table is often in the order of what it is filtered by, as a calendar is, so it is read whole.
-    const MAX_SMALL_TABLE_SIZE: ByteCount = ByteCount::mib(4);
-    let rows = if table.size() <= MAX_SMALL_TABLE_SIZE { 128 << 10 } else { 16 << 10 };
-    let (sample, _) = RowSample::scan(table, columns, open, rows, usize::MAX, 1.0).ok()?;
-    let column = ColumnDef { name: String::new(), data_type: SerializedType(DataType::Boolean) };
-    let kept =
-        sample.project(columns, Some(&NamedExpr { column, scalar: filter.clone() }), &[], true).ok()?.rows();
-    (kept > 0 || !sample.is_partial()).then(|| kept as f64 / sample.rows().max(1) as f64)
 }
 
 impl RowSample {

@@ -36,7 +36,6 @@ use tidewater_types::{
 };
 
 pub use cost::CostEstimate;
-pub use input_sample::kept_share;
 pub use overrides::PlanOverrides;
 pub use sample_cache::cached_sample;
 

@@ -106,7 +106,6 @@ pub struct Context {
     planners: [Arc<dyn ExprPlanner>; 3],
     /// The one instant that `now()` gives throughout the statement.
     pub now: ScalarValue,
-    pub sampler: Option<Arc<dyn crate::FilterSampler>>,
     /// The bound aggregates that were written in subqueries, and belong to enclosing queries.
     pub outer_aggregates: RefCell<Vec<ast::Expr>>,
 }
@@ -121,7 +120,6 @@ impl Context {
             tables,
             deferred: RefCell::default(),
             next_id: Cell::new(0),
-            sampler: None,
             outer_aggregates: RefCell::default(),
             char_lengths: RefCell::default(),
             functions: RefCell::default(),

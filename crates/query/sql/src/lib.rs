@@ -59,8 +59,7 @@ pub use self::names::sql_type_name;
 pub use self::origins::ColumnOrigins;
 pub use self::parse::{CATALOG, MAX_SQL_BYTES, SCHEMA};
 pub use self::statement::{
-    DeclaredTimestamp, ExplainMode, FilterSampler, IfExists, PlanningCatalog, StatementKind,
-    StatementSummary, TableInfo,
+    DeclaredTimestamp, ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
 pub use self::statement_plan::StatementPlan;
 pub use self::text::{Placeholders, is_complete_script, split_script, statements_of};

@@ -1,11 +1,8 @@
 //! What a statement does, and the tables that it is planned against.
 
-use std::sync::Arc;
-
 use arrow::datatypes::Field;
 use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
-use tidewater_expr::{ColumnDef, ScalarExpr};
 use tidewater_types::{ByteCount, CharColumn, NameChange, TableOperation};
 
 use crate::change::{ChangeStep, PartitionField};
@@ -139,7 +136,7 @@ impl StatementKind {
 }
 
 /// What a statement is planned against.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct PlanningCatalog {
     /// One entry for each of [`StatementSummary::tables`], in that order.
     pub tables: Vec<TableInfo>,
@@ -151,13 +148,6 @@ pub struct PlanningCatalog {
     pub now: Option<std::time::SystemTime>,
     /// Which of its queries is planned, if the statement is a change.
     pub step: ChangeStep,
-    pub sampler: Option<Arc<dyn FilterSampler>>,
-}
-
-/// Tries filters on some rows of the tables.
-pub trait FilterSampler: Send + Sync {
-    /// The share of a table's rows that pass a filter over these of its columns, if a sample tells.
-    fn kept_share(&self, table: usize, columns: &[ColumnDef], filter: &ScalarExpr) -> Option<f64>;
 }
 
 #[derive(Clone, Debug)]

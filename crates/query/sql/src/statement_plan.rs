@@ -98,8 +98,7 @@ impl UntypedStatement {
         let ParsedStatement { summary, query, change } = parse(sql)?;
         time_zone::set(catalog.time_zone.as_deref())?;
         let listing = Vec::from_iter(catalog.listing.iter().map(|name| vec![name.clone()]));
-        let mut context = Context::new(catalog.tables, catalog.now.unwrap_or_else(std::time::SystemTime::now));
-        context.sampler = catalog.sampler;
+        let context = Context::new(catalog.tables, catalog.now.unwrap_or_else(std::time::SystemTime::now));
         let Some(mut query) = query else {
             return match summary.kind {
                 StatementKind::ShowTables => Self::of_text(context, &["name"], listing),
@@ -166,12 +165,12 @@ impl UntypedStatement {
         }
         let mut output = translated?;
         let mut plan = translator.plan;
-        let estimator = Estimator::new(self.context.tables(), self.context.sampler.clone());
+        let estimator = Estimator::new(self.context.tables());
         let returned = Columns::from_iter(
             output.columns.iter().copied().chain(output.order.iter().map(|key| key.column)),
         );
         optimize(&mut plan, &estimator, &mut output.rel, &returned);
-        let emitted = emit(&mut plan, self.context.tables(), &estimator.for_changed_plan(), output)?;
+        let emitted = emit(&mut plan, self.context.tables(), &Estimator::new(self.context.tables()), output)?;
         emitted.check().map_err(|failure| DataFusionError::Internal(failure.to_string()))?;
         Ok((emitted, needed))
     }

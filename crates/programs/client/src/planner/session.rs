@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tidewater_datasource::{
     AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, decode_schema, encode_schema,
 };
+use tidewater_expr::TableRead;
 use tidewater_expr::relation::RelationalPlan;
-use tidewater_expr::{ColumnDef, PruningPredicate, ScalarExpr, TableRead, schema_of};
 use tidewater_lake::open_table;
 use tidewater_planner::{CostEstimate, PlanRequest, PlannedJob};
 use tidewater_sql::change::ChangeStep;
@@ -90,7 +90,6 @@ impl PlannerSession {
             inputs.push(input);
         }
         change.iter().try_for_each(|change| change.add_tables(&mut catalog, &mut inputs))?;
-        catalog.sampler = may_join.then(|| Arc::new(SampledTables::new(&inputs)) as _);
         let plan = plan_over(&sql, &mut catalog, &mut inputs)?;
         let job_text = job_text(&sql, catalog.time_zone.as_deref(), &plan.result_schema());
         let sampled = (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
@@ -330,28 +329,6 @@ impl BoundTable {
         let no_columns = Arc::new(arrow::datatypes::Schema::empty());
         let table = Some(&self.table).filter(|table| table.format == InputFormat::Parquet)?;
         Some(tidewater_planner::cached_sample(table, &no_columns, 1, &*self.opener).ok()?.estimated_rows)
-    }
-}
-
-/// The tables that are cheap to sample while a statement is optimized.
-struct SampledTables(Vec<Option<BoundTable>>);
-
-impl SampledTables {
-    fn new(tables: &[BoundTable]) -> Self {
-        const MAX_FILES: usize = 1000;
-        let is_cheap =
-            |table: &InputTable| table.format == InputFormat::Parquet && table.files.len() <= MAX_FILES;
-        Self(tables.iter().map(|it| is_cheap(&it.table).then(|| it.clone())).collect())
-    }
-}
-
-impl tidewater_sql::FilterSampler for SampledTables {
-    fn kept_share(&self, table: usize, columns: &[ColumnDef], filter: &ScalarExpr) -> Option<f64> {
-        let BoundTable { mut table, opener } = self.0.get(table)?.clone()?;
-        let (size, pruning) = (table.size(), PruningPredicate::for_filter(schema_of(columns), filter));
-        table.prune(&schema_of(columns), &|bounds| pruning.may_match(bounds));
-        let share = tidewater_planner::kept_share(&table, columns, filter, &*opener)?;
-        Some(share * table.size().0 as f64 / size.0.max(1) as f64)
     }
 }
 

@@ -51,10 +51,7 @@ impl Cutter<'_> {
         let estimate = JoinEstimate::new(&plan, &left, &right)?;
         let left_bytes = left.rows() * (left.row_bytes() + INDEX_BYTES_PER_ROW);
         let right_bytes = estimate.right_table_rows * (right.row_bytes() + INDEX_BYTES_PER_ROW);
-        let stage_bytes = |side: &Flow| if self.is_cheap_to_repeat(side) { 0.0 } else { STAGE_COST_BYTES };
-        let is_right_ready = self.suits_broadcast(&right, &left, right_bytes)
-            && right_bytes + stage_bytes(&right) <= left_bytes + stage_bytes(&left);
-        plan.builds_left = left_bytes < right_bytes && !is_right_ready;
+        plan.builds_left = left_bytes < right_bytes;
         let has_keys = !partition_keys(&plan).is_empty();
         let fits = |build: &Flow, probe: &Flow, bytes| !has_keys || self.suits_broadcast(build, probe, bytes);
 

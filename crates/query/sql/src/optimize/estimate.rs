@@ -1,23 +1,20 @@
-//! Estimates numbers of rows from the sizes of the tables, and from trying their filters on a sample.
+//! Estimates numbers of rows from the sizes of the tables alone.
 //!
-//! Any other filter keeps a fixed share of the rows, as in System R. A join is taken to follow a foreign key, so a key has
-//! as many values as its smaller table has rows.
+//! Nothing is known about the values of a column. A filter keeps a fixed share of the rows, as in System R. A join is
+//! taken to follow a foreign key, so a key has as many values as its smaller table has rows.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use tidewater_expr::relation::JoinType;
-use tidewater_expr::{ColumnDef, FAILS, Operation, ScalarExpr};
+use tidewater_expr::{FAILS, Operation, ScalarExpr};
 
 use crate::algebra::scalars::{self, AND, DISTINCT, EQUALS, NOT_DISTINCT, OR};
-use crate::algebra::{Join, Plan, Rel, SubplanId, Term};
-use crate::statement::{FilterSampler, TableInfo};
+use crate::algebra::{Join, Plan, Rel, SubplanId};
+use crate::statement::TableInfo;
 
 /// What a value takes in a table's files, where the number of rows is not known.
 const BYTES_PER_VALUE: f64 = 4.0;
-/// Each sample takes some milliseconds.
-const MAX_MEASURED_FILTERS: usize = 32;
 const ROWS_PER_GROUP: f64 = 10.0;
 const EQUAL_SHARE: f64 = 0.1;
 const RANGE_SHARE: f64 = 0.3;
@@ -26,37 +23,7 @@ const OTHER_SHARE: f64 = 0.25;
 pub struct Estimator {
     table_rows: Vec<f64>,
     has_rows: Vec<bool>,
-    sampler: Option<Arc<dyn FilterSampler>>,
-    measured: RefCell<Vec<(TableFilter, Option<f64>)>>,
     subplans: RefCell<HashMap<SubplanId, Estimate>>,
-}
-
-#[derive(PartialEq)]
-struct TableFilter {
-    table: usize,
-    columns: Vec<ColumnDef>,
-    /// It reads positions in `columns`.
-    condition: ScalarExpr,
-}
-
-impl TableFilter {
-    /// The terms of a filtered scan that a sample can try.
-    fn of(plan: &Plan, rel: &Rel) -> Option<Self> {
-        let Rel::Filter { input, terms } = rel else { return None };
-        let Rel::Scan { table, .. } = **input else { return None };
-        let all = Term::all(&Vec::from_iter(terms.iter().filter(|term| is_measurable(term)).cloned()));
-        let read = Some(Vec::from_iter(all.reads())).filter(|read| !read.is_empty())?;
-        let condition = all.scalar.map_columns(&|column| read.binary_search(&column).ok())?;
-        Some(Self {
-            table,
-            columns: read.iter().map(|&column| plan.columns[column].clone()).collect(),
-            condition,
-        })
-    }
-}
-
-fn is_measurable(term: &Term) -> bool {
-    scalars::nodes(&term.scalar).all(|node| scalars::as_constant(node).is_none())
 }
 
 #[derive(Clone, Copy)]
@@ -79,42 +46,14 @@ impl Estimate {
 }
 
 impl Estimator {
-    pub fn new(tables: &[TableInfo], sampler: Option<Arc<dyn FilterSampler>>) -> Self {
+    pub fn new(tables: &[TableInfo]) -> Self {
         let rows = |table: &TableInfo| {
             let guess =
                 || table.size.0 as f64 / (BYTES_PER_VALUE * table.schema.fields().len().max(1) as f64);
             table.rows.map_or_else(guess, |rows| rows as f64)
         };
         let has_rows = tables.iter().map(|table| table.rows.is_some_and(|rows| rows > 0)).collect();
-        Self {
-            has_rows,
-            sampler,
-            measured: RefCell::default(),
-            table_rows: tables.iter().map(rows).collect(),
-            subplans: RefCell::default(),
-        }
-    }
-
-    pub fn for_changed_plan(self) -> Self {
-        Self { subplans: RefCell::default(), ..self }
-    }
-
-    /// Samples the filtered scans of a relation, because a choice depends on its size.
-    pub fn measure(&self, plan: &Plan, rel: &Rel) {
-        let Some(sampler) = &self.sampler else { return };
-        let mut measured = self.measured.borrow_mut();
-        for filter in rel.operators().filter_map(|it| TableFilter::of(plan, it)) {
-            if measured.len() < MAX_MEASURED_FILTERS && measured.iter().all(|(known, _)| *known != filter) {
-                let share = sampler.kept_share(filter.table, &filter.columns, &filter.condition);
-                measured.push((filter, share));
-            }
-        }
-    }
-
-    fn measured_share(&self, plan: &Plan, rel: &Rel) -> Option<f64> {
-        let measured = Some(self.measured.borrow()).filter(|measured| !measured.is_empty())?;
-        let filter = TableFilter::of(plan, rel)?;
-        measured.iter().find(|(known, _)| *known == filter)?.1
+        Self { has_rows, table_rows: tables.iter().map(rows).collect(), subplans: RefCell::default() }
     }
 
     pub fn is_known_to_have_rows(&self, table: usize) -> bool {
@@ -129,13 +68,7 @@ impl Estimator {
             Rel::Values { rows, .. } => Estimate::unfiltered(rows.len() as f64),
             Rel::Shared { subplan, .. } => self.of_subplan(plan, *subplan),
             Rel::Filter { terms, .. } => {
-                let share = self.measured_share(plan, rel);
-                let others = terms.iter().filter(|term| share.is_none() || !is_measurable(term));
-                keeping(
-                    others.fold(inputs[0].rows * share.unwrap_or(1.0), |rows, it| {
-                        rows * selectivity(&it.scalar)
-                    }),
-                )
+                keeping(terms.iter().fold(inputs[0].rows, |rows, it| rows * selectivity(&it.scalar)))
             }
             Rel::Join(join) => of_join(join, inputs[0], inputs[1]),
             Rel::Aggregate(aggregate) if aggregate.keys.is_empty() => Estimate::unfiltered(1.0),

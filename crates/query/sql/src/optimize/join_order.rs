@@ -54,9 +54,6 @@ pub fn push(pushdown: &mut Pushdown, join: Rel, above: Vec<Term>) -> Rel {
     let mut parts = Vec::new();
     for (input, filter) in inputs.into_iter().zip(filters) {
         let rel = pushdown.push(input, filter);
-        if graph.inputs.len() > 2 {
-            pushdown.estimator.measure(pushdown.plan, &rel);
-        }
         let estimate = pushdown.estimator.of(pushdown.plan, &rel);
         graph.domains.push(estimate.domain);
         parts.push(Part { columns: rel.columns(), rel, estimate });
