@@ -69,6 +69,7 @@ With the columnar sorter it took 3.1 s, so that change was removed again. The pr
 ## What is not built
 
 - The last stage saves three replicas, which are then exported. It could stage its files at the destination.
-- The choice between a broadcast and a shuffle comes from estimates, and is not revised when the real size is known.
+- The choice between a broadcast and a shuffle comes from estimates, and is not revised when the real size is known. That would have to amend the graph of stages in the log.
+  A side whose size is a guess is broadcast only if four times as much would fit. Otherwise it is shuffled, and its key filter gains as much as it really is small.
 - A stage's id is one byte, and is stored in the log. A statement of 130 aggregations therefore exceeds the 255 stages, although it ran as 130 jobs before.
 - A scan of materialized files reads all their columns, and has no locality. Runs stay on disk until the job ends.

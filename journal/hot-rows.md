@@ -26,6 +26,9 @@ The first plan was never to copy a side that the join preserves, and to rewrite 
 `shipments LEFT JOIN scans`. Instead the copies only make pairs. The fragment that owns a build row decides whether it has no match, from *witnesses*: the spread rows without their
 repeats, which for a join without a condition is about one row a batch.
 
+A key that is hot on the build side is treated in the same way, with the sides swapped: its build rows are spread, and probe a table of its few probe rows.
+Each fragment decides from its own rows, so two may spread different sides of one key. Those rows would never meet. The directory shows that, and the build rows are then all read together again.
+
 ## Windows
 
 A hot partition is cut into *segments* of its order, with bounds from the sample.
@@ -39,7 +42,10 @@ A hot partition is cut into *segments* of its order, with bounds from the sample
 One rule gives the copied rows for `lag`, `lead`, ROWS frames, `first_value`, `last_value`, IGNORE NULLS, `min` and `max`: the first k rows in some order, among those on one side of the
 segment. The window then runs unchanged over the segment and its copies, with counts and exact sums that do not start at zero.
 
-These are not cut, and run in one task that spills: `dense_rank`, RANGE and GROUPS frames with an offset, DISTINCT or a percentile over an unbounded frame, frames that reach over 1,000 rows,
+Counts of distinct keys do not add up, so `dense_rank` becomes two windows. The first marks one row among each set of peers, and the second counts the marks.
+The first plan was a grouping and a join, which would take three exchanges and read the input twice.
+
+These are not cut, and run in one task that spills: RANGE and GROUPS frames with an offset, DISTINCT or a percentile over an unbounded frame, frames that reach over 1,000 rows,
 and a partition that the sample misses.
 
 ## Filtering the larger side
@@ -72,4 +78,7 @@ With 8 million rows, it received up to 1.51 times the mean.
 
 ## What is left
 
-A key that is hot on the build side is not divided. Its task runs a block nested loop.
+A window's partition that the sample misses is not divided. All producers must agree on its bounds, so a split task would need a third step that samples it.
+Sampling every window's input during the job, as a large sort does, would cost them all a second scan.
+
+A key that is hot on both sides has all its build rows read by every fragment.

@@ -19,9 +19,4 @@ The passes were written together, and were not timed one by one.
 The target of 1.5 is missed. No query took less than 0.18 s, where DuckDB often needs 0.04, so at scale 1 the fixed cost of a statement decides. The front end takes at most 82 ms of it.
 The only cross products left are those that the queries ask for.
 
-**Two ideas that have not been timed.**
-
-- The smallest result is not always the best next step. TPC-DS 25 joins its returns to all items first, and then broadcasts their descriptions twice. A join that drops no rows should wait.
-- TPC-H 17 averages every part's quantities, and needs those of a few. A semi join below the aggregation would leave only those.
-
-Commit `3d2d96b3` delays joins that only look rows up, and aggregates only the groups that a join needs. It has not been compiled or measured, and is not applied.
+[Later work](faster-joins.md) delays the joins that only look rows up, and aggregates only the groups that a join needs.
