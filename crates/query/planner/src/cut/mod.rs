@@ -241,13 +241,26 @@ impl Cutter<'_> {
             false => rows.min(crate::input_sample::worthwhile_rows(&table, columns, &**open)?),
         };
         // Only a table that is read whole tells exactly what a join to it does.
-        let is_whole = rows == DIMENSION_SAMPLE_ROWS && query.nodes[node].estimated_rows <= rows as u64;
-        let (rows, max_rows) =
-            match is_whole && self.max_sample_rows >= MAX_TOTAL_SAMPLE_ROWS / MAX_WHOLE_SCANS {
-                true => (rows, usize::MAX),
-                false => (rows.min(self.max_sample_rows), self.max_joined_rows),
-            };
-        let (sample, estimate) = RowSample::scan(&table, columns, &**open, rows, max_rows, scale)?;
+        let may_be_whole =
+            rows == DIMENSION_SAMPLE_ROWS && self.max_sample_rows >= MAX_TOTAL_SAMPLE_ROWS / MAX_WHOLE_SCANS;
+        let is_small = |table_rows: u64| may_be_whole && table_rows <= rows as u64;
+        let whole = || RowSample::scan(&table, columns, &**open, rows, usize::MAX, scale);
+        let part = || {
+            RowSample::scan(
+                &table,
+                columns,
+                &**open,
+                rows.min(self.max_sample_rows),
+                self.max_joined_rows,
+                scale,
+            )
+        };
+        let (mut sample, mut estimate) =
+            if is_small(query.nodes[node].estimated_rows) { whole()? } else { part()? };
+        // The plan's number of rows may be a guess from the size of the files.
+        if has_join && sample.is_partial() && is_small(estimate.rows as u64) {
+            (sample, estimate) = whole()?;
+        }
         let flow = Flow::new(Source::Table(self.job.scans.len()), columns, name, sample);
         // Text is sampled only at the starts of files, and any table at too few places to divide it among many slots.
         let is_coarse = table.format != InputFormat::Parquet || self.cluster.slots > MAX_SLOTS_FOR_A_SAMPLE;
