@@ -39,3 +39,9 @@ runs 16. So **no schedule can take under about 22 s here** with these bytes, and
 |---|---|---|
 | A reduce-side merge, so that the network works during the map | 38.6 | The network was busy for the same 23 s, and the count then took 10 more |
 | No compression, which sent 220 GiB in place of 174 | 44.1 | The time follows the bytes. Repair after the last loss may still have been running |
+
+## Further questions
+
+1. Do [waves](counting-in-waves.md) pay on the scale model, whose disks are slow and separate, on clean and on bad nights?
+2. Do the changes to placement and to the end of a stage remove the stragglers and the extra wave above? And how fast can these machines' network carry an all-to-all exchange by itself?
+3. Does a spot night stay within 1.5 clean ones when links and disks are separate? That needs only 16 small machines.
