@@ -11,8 +11,7 @@ use tidewater_types::ByteCount;
 use crate::execution::Execution;
 use crate::graph::{LocalityGroup, TaskGraph};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
-use crate::reduce_side;
-use crate::workers::Workers;
+use crate::{capacity, reduce_side};
 
 /// Sending a split can cost its holder as much as mapping it. So a split is read remotely only if every
 /// holder needs longer for the tasks that it has left than this many usual tasks take.
@@ -80,7 +79,7 @@ impl LoadBalancer {
             }
         }
         wake_workers_with_tasks(execution, now);
-        self.median_received = median_received(&execution.workers);
+        self.median_received = median_received(execution);
     }
 
     /// Returns the stage and the group of a part that has lost its owner, and has a ready task. Any worker may take it.
@@ -224,7 +223,11 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
         }
         false => target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_REDUCE,
     };
-    (is_overloaded && !reduce_side::stays_with_owners(&execution.graph, stage))
+    let leaves_owner = || {
+        !tasks.is_merge()
+            && target.workers().all(|owner| capacity::is_far_behind(execution, owner, target.ready()))
+    };
+    (is_overloaded && (!reduce_side::stays_with_owners(&execution.graph, stage) || leaves_owner()))
         || is_open_to_all(execution, stage, group, now)
 }
 
@@ -255,9 +258,12 @@ fn is_open_to_all(execution: &Execution, stage: usize, group: usize, now: Durati
             .all(|worker| execution.workers[worker].is_absent(now, timeout))
 }
 
-fn median_received(workers: &Workers) -> u64 {
+/// Weak workers are meant to receive less, so they do not count.
+fn median_received(execution: &Execution) -> u64 {
+    let workers = &execution.workers;
     let per_slot = |worker| workers[worker].received().0 / u64::from(workers[worker].slots());
-    let mut shares: Vec<u64> = workers.usable().map(per_slot).collect();
+    let mut shares: Vec<u64> =
+        workers.usable().filter(|&it| !execution.speed(it).is_weak_at(true)).map(per_slot).collect();
     let middle = shares.len() / 2;
     if shares.is_empty() { 0 } else { *shares.select_nth_unstable(middle).1 }
 }

@@ -130,7 +130,7 @@ pub fn close_idle_batches(execution: &mut Execution, now: Duration) {
 
 fn close_batch(execution: &mut Execution, stage: usize, group: usize, set: usize, now: Duration) {
     let Some(number) = execution.graph[stage].groups[group].take_open_batch(set) else { return };
-    execution.part_sizer.size_parts(&mut execution.graph, stage, &execution.workers);
+    execution.part_sizer.size_parts(&mut execution.graph, stage, &execution.workers, &execution.speeds);
     execution.graph[stage].close_batch(number);
     release_batch(execution, stage, number, now);
 }

@@ -20,7 +20,7 @@ use crate::execution::Execution;
 use crate::graph::{MemberQueue, QueueKind, TaskState};
 use crate::ids::{GroupMembership, TaskId, WorkerIdx};
 use crate::retry::RetryTracker;
-use crate::{balance, redirects, reduce_side, waves};
+use crate::{balance, capacity, redirects, reduce_side, waves};
 
 /// A task is queued behind a running one only while each slot has this many more tasks to run. Even a worker
 /// of half the usual speed then finishes both before the other workers run out of tasks.
@@ -104,6 +104,7 @@ impl Dispatcher<'_> {
                 None => graph[task.stage].groups[group].slots() == 0,
             };
             is_local
+                && !self.execution.speed(self.worker).is_weak_at(true)
                 && retries.failed_turns(task, self.worker) == 0
                 && retries.failures(task).len() <= MAX_FAILURES_WITHOUT_BACKOFF
                 && retries.failures(task).iter().all(|failure| failure.worker != self.worker)
@@ -181,7 +182,17 @@ impl Dispatcher<'_> {
             |task: TaskId| task.is_fragment() && !self.execution.attempts.get(task, self.worker).is_waiting();
         let running = self.execution.attempts.tasks_on(self.worker).filter(|&task| is_working(task)).count();
         let share = (ready.len() + running) * worker.slots() as usize;
-        (running < share.div_ceil(self.execution.usable_slots() as usize)).then_some(fragment)
+        let slots = self.execution.usable_slots();
+        let others = self.execution.workers.usable();
+        let is_left = capacity::leaves_to(
+            self.execution,
+            self.worker,
+            fragment.stage,
+            ready.len() as u32,
+            others,
+            self.now,
+        );
+        (running < share.div_ceil(slots as usize) && !is_left).then_some(fragment)
     }
 
     /// Returns whether the worker has work that only a free slot takes. A worker that always had a queued
@@ -254,7 +265,9 @@ impl Dispatcher<'_> {
             true => execution.backlog(self.worker, stage) >= MIN_BACKLOG_TO_QUEUE,
             false => !self.has_fair_share(membership),
         };
+        let group = execution.graph.group(membership);
         if !has_room
+            || capacity::leaves_to(execution, self.worker, stage, group.ready(), group.workers(), self.now)
             || self.balancer.exceeds_receive_limit(execution, self.worker, membership)
             || balance::is_throttled(execution, stage, membership.group as usize)
         {
@@ -323,6 +336,10 @@ impl Dispatcher<'_> {
         let victim = group.busiest_member(|member: &MemberQueue| {
             attempts.count_on(member.worker) > 0 || self.now > workers[member.worker].seen_at()
         });
-        victim.filter(|_| !reduce_side::stays_with_owners(graph, stage))
+        victim.filter(|&victim| {
+            let MemberQueue { worker: owner, queue } = &group.members()[victim as usize];
+            !reduce_side::stays_with_owners(graph, stage)
+                || capacity::is_far_behind(self.execution, *owner, queue.len())
+        })
     }
 }

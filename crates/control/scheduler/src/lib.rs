@@ -38,6 +38,7 @@
 //! | | `run_checks` | When a worker reads its own runs to find the corrupt ones |
 //! | | `faults` | What each error is evidence of |
 //! | | `slow` | Excluding slow workers, and whether to fetch or recompute their runs |
+//! | | `capacity` | How fast each worker is, and when it leaves a task to a faster one or to one with more disk |
 //! | | `balance`, `dispatch` | Which workers help other groups, and which task a worker gets next |
 //! | | `copies` | Which runs are copied to a second worker |
 //! | | `remapping` | When splits are mapped again, to spread their runs over more workers |
@@ -51,6 +52,7 @@ mod adoption;
 mod backoff;
 mod balance;
 mod batching;
+mod capacity;
 mod connections;
 mod containers;
 mod copies;
@@ -86,6 +88,7 @@ mod waves;
 mod workers;
 
 pub use action::SchedulerAction;
+pub use capacity::Weakness;
 pub use crashes::CrashRecord;
 pub use placement::ReplicaPlacement;
 pub use scheduler::{CompletedJob, JobScheduler};

@@ -41,6 +41,8 @@ pub struct JobMetrics {
     pruned: PrunedReport,
     hottest: HotKeyTracker,
     input_bytes_started: ByteCount,
+    /// The fragments that have started, apart from the first of each task.
+    pub further_fragments: u64,
     redone: RedoneReport,
     /// How many transfers there were of each size.
     transfers: BTreeMap<ByteCount, u64>,
@@ -80,6 +82,7 @@ impl JobMetrics {
         self.input_bytes_started += bytes;
         let is_repeat = is_speculative || graph.was_started(task);
         graph[task.stage].metrics.record_start(is_repeat && !is_speculative, now);
+        self.further_fragments += u64::from(!is_repeat && task.fragment > 1);
         if is_repeat {
             self.redone.input_bytes += bytes;
             self.redone.tasks += u64::from(!is_speculative);

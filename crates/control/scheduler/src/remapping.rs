@@ -4,6 +4,8 @@
 //! whole shuffle must then pass through a few links and disks, even after all workers have become available. Copying the
 //! runs would use those same links. So the newly available workers recompute some of them, if the map is cheap beside
 //! what is left of the shuffle. The readers are redirected, as after a loss.
+//!
+//! The same happens if some holders' links turn out to be weak, which may show only once the shuffle has begun.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,8 +18,8 @@ use crate::workers::PinnedTask;
 
 /// Runs are moved only if two reviews in a row favour it, because workers that are freed together arrive one by one.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
-/// Every reader waits for a move, so it must take at least this share of the runs.
-const MIN_MOVED_SHARE: f64 = 0.2;
+/// Every reader waits for a move, so it must take at least this share of the load off the busiest link.
+const MIN_RELIEF: f64 = 0.2;
 /// A move gains nothing unless the holders are what limits the readers, which is not known. So the gain must be this many
 /// times the cost of mapping again.
 const MIN_GAIN_OVER_COST: f64 = 4.0;
@@ -68,16 +70,19 @@ fn worthwhile_move(
     now: Duration,
 ) -> Option<Vec<(TaskId, WorkerIdx)>> {
     let map = &execution.graph[stage];
-    if map.done() < map.tasks().end {
+    if map.done() < map.tasks().end.max(1) {
         return None;
     }
     let map_time = (map.metrics.mean_task_time()? * map.done()).as_secs_f64();
     let (reading_time, progress) = unfinished_reading(execution, execution.graph.consumer(stage), now)?;
-    let gain_of_moving_all = reading_time - MIN_GAIN_OVER_COST * map_time;
-    let targets = (gain_of_moving_all > progress).then(|| choose_targets(execution, stage, never_away))?;
-    let share = targets.len() as f64 / f64::from(map.done());
+    let has_weak_links = || execution.workers.usable().any(|it| execution.speed(it).has_weak_link());
+    if reading_time - MIN_GAIN_OVER_COST * map_time <= progress && !has_weak_links() {
+        return None;
+    }
+    let (targets, relief) = choose_targets(execution, stage, never_away);
+    let cost = MIN_GAIN_OVER_COST * map_time * targets.len() as f64 / f64::from(map.done());
     // A reader that gives up its slot, or is in the middle of a moved run, starts again.
-    (share >= MIN_MOVED_SHARE && gain_of_moving_all * share > progress).then_some(targets)
+    (relief >= MIN_RELIEF && reading_time * relief - cost > progress).then_some(targets)
 }
 
 /// Returns the slot time that a stage's unfinished tasks take in all, and how much of it has passed, in seconds.
@@ -93,29 +98,40 @@ fn unfinished_reading(execution: &Execution, stage: usize, now: Duration) -> Opt
     Some(((task_time * unfinished).as_secs_f64(), elapsed.iter().sum::<Duration>().as_secs_f64()))
 }
 
-/// Moves the excess of runs to the workers that have become available, and have under half of an even share.
-/// A split goes only to a worker that is close to its input.
+/// Moves the excess of runs to the workers that have become available, and have under half of an even share. The excess
+/// behind a weak link goes to any worker with room. A split goes only to a worker that is close to its input.
+///
+/// It also returns by what share that shortens the time for which the busiest link must serve.
 fn choose_targets(
     execution: &Execution,
     stage: usize,
     never_away: &BTreeSet<WorkerIdx>,
-) -> Vec<(TaskId, WorkerIdx)> {
+) -> (Vec<(TaskId, WorkerIdx)>, f64) {
     let Execution { graph, workers, .. } = execution;
     let tasks = || graph[stage].tasks().map(|index| TaskId::whole(stage, index));
     let mut held = vec![0u32; workers.all().len()];
     tasks().for_each(|task| held[usize::from(graph.record(task).holder)] += 1);
     let is_available = |worker| is_available(execution, worker);
     let sharing = workers.usable().filter(|&worker| is_available(worker) || held[usize::from(worker)] > 0);
-    let slots: u32 = sharing.map(|worker| workers[worker].slots()).sum();
-    let per_slot = f64::from(graph[stage].done()) / f64::from(slots.max(1));
-    let even_share = |worker: WorkerIdx| (per_slot * f64::from(workers[worker].slots())).ceil() as u32;
-    let lacking = workers.usable().filter(|&it| {
-        is_available(it) && !never_away.contains(&it) && 2 * held[usize::from(it)] < even_share(it)
-    });
+    let capacity = |worker: WorkerIdx| f64::from(workers[worker].slots()) * execution.speed(worker).link;
+    let per_slot = f64::from(graph[stage].done()) / sharing.map(capacity).sum::<f64>().max(1.0);
+    let is_weak = |worker| execution.speed(worker).has_weak_link();
+    let even_share =
+        |worker: WorkerIdx| (per_slot * capacity(worker)).ceil() as u32 - u32::from(is_weak(worker));
+    let busiest = |held: &[u32]| {
+        workers.all().map(|it| f64::from(held[usize::from(it)]) / capacity(it)).fold(0.0, f64::max)
+    };
+    let load_before = busiest(&held);
+    let has_arrived =
+        |&it: &WorkerIdx| !never_away.contains(&it) && 2 * held[usize::from(it)] < even_share(it);
+    let arrived = BTreeSet::from_iter(workers.usable().filter(has_arrived));
+    let lacking = workers.usable().filter(|&it| is_available(it) && held[usize::from(it)] < even_share(it));
     let mut room = BTreeMap::from_iter(lacking.map(|it| (it, even_share(it) - held[usize::from(it)])));
     let mut targets = Vec::new();
     // Each group's search goes on from its last target, so its members get runs in turn.
     let mut turns = vec![Some(0); graph[stage].groups.len()];
+    let has_weak_holders = workers.all().any(|it| is_weak(it) && held[usize::from(it)] > even_share(it));
+    room.retain(|it, _| has_weak_holders || arrived.contains(it));
     for task in tasks() {
         let holder = graph.record(task).holder;
         if held[usize::from(holder)] <= even_share(holder) || !graph.is_needed(task) {
@@ -132,7 +148,7 @@ fn choose_targets(
             targets.push((task, target));
         }
     }
-    targets
+    (targets, 1.0 - busiest(&held) / load_before)
 }
 
 fn is_available(execution: &Execution, worker: WorkerIdx) -> bool {

@@ -14,6 +14,7 @@ use tidewater_types::{
 };
 
 use crate::exclusion::ExclusionTracker;
+use crate::execution::Execution;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::placement::ReplicaPlacement;
 use crate::workers::{WorkerInfo, Workers};
@@ -148,15 +149,16 @@ impl ResultTracker {
         has_enough
     }
 
-    /// Chooses the workers that get a replica besides the writer. It prefers usable workers. If they are in too few
+    /// Chooses the workers that get a replica besides the writer. It prefers usable workers whose links are not weak. If they are in too few
     /// failure domains, workers that were excluded for restarting make up the number, and any live worker takes the second
     /// replica.
     pub fn choose_replicas(
         &mut self,
-        workers: &Workers,
+        execution: &Execution,
         exclusions: &ExclusionTracker,
         writer: WorkerIdx,
     ) -> Vec<WorkerId> {
+        let workers = &execution.workers;
         // A worker takes its copysets in turn, so they hold equal shares and a retry gets another one.
         let attempts = self.attempts.entry(writer).or_default();
         let serial = u64::from(writer) + *attempts;
@@ -168,6 +170,9 @@ impl ResultTracker {
             let usable = |id| workers.find(id).is_some_and(admits);
             holders.extend(placement.choose(&holders, replicas, serial, usable));
         };
+        add(self.replicas_wanted, &|worker| {
+            workers[worker].is_usable() && !execution.speed(worker).has_weak_link()
+        });
         add(self.replicas_wanted, &|worker| workers[worker].is_usable());
         add(self.replicas_wanted, &|worker| exclusions.may_have_recovered(workers, worker));
         add(self.replicas_wanted.min(2), &|worker| is_live_member(&workers[worker]));

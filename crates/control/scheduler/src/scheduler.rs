@@ -13,6 +13,7 @@ use tidewater_types::{
 use crate::action::SchedulerAction;
 use crate::adoption::{Adoption, AdoptionDecision};
 use crate::balance::LoadBalancer;
+use crate::capacity::Weakness;
 use crate::copies::Copier;
 use crate::crashes::CrashRecord;
 use crate::dispatch::Dispatcher;
@@ -375,6 +376,25 @@ impl JobScheduler {
         }
     }
 
+    /// Sets the complete list of the workers that are known to be slower than most.
+    pub fn set_weak_workers(&mut self, weak: impl IntoIterator<Item = (WorkerId, Weakness)>) {
+        let Execution { workers, speeds, .. } = &mut self.execution;
+        speeds.set_known(weak.into_iter().filter_map(|(id, it)| Some((workers.find(id)?, it))).collect());
+    }
+
+    /// Returns the workers that have run this job's tasks far more slowly than most, each with its [`Weakness::pace`].
+    pub fn weak_paces(&self) -> impl Iterator<Item = (WorkerId, f64)> {
+        let Execution { graph, workers, speeds, .. } = &self.execution;
+        speeds.weak_paces(graph).map(|(worker, pace)| (workers[worker].id, pace))
+    }
+
+    /// Call this before [`Self::next_task`].
+    pub fn set_free_disk(&mut self, worker: WorkerId, bytes: ByteCount) {
+        if let Some(worker) = self.execution.workers.find(worker) {
+            self.execution.workers[worker].free_disk = Some(bytes);
+        }
+    }
+
     /// Returns the live workers that are excluded for their failures. Slow workers are not among them.
     pub fn excluded_workers(&self) -> impl Iterator<Item = (WorkerId, &ExcludedWorkerReport)> {
         let current = self.faults.exclusions.current();
@@ -514,9 +534,10 @@ impl JobScheduler {
         self.metrics.input_bytes_started()
     }
 
-    /// Returns how many attempts this scheduler has started, including speculative ones.
+    /// Returns how many attempts this scheduler has started, including speculative ones. The first attempts at all of a
+    /// task's fragments count as one.
     pub fn attempts_started(&self) -> u64 {
-        self.execution.attempts.started()
+        self.execution.attempts.started() - self.metrics.further_fragments
     }
 
     pub fn speculative_attempts_started(&self) -> u64 {
@@ -623,7 +644,7 @@ impl JobScheduler {
         let execution = &mut self.execution;
         let mut replicas = Vec::new();
         if execution.graph.writes_files(task) {
-            replicas = self.result.choose_replicas(&execution.workers, &self.faults.exclusions, worker);
+            replicas = self.result.choose_replicas(execution, &self.faults.exclusions, worker);
         }
         let inputs = execution.inputs_of(task);
         self.metrics.connections.add(worker, &inputs.holders);
@@ -675,7 +696,7 @@ impl JobScheduler {
             true => metrics.record_fragment_end(now),
             false => metrics.record_task_time(task.index, worker, elapsed, now),
         }
-        execution.part_sizer.record_speed(&execution.graph, task, worker, output.stats.run_bytes.0, elapsed);
+        execution.speeds.record_run(&execution.graph, task, worker, output.stats.run_bytes.0, elapsed);
         let stalled = speculation::stalled_attempts(execution, task, elapsed, now);
         self.faults.attempt_succeeded(execution, task, worker, &attempt);
         if is_partial {
@@ -701,6 +722,10 @@ impl JobScheduler {
             }
         }
         for (other, started) in stalled {
+            // A remote read says nothing about its worker.
+            if self.execution.workers[other].is_in(task.stage, self.execution.graph.group_of(task)) {
+                self.execution.speeds.record_overtaken(&self.execution.graph, task, other, now - started);
+            }
             self.faults.count_worker_failure(
                 &mut self.execution,
                 other,

@@ -3,6 +3,9 @@
 //! An attempt that takes several times the stage's mean is a straggler. It gets a speculative attempt on an
 //! idle worker, and the first to finish is accepted. A range can legitimately be far larger than the rest, so
 //! an attempt is cancelled only at a much later timeout, which allows for all the data of its batch.
+//!
+//! The job waits less if it knows why an attempt is slow: its worker is weak, or reads its split from another. It also waits
+//! less for a recomputation, because every reader may be waiting with it.
 
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ use crate::workers::PinnedTask;
 
 /// An attempt must exceed [`STRAGGLER_FACTOR`] times its expected time by this much to be a straggler.
 const STRAGGLER_MARGIN: Duration = Duration::from_secs(1);
+/// No attempt is a straggler before this, whatever is known of it.
+const MIN_TIME_TO_RACE: Duration = Duration::from_millis(400);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// Before any task of a stage has ended, the expected time is estimated from these.
 const DEFAULT_TASK_TIME: Duration = Duration::from_secs(2);
@@ -44,12 +49,18 @@ pub fn find_slow_attempts(
     let mut slow = SlowAttempts::default();
     for (task, worker, attempt) in execution.attempts.iter() {
         let elapsed = now.saturating_sub(attempt.started);
-        if elapsed < STRAGGLER_MARGIN || attempt.is_waiting() {
+        if elapsed < MIN_TIME_TO_RACE || attempt.is_waiting() {
             continue;
         }
         // A queued attempt must also wait for the one before it.
         let tasks = if attempt.is_queued { 2 } else { 1 };
-        let threshold = expected_time(job, graph, task) * STRAGGLER_FACTOR * tasks + STRAGGLER_MARGIN;
+        let expected = expected_time(job, graph, task) * tasks;
+        let stage = &graph[task.stage];
+        let threshold = match stage.metrics.mean_task_time() {
+            Some(_) if is_handicapped(execution, task, worker) => expected,
+            Some(_) if stage.metrics.was_accepted(task.index) => expected * STRAGGLER_FACTOR,
+            _ => expected * STRAGGLER_FACTOR + STRAGGLER_MARGIN,
+        };
         if elapsed > MIN_ATTEMPT_TIMEOUT && elapsed > timeout(job, graph, retries, task) * tasks {
             slow.timed_out.push((task, worker, elapsed));
         } else if elapsed > threshold * (1 << attempt.speculations.min(16)) && graph.has_inputs(task) {
@@ -59,13 +70,24 @@ pub fn find_slow_attempts(
     slow
 }
 
+fn is_handicapped(execution: &Execution, task: TaskId, worker: WorkerIdx) -> bool {
+    let is_map = execution.graph[task.stage].is_map();
+    execution.speed(worker).is_weak_at(!is_map)
+        || (is_map && !execution.workers[worker].is_in(task.stage, execution.graph.group_of(task)))
+}
+
 /// Pins a speculative attempt for each straggler to an idle worker, as far as there are any.
 pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], now: Duration) {
     if stragglers.is_empty() {
         return;
     }
     let workers = &execution.workers;
-    let is_free = |&worker: &WorkerIdx| workers[worker].is_idle() && workers[worker].pinned.is_empty();
+    let attempts = &execution.attempts;
+    // A stalled reader gives up its slot to a task that is pinned to its worker.
+    let has_stalled = |worker| attempts.tasks_on(worker).any(|task| attempts.get(task, worker).is_stalled());
+    let is_free = |&worker: &WorkerIdx| {
+        (workers[worker].is_idle() || has_stalled(worker)) && workers[worker].pinned.is_empty()
+    };
     let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
     for &(task, slow) in stragglers {
         let running: Vec<WorkerIdx> = execution.attempts.workers_running(task).collect();
@@ -77,10 +99,16 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
         let candidates = (0..free.len()).filter(|&at| !running.contains(&free[at]));
         let is_remote =
             |&at: &usize| !task.is_fragment() && !execution.workers[free[at]].is_in(task.stage, group);
-        let Some(at) = candidates.min_by_key(is_remote) else { continue };
-        // Delay scheduling: a remote attempt reads all its input over the network, so wait for a local worker.
+        let is_weak =
+            |&at: &usize| execution.speed(free[at]).is_weak_at(!execution.graph[task.stage].is_map());
+        let Some(at) =
+            candidates.min_by_key(|at| (is_remote(at), is_weak(at), !execution.workers[free[*at]].is_idle()))
+        else {
+            continue;
+        };
+        // Delay scheduling: a remote attempt reads all its input over the network, so wait for a local worker that is not weak.
         let waited = now.saturating_sub(execution.attempts.get(task, slow).started);
-        if is_remote(&at) && waited < execution.absence_timeout() * 2 {
+        if (is_remote(&at) || is_weak(&at)) && waited < execution.absence_timeout() * 2 {
             continue;
         }
         let worker = free.swap_remove(at);

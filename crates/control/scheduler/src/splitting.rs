@@ -51,8 +51,8 @@ const MIN_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 4;
 const MAX_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 16;
 /// A merge has no second step, in which each fragment would read from all the others.
 const MAX_MERGE_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 48;
-/// After a loss, a task is split if each slot has less than this much of a task left to do in the stage.
-const MAX_WORK_LEFT_PER_SLOT: f64 = 0.5;
+/// A task is split if each slot has less than this much of a task left to do in the stage.
+const MAX_WORK_LEFT_PER_SLOT: f64 = 0.7;
 const MIN_FRAGMENT_TIME: Duration = Duration::from_millis(100);
 /// A task that is split in two steps takes up to this share of its usual time.
 const TIME_OF_TWO_STEPS: f64 = 0.7;
@@ -207,11 +207,15 @@ fn slots_for_orphan(execution: &Execution, task: TaskId) -> Option<u32> {
     execution.usable_slots().checked_div(orphans)
 }
 
-/// If a loss has left a task to start when the rest of its stage is nearly done, returns the slots that there will be for it.
+/// If a task would start when the rest of its stage is nearly done, returns the slots that there will be for it. A task that has
+/// an owner is split only after a loss, because the parts were sized to end together.
 fn slots_about_to_be_idle(execution: &Execution, task: TaskId, now: Duration) -> Option<u32> {
     let graph = &execution.graph;
     let stage = &graph[task.stage];
-    let mean = stage.metrics.mean_task_time().filter(|_| execution.workers.has_lost_any())?;
+    let mean = stage.metrics.mean_task_time().filter(|_| {
+        execution.workers.has_lost_any()
+            || (!stage.is_merge() && !reduce_side::stays_with_owners(graph, task.stage))
+    })?;
     let wanted = stage.batches().iter().map(|batch| batch.wanted).sum::<u32>() + stage.expected_tasks()
         - stage.tasks().end;
     let slots = execution.usable_slots();

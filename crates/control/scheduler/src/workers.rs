@@ -60,6 +60,8 @@ pub struct WorkerInfo {
     pub id: WorkerId,
     /// The tasks that only this worker may take.
     pub pinned: VecDeque<PinnedTask>,
+    /// As of its latest request for a task.
+    pub free_disk: Option<ByteCount>,
     /// This is `None` for a worker that the job knows only as a holder of input, and not as a member.
     failure_domain: Option<String>,
     /// The memory of one task, and then the whole cap.
@@ -94,6 +96,7 @@ impl WorkerInfo {
         Self {
             id,
             pinned: VecDeque::new(),
+            free_disk: None,
             failure_domain: None,
             memory: Default::default(),
             slots: 1,

@@ -259,7 +259,13 @@ impl Copier {
         let mut others = in_turn.filter(|&other| !has_run(other) && workers[other].is_usable());
         let is_apart =
             |&other: &WorkerIdx| workers[other].failure_domain() != workers[holder].failure_domain();
-        self.last_target = others.clone().find(is_apart).or_else(|| others.next())?;
+        let has_good_link = |&other: &WorkerIdx| !execution.speed(other).has_weak_link();
+        self.last_target = others
+            .clone()
+            .filter(has_good_link)
+            .find(is_apart)
+            .or_else(|| others.clone().find(is_apart))
+            .or_else(|| others.next())?;
         Some(self.last_target)
     }
 }

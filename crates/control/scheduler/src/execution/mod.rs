@@ -23,6 +23,7 @@ use self::batch_inputs::BatchInputsCache;
 pub use self::stale_runs::Staleness;
 use self::stale_runs::{StaleRun, StaleRuns};
 use crate::action::SchedulerAction;
+use crate::capacity::{Speed, Speeds};
 use crate::graph::{QueueKind, SplitPlan, TaskGraph, TaskState};
 use crate::holders::SpareHolders;
 use crate::ids::{TaskId, WorkerIdx};
@@ -41,6 +42,7 @@ pub struct Execution {
     pub graph: TaskGraph,
     pub workers: Workers,
     pub attempts: Attempts,
+    pub speeds: Speeds,
     pub part_sizer: PartSizer,
     pub spare_holders: SpareHolders,
     pub stale_runs: StaleRuns,
@@ -65,6 +67,7 @@ impl Execution {
             waves: Waves::new(plan, &graph),
             graph,
             workers: Workers::default(),
+            speeds: Speeds::default(),
             attempts: Attempts::new(term),
             has_started: false,
             run_counts: BTreeMap::new(),
@@ -290,7 +293,15 @@ impl Execution {
     }
 
     pub fn holds_runs(&self, worker: WorkerIdx) -> bool {
-        self.run_counts.get(&worker).is_some_and(|&count| count > 0)
+        self.run_count(worker) > 0
+    }
+
+    pub fn run_count(&self, worker: WorkerIdx) -> u32 {
+        self.run_counts.get(&worker).copied().unwrap_or(0)
+    }
+
+    pub fn speed(&self, worker: WorkerIdx) -> Speed {
+        self.speeds.of(&self.graph, worker)
     }
 
     /// Whether the job would lose an attempt or a run with this worker.

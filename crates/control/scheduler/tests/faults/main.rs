@@ -2,6 +2,7 @@
 //!
 //! `SEEDS=10000` runs more seeds, and `SEEDS=7..8` replays one.
 
+mod capacity;
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;

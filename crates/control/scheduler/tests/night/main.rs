@@ -192,3 +192,34 @@ fn table() {
         println!();
     }
 }
+
+#[test]
+#[ignore = "prints a table, and checks nothing"]
+fn table_of_unequal_machines() {
+    println!("plan | equal | twofold | 4% at a third of the speed | at a fifth");
+    let merge = NightModel {
+        source_sets: 6,
+        ranges: [20.0, 1.0],
+        batches: [36, 1],
+        ..NightModel::as_planned(100, 0)
+    };
+    let uneven = NightModel { ranges: [6.1, 1.0], ..NightModel::as_planned(100, 0) };
+    for night in [NightModel::as_planned(48, 0), uneven, merge] {
+        print!("{:4} workers, {} source sets", night.workers, night.source_sets);
+        let weak = |speed| NightModel { weak: (night.workers as usize / 25, speed), ..night };
+        for night in [NightModel { spread: 1.01, ..night }, night, weak(0.33), weak(0.2)] {
+            print!(" | {:5.1}", night.run(None).seconds);
+        }
+        println!();
+    }
+}
+
+#[test]
+fn a_few_machines_at_a_fifth_of_the_speed_do_not_hold_up_the_others() {
+    let direct = NightModel::as_planned(100, 0);
+    let merge = NightModel { source_sets: 6, ranges: [20.0, 1.0], batches: [36, 1], ..direct };
+    for (night, limit) in [(direct, 1.15), (merge, 1.4)] {
+        let slowdown = NightModel { weak: (4, 0.2), ..night }.run(None).seconds / night.run(None).seconds;
+        assert!(slowdown < limit, "{slowdown} with {} source sets", night.source_sets);
+    }
+}

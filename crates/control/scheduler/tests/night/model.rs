@@ -61,6 +61,8 @@ pub struct NightModel {
     pub batches: [u32; 2],
     /// The fastest machine's speed over the slowest's.
     pub spread: f64,
+    /// How many machines are weak, and how fast their processors are.
+    pub weak: (usize, f64),
     /// If above 0, the first exchange is a reduce-side merge with this many source sets.
     pub source_sets: u32,
     pub is_splittable: bool,
@@ -153,6 +155,7 @@ impl NightModel {
             ranges: [20.0, 3.0],
             batches: [16, 3],
             spread: 2.0,
+            weak: (0, 1.0),
             source_sets: 0,
             is_splittable: false,
             has_external_input: false,
@@ -251,11 +254,13 @@ impl NightModel {
         });
         let plan = Arc::new(plan(input, exchanges.collect()));
         let slowest = 2.0 / (1.0 + self.spread);
-        let machine =
-            |_| Machine { speed: random.random_range(slowest..=2.0 - slowest), ..Machine::default() };
+        let machine = |at| {
+            let speed = random.random_range(slowest..=2.0 - slowest);
+            Machine { speed: if at < self.weak.0 { self.weak.1 } else { speed }, ..Machine::default() }
+        };
         Cluster {
             scheduler: JobScheduler::new(JobId(self.seed), 1, plan.clone(), &members, Duration::ZERO),
-            machines: members.iter().map(machine).collect(),
+            machines: (0..members.len()).map(machine).collect(),
             serving_backlog_s: vec![0.0; members.len()],
             night: *self,
             runs: BTreeMap::new(),

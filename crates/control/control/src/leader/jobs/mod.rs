@@ -15,6 +15,7 @@ mod queue;
 mod running;
 mod sharing;
 mod waiters;
+mod weak_workers;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -39,6 +40,7 @@ use self::losses::LossHistory;
 use self::pools::Pools;
 use self::running::{RunningJob, RunningJobs, saves};
 use self::waiters::Waiters;
+use self::weak_workers::WeakWorkers;
 use super::sessions::{Session, Sessions, busy_heartbeat_interval};
 
 use crate::catalog::{CatalogCommand, OpenJob, PlanSize};
@@ -68,6 +70,7 @@ pub(super) struct JobManager {
     pools: Pools,
     waiters: Waiters,
     losses: LossHistory,
+    weak_workers: WeakWorkers,
 }
 
 impl JobManager {
@@ -420,6 +423,7 @@ impl JobManager {
         self.extend_time_bounds(cx);
         self.admission.log_ages(cx);
         self.admission.log_starts(cx, &self.running);
+        self.weak_workers.review(cx, sessions, &mut self.running);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.uptime));
         self.running.iter_mut().for_each(|(&id, job)| sharing::choose_lane(job, cx.age(id)));
         sharing::rebalance(&mut self.pools, &mut may_start_tasks(&mut self.running, &self.ending), cx.uptime);
@@ -532,6 +536,7 @@ impl JobManager {
                 }
             }
             self.losses.apply(&mut schedule, cx.worker_count(), cx.uptime);
+            schedule.set_weak_workers(self.weak_workers.find(cx, sessions));
             crashes::replay(cx, open, &mut schedule);
             RunningJob::new(cx, sessions, open, &plan, schedule, awaited)
         })
@@ -584,6 +589,7 @@ impl JobManager {
             jobs.sort_by_cached_key(|job| Reverse(sharing::rank(&self.pools, job)));
             let (job, mut task) = loop {
                 let Some(job) = jobs.last_mut() else { return };
+                job.schedule.set_free_disk(worker, session.resources.free_disk);
                 match job.schedule.next_task(worker, busy >= slots, cx.uptime) {
                     Some(task) => break (job, task),
                     None => jobs.pop(),

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use tidewater_types::{LoadMetric, Resource, ResourceProbe, Slowdown, WorkerId, WorkerLoad};
 
+use super::links::LinkRates;
 use super::meters::{Meters, Summary};
 use crate::message::WorkerCommand;
 
@@ -53,6 +54,7 @@ const MAX_SLOW_TIME: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub struct SlowWorkerDetector {
     meters: Meters,
+    pub links: LinkRates,
     workers: BTreeMap<WorkerId, SlowHistory>,
     slow: BTreeMap<WorkerId, SlowStatus>,
     trials: Vec<ProbeTrial>,
@@ -145,12 +147,14 @@ impl SlowWorkerDetector {
 
     pub fn end_session(&mut self, worker: WorkerId) {
         self.meters.remove(worker);
+        self.links.remove(worker);
         self.workers.remove(&worker);
         self.slow.remove(&worker);
         self.trials.retain(|trial| trial.results.iter().all(|&(other, _)| other != worker));
     }
 
     pub fn record_load(&mut self, worker: WorkerId, load: WorkerLoad, now: Duration) {
+        self.links.record(worker, &load, now);
         self.meters.record(worker, load, now);
         self.workers.entry(worker).and_modify(|history| history.has_new_load = true);
     }

@@ -5,6 +5,7 @@
 //! leadership.
 
 mod detector;
+mod links;
 mod meters;
 #[cfg(test)]
 mod tests;

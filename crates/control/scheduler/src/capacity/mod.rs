@@ -1,0 +1,77 @@
+//! Placing work by each worker's [speed](speeds) and free disk.
+//!
+//! Workers pull tasks, so a slow one takes fewer by itself. That is not enough in three cases, in which it leaves a task to
+//! another member of the task's group, if there is one that can do better:
+//!
+//! - It would end the task after the others had finished the stage.
+//! - It holds as many runs as its link can serve while the others serve theirs. A map uses no network, so a worker with a weak
+//!   link would otherwise take a full share, and every reader would wait for it.
+//! - Its disk has no room for the task.
+//!
+//! The same speeds size the [parts](crate::reduce_side) of a reduce-side merge, and decide when work leaves an owner, when
+//! splits are [mapped again](crate::remapping), and which attempts are [raced](crate::speculation) early.
+
+mod speeds;
+
+use std::time::Duration;
+
+pub use self::speeds::{Speed, Speeds, Weakness};
+use crate::execution::Execution;
+use crate::ids::WorkerIdx;
+
+/// Tasks differ in size, and the figure of a disk's free space is up to a second old.
+const DISK_MARGIN: u64 = 3;
+/// A weak owner keeps the tasks that it can start within the usual time of this many.
+const MAX_TASKS_BEHIND: f64 = 4.0;
+/// A faster owner gains little by help, because serving its rows costs it nearly as much as reducing them.
+const MAX_SPEED_TO_BE_HELPED: f64 = 0.5;
+
+/// Returns whether a worker should leave the `ready` tasks of a stage to the other `members` of their group.
+pub fn leaves_to(
+    execution: &Execution,
+    worker: WorkerIdx,
+    stage: usize,
+    ready: u32,
+    members: impl Iterator<Item = WorkerIdx>,
+    now: Duration,
+) -> bool {
+    let Execution { graph, workers, .. } = execution;
+    let tasks = &graph[stage];
+    let reads_runs = !tasks.is_map();
+    let speed = execution.speed(worker);
+    let holds_its_share = speed.has_weak_link() && !reads_runs && tasks.node().consumer.is_some() && {
+        let share =
+            f64::from(workers[worker].slots()) * speed.link / execution.speeds.linked_slots(graph, workers);
+        let all =
+            workers.all().map(|it| execution.run_count(it)).sum::<u32>() + tasks.tasks().end - tasks.done();
+        f64::from(execution.run_count(worker) + execution.attempts.count_on(worker) as u32 + 1)
+            > share * f64::from(all)
+    };
+    // A reduce task may spill all of its input.
+    let task_bytes = tasks.metrics.mean_run_bytes().saturating_add(tasks.input_bytes(0));
+    let lacks_disk = |it: WorkerIdx| {
+        workers[it]
+            .free_disk
+            .is_some_and(|free| free.0 / DISK_MARGIN / u64::from(workers[it].slots()) < task_bytes)
+    };
+    if ready == 0 || !(holds_its_share || lacks_disk(worker) || speed.is_weak_at(reads_runs)) {
+        return false;
+    }
+    let timeout = execution.absence_timeout();
+    let can_do_better = |&other: &WorkerIdx| {
+        let is_fast_enough = lacks_disk(worker) || !execution.speed(other).is_weak_at(true);
+        is_fast_enough && !lacks_disk(other) && !workers[other].is_absent(now, timeout)
+    };
+    let slots: u32 = members.filter(can_do_better).map(|other| workers[other].slots()).sum();
+    // The others' running tasks are half done on average, and their last wave is half empty.
+    let ends_late = (f64::from(ready) / f64::from(slots) + 1.0) * speed.at(reads_runs) < 1.0;
+    slots > 0 && (holds_its_share || lacks_disk(worker) || ends_late)
+}
+
+/// Whether the weak owner of a part would take so long for its `ready` tasks that an idle worker should take one, although the rows
+/// then cross the network again.
+pub fn is_far_behind(execution: &Execution, owner: WorkerIdx, ready: u32) -> bool {
+    let speed = execution.speed(owner);
+    speed.at(true) < MAX_SPEED_TO_BE_HELPED
+        && f64::from(ready) > MAX_TASKS_BEHIND * f64::from(execution.workers[owner].slots()) * speed.at(true)
+}

@@ -1,0 +1,115 @@
+//! Workers with weak links, slow processors or little disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_scheduler::{JobScheduler, SchedulerAction, Weakness};
+use tidewater_types::{ByteCount, JobId, JobInput, TaskDescription, TaskStats, WorkerId};
+
+use crate::common::{exchange, member, plan, succeed, table};
+use crate::external_table;
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// Runs a job on 12 workers, and calls `each_tick`. Returns its ticks, and each task that ended with its worker.
+fn run(
+    input: fn(&[tidewater_types::Member]) -> JobInput,
+    ticks_for: impl Fn(u64, &TaskDescription, &JobInput) -> u32,
+    mut each_tick: impl FnMut(&mut JobScheduler, u32),
+) -> (u32, Vec<(u64, TaskDescription)>) {
+    let members = Vec::from_iter((0..12).map(|id| member(id, id, 1)));
+    let input = input(&members);
+    let plan = plan(input.clone(), vec![exchange(60, &[])]);
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    let mut running = BTreeMap::<WorkerId, (u32, TaskDescription)>::new();
+    let mut ended = Vec::new();
+    let mut tick = 0;
+    while scheduler.outcome().is_none() {
+        each_tick(&mut scheduler, tick);
+        for worker in (0..12).map(WorkerId) {
+            let is_free = !running.contains_key(&worker);
+            if let Some(task) = is_free.then(|| scheduler.next_task(worker, false, tick * TICK)).flatten() {
+                running.insert(worker, (tick + ticks_for(worker.0, &task, &input), task));
+            }
+        }
+        tick += 1;
+        for (worker, (_, task)) in running.extract_if(.., |_, (end, _)| *end <= tick) {
+            let stats = TaskStats { run_bytes: ByteCount::mib(10), ..TaskStats::default() };
+            scheduler.attempt_succeeded(worker, succeed(worker, task.clone(), stats), tick * TICK);
+            ended.push((worker.0, task));
+        }
+        scheduler.tick(tick * TICK);
+        while let Some(action) = scheduler.poll_action() {
+            if let SchedulerAction::Cancel(worker, _) = action {
+                running.remove(&worker);
+            }
+        }
+    }
+    assert!(scheduler.outcome().unwrap().is_ok(), "{:?}", scheduler.outcome());
+    (tick, ended)
+}
+
+#[test]
+fn weak_links_hold_their_share_of_the_runs_even_if_they_are_found_after_the_map() {
+    // Links of a gigabyte a second carry more than the tasks can consume, so their difference does not matter.
+    for (known_from, rate, expected) in
+        [(0, 4_000_000, 40..=47), (40, 4_000_000, 40..=47), (0, 1 << 30, 100..=100)]
+    {
+        let weak = (0..5).map(|id| (WorkerId(id), Weakness { link: Some((rate, 3 * rate)), pace: None }));
+        let (_, ended) = run(
+            |members| external_table(members, 240),
+            |_, task, _| if task.sources.is_empty() { 1 } else { 50 },
+            |scheduler, tick| scheduler.set_weak_workers(weak.clone().filter(|_| tick >= known_from)),
+        );
+        let (_, last) = ended.last().unwrap();
+        let held: usize = last.sources.iter().filter(|it| it.holder.0 < 5).map(|it| it.runs.len()).sum();
+        assert!(
+            expected.contains(&held),
+            "{held} runs at {rate} bytes a second, known from tick {known_from}"
+        );
+    }
+}
+
+#[test]
+fn a_worker_that_never_finishes_a_task_does_not_hold_up_each_stage() {
+    let input = |members: &[_]| external_table(members, 12);
+    let mut found = Vec::new();
+    run(
+        input,
+        |worker, _, _| if worker == 0 { 1000 } else { 10 },
+        |scheduler, _| found = scheduler.weak_paces().collect(),
+    );
+    let [(WorkerId(0), pace)] = found[..] else { panic!("{found:?}") };
+
+    let ticks_for = |worker, task: &TaskDescription, _: &_| {
+        assert!(worker != 0 || !task.sources.is_empty(), "it got a task of the only wave");
+        10
+    };
+    run(input, ticks_for, |scheduler, _| {
+        scheduler.set_weak_workers([(WorkerId(0), Weakness { link: None, pace: Some(pace) })])
+    });
+}
+
+#[test]
+fn a_worker_whose_disk_is_nearly_full_gets_tasks_only_if_all_are() {
+    for full in [3, 12] {
+        let (_, ended) = run(
+            |members| external_table(members, 240),
+            |_, _, _| 1,
+            |scheduler, _| (0..full).for_each(|id| scheduler.set_free_disk(WorkerId(id), ByteCount::mib(20))),
+        );
+        // The size of a run is not known before the first.
+        let tasks = ended.iter().filter(|&&(worker, _)| worker == 0).count();
+        assert_eq!(tasks, if full == 3 { 1 } else { 25 });
+    }
+}
+
+#[test]
+fn an_idle_holder_soon_races_a_slow_remote_read_of_its_split() {
+    let ticks_for = |worker, task: &TaskDescription, input: &JobInput| {
+        let is_remote = task.sources.is_empty() && !input.files.get(0).holders().contains(&WorkerId(worker));
+        if is_remote { 1000 } else { 5 }
+    };
+    let (ticks, _) = run(|members| table(members, 1, 18, ByteCount::mib(1)), ticks_for, |_, _| {});
+    assert!(ticks <= (6 + 5) * 5 + 5, "{ticks}");
+}
