@@ -2,7 +2,7 @@
 //! [`ObjectStore`], and both a link and a path in the log can lead anywhere.
 
 use std::fmt;
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use tidewater_types::Failure;
 
 const NAME: &str = "restricted";
 
-/// A read-only view of the allowed part of a store.
+/// The allowed part of a store. Its only write is a put, which is all that a commit needs.
 #[derive(Debug)]
 pub(super) struct RestrictedStore {
     inner: Arc<dyn ObjectStore>,
@@ -63,6 +63,21 @@ impl RestrictedStore {
         result.meta.location = path.clone();
         Ok(result)
     }
+
+    /// Writes through the descriptor of the folder that was checked.
+    async fn put_local(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let location = self.locate(path);
+        let (folder, name) = location.rsplit_once('/').expect("the path is absolute");
+        let failed = |why: &dyn fmt::Display| Error::Generic {
+            store: NAME,
+            source: format!("cannot write in {folder}: {why}").into(),
+        };
+        fs::create_dir_all(folder).map_err(|error| failed(&error))?;
+        let opened = self.allowed.open_folder(folder.as_ref());
+        let (handle, _) = opened.ok_or_else(|| failed(&"it is not under --allow-path"))?;
+        let descriptor = Path::from(format!("proc/self/fd/{}/{name}", handle.as_raw_fd()));
+        self.inner.put_opts(&descriptor, payload, options).await
+    }
 }
 
 #[async_trait]
@@ -92,20 +107,24 @@ impl ObjectStore for RestrictedStore {
         self.inner.list_with_delimiter(prefix).await
     }
 
-    async fn put_opts(&self, _: &Path, _: PutPayload, _: PutOptions) -> Result<PutResult> {
-        Err(read_only())
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.check(Some(path))?;
+        match self.bucket {
+            Some(_) => self.inner.put_opts(path, payload, options).await,
+            None => self.put_local(path, payload, options).await,
+        }
     }
 
     async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
-        Err(read_only())
+        Err(unsupported())
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
-        Err(read_only())
+        Err(unsupported())
     }
 
     fn delete_stream(&self, _: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        failed_stream(read_only())
+        failed_stream(unsupported())
     }
 }
 
@@ -119,8 +138,8 @@ fn refused(failure: Failure) -> Error {
     Error::Generic { store: NAME, source: failure.into() }
 }
 
-fn read_only() -> Error {
-    Error::NotImplemented { operation: "writing".into(), implementer: NAME.into() }
+fn unsupported() -> Error {
+    Error::NotImplemented { operation: "any write but a put".into(), implementer: NAME.into() }
 }
 
 fn failed_stream<T: Send + 'static>(error: Error) -> BoxStream<'static, Result<T>> {

@@ -17,6 +17,7 @@ impl DeltaWriter {
     pub(crate) fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure> {
         use TableOperation::{AddColumns, Create, Insert};
         self.removes_files = !matches!(intent.operation, Create | Insert | AddColumns);
+        self.table.allowed.check(&self.table.name)?;
         self.check_features()?;
         self.rehearse_removal()?;
         if let Some((column, transform)) = intent.partition_by.iter().find(|(_, it)| it != "identity") {
