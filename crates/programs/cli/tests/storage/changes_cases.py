@@ -10,6 +10,7 @@ import threading
 from pathlib import Path
 
 import deltalake
+import duckdb
 import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -33,7 +34,8 @@ def read_back(table, catalog):
 def affected_files():
     pq.write_table(pa.table({"id": range(600), "day": [id // 100 % 2 for id in range(600)], "n": [0] * 600}), "all.parquet")
     pq.write_table(pa.table({"id": [250, 700], "day": [0, 0], "n": [5, 5]}), "late.parquet")
-    inputs = ["--table", "scans=all.parquet", "--table", "late=late.parquet"]
+    duckdb.sql("COPY (SELECT range AS id, id // 500000 AS day, 0 AS n, md5(id::TEXT) AS note FROM range(900000)) TO 'large.parquet'")
+    inputs = ["--table", "large=large.parquet", "--table", "scans=all.parquet", "--table", "late=late.parquet"]
     for folder, catalog in [(None, start_catalog()), ("s3://lake", start_catalog("s3://lake/warehouse", **ICEBERG_S3))]:
         for table in [Table(kind, "t", catalog, folder) for kind in ["delta", "iceberg"]]:
             table.run("CREATE TABLE t PARTITIONED BY (day) AS SELECT * FROM scans WHERE id < 200", *inputs)
@@ -54,6 +56,10 @@ def affected_files():
             table.run("ALTER TABLE t ADD COLUMN note STRING; UPDATE t SET note = 'new' WHERE id = 700")
             found = read_back(table, catalog)[0]
             assert rows_of(found) == table.rows() and found["note"].null_count == 300
+            # The tasks of these larger jobs write their files themselves.
+            table.run("INSERT OVERWRITE t SELECT * FROM large; UPDATE t SET n = 1 WHERE id % 9 = 0", *inputs)
+            found = read_back(table, catalog)[0]
+            assert (len(found), sum(found["n"].to_pylist())) == (900_000, 100_000) and not list(Path().glob("**/.tidewater-staged*"))
 
 
 def every_type():

@@ -9,6 +9,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
 use tidewater_datasource::{FileOpener, decode_schema, encode_schema, prefetch_files};
 use tidewater_export::{DirectOutput, Listing, MAX_LISTING_SIZE, StagedData, StagedFile, StagingArea};
 use tidewater_s3::S3Url;
@@ -18,6 +19,7 @@ use tidewater_types::{Failure, InputFile, TaskError};
 use super::files::FileOutput;
 use super::s3::for_each_concurrently;
 use super::staging::{self, StagingFolder};
+use super::tasks::OutputLayout;
 use super::{OutputLocation, Storage, checksums};
 use crate::{Error, PreparedJob, Result, run_blocking};
 
@@ -40,17 +42,38 @@ impl OutputLocation {
         job: &mut PreparedJob,
         is_private: bool,
     ) -> Result<Option<JobStaging>> {
-        let encoded = &job.plan.result_schema;
-        if !job.suits_direct_output || self.is_complete() || encoded.len() > MAX_SCHEMA_BYTES {
+        if self.is_complete() {
             return Ok(None);
         }
-        let mut schema = decode_schema(encoded)?.as_ref().clone();
-        let rewrite = self.with_time_zones(&self.layout(&schema)?, &schema)?.rewrite_of(&schema);
         let place = match &self.storage {
             Storage::Files(FileOutput::Folder(folder)) => folder.path().into(),
             Storage::Files(FileOutput::S3(folder)) => folder.url().to_string().into(),
             Storage::Delta(table) => table.new_data_folder(),
         };
+        JobStaging::create(
+            job,
+            place,
+            |schema| self.with_time_zones(&self.layout(schema)?, schema),
+            is_private,
+        )
+        .await
+    }
+}
+
+impl JobStaging {
+    /// Makes the job stage its result for the folder `place`, if that suits it.
+    pub(super) async fn create(
+        job: &mut PreparedJob,
+        place: PathBuf,
+        layout_of: impl FnOnce(&Schema) -> Result<OutputLayout, Failure>,
+        is_private: bool,
+    ) -> Result<Option<Self>> {
+        let encoded = &job.plan.result_schema;
+        if !job.suits_direct_output || encoded.len() > MAX_SCHEMA_BYTES {
+            return Ok(None);
+        }
+        let mut schema = decode_schema(encoded)?.as_ref().clone();
+        let rewrite = layout_of(&schema)?.rewrite_of(&schema);
         let creating = run_blocking(move || {
             let tag = rand::random();
             let (staging, folder, new_parents) = match S3Url::parse(&place.to_string_lossy())? {
@@ -75,9 +98,7 @@ impl OutputLocation {
         job.plan.result_schema = crate::provenance::with_inputs_of(encode_schema(&schema), encoded);
         Ok(Some(staging))
     }
-}
 
-impl JobStaging {
     /// Leaves the staged files for a later client to publish.
     pub fn keep(self) {
         self.folder.into_iter().for_each(StagingFolder::keep);

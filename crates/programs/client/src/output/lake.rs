@@ -14,9 +14,9 @@ use tidewater_types::{Failure, JobId, TableOperation};
 use super::delta::{check_free_for_table, data_files, new_data_folder, remove_folder, transaction_id};
 use super::dispatch::{ExportDispatcher, ExportSummary};
 use super::tasks::{ExportSources, OutputLayout};
-use super::write_data_folder;
+use super::{JobStaging, write_data_folder};
 use crate::planner::ChangeEffect;
-use crate::{Error, Planner, PublicationRecord, Result, TableSnapshot, run_blocking};
+use crate::{Error, Planner, PreparedJob, PublicationRecord, Result, TableSnapshot, run_blocking};
 
 /// A table that was opened before the statement read it, and that allows its change.
 pub(crate) struct LakeTarget {
@@ -25,6 +25,8 @@ pub(crate) struct LakeTarget {
     pub intent: ChangeIntent,
     layout: LakeLayout,
     partition_columns: Vec<usize>,
+    folder: PathBuf,
+    staging: Option<JobStaging>,
 }
 
 /// Files that no reader sees yet.
@@ -52,9 +54,27 @@ impl LakeTarget {
                 check_free_for_table(Path::new(&writer.data_folder()?))?;
             }
             let partition_columns = check_partition_columns(&layout.schema, &layout.partition_by)?;
-            Ok(Self { name, writer, intent, layout, partition_columns })
+            let folder = new_data_folder(Path::new(&writer.data_folder()?));
+            Ok(Self { name, writer, intent, layout, partition_columns, folder, staging: None })
         })
         .await
+    }
+
+    fn output_layout(&self) -> OutputLayout {
+        OutputLayout { schema: self.layout.schema.clone(), partition_columns: self.partition_columns.clone() }
+    }
+
+    /// Lets the job write its rows straight to the table's folder. No other client comes for them, since a retry runs its own job.
+    pub async fn stage_directly(&mut self, job: &mut PreparedJob) -> Result<()> {
+        let layout = self.output_layout();
+        self.staging = JobStaging::create(job, self.folder.clone(), |_| Ok(layout), true).await?;
+        Ok(())
+    }
+
+    pub async fn discard_staging(&mut self) {
+        if let Some(staging) = self.staging.take() {
+            _ = staging.discard().await;
+        }
     }
 
     pub async fn write(
@@ -65,11 +85,8 @@ impl LakeTarget {
         digest: i64,
     ) -> Result<WrittenSwap> {
         let root = self.writer.data_folder()?;
-        let folder = new_data_folder(Path::new(&root));
-        let layout = OutputLayout {
-            schema: self.layout.schema.clone(),
-            partition_columns: self.partition_columns.clone(),
-        };
+        let folder = self.folder.clone();
+        let layout = self.output_layout();
         let mut added = Vec::new();
         let mut export = None;
         if let Some(rows) = rows.filter(|rows| rows.manifest().rows() > 0) {

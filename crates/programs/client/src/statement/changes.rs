@@ -161,10 +161,12 @@ impl CheckedQuery {
         client: &Client,
         rows: Option<&TableSnapshot>,
     ) -> Result<()> {
-        let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &self.lake else {
+        let digest = self.digest();
+        let (LakeProgress::Prepared(target) | LakeProgress::Rewriting(target)) = &mut self.lake else {
             unreachable!("the statement has a lake table")
         };
-        let written = target.write(rows, self.effect.clone(), self.identity.id, self.digest()).await?;
+        let written = target.write(rows, self.effect.clone(), self.identity.id, digest).await?;
+        target.discard_staging().await;
         let [removed, added] = [written.swap.removed.len(), written.swap.added.len()];
         let rows = self.effect.rows.unwrap_or(written.swap.added.iter().map(|file| file.rows).sum());
         self.lake =
@@ -172,7 +174,7 @@ impl CheckedQuery {
                 Some(digest) => {
                     self.check_same_request(digest)?;
                     client.record.record_published();
-                    format!("Another attempt at this request has changed {}.", target.name)
+                    "Another attempt at this request has changed the table.".into()
                 }
                 None => format!(
                     "Committed to {}. Rows affected: {rows}. Files removed: {removed}, added: {added}.",

@@ -285,6 +285,9 @@ impl CheckedQuery {
 
     /// Releases the tables. Otherwise they stay until their leases expire.
     pub async fn close(mut self) {
+        if let LakeProgress::Rewriting(target) = &mut self.lake {
+            target.discard_staging().await;
+        }
         futures::future::join_all(self.take_snapshots().into_iter().map(TableSnapshot::close)).await;
     }
 

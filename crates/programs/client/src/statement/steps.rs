@@ -129,7 +129,7 @@ impl CheckedQuery {
                     let stored = plan.all_inputs_mut().zip(&reads).filter(|(_, version)| version.is_some());
                     stored.for_each(|(input, _)| input.files = Default::default());
                 }
-                let job = PreparedJob {
+                let mut job = PreparedJob {
                     plan,
                     min_disk: planned.min_disk,
                     suits_direct_output: planned.suits_direct_output,
@@ -140,6 +140,9 @@ impl CheckedQuery {
                     may_skip_log: self.may_skip_log,
                     snapshots: if is_final { self.take_snapshots() } else { Vec::new() },
                 };
+                if let LakeProgress::Rewriting(target) = &mut self.lake {
+                    target.stage_directly(&mut job).await?;
+                }
                 if is_final { QueryStep::FinalJob(job) } else { QueryStep::IntermediateJob(job) }
             }
         })
