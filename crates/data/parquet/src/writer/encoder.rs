@@ -155,9 +155,11 @@ impl Encoders {
         self.root.get_fields()[columns.clone()]
             .iter()
             .for_each(|column| add_leaf_paths(column, Vec::new(), &mut paths));
+        let may_pack = may_pack(&self.schema);
         let types = self.schema.fields()[columns].iter().flat_map(|field| leaves(field.data_type()));
         paths.into_iter().zip(types).fold(common, |properties, (path, data_type)| match data_type {
             DataType::Utf8 | DataType::Binary => properties.set_column_dictionary_enabled(path, true),
+            data_type if is_delta_encoded(data_type) && !may_pack => properties,
             // Packing these is both quicker and smaller than compressing them.
             data_type if is_delta_encoded(data_type) => properties
                 .set_column_encoding(path.clone(), Encoding::DELTA_BINARY_PACKED)
@@ -211,22 +213,30 @@ impl<'a> StringSample<'a> {
     }
 }
 
+/// Only files for Iceberg have field ids. Its vectorized reader for Spark long had no DELTA_BINARY_PACKED.
+pub fn may_pack(schema: &Schema) -> bool {
+    schema
+        .fields()
+        .first()
+        .is_none_or(|field| field.metadata().get(parquet::arrow::PARQUET_FIELD_ID_META_KEY).is_none())
+}
+
 fn is_delta_encoded(data_type: &DataType) -> bool {
     use DataType::*;
     matches!(data_type, Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..=18, _))
 }
 
 /// The fixed memory of an encoder for this type, however few values it has.
-pub fn idle_bytes(data_type: &DataType) -> usize {
+pub fn idle_bytes(data_type: &DataType, may_pack: bool) -> usize {
     const ENCODER_BYTES: usize = 12 << 10;
     const SNAPPY_TABLE_BYTES: usize = 34 << 10;
     const DICTIONARY_TABLE_BYTES: usize = 72 << 10;
     match data_type {
         DataType::Utf8 | DataType::Binary => ENCODER_BYTES + SNAPPY_TABLE_BYTES + DICTIONARY_TABLE_BYTES,
         DataType::List(_) | DataType::Map(..) | DataType::Struct(_) if depth(data_type) > 0 => {
-            leaves(data_type).into_iter().map(idle_bytes).sum()
+            leaves(data_type).into_iter().map(|leaf| idle_bytes(leaf, may_pack)).sum()
         }
-        _ if is_delta_encoded(data_type) => ENCODER_BYTES,
+        _ if is_delta_encoded(data_type) && may_pack => ENCODER_BYTES,
         _ => ENCODER_BYTES + SNAPPY_TABLE_BYTES,
     }
 }

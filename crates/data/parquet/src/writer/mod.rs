@@ -28,7 +28,7 @@ use tidewater_memory::WriterBudget;
 use tidewater_types::{ByteCount, Failure, TaskError};
 
 use self::buffer::{ColumnBuffer, value_bytes};
-use self::encoder::{ColumnEncoder, Encoders, idle_bytes};
+use self::encoder::{ColumnEncoder, Encoders, idle_bytes, may_pack};
 use crate::StoredAs;
 use crate::types::{cast_to_schema, max_value_len, stored_type};
 
@@ -91,7 +91,8 @@ impl<W: Write + Send> ResultWriter<W> {
         add_encoded_arrow_schema_to_metadata(&stored, &mut properties);
         let file = SerializedFileWriter::new(out, root.clone(), properties.into()).map_err(failed)?;
         let fields = stored.fields().iter();
-        let idle_bytes: usize = fields.clone().map(|field| idle_bytes(field.data_type())).sum();
+        let idle_bytes: usize =
+            fields.clone().map(|field| idle_bytes(field.data_type(), may_pack(&stored))).sum();
         let metadata_bytes = fields.map(|field| CHUNK_METADATA_BYTES + field.name().len()).sum();
         let budget = WriterBudget::new(memory);
         let row_group = if idle_bytes <= budget.idle_encoders {
