@@ -4,6 +4,8 @@ sample_lake.py create LAKE         three days of scans as a Delta table, and a l
 sample_lake.py late LAKE DAY       add late scans to one day, and delete those of a faulty scanner
 sample_lake.py withdraw LAKE DAY   delete all of one day's scans
 sample_lake.py check LAKE          print the days whose totals are missing or wrong, and exit with 1 if there are any
+sample_lake.py evening LAKE DAY    leave the uploads and the erasures for night.sh, and work out with DuckDB what it should make
+sample_lake.py morning LAKE        compare the scans and the journeys with that, and check the totals
 """
 
 import sys
@@ -64,8 +66,37 @@ def check(lake):
     return 1 if wrong else 0
 
 
+def evening(lake: Path, day: str) -> None:
+    db = duckdb.connect(lake / "expected.duckdb")
+    db.register("stored", DeltaTable(lake / "scans").to_pyarrow_table())
+    db.register("delayed", scans(day, SCANS_PER_DAY - 5000, 10_000, 24 * 60))
+    for folder in ["uploads", "erasures"]:
+        (lake / folder).mkdir(exist_ok=True)
+    scan = "{'id': scan_id, 'shipment_id': shipment_id, 'charge': charge + 1, 'dwell_minutes': dwell_minutes, 'is_withdrawn': hash(scan_id) % 9 = 0}"
+    db.execute(f"""
+        CREATE OR REPLACE TABLE scans AS FROM stored;
+        CREATE OR REPLACE TABLE uploads AS SELECT {{'depot': depot}} AS scanner, received_at, list({scan}) AS batch FROM delayed GROUP BY ALL;
+        CREATE OR REPLACE TABLE erasures AS SELECT range * 1000 + day(DATE '{day}') AS shipment_id FROM range(20);
+        COPY uploads TO '{lake}/uploads/{day}.jsonl';
+        COPY erasures TO '{lake}/erasures/{day}.csv'""")
+    merge, erase, refund, *_, journeys = (step.read_text().format(day=day) for step in sorted(Path(__file__).parent.glob("night/*.sql")))
+    db.execute(f"{merge}; {erase}; {refund}")
+    db.execute(f"CREATE OR REPLACE TABLE journeys AS SELECT *, DATE '{day}' AS day FROM ({journeys.splitlines()[-1]})")
+
+
+def morning(lake: Path) -> int:
+    db = duckdb.connect(lake / "expected.duckdb")
+    for name in ["scans", "journeys"]:
+        db.register("stored", DeltaTable(lake / name).to_pyarrow_table())
+        found = f"FROM stored WHERE day IN (SELECT day FROM {name})"
+        if db.sql(f"({found} EXCEPT ALL FROM {name}) UNION ALL (FROM {name} EXCEPT ALL {found})").fetchall():
+            print(f"The {name} differ from DuckDB's.")
+            return 1
+    return check(lake)
+
+
 if __name__ == "__main__":
-    commands = {"create": create, "late": late, "withdraw": withdraw, "check": check}
+    commands = {"create": create, "late": late, "withdraw": withdraw, "check": check, "evening": evening, "morning": morning}
     if len(sys.argv) < 3 or sys.argv[1] not in commands:
         sys.exit(__doc__)
     sys.exit(commands[sys.argv[1]](Path(sys.argv[2]), *sys.argv[3:]))

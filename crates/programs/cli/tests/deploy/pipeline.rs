@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use crate::common::{Cluster, Running, check_workers, python_path};
+use crate::common::{Cluster, Running, check_workers, eventually, python_path};
 use crate::{BINARY, in_repository, validate};
 
 #[test]
@@ -58,4 +58,30 @@ fn the_pipeline_gives_duckdbs_totals_and_reruns_one_day_after_late_data() {
     input_rows_of_run("2027-01-02", "2027-01-02");
     sample("check", &[]).succeeded();
     check_workers(&cluster);
+}
+
+#[test]
+fn the_whole_night_gives_duckdbs_tables_although_its_leader_is_lost_and_it_runs_twice() {
+    validate("shellcheck", &[], "examples/pipeline/night.sh");
+    let cluster = Cluster::start(4);
+    let lake = cluster.path("lake");
+    let sample = |arguments: &[&str]| {
+        let script = in_repository("examples/pipeline/sample_lake.py");
+        Running::start(Command::new(python_path()).arg(script).args(arguments)).wait().succeeded()
+    };
+    let mut night = Command::new(in_repository("examples/pipeline/night.sh"));
+    night.args([&lake, "2027-01-03"]).env("TIDEWATER_CLUSTER", cluster.folder());
+    night.env("PATH", format!("{}:/usr/bin:/bin", Path::new(BINARY).parent().unwrap().display()));
+
+    sample(&["create", &lake]);
+    sample(&["evening", &lake, "2027-01-03"]);
+    let leader = cluster.leader();
+    let mut running = Running::start(&mut night);
+    // The fourth job of the merge rewrites the files.
+    eventually("the merge", || (cluster.count_in_logs("job running") >= 4).then_some(()));
+    leader.kill();
+    assert!(!running.has_ended());
+    running.wait().succeeded();
+    Running::start(&mut night).wait().succeeded();
+    sample(&["morning", &lake]);
 }

@@ -1,0 +1,1 @@
+OPTIMIZE scans WHERE day = DATE '{day}'

@@ -1,0 +1,1 @@
+CREATE TABLE IF NOT EXISTS journeys (shipment_id BIGINT, depots ARRAY<STRING>, day DATE) PARTITIONED BY (day)
