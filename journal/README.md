@@ -149,6 +149,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Writing straight to the output](direct-output.md) | Tasks stage the files, and the job commits lists of them. Partitioned rows take a quarter of the time | |
 | [The workers write the output](workers-write-output.md) | Workers stage the files, and the client commits one attempt of each. The entry also covers partitioned output | |
 | [Committing to a Delta table](delta-commits.md) | An ordinary export to a new folder, and one commit with a transaction id | |
+| [Changing rows in three kinds of table](changing-tables.md) | Ordinary queries find and rewrite the files, and one conditional commit swaps them | |
 | [Paths in a Delta log](bug-vacuum-deleted-escaped-paths.md) | Escape exactly what Java does, or Spark's VACUUM deletes the file | |
 | [Replacing partitions](replacing-partitions.md) | One intent record that is always rolled forward, and no rewrite of a plain folder from itself. It supersedes the entries on such rewrites | |
 | [The types of written columns](types-of-written-columns.md) | Trace each column to its source and keep a UUID or JSON. Refuse to flatten a struct | |
