@@ -179,6 +179,9 @@ pub struct StageReport {
     /// How many of its attempts were waves that wrote a checkpoint.
     #[serde(default, with = "crate::format::OptionalSince::<12>")]
     pub checkpoints: u32,
+    /// In how many passes its input was produced, if the disks could not hold all of it at once.
+    #[serde(default, with = "crate::format::OptionalSince::<12>")]
+    pub passes: u32,
     /// The number of parts into which the stage divides the hash space. It is 1 for a map stage or a tree, and the
     /// length of a row for a grid.
     pub parts: u32,
