@@ -98,6 +98,19 @@ pub enum TaskError {
 }
 
 impl TaskError {
+    /// Returns the worker whose disk was full, if that is why an attempt on `worker` failed.
+    pub fn full_disk(&self, worker: WorkerId) -> Option<WorkerId> {
+        const ENOSPC: i32 = 28;
+        let (worker, detail) = match self {
+            Self::Local(detail) => (worker, detail),
+            Self::Peer { peer, detail } => (*peer, detail),
+            _ => return None,
+        };
+        // The kernel refuses a write, or the worker does so first to keep room for its log.
+        let causes = [&std::io::Error::from_raw_os_error(ENOSPC).to_string(), "disk is full"];
+        causes.iter().any(|cause| detail.contains(cause)).then_some(worker)
+    }
+
     /// Converts an error in a client, which has no other worker to retry the work on.
     pub fn into_client_failure(self) -> Failure {
         match self {

@@ -21,6 +21,7 @@ mod io_limits;
 mod job_splits;
 mod load;
 mod member;
+mod pass;
 mod plan;
 mod priority;
 mod quorum;
@@ -51,6 +52,7 @@ pub use io_limits::IoLimits;
 pub use job_splits::JobSplits;
 pub use load::{LoadMetric, Resource, ResourceProbe, Slowdown, Utilization, WorkerLoad};
 pub use member::{MIN_WORKERS_FOR_DEDICATED_LEADER, Member};
+pub use pass::{Pass, PassId};
 pub use plan::{
     Exchange, FilePositions, JobPlan, MergeLevel, OutputDestination, PlanEstimates, SaveMode, TableState,
 };

@@ -190,6 +190,9 @@ impl MergeLevel {
 }
 
 impl Exchange {
+    /// A [pass](crate::Pass) has at least about one in this many of the ranges.
+    pub const MAX_PASSES: u32 = 32;
+
     /// The leader can make the parts of a reduce-side merge unequal, in steps of this fraction of an equal part.
     pub const BUCKETS_PER_UNEQUAL_PART: u32 = 4;
 

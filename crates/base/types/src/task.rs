@@ -6,13 +6,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, ByteCount, Coverage, Fragment, HashRanges, HotKeyTracker, JobId, RunSet, StageId, StageKind,
-    StoredFile, Wave, WorkerId,
+    AttemptId, ByteCount, Coverage, Fragment, HashRanges, HotKeyTracker, JobId, Pass, PassId, RunSet,
+    StageId, StageKind, StoredFile, Wave, WorkerId,
 };
 
 /// Describes one attempt of one task.
 ///
-/// A task's output is a pure function of the plan, `stage`, `ranges`, `fragment` and `coverage`. Any attempt can
+/// A task's output is a pure function of the plan, `stage`, `ranges`, `fragment`, `coverage` and `output_pass`. Any attempt can
 /// therefore replace any other, even for a reader that has already consumed part of the other's run.
 ///
 /// | Stage  | `ranges`              | `coverage`  | Coverage of the run that it writes |
@@ -41,6 +41,9 @@ pub struct TaskDescription {
     pub materialized: MaterializedInput,
     /// Who reads the runs of the task's stage. It is `None` if the stage writes files.
     pub consumer: Option<RunConsumer>,
+    /// The passes that the exchanges are in which the task reads and writes, unless they carry all their ranges at once.
+    pub input_pass: Option<PassId>,
+    pub output_pass: Option<Arc<Pass>>,
     /// If the task writes files, the other workers that must each fsync a replica of them.
     pub replica_targets: Vec<WorkerId>,
 }
@@ -67,6 +70,13 @@ pub enum RunTag {
     InputOf(StageId),
     /// A [`Fragment::Repartition`] of this stage wrote it.
     Repartitioned(StageId),
+    InputInPass(StageId, PassId),
+}
+
+impl RunTag {
+    fn input_of(stage: StageId, pass: Option<PassId>) -> Self {
+        pass.map_or(Self::InputOf(stage), |pass| Self::InputInPass(stage, pass))
+    }
 }
 
 impl TaskDescription {
@@ -74,7 +84,7 @@ impl TaskDescription {
     pub fn input_tag(&self) -> RunTag {
         match self.fragment {
             Some(Fragment::Reduce(..)) => RunTag::Repartitioned(self.stage),
-            _ => RunTag::InputOf(self.stage),
+            _ => RunTag::input_of(self.stage, self.input_pass),
         }
     }
 
@@ -83,7 +93,7 @@ impl TaskDescription {
         match self.fragment {
             Some(Fragment::Repartition(_)) => Some(RunTag::Repartitioned(self.stage)),
             _ if self.writes_checkpoint() => Some(RunTag::InputOf(self.stage)),
-            _ => self.consumer.map(|consumer| RunTag::InputOf(consumer.stage)),
+            _ => self.consumer.map(|consumer| RunTag::input_of(consumer.stage, self.output_pass_id())),
         }
     }
 
@@ -98,6 +108,10 @@ impl TaskDescription {
             (None, StageKind::Map | StageKind::Reduce { .. }) => Coverage::one(piece(self.key().position)),
             _ => coverage.clone(),
         }
+    }
+
+    pub fn output_pass_id(&self) -> Option<PassId> {
+        self.output_pass.as_ref().map(|pass| pass.id)
     }
 
     pub fn writes_checkpoint(&self) -> bool {
@@ -244,6 +258,8 @@ pub struct TaskOutput {
     pub ranges: HashRanges,
     pub fragment: Option<Fragment>,
     pub wave: Option<Wave>,
+    /// The pass that its run was written for.
+    pub pass: Option<PassId>,
     /// The coverage of what was actually read. It comes from the source runs, and is not copied from the task.
     pub coverage: Coverage,
     /// The files that it wrote, if its stage writes files. A task that produced no rows may have none.
@@ -255,7 +271,17 @@ impl TaskOutput {
     /// Creates the output of an attempt of `task` that has read `coverage`.
     pub fn new(task: &TaskDescription, coverage: Coverage, files: Vec<StoredFile>, stats: TaskStats) -> Self {
         let TaskDescription { attempt, stage, ranges, wave, .. } = *task;
-        Self { attempt, stage, ranges, fragment: task.fragment.clone(), wave, coverage, files, stats }
+        Self {
+            attempt,
+            stage,
+            ranges,
+            fragment: task.fragment.clone(),
+            wave,
+            pass: task.output_pass_id(),
+            coverage,
+            files,
+            stats,
+        }
     }
 
     pub fn is_checkpoint(&self) -> bool {
@@ -283,6 +309,8 @@ pub struct TaskStats {
     pub received: RowTally,
     /// How long the attempt had its slot. A new leader learns from this what the job's tasks cost.
     pub milliseconds: u32,
+    /// For how much of that time the task neither ran nor waited for a core.
+    pub blocked_milliseconds: u32,
     /// The size of the run that the task wrote.
     pub run_bytes: ByteCount,
     /// The bytes that the task wrote to disk, except for the result. It includes what the worker has evicted of the

@@ -19,7 +19,7 @@ pub struct WavePlan {
     pub memory: ByteCount,
     /// A range has a radix partition for each this much of its whole input.
     pub partition_size: ByteCount,
-    /// Whether waves go on even when the checkpoints have outgrown the memory.
+    /// Whether there are waves even if no core is idle, and when the checkpoints have outgrown the memory.
     pub is_forced: bool,
 }
 

@@ -65,6 +65,11 @@ impl FaultTracker {
         }
     }
 
+    /// Records that runs have been deleted from disks that were full, which may have been all that was wrong with their workers.
+    pub fn disks_freed(&mut self, now: Duration) {
+        self.exclusions.pardon(now);
+    }
+
     pub fn retries(&self) -> &RetryTracker {
         &self.retries
     }

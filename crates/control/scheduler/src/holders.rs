@@ -73,6 +73,14 @@ impl SpareHolders {
         Some((holder, self.remove(task, holder)?))
     }
 
+    /// Removes and returns all the spare holders of a stage's runs.
+    pub fn take_of_stage(&mut self, stage: usize) -> Vec<(WorkerIdx, AttemptId)> {
+        let lists = self.lists.extract_if((stage, 0)..(stage + 1, 0), |_, _| true);
+        let held = Vec::from_iter(lists.flat_map(|(_, list)| list).map(|spare| (spare.holder, spare.run)));
+        self.len -= held.len();
+        held
+    }
+
     /// Removes and returns all the runs of which a worker is a spare holder.
     pub fn take_held_by(&mut self, worker: WorkerIdx) -> Vec<(TaskId, AttemptId)> {
         let held = self.lists.iter_mut().flat_map(|(&(stage, _), list)| {

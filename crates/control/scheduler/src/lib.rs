@@ -41,6 +41,7 @@
 //! | | `capacity` | How fast each worker is, and when it leaves a task to a faster one or to one with more disk |
 //! | | `balance`, `dispatch` | Which workers help other groups, and which task a worker gets next |
 //! | | `copies` | Which runs are copied to a second worker |
+//! | | `passes` | Which runs are deleted, and which ranges wait, when the disks are too small |
 //! | | `remapping` | When splits are mapped again, to spread their runs over more workers |
 //! | | `splitting` | When a task is split into fragments |
 //! | | `placement`, `result`, `restoring` | The files that stages write, and their replicas |
@@ -70,6 +71,7 @@ mod lineage;
 mod loss_series;
 mod materialized;
 mod metrics;
+mod passes;
 mod placement;
 mod preemption;
 mod redirects;

@@ -81,7 +81,9 @@ pub fn startable_tasks(
     batches.map(move |(&(stage, batch), _)| {
         let tasks = graph[stage].shape().tasks_of(batch);
         let tasks = tasks.flat_map(move |index| graph.fragments().first_step(TaskId::whole(stage, index)));
-        tasks.filter(move |&task| graph.state(task) == TaskState::Blocked)
+        tasks.filter(move |&task| {
+            graph.state(task) == TaskState::Blocked && !graph[stage].is_deferred(task.index)
+        })
     })
 }
 

@@ -10,7 +10,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_types::{
-    Failure, FailureKind, FileId, MaterializedInput, OutputDestination, StageNode, StoredFile, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, MaterializedInput, OutputDestination, StageNode, StoredFile,
+    WorkerId,
 };
 
 use crate::exclusion::ExclusionTracker;
@@ -70,6 +71,12 @@ impl ResultTracker {
     fn files_of(&self, stage: usize, tasks: Range<u32>) -> impl Iterator<Item = &StoredFile> {
         let tasks = TaskId::whole(stage, tasks.start)..TaskId::whole(stage, tasks.end);
         self.files.range(tasks).flat_map(|(_, files)| files)
+    }
+
+    /// The size of all the replicas of some stages' files.
+    pub fn stored_bytes(&self, stages: Range<usize>) -> ByteCount {
+        let files = stages.flat_map(|stage| self.files_of(stage, 0..u32::MAX));
+        files.map(|file| ByteCount(file.size.0.saturating_mul(file.holders.len() as u64))).sum()
     }
 
     /// Returns the files that the task with this index reads.

@@ -24,6 +24,7 @@ use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
 use crate::layout::GridLayout;
 use crate::metrics::JobMetrics;
+use crate::passes::DiskSpace;
 use crate::remapping::Remapper;
 use crate::restoring::ReplicaRestorer;
 use crate::result::ResultTracker;
@@ -52,6 +53,7 @@ pub struct JobScheduler {
     balancer: LoadBalancer,
     remapper: Remapper,
     copier: Copier,
+    space: DiskSpace,
     faults: FaultTracker,
     slow: SlowExclusions,
     result: ResultTracker,
@@ -89,6 +91,7 @@ impl JobScheduler {
             balancer: LoadBalancer::default(),
             remapper: Remapper::default(),
             copier: Copier::default(),
+            space: DiskSpace::new(term),
             faults: FaultTracker::new(job.clone()),
             slow: SlowExclusions::default(),
             result: ResultTracker::new(&job.plan.destination, last_stage),
@@ -215,6 +218,11 @@ impl JobScheduler {
             self.faults.input_replaced(task);
             lineage::invalidate(&mut self.execution, [writer], now);
             return self.execution.requeue_if_stopped(task, now);
+        }
+        if let Some(full) =
+            error.full_disk(self.execution.workers[worker].id).and_then(|id| self.execution.workers.find(id))
+        {
+            self.space.disk_filled(full);
         }
         let failed = FailedAttempt { task, worker, started };
         if let Err(failure) = self.faults.attempt_failed(&mut self.execution, attempt, &failed, error, now) {
@@ -369,6 +377,11 @@ impl JobScheduler {
         }
     }
 
+    /// Says how much disk and memory the job's runs and files could take now. Until the first call, there is no limit.
+    pub fn offer_space(&mut self, space: ByteCount) {
+        self.space.offer(space);
+    }
+
     /// Sets the complete list of slow workers. Call it before the scheduler starts, and with every tick.
     pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowdown)], now: Duration) {
         if self.outcome.is_none() {
@@ -437,6 +450,7 @@ impl JobScheduler {
         }
         self.assign_retries(now);
         batching::close_idle_batches(&mut self.execution, now);
+        self.make_room(now);
         waves::tick(&mut self.execution, now);
         self.remapper.tick(&mut self.execution, now);
         self.copier.tick(&mut self.execution, now);
@@ -590,6 +604,9 @@ impl JobScheduler {
             return waves::adopt(&mut self.execution, worker, wave, &output, is_held);
         }
         let stage = usize::from(output.stage.0);
+        if output.pass != self.execution.graph.output_pass(stage, &output.fragment).map(|pass| pass.id) {
+            return self.execution.drop_run(worker, output.attempt);
+        }
         let decision = self.adoption.consider(&self.execution, worker, &output, is_held);
         if matches!(decision, AdoptionDecision::Candidate | AdoptionDecision::Accept(_))
             && output.stats.milliseconds > 0
@@ -616,6 +633,17 @@ impl JobScheduler {
         let mut dispatcher =
             Dispatcher { execution: &mut self.execution, balancer: &self.balancer, worker, open_stages, now };
         dispatcher.take(self.faults.crashes(), self.faults.retries(), is_queued)
+    }
+
+    fn make_room(&mut self, now: Duration) {
+        let was_full = self.space.is_full(&self.execution);
+        let deleted = self.space.review(&mut self.execution, &self.result, now);
+        if !deleted.is_empty() {
+            self.copier.runs_deleted(&deleted);
+            if was_full {
+                self.faults.disks_freed(now);
+            }
+        }
     }
 
     fn assign_retries(&mut self, now: Duration) {
@@ -650,7 +678,10 @@ impl JobScheduler {
         self.metrics.connections.add(worker, &inputs.holders);
         self.metrics.count_start(&self.job, &mut execution.graph, task, now);
         let node = execution.graph[task.stage].node();
+        let fragment = execution.graph.fragments().describe(task);
         TaskDescription {
+            input_pass: execution.graph.input_pass(task.stage).map(|pass| pass.id),
+            output_pass: execution.graph.output_pass(task.stage, &fragment).cloned(),
             materialized: self.result.input_of(node, task.index),
             consumer: node
                 .consumer
@@ -659,7 +690,7 @@ impl JobScheduler {
             attempt: execution.start_attempt(task, worker, replicas.clone(), is_queued, now),
             stage: StageId(task.stage as u16),
             ranges: execution.graph[task.stage].ranges_of(task.index),
-            fragment: execution.graph.fragments().describe(task),
+            fragment,
             wave: execution.attempts.get(task, worker).wave.as_ref().map(|it| it.wave),
             coverage: inputs.coverage.clone(),
             sources: inputs.sources_for(worker),
@@ -759,6 +790,9 @@ impl JobScheduler {
     fn accept(&mut self, task: TaskId, worker: WorkerIdx, mut output: TaskOutput, now: Duration) {
         let execution = &mut self.execution;
         let Some(age) = execution.graph.age_of(output.attempt) else { return };
+        if let Some(pass) = execution.graph.output_pass(task.stage, &output.fragment) {
+            output.stats.run_bytes = ByteCount((output.stats.run_bytes.0 as f64 / pass.share()) as u64);
+        }
         // Later stages are sized from materialized files just as from runs.
         if task.stage + 1 < execution.graph.stage_count() {
             output.stats.run_bytes += output.files.iter().map(|file| file.size).sum();
@@ -772,6 +806,7 @@ impl JobScheduler {
         execution.mark_done(task, worker, output.attempt.serial, age);
         self.metrics.count_accepted(execution, task, worker, &output.stats);
         if execution.has_started {
+            waves::record_waits(execution, task, worker, &output.stats);
             batching::publish_run(execution, task, output.stats.run_bytes.0, now);
             if is_recomputation {
                 preemption::preempt_waiting_readers(execution, now);

@@ -8,12 +8,16 @@
 //!
 //! The task that has read least gets a wave whenever the unread runs would take too much memory. The tasks therefore take
 //! turns, and each wave is about twice as large as a task's share of that memory.
+//!
+//! A wave costs processor time, so a worker gives waves only the slots that its producers can do without. It gives them more while
+//! those tasks spend much of their time waiting, for their input or for the disk, and fewer when they do not. With no such waits
+//! there is no wave.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{AttemptId, Coverage, JobPlan, StageKind, TaskOutput, Wave, WavePlan};
+use tidewater_types::{AttemptId, Coverage, JobPlan, StageKind, TaskOutput, TaskStats, Wave, WavePlan};
 
 use crate::execution::{BatchInputs, Execution};
 use crate::graph::{QueueKind, TaskGraph, TaskState};
@@ -27,6 +31,13 @@ const MAX_UNREAD_SHARE: f64 = 0.1;
 /// Every wave rewrites a checkpoint, so the unread runs may grow to this share of the checkpoints even if they must spill.
 const MIN_UNREAD_OVER_CHECKPOINTS: f64 = 0.25;
 
+/// This bounds the work that the end of a wave causes, on average.
+const RANGES_REVIEWED_PER_WAVE: u32 = 256;
+/// Producers that are blocked for more than this share of their time would be as fast with fewer slots.
+const TARGET_BLOCKED_SHARE: f64 = 0.4;
+/// Each of their tasks moves this many slots, times its distance from that share.
+const SLOTS_PER_BLOCKED_SHARE: f64 = 1.5;
+
 /// The stages that run in waves.
 #[derive(Debug)]
 pub struct Waves(BTreeMap<usize, StageWaves>);
@@ -39,6 +50,8 @@ struct StageWaves {
     /// The marks of adopted checkpoints, each with whether `latest` includes it. Until it does, they cannot be read.
     adopted: Vec<(Arc<Mark>, bool)>,
     checkpoints: BTreeMap<u32, Checkpoint>,
+    /// How many waves each worker may have at a time.
+    slots: BTreeMap<WorkerIdx, f64>,
     /// A cache of the runs between some marks and `latest`.
     unread: Vec<(Option<Arc<Mark>>, Arc<BatchInputs>)>,
 }
@@ -84,8 +97,8 @@ impl Waves {
         let waves_of = |stage: usize| {
             let StageKind::Reduce { exchange } = graph[stage].node().kind else { return None };
             let plan = plan.exchanges[exchange].waves?;
-            let (latest, adopted, checkpoints, unread) = Default::default();
-            Some((stage, StageWaves { plan, latest, adopted, checkpoints, unread }))
+            let (latest, adopted, checkpoints, slots, unread) = Default::default();
+            Some((stage, StageWaves { plan, latest, adopted, checkpoints, slots, unread }))
         };
         Self((0..graph.stage_count()).filter_map(waves_of).collect())
     }
@@ -126,8 +139,8 @@ impl StageWaves {
         true
     }
 
-    /// Returns the blocked tasks that should have a wave now.
-    fn due_ranges(&self, graph: &TaskGraph, workers: &Workers, stage: usize) -> Vec<u32> {
+    /// Returns the blocked tasks that should have a wave, the most urgent first. Each comes with whether its holder is leaving.
+    fn due_ranges(&self, graph: &TaskGraph, workers: &Workers, stage: usize) -> Vec<(u32, bool)> {
         let tasks = &graph[stage];
         let piece_bytes = tasks.batch(0).bytes as f64 / f64::from(tasks.batch(0).pieces.max(1));
         let held = self.checkpoints.values().map(|it| it.bytes as f64).sum::<f64>();
@@ -159,7 +172,7 @@ impl StageWaves {
         Vec::from_iter(waiting.into_iter().filter(is_due))
             .into_iter()
             .rev()
-            .map(|(.., range)| range)
+            .map(|(must_move, _, range)| (range, must_move))
             .collect()
     }
 }
@@ -178,12 +191,41 @@ pub fn tick(execution: &mut Execution, now: Duration) {
 }
 
 fn queue_due(execution: &mut Execution, stage: usize, now: Duration) {
-    if execution.has_started && !execution.graph[stage].batch(0).closed {
-        for range in execution.waves.0[&stage].due_ranges(&execution.graph, &execution.workers, stage) {
-            execution.enqueue(TaskId::whole(stage, range));
-        }
-        execution.wake_group(stage, 0, now);
+    let Execution { graph, workers, waves, .. } = &*execution;
+    if !execution.has_started || graph[stage].batch(0).closed {
+        return;
     }
+    let waves = &waves.0[&stage];
+    let owner = |range| execution.owner_of(TaskId::whole(stage, range)).map(|(_, owner)| owner);
+    let mut taken = BTreeMap::<_, f64>::new();
+    for range in graph[stage].tasks().filter(|&range| graph[stage].state(range).is_runnable()) {
+        *taken.entry(owner(range)).or_default() += 1.0;
+    }
+    let least = f64::from(u8::from(waves.plan.is_forced));
+    let all_slots: f64 = waves.slots.values().sum();
+    let mut due = waves.due_ranges(graph, workers, stage);
+    due.retain(|&(range, must_move)| {
+        let slots = owner(range).map_or(all_slots, |owner| waves.slots.get(&owner).copied().unwrap_or(0.0));
+        let taken = taken.entry(owner(range)).or_default();
+        *taken += 1.0;
+        must_move || *taken <= slots.max(least)
+    });
+    due.into_iter().for_each(|(range, _)| execution.enqueue(TaskId::whole(stage, range)));
+    execution.wake_group(stage, 0, now);
+}
+
+/// Learns from a task that has been accepted how many slots its worker can spare for the waves of its consumer.
+pub fn record_waits(execution: &mut Execution, task: TaskId, worker: WorkerIdx, stats: &TaskStats) {
+    let Some(waves) =
+        execution.graph[task.stage].node().consumer.and_then(|it| execution.waves.0.get_mut(&it))
+    else {
+        return;
+    };
+    let blocked_share = f64::from(stats.blocked_milliseconds) / f64::from(stats.milliseconds.max(1));
+    let slots = waves.slots.entry(worker).or_default();
+    // A wave also counts while it waits in its worker's queue.
+    let most = f64::from(execution.workers[worker].slots()) + 1.0;
+    *slots = (*slots + SLOTS_PER_BLOCKED_SHARE * (blocked_share - TARGET_BLOCKED_SHARE)).clamp(0.0, most);
 }
 
 /// Returns the position in its group of the worker that a task prefers. The first waves are dealt out in turn, so that the
@@ -197,17 +239,13 @@ pub fn owner_of(execution: &Execution, task: TaskId) -> Option<u32> {
     }
 }
 
-/// Takes a wave for a worker, ahead of its other tasks. Some slots are left to the producers, or their input would not be read
-/// meanwhile. A task without an owner goes first, because it has most to read.
+/// Takes a wave for a worker, ahead of its other tasks. A task without an owner goes first, because it has most to read.
 pub fn take(execution: &mut Execution, worker: WorkerIdx, is_queued: bool) -> Option<TaskId> {
-    let Execution { graph, workers, attempts, waves, .. } = execution;
+    let Execution { graph, workers, waves, .. } = execution;
     waves.0.keys().find_map(|&stage| {
         let member = workers[worker].memberships_in(stage).next()?.member;
-        let running = attempts.tasks_on(worker).filter(|task| task.stage == stage).count() as u32;
-        let has_room = match graph[stage].batch(0).closed {
-            true => !is_queued,
-            false => running < workers[worker].slots(),
-        };
+        // The last waves are queued by the usual rule, which keeps the end of a stage even.
+        let has_room = !is_queued || !graph[stage].batch(0).closed;
         let queues = [QueueKind::Shared, QueueKind::Member(member)];
         let range = has_room.then(|| queues.into_iter().find_map(|queue| graph[stage].pop(0, queue)))??;
         Some(TaskId::whole(stage, range))
@@ -263,8 +301,11 @@ pub fn wave_ended(
     replace(execution, task, Some(Checkpoint::new(wave.to.clone(), holder, wave.wave, output)));
     execution.graph[task.stage].metrics.record_wave(task.index);
     execution.graph.set_state(task, TaskState::Blocked);
-    if execution.graph[task.stage].batch(0).closed {
+    let stage = &execution.graph[task.stage];
+    if stage.batch(0).closed {
         execution.requeue(task, now);
+    } else if stage.metrics.waves().is_multiple_of(stage.shape().ranges.div_ceil(RANGES_REVIEWED_PER_WAVE)) {
+        queue_due(execution, task.stage, now);
     }
 }
 
@@ -307,6 +348,19 @@ pub fn adopt(execution: &mut Execution, holder: WorkerIdx, wave: Wave, output: &
     });
     let checkpoint = Checkpoint::new(waves.adopted[position].0.clone(), holder, wave, output);
     replace(execution, task, Some(checkpoint));
+}
+
+/// Deletes a stage's checkpoints, and gives it no more waves. The caller must restart its attempts.
+pub fn end(execution: &mut Execution, stage: usize) {
+    let Some(waves) = execution.waves.0.remove(&stage) else { return };
+    waves.checkpoints.into_values().for_each(|it| execution.drop_run(it.holder, it.run));
+    if !execution.graph[stage].batch(0).closed {
+        for task in execution.graph[stage].tasks().map(|range| TaskId::whole(stage, range)) {
+            if execution.graph.state(task).is_runnable() {
+                execution.graph.set_state(task, TaskState::Blocked);
+            }
+        }
+    }
 }
 
 /// Deletes a task's checkpoint, if it has one. No attempt may be reading it.

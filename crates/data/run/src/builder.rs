@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_record::Buckets;
 use tidewater_sys::ALIGN;
-use tidewater_types::{Failure, JobId, StageId, TaskError};
+use tidewater_types::{Failure, JobId, PassId, StageId, TaskError};
 
 use crate::block::ChecksumSeed;
 use crate::file::RunFile;
@@ -91,13 +91,13 @@ impl RunBuilder {
     }
 
     /// Lets the run share bucket logs with the stage's other runs, which will be read together with it.
-    pub fn with_stage(self, job: JobId, stage: StageId) -> Self {
-        Self { owner: Some(RunOwner { job, stage: Some(stage) }), ..self }
+    pub fn with_stage(self, job: JobId, stage: StageId, pass: Option<PassId>) -> Self {
+        Self { owner: Some(RunOwner { job, stage: Some(stage), pass }), ..self }
     }
 
     /// Counts the run's evicted bytes for a job.
     pub fn with_job(self, job: JobId) -> Self {
-        Self { owner: Some(RunOwner { job, stage: None }), ..self }
+        Self { owner: Some(RunOwner { job, stage: None, pass: None }), ..self }
     }
 
     /// Returns the finished run. Runs are not fsynced, because a lost run is recomputed.

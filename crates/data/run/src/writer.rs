@@ -1,14 +1,17 @@
 //! Spilling a full buffer to the end of a run.
 
+use std::borrow::Cow;
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tidewater_record::{
     BATCH_ROWS, BlockSorter, BucketBuffer, Buckets, ColumnarBatch, HashPartitioner, RecordKindId, RowBlock,
+    all_rows_where,
 };
 use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, PageBuffer, align_down, align_up};
-use tidewater_types::TaskError;
+use tidewater_types::{Pass, TaskError};
 
 use crate::block::{CHECKSUM_BYTES, ChecksumSeed, HEADER_BYTES};
 use crate::builder::{RunBuilder, SpillSink, SpillSummary};
@@ -27,6 +30,7 @@ pub struct RunWriter<S> {
     /// How many of the buffer's buckets make one bucket of the run.
     sub_buckets: u32,
     sorter: Option<BlockSorter>,
+    pass: Option<Arc<Pass>>,
     has_spilled: bool,
 }
 
@@ -61,6 +65,7 @@ impl<S: SpillSink> RunWriter<S> {
             output: SpillOutput { sink, path, file: None, file_bytes: 0 },
             sub_buckets: 1,
             sorter: None,
+            pass: None,
             has_spilled: false,
         }
     }
@@ -74,6 +79,20 @@ impl<S: SpillSink> RunWriter<S> {
     /// Chooses whether blocks are sorted, which saves about ten bits of each row and costs time at both ends.
     pub fn with_sorted_blocks(self, sorts_blocks: bool) -> Self {
         Self { sorter: sorts_blocks.then(BlockSorter::default), ..self }
+    }
+
+    pub fn with_pass(self, pass: Option<Arc<Pass>>) -> Self {
+        Self { pass, ..self }
+    }
+
+    /// Returns the records that belong to the run's pass, and removes the others' hashes.
+    pub fn select<'a>(&self, batch: &'a ColumnarBatch, hashes: &mut Vec<u64>) -> Cow<'a, ColumnarBatch> {
+        let Some(pass) = &self.pass else { return Cow::Borrowed(batch) };
+        let ranges = Buckets::all(pass.all_ranges);
+        let is_kept = Vec::from_iter(hashes.iter().map(|&hash| pass.keeps(ranges.bucket_of(hash))));
+        let rows = all_rows_where(&is_kept, |is_kept| is_kept);
+        *hashes = rows.iter().map(|&row| hashes[row as usize]).collect();
+        Cow::Owned(batch.take(&rows))
     }
 
     /// Returns how many bytes have been written to the run's file.

@@ -32,7 +32,7 @@ impl Writer {
         let checksum_seed = ChecksumSeed::new(JOB, AttemptId { term: 1, serial: run });
         let path = folder.join(format!("{stage}-{run}.run"));
         let builder = RunBuilder::new(path, checksum_seed, Buckets::all(BUCKETS), memory.clone());
-        let mut builder = builder.with_stage(JOB, StageId(stage));
+        let mut builder = builder.with_stage(JOB, StageId(stage), None);
         let mut bytes = Vec::new();
         let mut bucket_ends = Vec::new();
         for bucket in 0..BUCKETS {
@@ -154,6 +154,19 @@ fn a_later_stage_displaces_what_has_been_served_and_it_stays_readable() {
     assert_eq!(resident_bytes(&first, BUCKETS / 2..BUCKETS) as u64, unserved);
     check(&first, 0..BUCKETS);
     check(&second, 0..BUCKETS);
+}
+
+#[test]
+fn of_logs_that_are_read_in_turns_those_that_were_just_read_are_evicted() {
+    let folder = tempfile::tempdir().unwrap();
+    let memory = RunMemory::new(MEMORY_BYTES);
+    let mut runs = write(folder.path(), &memory, 0, 0..40);
+    check(&runs, 0..BUCKETS / 4 * 3);
+    runs.extend(write(folder.path(), &memory, 0, 40..150));
+    let next = BUCKETS / 4 * 3..BUCKETS;
+    let bytes: u64 = slices_of(&runs, next.clone()).iter().map(|(_, slice)| slice.bytes()).sum();
+    assert_eq!(resident_bytes(&runs, next) as u64, bytes);
+    check(&runs, 0..BUCKETS);
 }
 
 #[test]

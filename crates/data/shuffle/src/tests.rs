@@ -104,6 +104,8 @@ impl Cluster {
             consumer: None,
             fragment: None,
             wave: None,
+            input_pass: None,
+            output_pass: None,
             max_input_bytes: None,
             ranges: HashRanges { start: 0, end: 1 },
             coverage: Coverage::all(splits),

@@ -267,7 +267,7 @@ impl<'a> TaskContext<'a> {
     /// Starts the attempt's output run.
     pub fn start_output_run(&self, buckets: Buckets) -> Result<RunWriter<OutputSink<'a>>, TaskError> {
         let (path, sink) = self.services.create_run(buckets)?;
-        Ok(RunWriter::new(path, self.checksum_seed(), sink))
+        Ok(RunWriter::new(path, self.checksum_seed(), sink).with_pass(self.task.output_pass.clone()))
     }
 
     /// Starts a run that the attempt will read back itself.

@@ -234,6 +234,8 @@ fn task(job: JobId, stage: StageId, ranges: HashRanges) -> TaskDescription {
         ranges,
         fragment: None,
         wave: None,
+        input_pass: None,
+        output_pass: None,
         coverage: Coverage::default(),
         sources: Default::default(),
         input_bytes: ByteCount(0),

@@ -131,6 +131,7 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         assert_eq!(self.depth, 0, "a kind with a preset has only the exchange's own hash");
         self.attempt.report_progress();
         preset.hash(batch, &mut self.hashes);
+        let batch = &self.writer.select(batch, &mut self.hashes);
         self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
     }
 
@@ -146,6 +147,10 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         hash_vectors(routing, batch.rows, seed, &mut self.hashes);
         if self.depth == 0 && !routing.is_empty() {
             self.attempt.aggregation.grouping.cluster_by_set(kind, &mut self.hashes);
+        }
+        let batch = &self.writer.select(batch, &mut self.hashes);
+        if batch.rows == 0 {
+            return Ok(());
         }
         // Only rows gain from sub-buckets. Other records would merely be cut into many small blocks.
         if let Some(buckets) = &self.whole_buckets

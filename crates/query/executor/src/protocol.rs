@@ -30,6 +30,7 @@ pub struct ExecutorSetup {
 }
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every launch is of a task")]
 pub enum Launch {
     Task(LaunchTask),
     /// An encoded export task, with the memory that the executor may use in all. It ends with

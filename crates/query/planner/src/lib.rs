@@ -31,8 +31,8 @@ use tidewater_datasource::{FileOpener, InputTable};
 use tidewater_expr::relation::RelationalPlan;
 use tidewater_physical_plan::{ExchangeKind, Operator, Source};
 use tidewater_types::{
-    ByteCount, Failure, IoLimits, JobPlan, JobReport, JobSplits, Member, OutputDestination, PlanEstimates,
-    StageNode,
+    ByteCount, Exchange, Failure, IoLimits, JobPlan, JobReport, JobSplits, Member, OutputDestination,
+    PlanEstimates, StageNode,
 };
 
 pub use cost::CostEstimate;
@@ -160,7 +160,8 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
 }
 
 /// A sample bounds neither how many rows pass a filter or a join, nor how many groups there are. So only the rows that an
-/// unfiltered scan sends without combining them are sure to need disk. Half their size allows for an untypical sample.
+/// unfiltered scan sends without combining them are sure to need disk, and only one pass of them at a time.
+/// Half their size allows for an untypical sample.
 fn min_disk(job: &StagedJob, flows: &[ExchangeFlow]) -> f64 {
     let is_unfiltered = |&(exchange, flow): &(usize, &ExchangeFlow)| {
         let keeps_rows = |operator: &Operator| matches!(operator, Operator::Project { filter: None, .. });
@@ -172,5 +173,5 @@ fn min_disk(job: &StagedJob, flows: &[ExchangeFlow]) -> f64 {
     let uncombined = parts.filter(|part| part.key_stats.is_none());
     let bytes: f64 = uncombined.map(|part| part.records * part.record_bytes * part.compression_ratio).sum();
     let in_memory = job.cluster.run_memory.0 as f64 * f64::from(job.cluster.workers);
-    (bytes / 2.0 - in_memory).max(0.0)
+    (bytes / 2.0 / f64::from(Exchange::MAX_PASSES) - in_memory).max(0.0)
 }

@@ -126,6 +126,11 @@ impl Copier {
         self.failures.clear();
     }
 
+    /// Forgets the copies of runs that have been deleted.
+    pub fn runs_deleted(&mut self, stages: &[usize]) {
+        self.give_up(|transfer| stages.contains(&transfer.task.stage));
+    }
+
     pub fn tick(&mut self, execution: &mut Execution, now: Duration) {
         let is_wanted = self.needs_review || self.worker_changes != execution.worker_changes;
         if is_wanted && now >= self.next_review {

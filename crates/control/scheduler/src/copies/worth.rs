@@ -50,6 +50,7 @@ impl StageCosts {
         let bytes: f64 = self.0.iter().map(|cost| cost.read_bytes + cost.run_bytes).sum();
         let milliseconds: f64 = self.0.iter().map(|cost| cost.milliseconds).sum();
         let bytes_per_millisecond = (bytes / milliseconds.max(1.0)).max(MIN_BYTES_PER_MILLISECOND);
+        let is_short_of_disk = graph.stages().iter().any(|stage| stage.pass.is_some());
         let mut is_worthwhile = vec![false; graph.stage_count()];
         // The work that would be redone if all of a stage's runs were lost together with their holders.
         let mut at_risk: Vec<f64> = Vec::new();
@@ -60,7 +61,8 @@ impl StageCosts {
             // Each loss also takes a worker's runs and its copies, and all of those are copied again.
             let times_copied = 1.0 + 2.0 * lost_share;
             let copying = (cost.run_bytes + cost.tasks * BYTES_PER_COPY) * scale * times_copied;
-            let fits = graph[stage].expected_tasks() as usize <= super::MAX_SPARE_HOLDERS;
+            let fits =
+                graph[stage].expected_tasks() as usize <= super::MAX_SPARE_HOLDERS && !is_short_of_disk;
             let risk = MIN_RISK + lost_share;
             is_worthwhile[stage] = cost.tasks > 0.0 && fits && risk * work >= copying;
             at_risk.push(if is_worthwhile[stage] { 0.0 } else { work });

@@ -301,16 +301,19 @@ impl ExclusionTracker {
         self.readmitted_early.insert(best);
     }
 
-    /// Lets every exclusion that is not conclusive expire now, and returns whether there were any. It does so only once
-    /// in a job, which could otherwise exclude and readmit the same workers for ever.
+    /// Lets every exclusion that is not conclusive expire now, and returns whether there were any.
+    pub fn pardon(&mut self, now: Duration) -> bool {
+        let mut doubtful = Vec::from_iter(self.current.values_mut().filter(|it| !it.cause.is_conclusive()));
+        doubtful.iter_mut().for_each(|exclusion| exclusion.until = now);
+        !doubtful.is_empty()
+    }
+
+    /// Does so only once in a job, which could otherwise exclude and readmit the same workers for ever.
     pub fn pardon_once(&mut self, now: Duration) -> bool {
         if self.has_pardoned {
             return false;
         }
-        for exclusion in self.current.values_mut().filter(|it| !it.cause.is_conclusive()) {
-            exclusion.until = now;
-            self.has_pardoned = true;
-        }
+        self.has_pardoned = self.pardon(now);
         self.has_pardoned
     }
 

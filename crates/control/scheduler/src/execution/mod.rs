@@ -248,7 +248,9 @@ impl Execution {
             return;
         }
         let kind = match self.owner_of(task) {
-            _ if self.graph[task.stage].metrics.was_accepted(task.index) => QueueKind::Recovery,
+            _ if self.graph[task.stage].metrics.was_accepted(task.index) && self.graph.was_started(task) => {
+                QueueKind::Recovery
+            }
             Some((member, _)) => QueueKind::Member(member),
             None => QueueKind::Shared,
         };

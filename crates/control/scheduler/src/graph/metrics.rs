@@ -21,6 +21,7 @@ pub struct StageMetrics {
     rows: u64,
     redone: u32,
     waves: u32,
+    passes: u32,
     spilled: ByteCount,
     received: ByteCount,
     /// The attempts that have been timed, and how long they took together.
@@ -52,6 +53,15 @@ impl StageMetrics {
     pub fn record_wave(&mut self, task: u32) {
         self.waves += 1;
         self.started_tasks.remove(task);
+    }
+
+    pub fn record_pass(&mut self) {
+        self.passes += 1;
+    }
+
+    /// Records that the next attempt at each task repeats no work, because it is for another pass.
+    pub fn forget_starts(&mut self) {
+        self.started_tasks = BitSet::default();
     }
 
     pub fn waves(&self) -> u32 {
@@ -134,6 +144,7 @@ impl StageMetrics {
             rows: self.rows,
             redone: self.redone,
             checkpoints: self.waves,
+            passes: self.passes,
             started_s: self.started.map_or(0.0, seconds),
             ended_s: seconds(self.ended),
             run_bytes: ByteCount(self.run_bytes),

@@ -19,7 +19,7 @@ mod task;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use tidewater_types::{AttemptId, Coverage, Fragment, StageId, StageKind, TaskKey};
+use tidewater_types::{AttemptId, Coverage, Fragment, Pass, StageId, StageKind, TaskKey};
 
 pub use self::fragments::{FragmentTable, InputRun, SecondStep, SplitPlan};
 pub use self::locality::{LocalityGroup, MemberQueue, QueueKind};
@@ -65,6 +65,23 @@ impl TaskGraph {
     /// The stage that reads the runs of a stage which writes some.
     pub fn consumer(&self, stage: usize) -> usize {
         self[stage].node().consumer.expect("the stage writes runs")
+    }
+
+    /// The stage that reduces the exchange which a stage writes or merges.
+    pub fn reducer_after(&self, stage: usize) -> Option<usize> {
+        std::iter::successors(self[stage].node().consumer, |&it| self[it].node().consumer)
+            .find(|&it| !self[it].is_merge())
+    }
+
+    /// The pass of the runs that a stage reads.
+    pub fn input_pass(&self, stage: usize) -> Option<&Arc<Pass>> {
+        self[if self[stage].is_merge() { self.reducer_after(stage)? } else { stage }].pass.as_ref()
+    }
+
+    /// The pass of the runs that a stage's tasks write, or those of them that are this `fragment`.
+    pub fn output_pass(&self, stage: usize, fragment: &Option<Fragment>) -> Option<&Arc<Pass>> {
+        let consumer = self.stages.get(stage)?.node().consumer?;
+        self.input_pass(consumer).filter(|_| !matches!(fragment, Some(Fragment::Repartition(_))))
     }
 
     /// The merge level whose runs a stage reads, unless it is the first stage of its exchange.
@@ -260,7 +277,7 @@ impl TaskGraph {
     /// Returns whether all the runs and files that a task reads exist. A running task may be waiting for a lost run.
     pub fn has_inputs(&self, task: TaskId) -> bool {
         match self.fragments.is_second_step(task) {
-            _ if !self.has_files(task.stage) => false,
+            _ if !self.has_files(task.stage) || self[task.stage].is_deferred(task.index) => false,
             true => self.fragments.is_first_step_done(task),
             false => self[task.stage].batch_of(task.index).is_none_or(|batch| batch.missing == 0),
         }

@@ -11,7 +11,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_types::{HashRanges, StageKind, StageNode};
+use tidewater_types::{HashRanges, Pass, StageKind, StageNode};
 
 use super::locality::{LocalityGroup, QueueKind, SplitGroups};
 use super::metrics::StageMetrics;
@@ -47,6 +47,8 @@ pub struct StageState {
     /// Only a map stage has these. Any other task belongs to the group of its batch.
     pub split_groups: SplitGroups,
     pub metrics: StageMetrics,
+    /// The pass that a reduce stage's exchange is in.
+    pub pass: Option<Arc<Pass>>,
     shape: StageShape,
     records: Vec<TaskRecord>,
     /// For each task, the batch of the next stage that it has joined.
@@ -65,6 +67,7 @@ impl StageState {
             groups: Vec::new(),
             split_groups: SplitGroups::default(),
             metrics: StageMetrics::default(),
+            pass: None,
             records: Vec::new(),
             readers: Vec::new(),
             batches: Vec::new(),
@@ -118,6 +121,15 @@ impl StageState {
         });
         self.add_tasks(self.shape.width);
         self.batches.len() as u32 - 1
+    }
+
+    /// Whether a task must wait for a later pass.
+    pub fn is_deferred(&self, task: u32) -> bool {
+        self.pass.as_ref().is_some_and(|pass| !pass.keeps(task))
+    }
+
+    pub fn pass_share(&self) -> f64 {
+        self.pass.as_ref().map_or(1.0, |pass| pass.share())
     }
 
     pub fn is_map(&self) -> bool {

@@ -16,8 +16,8 @@ use rand::{Rng, SeedableRng};
 use tidewater_scheduler::{CompletedJob, JobScheduler, ReplicaPlacement, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, Failure, FileId, FileLocation, Fragment, JobId, JobPlan, JobSplits,
-    Member, Partitioning, Redirect, SourceList, StageKind, StageNode, StageSink, StageSource, StoredFile,
-    TaskDescription, TaskError, TaskOutput, TaskStats, Wave, WorkerId,
+    Member, Partitioning, Pass, Redirect, SourceList, StageKind, StageNode, StageSink, StageSource,
+    StoredFile, TaskDescription, TaskError, TaskOutput, TaskStats, Wave, WorkerId,
 };
 
 const TICK_MS: u64 = 100;
@@ -114,6 +114,12 @@ pub struct SimCluster {
     /// How many runs the successful attempts have read, and how many of those were not read into a checkpoint.
     pub runs_read: u32,
     pub runs_read_at_the_end: u32,
+    /// The space that the scheduler is offered, and the real size of all the disks together. With that, no deletion is lost.
+    pub offered_space: Option<ByteCount>,
+    pub disk_size: Option<ByteCount>,
+    pub full_disk_errors: u32,
+    /// Whether tasks report that they were blocked.
+    pub waits_for_input: bool,
     plan: Arc<JobPlan>,
     splits: JobSplits,
     stages: Vec<StageNode>,
@@ -124,6 +130,7 @@ pub struct SimCluster {
     cuts: BTreeSet<(usize, usize)>,
     holders: BTreeMap<FileId, Vec<WorkerId>>,
     progress: f64,
+    passes: Vec<Arc<Pass>>,
 }
 
 fn hash(value: impl Hash) -> u64 {
@@ -170,6 +177,10 @@ impl SimCluster {
             skips: 0,
             cancellations: 0,
             runs_read: 0,
+            offered_space: None,
+            disk_size: None,
+            full_disk_errors: 0,
+            waits_for_input: true,
             runs_read_at_the_end: 0,
             stages: StageNode::all(&plan, &JobSplits::new(&plan.inputs)).unwrap_or_default(),
             splits: JobSplits::new(&plan.inputs),
@@ -181,6 +192,7 @@ impl SimCluster {
             machines: members.iter().cloned().map(Machine::new).collect(),
             cuts: BTreeSet::new(),
             progress: 0.0,
+            passes: Vec::new(),
         };
         cluster.after(0, Event::Tick);
         cluster
@@ -229,6 +241,7 @@ impl SimCluster {
         let now = self.now();
         match event {
             Event::Tick => {
+                self.offered_space.into_iter().for_each(|space| self.scheduler.offer_space(space));
                 self.scheduler.tick(now);
                 assert!(self.scheduler.progress() >= self.progress && self.scheduler.progress() <= 1.0);
                 self.progress = self.scheduler.progress();
@@ -442,7 +455,7 @@ impl SimCluster {
                 SchedulerAction::CheckRuns(_) => {}
                 SchedulerAction::DropRun(worker, run) => {
                     // The command can be lost with its leader, and the next one then finds the run.
-                    if self.random.random_bool(0.5) {
+                    if self.random.random_bool(0.5) || self.disk_size.is_some() {
                         self.machines[worker.0 as usize].runs.remove(&run);
                     }
                 }
@@ -462,6 +475,14 @@ impl SimCluster {
             self.trace = hash((self.trace, worker, task.attempt, task.stage, task.ranges, &task.coverage));
             if matches!(self.plan.stage(task.stage), StageKind::Merge { .. }) {
                 self.merged_ranges.insert((task.ranges.start, task.ranges.end));
+            }
+            self.passes.extend(task.output_pass.clone().filter(|pass| !self.passes.contains(pass)));
+            if let Some(pass) = self.passes.iter().find(|pass| Some(pass.id) == task.input_pass) {
+                let is_merge = matches!(self.plan.stage(task.stage), StageKind::Merge { .. });
+                assert!(
+                    is_merge || pass.keeps(task.ranges.start),
+                    "a range was reduced in a pass that lacks it"
+                );
             }
             self.machines[worker].tasks.push(task);
             if !queued {
@@ -521,6 +542,8 @@ impl SimCluster {
             self.machines[worker].runs.insert(attempt, (output.clone(), value));
             output
         });
+        self.full_disk_errors +=
+            u32::from(result.as_ref().is_err_and(|it| it.full_disk(WorkerId(0)).is_some()));
         let (delay, repeat) = (self.random.random_range(1..20), self.random.random_range(20..5_000));
         if self.random.random_bool(0.05) {
             self.after(repeat, Event::Report(worker, attempt, result.clone()));
@@ -544,7 +567,25 @@ impl SimCluster {
         self.check_size(task)?;
         let is_reduce = matches!(node.kind, StageKind::Reduce { .. });
         let run_bytes = if is_reduce { ByteCount::mib(1) } else { self.map_run_bytes };
-        let mut stats = TaskStats { run_bytes, ..TaskStats::default() };
+        let run_bytes = ByteCount(
+            (run_bytes.0 as f64 * task.output_pass.as_ref().map_or(1.0, |pass| pass.share())) as u64,
+        );
+        let runs = self
+            .machines
+            .iter()
+            .flat_map(|it| it.runs.values())
+            .filter(|(output, _)| output.files.is_empty());
+        if self.disk_size.is_some_and(|size| {
+            task.output_tag().is_some()
+                && runs.map(|(it, _)| it.stats.run_bytes).sum::<ByteCount>() + run_bytes > size
+        }) {
+            return Err(TaskError::Local(std::io::Error::from_raw_os_error(28).to_string()));
+        }
+        let mut stats = TaskStats {
+            run_bytes,
+            blocked_milliseconds: self.waits_for_input.into(),
+            ..TaskStats::default()
+        };
         let (coverage, mut value) =
             if node.kind == StageKind::Map { self.map(node, task, &mut stats)? } else { self.read(task)? };
         let is_last = usize::from(task.stage.0) + 1 == self.stages.len();
@@ -629,6 +670,10 @@ impl SimCluster {
             let lost = || TaskError::RunLost { holder, run, detail: "not found".into() };
             let (output, value) = self.machines[holder.0 as usize].runs.get(&run).ok_or_else(lost)?;
             let producer = &self.stages[usize::from(output.stage.0)];
+            assert!(
+                output.pass == task.input_pass || output.stage == task.stage,
+                "a run of another pass was read"
+            );
             match task.fragment {
                 Some(Fragment::Reduce(..)) => assert_eq!(output.stage, task.stage),
                 _ if output.is_checkpoint() => {

@@ -16,7 +16,7 @@ use crate::{
     external_table, plan_random_faults, random_cluster, random_exchange, reduce_side_exchange, seeds,
 };
 
-fn simulation(seed: u64, has_faults: bool) -> SimCluster {
+pub fn simulation(seed: u64, has_faults: bool) -> SimCluster {
     let mut random = StdRng::seed_from_u64(seed);
     let mut members = random_cluster(&mut random);
     members.truncate(40);

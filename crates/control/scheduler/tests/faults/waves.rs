@@ -15,6 +15,15 @@ fn in_waves(ranges: u32, memory: ByteCount) -> Exchange {
 
 #[test]
 fn faults_during_waves_never_change_the_answer() {
+    run_under_faults(|_| None);
+}
+
+#[test]
+fn waves_give_way_to_passes_under_faults() {
+    run_under_faults(|seed| Some(40 + seed % 200));
+}
+
+fn run_under_faults(runs_that_fit: fn(u64) -> Option<u64>) {
     let mut checkpoints = 0;
     for seed in seeds(if cfg!(feature = "slow-tests") { 1000 } else { 150 }) {
         println!("seed {seed}");
@@ -32,6 +41,10 @@ fn faults_during_waves_never_change_the_answer() {
                 ByteCount::mib(random.random_range(1..30)),
             );
         }
+        // Each pass of an exchange repeats all the passes of those before it.
+        if runs_that_fit(seed).is_some() {
+            plan = crate::common::plan(plan.inputs.remove(0), plan.exchanges[..1].to_vec());
+        }
         let mut cluster = SimCluster::new(seed, &members, plan);
         plan_random_faults(&mut random, &members, &mut cluster);
         let suspicion = Fault::Suspicion(random.random_range(0..workers), random.random_range(1..2_000));
@@ -39,6 +52,7 @@ fn faults_during_waves_never_change_the_answer() {
         if seed.is_multiple_of(3) {
             crate::copies::plan_faults_of_copies(&mut random, workers, &mut cluster);
         }
+        cluster.offered_space = runs_that_fit(seed).map(|runs| ByteCount(runs * cluster.map_run_bytes.0));
         if let Err(failure) = cluster.run() {
             assert!(
                 cluster.has_lost_input() && failure.message.contains("table file"),
@@ -83,4 +97,17 @@ fn a_loss_costs_only_its_own_checkpoints_and_a_new_leader_none() {
         let (cluster, _) = run(ByteCount::mib(20), Some(fault));
         assert!(cluster.runs_read < 400 * (16 + extra_ranges), "{}", cluster.runs_read);
     }
+}
+
+#[test]
+fn there_is_no_wave_while_the_producers_need_the_cores() {
+    let members = Vec::from_iter((0..8).map(|id| member(id, id, 2)));
+    let mut cluster = SimCluster::new(
+        1,
+        &members,
+        plan(external_table(&members, 400), vec![in_waves(16, ByteCount::mib(20))]),
+    );
+    cluster.waits_for_input = false;
+    cluster.run().unwrap();
+    assert_eq!(cluster.scheduler.report().stages[1].checkpoints, 0);
 }

@@ -11,10 +11,13 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_memory::MemoryReservation;
 use tidewater_sys::{DirectFile, PagePool, PagePoolReservation, align_up};
-use tidewater_types::{JobId, StageId};
+use tidewater_types::{JobId, PassId, StageId};
 
 use super::log::BucketLog;
 use crate::file::RunFile;
+
+/// A log is evicted ahead of longer ones only if it is worth a disk read.
+const MIN_EARLY_EVICTION_BYTES: u64 = 64 << 10;
 
 /// Memory for an index, which cannot be evicted.
 #[derive(Debug)]
@@ -28,6 +31,8 @@ pub(crate) struct RunOwner {
     pub job: JobId,
     /// The stage whose runs may share a group. If this is `None`, the run has a group of its own.
     pub stage: Option<StageId>,
+    /// The runs of a pass are freed before those of the next.
+    pub pass: Option<PassId>,
 }
 
 /// Runs with the same buckets, which share one log for each bucket. The group's memory and files are freed
@@ -50,6 +55,7 @@ pub(crate) struct RunGroup {
 pub(super) struct Victim {
     bucket: u32,
     bytes: Range<u64>,
+    last_turn: usize,
 }
 
 impl Victim {
@@ -109,12 +115,14 @@ impl RunGroup {
 
     /// Returns the bytes that each log could evict, as `evictable` selects them.
     pub(super) fn victims(&self, evictable: fn(&BucketLog) -> Range<u64>) -> Vec<Victim> {
-        let victims =
-            self.buckets.clone().map(|bucket| Victim { bucket, bytes: evictable(&self.log(bucket)) });
+        let victims = self.buckets.clone().map(|bucket| {
+            let log = self.log(bucket);
+            Victim { bucket, bytes: evictable(&log), last_turn: log.last_turn() }
+        });
         victims.filter(|victim| victim.size() > 0).collect()
     }
 
-    /// Writes the largest of `victims`, up to about `max_bytes`, to a new file. The logs stay open to writers and
+    /// Writes the best of `victims`, up to about `max_bytes`, to a new file. The logs stay open to writers and
     /// readers meanwhile, and are unchanged if this fails. Only one thread may evict at a time.
     ///
     /// Each batch has a file of its own because a write that extends a file makes its readers wait.
@@ -124,7 +132,9 @@ impl RunGroup {
         max_bytes: u64,
         buffer: &mut [u8],
     ) -> io::Result<()> {
-        victims.sort_unstable_by_key(|victim| Reverse(victim.size()));
+        let turn =
+            |victim: &Victim| if victim.size() >= MIN_EARLY_EVICTION_BYTES { victim.last_turn } else { 0 };
+        victims.sort_unstable_by_key(|victim| Reverse((turn(victim), victim.size())));
         let mut total = 0;
         victims.retain_mut(|victim| {
             let is_taken = total < max_bytes;
@@ -153,7 +163,7 @@ impl RunGroup {
     fn write(&self, victims: &[Victim], file: &DirectFile, buffer: &mut [u8]) -> io::Result<()> {
         let mut filled = 0;
         let mut written = 0;
-        for Victim { bucket, bytes } in victims {
+        for Victim { bucket, bytes, .. } in victims {
             let mut position = bytes.start;
             while position < bytes.end {
                 let count = (buffer.len() - filled).min((bytes.end - position) as usize);

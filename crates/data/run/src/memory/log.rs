@@ -25,6 +25,8 @@ pub(crate) struct BucketLog {
     pages: VecDeque<Page>,
     /// The end of the furthest bytes that a reader has taken from memory.
     served: u64,
+    /// How many segments it had then.
+    segments_when_served: usize,
 }
 
 /// Consecutive bytes of one run.
@@ -115,6 +117,12 @@ impl BucketLog {
 
     pub fn mark_served(&mut self, end: u64) {
         self.served = self.served.max(end);
+        self.segments_when_served = self.segments.len();
+    }
+
+    /// If it has grown since it was read, returns a number that is greater the later that was. It is zero otherwise.
+    pub fn last_turn(&self) -> usize {
+        if self.segments.len() > self.segments_when_served { self.segments_when_served } else { 0 }
     }
 
     /// Returns the file and offsets of the first evicted part of `bytes`, or `None` if all of `bytes` are in

@@ -113,6 +113,17 @@ impl Machines {
         self.processes[worker] = Some(Running::start(node.env("LD_PRELOAD", self.path("slow.so"))));
     }
 
+    /// Starts a worker on an empty disk of this size, which only it sees.
+    pub fn start_on_small_disk(&mut self, worker: usize, size: &str) {
+        fs::create_dir(self.data(worker)).unwrap();
+        let script =
+            format!("mount -t tmpfs -o size={size} none {} && exec \"$@\"", self.data(worker).display());
+        let node = self.node(worker, &self.addresses);
+        let mut command = Command::new("unshare");
+        command.args(["-rm", "sh", "-c", &script, "sh"]).arg(node.get_program()).args(node.get_args());
+        self.processes[worker] = Some(Running::start(&mut command));
+    }
+
     pub fn pid(&self, worker: usize) -> u32 {
         self.processes[worker].as_ref().expect("a running worker").pid()
     }

@@ -12,6 +12,7 @@ mod exchanges;
 mod formats;
 mod growth;
 mod many_files;
+mod passes;
 mod plans;
 
 use common::check_workers;

@@ -74,6 +74,7 @@ impl<'a> BucketWriter<'a> {
         let middle = |&bucket: &i64| bucket as u64 * self.bucket_width + self.bucket_width / 2;
         self.hashes.clear();
         self.hashes.extend(records.vectors[0].words(records.rows).iter().map(middle));
+        let records = &self.writer.select(records, &mut self.hashes);
         self.writer.add(&mut self.partitioner, kind, records, &self.hashes)
     }
 

@@ -133,7 +133,7 @@ fn serve(mut socket: UnixStream, extensions: &[Extension]) -> io::Result<()> {
                     process::release_program_text();
                 }
                 services.unmaps_setup_code.set(has_much_code);
-                job.run(&task, &services, &temp_dir)
+                time_waits(|| job.run(&task, &services, &temp_dir))
             }),
         };
         page_ceilings.insert((task.job, task.stage, limit), page_ceiling());
@@ -164,4 +164,13 @@ impl CachedJob {
         };
         Ok(&self.prepared.insert((budget, prepared)).1)
     }
+}
+
+/// Runs a task on the main thread, and records for how long it was blocked.
+fn time_waits(task: impl FnOnce() -> Result<TaskStats, TaskError>) -> Result<TaskStats, TaskError> {
+    let runnable_time = || process::runnable_time(std::process::id()).unwrap_or_default();
+    let (started, before) = (std::time::Instant::now(), runnable_time());
+    let stats = task()?;
+    let blocked = started.elapsed().saturating_sub(runnable_time().saturating_sub(before));
+    Ok(TaskStats { blocked_milliseconds: blocked.as_millis() as u32, ..stats })
 }

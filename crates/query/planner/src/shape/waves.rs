@@ -20,10 +20,12 @@ const TABLE_GROWTH: f64 = 1.3;
 /// A wave's rows of one partition, together with the pairs that it has seen, fit the processor's cache.
 const PARTITION_ROWS: f64 = (16 << 10) as f64;
 /// The rest of the memory for runs takes the spills that are arriving, and the new checkpoints of running waves.
-const USABLE_SHARE: f64 = 0.8;
+const USABLE_SHARE: f64 = 0.9;
 /// The leader aims for about this many waves, of which the last is half as large as the others.
 const WAVES: f64 = 6.0;
 const LAST_WAVE_SHARE: f64 = 0.1;
+/// Slots that are divided between the producers and the waves keep neither the disk nor the cores always busy.
+const SHARED_SLOTS_SLOWDOWN: f64 = 0.05;
 /// The time for one core to unpack, compare and pack one byte of seen pairs.
 const SEEN_BYTE_S: f64 = 2.5e-9;
 
@@ -132,7 +134,7 @@ impl<'a> ExchangePlanner<'a> {
             + each_wave * (WAVES - 1.0);
         planned.reducer.load = counting * last + each_wave + Load::disk_read(runs.stored_bytes * late, 0.0);
         planned.overhead_s = WAVES * f64::from(ranges) * f64::from(cluster.workers) * LISTING_S;
-        planned.disk_read_size = planned.disk_read_size.filter(|_| late > 0.0);
+        planned.overhead_s += planned.producer.seconds(cluster) * SHARED_SLOTS_SLOWDOWN;
         planned
     }
 }

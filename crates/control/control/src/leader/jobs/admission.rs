@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidewater_memory::WorkerBudget;
 use tidewater_types::{ByteCount, Failure, FailureKind, JobId};
 
 use super::queue::Queue;
@@ -156,6 +157,21 @@ impl Admission {
         self.last_cleanup
             .filter(|(ended, _)| cx.uptime < *ended + CLEANUP_PERIOD)
             .map_or(ByteCount(0), |(_, room)| room)
+    }
+}
+
+/// Tells each job how much space it could take now without taking any that the others were admitted with.
+pub(super) fn offer_space(cx: &ControlContext, sessions: &Sessions, running: &mut RunningJobs) {
+    if running.is_empty() {
+        return;
+    }
+    let unused = |job: &RunningJob| (job.disk.0 as f64 * (1.0 - job.schedule.progress())) as u64;
+    let reserved = running.values().map(unused).fold(0, u64::saturating_add);
+    let free = sessions.free_disk(cx).0;
+    let memory: ByteCount = cx.workers().map(|it| WorkerBudget::new(it.memory, it.cores).runs).sum();
+    for job in running.values_mut() {
+        let disk = free.saturating_sub(reserved - unused(job)).max(unused(job).min(free));
+        job.schedule.offer_space(ByteCount(disk) + memory);
     }
 }
 

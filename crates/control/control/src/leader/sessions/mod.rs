@@ -166,7 +166,7 @@ impl Sessions {
             || self.of_members().any(|(_, session)| !session.is_ready() || has_no_disk_yet(session))
     }
 
-    /// Returns the free space of the active workers that are up. A file system that several share is counted once.
+    /// Returns the space that jobs may take on the active workers that are up. A file system that several share is counted once.
     ///
     /// Workers in containers on one machine have different addresses, so a common failure domain counts like a common
     /// host. The id alone is not enough, because virtual machines that are restored from one snapshot share it.
@@ -176,11 +176,13 @@ impl Sessions {
         let mut free: u64 = 0;
         for member in cx.catalog.members.active().chain(cx.roster.values()) {
             let Some(session) = self.get(member.id).filter(|session| session.is_up()) else { continue };
-            let WorkerResources { device, free_disk, .. } = session.resources;
+            let WorkerResources { device, free_disk, disk_size, .. } = session.resources;
             let is_new_on_host = by_host.insert((member.host(), device));
             let is_new_in_domain = by_domain.insert((&member.failure_domain, device));
             if is_new_on_host && is_new_in_domain {
-                free = free.saturating_add(free_disk.0);
+                free = free.saturating_add(
+                    free_disk.0.saturating_sub(session.disk_reserve.left_by_queries(disk_size).0),
+                );
             }
         }
         ByteCount(free)

@@ -1,0 +1,261 @@
+//! Keeping a job's runs within its space, which is the free disk and the memory for runs.
+//!
+//! Runs are kept for lineage for as long as there is room. When the real sizes show that the job will not fit, it first deletes
+//! the runs of the exchanges that have been reduced. If that is not enough, an exchange goes on in [passes](Pass). Its producers
+//! keep only the records of some ranges, those ranges are reduced, and the runs are deleted. Lineage then has the producers run
+//! again, for the next ranges. Each pass is sized when it starts, and also takes the ranges whose output has been lost.
+//!
+//! The sizes in the graph's metrics are always those of whole runs, as if there were no passes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_types::{ByteCount, Exchange, Pass, PassId};
+
+use crate::execution::Execution;
+use crate::graph::{TaskGraph, TaskState};
+use crate::ids::{TaskId, WorkerIdx};
+use crate::result::ResultTracker;
+use crate::{lineage, waves};
+
+/// A pass is sized to fill this share of the space. The rest is for the tasks' own spills, and for errors.
+const TARGET_FILL: f64 = 0.85;
+const MAX_FILL: f64 = 0.94;
+/// The first tasks may be unlike the others, so nothing is done until the job holds this share of its space.
+const MIN_FILL_TO_PROJECT: f64 = 0.1;
+/// The exchanges that are not in passes may together take this share of the space.
+const MAX_WHOLE_SHARE: f64 = 0.7;
+/// A pass that is given up throws its runs away, so the next has at most this share of its ranges.
+const MAX_NARROWED_SHARE: f64 = 0.8;
+
+#[derive(Debug)]
+pub struct DiskSpace {
+    last_pass: PassId,
+    /// The most space that the job has been offered. What is free now is less by the job's own runs.
+    offered: Option<ByteCount>,
+    /// The share of that which it counts on. It falls when the disks fill all the same, and recovers with each pass.
+    trust: f64,
+    /// The workers whose disks have been full since runs were last deleted.
+    full: BTreeSet<WorkerIdx>,
+}
+
+/// The bytes of the runs that lead to one reduce stage.
+#[derive(Default)]
+struct ExchangeSize {
+    reducer: usize,
+    /// With all its ranges at once.
+    whole: f64,
+    held: f64,
+    /// At the end of its present pass, or of the pass that its producers are in.
+    expected: f64,
+}
+
+impl DiskSpace {
+    pub fn new(term: u32) -> Self {
+        Self { last_pass: PassId { term, serial: 0 }, offered: None, trust: 1.0, full: BTreeSet::new() }
+    }
+
+    pub fn offer(&mut self, space: ByteCount) {
+        self.offered = self.offered.max(Some(space));
+    }
+
+    pub fn disk_filled(&mut self, worker: WorkerIdx) {
+        self.full.insert(worker);
+    }
+
+    /// Whether the job's runs seem to have filled the disks. If only a few are full, their workers are excluded instead.
+    pub fn is_full(&self, execution: &Execution) -> bool {
+        let full = self.full.iter().filter(|&&worker| execution.holds_runs(worker)).count();
+        full > 0 && 2 * full >= execution.workers.iter().filter(|it| it.state().serves_runs()).count()
+    }
+
+    /// Starts the next pass or makes room, if either is due. Returns the stages whose runs it has deleted.
+    pub fn review(&mut self, execution: &mut Execution, files: &ResultTracker, now: Duration) -> Vec<usize> {
+        let Some(offered) = self.offered.map(|bytes| bytes.0.max(1) as f64) else { return Vec::new() };
+        let graph = &execution.graph;
+        let sizes = ExchangeSize::all(graph);
+        let file_bytes = files.stored_bytes(0..graph.stage_count()).0 as f64;
+        let held = file_bytes + sizes.iter().map(|it| it.held).sum::<f64>();
+        let expected = file_bytes + sizes.iter().map(|it| it.expected).sum::<f64>();
+        let is_full = self.is_full(execution);
+        if is_full {
+            self.trust = self.trust.min(held / offered);
+            self.full.clear();
+        }
+        let space = offered * self.trust;
+        let is_short = expected > MAX_FILL * space && held >= MIN_FILL_TO_PROJECT * space;
+        let ended = sizes.iter().find(|it| has_pass_ended(graph, it.reducer));
+        let is_spent = |it: &&ExchangeSize| {
+            it.held > 0.0
+                && !std::iter::successors(Some(it.reducer), |&level| graph.level_before(level))
+                    .any(|level| is_wanted(graph, level))
+                && (graph[it.reducer].pass.is_some() || !is_read_again(graph, it.reducer))
+        };
+        if let Some(spent) = sizes.iter().find(is_spent).filter(|_| is_short || ended.is_some()) {
+            self.full.clear();
+            return delete_input(execution, spent.reducer, now);
+        }
+        if ended.is_none() && !is_short {
+            return Vec::new();
+        }
+        let (divided, allotment) = divide_space(graph, &sizes, TARGET_FILL * space - file_bytes);
+        let can_narrow = |it: &&ExchangeSize| {
+            let stage = &graph[it.reducer];
+            let is_growing =
+                stage.batches().iter().any(|batch| batch.wanted > 0 && (!batch.closed || batch.missing > 0));
+            (is_growing || (is_full && is_wanted(graph, it.reducer)))
+                && it.expected > allotment
+                && (stage.pass_share() * f64::from(stage.shape().ranges)).round() as u32
+                    > min_ranges(graph, it.reducer)
+        };
+        let largest =
+            || divided.iter().copied().filter(can_narrow).max_by(|a, b| a.expected.total_cmp(&b.expected));
+        let Some(size) = ended.or_else(largest) else { return Vec::new() };
+
+        let stage = &graph[size.reducer];
+        let ranges = f64::from(stage.shape().ranges);
+        let output_bytes = match graph.reducer_after(size.reducer) {
+            Some(next) => stage.metrics.mean_run_bytes() as f64 * graph[next].pass_share(),
+            None => {
+                files.stored_bytes(size.reducer..size.reducer + 1).0 as f64 / f64::from(stage.done().max(1))
+            }
+        };
+        // An exchange may also take what later ones do not need yet.
+        let is_first = !sizes
+            .iter()
+            .any(|it| it.whole > 0.0 && later_reducers(graph, it.reducer).any(|later| later == size.reducer));
+        let unused = if is_first { TARGET_FILL * space - (expected - size.expected) } else { 0.0 };
+        let mut count = (allotment / size.whole * ranges).max(unused / (size.whole / ranges + output_bytes));
+        match ended {
+            Some(_) => self.trust = (self.trust / MAX_FILL).min(1.0),
+            None => count = count.min(MAX_NARROWED_SHARE * stage.pass_share() * ranges),
+        }
+        self.start_pass(execution, size.reducer, (count as u32).max(min_ranges(graph, size.reducer)), now)
+    }
+
+    fn start_pass(
+        &mut self,
+        execution: &mut Execution,
+        reducer: usize,
+        count: u32,
+        now: Duration,
+    ) -> Vec<usize> {
+        /// Multiples of this are spread evenly, so a pass has work for every part of a merge level.
+        const GOLDEN_RATIO: u32 = 0x9e37_79b9;
+        waves::end(execution, reducer);
+        let stage = &mut execution.graph[reducer];
+        let mut ranges = Vec::from_iter(stage.tasks().filter(|&range| stage.state(range).is_wanted()));
+        ranges.sort_unstable_by_key(|range| range.wrapping_mul(GOLDEN_RATIO));
+        ranges.truncate(count as usize);
+        self.last_pass.serial += 1;
+        self.full.clear();
+        stage.pass = Some(Arc::new(Pass::new(self.last_pass, stage.shape().ranges, &ranges)));
+        stage.metrics.record_pass();
+        delete_input(execution, reducer, now)
+    }
+}
+
+impl ExchangeSize {
+    fn all(graph: &TaskGraph) -> Vec<Self> {
+        let mut sizes =
+            Vec::from_iter((0..graph.stage_count()).map(|reducer| Self { reducer, ..Self::default() }));
+        for (writer, reducer) in
+            (0..graph.stage_count()).filter_map(|it| Some((&graph[it], graph.reducer_after(it)?)))
+        {
+            let whole = writer.projected_run_bytes();
+            let run_bytes = writer.metrics.mean_run_bytes() as f64;
+            let is_coming = |&task: &u32| writer.state(task) == TaskState::Done || !writer.is_deferred(task);
+            let expected = match writer.pass {
+                _ if !is_wanted(graph, reducer) => run_bytes * f64::from(writer.done()),
+                Some(_) => run_bytes * writer.tasks().filter(is_coming).count() as f64,
+                None => whole,
+            };
+            sizes[reducer].whole += whole;
+            sizes[reducer].held += run_bytes * f64::from(writer.done()) * graph[reducer].pass_share();
+            sizes[reducer].expected += expected * graph[reducer].pass_share();
+        }
+        sizes
+    }
+}
+
+/// Returns the exchanges that must run in passes, and the part of the `space` that each of them gets. Every pass of an exchange
+/// repeats all the passes of those before it, so the smaller ones stay whole if they can.
+fn divide_space<'a>(
+    graph: &TaskGraph,
+    sizes: &'a [ExchangeSize],
+    space: f64,
+) -> (Vec<&'a ExchangeSize>, f64) {
+    let is_live = |it: &&ExchangeSize| {
+        it.whole > 0.0 && (is_wanted(graph, it.reducer) || is_read_again(graph, it.reducer))
+    };
+    let (mut divided, mut whole): (Vec<_>, Vec<_>) =
+        sizes.iter().filter(is_live).partition(|it| graph[it.reducer].pass.is_some());
+    whole.sort_by(|a, b| a.whole.total_cmp(&b.whole));
+    let mut whole_bytes: f64 = whole.iter().map(|it| it.whole).sum();
+    while let Some(largest) = whole.pop_if(|_| divided.is_empty() || whole_bytes > MAX_WHOLE_SHARE * space) {
+        whole_bytes -= largest.whole;
+        divided.push(largest);
+    }
+    let allotment = (space - whole_bytes) / divided.len() as f64;
+    (divided, allotment)
+}
+
+fn min_ranges(graph: &TaskGraph, reducer: usize) -> u32 {
+    (graph[reducer].shape().ranges / Exchange::MAX_PASSES).max(1)
+}
+
+fn is_wanted(graph: &TaskGraph, reducer: usize) -> bool {
+    graph[reducer].batches().iter().any(|batch| batch.wanted > 0)
+}
+
+fn later_reducers(graph: &TaskGraph, stage: usize) -> impl Iterator<Item = usize> {
+    std::iter::successors(graph.reducer_after(stage), |&stage| graph.reducer_after(stage))
+}
+
+/// Whether a stage will run again for another pass of a later exchange.
+fn is_read_again(graph: &TaskGraph, reducer: usize) -> bool {
+    later_reducers(graph, reducer).any(|later| graph[later].pass.is_some() && is_wanted(graph, later))
+}
+
+/// Whether a stage still has tasks to do, and none of them is in its pass.
+fn has_pass_ended(graph: &TaskGraph, reducer: usize) -> bool {
+    let stage = &graph[reducer];
+    stage.pass.is_some()
+        && is_wanted(graph, reducer)
+        && stage.tasks().all(|task| stage.is_deferred(task) || !stage.state(task).is_wanted())
+}
+
+/// Deletes all the runs of a stage's exchange, and restarts the attempts that write or read them. Returns the stages that wrote them.
+fn delete_input(execution: &mut Execution, reducer: usize, now: Duration) -> Vec<usize> {
+    let graph = &execution.graph;
+    let writers = Vec::from_iter((0..reducer).filter(|&stage| graph.reducer_after(stage) == Some(reducer)));
+    let is_input = |&task: &TaskId| match graph.fragments().is_repartition(task) {
+        true => task.stage == reducer,
+        false => writers.contains(&task.stage),
+    };
+    let runs = Vec::from_iter(graph.accepted_runs().map(|(task, ..)| task).filter(is_input));
+    let attempts = execution.attempts.iter().map(|(task, worker, _)| (task, worker));
+    let attempts = Vec::from_iter(attempts.filter(|(task, _)| task.stage == reducer || is_input(task)));
+
+    attempts.iter().for_each(|&(task, worker)| execution.cancel(task, worker, now));
+    for &stage in &writers {
+        execution.graph[stage].metrics.forget_starts();
+        execution
+            .spare_holders
+            .take_of_stage(stage)
+            .into_iter()
+            .for_each(|(holder, run)| execution.drop_run(holder, run));
+    }
+    lineage::delete(execution, runs, now);
+    // No reader of those runs is left to be redirected.
+    let Execution { graph, stale_runs, .. } = execution;
+    stale_runs
+        .retain(|&(stage, _), _| stage != reducer && !(graph[stage].is_merge() && writers.contains(&stage)));
+    attempts.into_iter().for_each(|(task, _)| execution.requeue_if_stopped(task, now));
+    for task in Vec::from_iter(execution.graph.fragments().split_tasks().filter(|task| task.stage == reducer))
+    {
+        execution.update_fragments(task, now);
+    }
+    writers
+}
