@@ -164,6 +164,13 @@ impl Grouping {
         }
     }
 
+    /// The last key of a set that only counts rows is the value of a percentile. If a word of the set's partials sorts those
+    /// values, this returns its position. The vectors before it are the group's key.
+    pub fn ranked_word(&self, set: usize) -> Option<usize> {
+        let value = &self.keys[*self.sets[set].last()?];
+        (set >= self.aggregated_sets && value.keeps_order()).then(|| self.schemas[set].keys - value.vectors())
+    }
+
     /// If there are very many grouping sets, maps each set's hashes into its own interval of the hash space.
     ///
     /// A reducer needs a table for every set that it receives, and thousands of tables do not fit. The intervals

@@ -13,7 +13,7 @@ const MAX_KEY_CHARS: usize = 80;
 impl Grouping {
     /// Offers complete groups to the list of hot keys. Only the few that enter the list are formatted.
     pub fn offer_hot_keys(&self, set: usize, groups: &ColumnarBatch, hottest: &mut HotKeyTracker) {
-        if self.has_key(set) {
+        if self.has_key(set) && self.aggregated_sets().contains(&set) {
             let mut to_beat = hottest.threshold_rows();
             for (group, &rows) in self.row_counts(set, groups).iter().enumerate() {
                 if rows as u64 > to_beat {

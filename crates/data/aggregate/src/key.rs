@@ -268,6 +268,11 @@ impl KeyCodec {
         KeyShape { small_codes, has_other_words }
     }
 
+    /// Whether its first vector sorts the values that are not NULL.
+    pub fn keeps_order(&self) -> bool {
+        self.class != StorageClass::Bytes && self.ranks.is_none()
+    }
+
     pub fn vectors(&self) -> usize {
         match (self.class, &self.template) {
             (StorageClass::Narrow, _) => 1,

@@ -22,6 +22,7 @@ mod key;
 mod merge;
 mod ordinal;
 mod ranks;
+mod selection;
 mod state;
 mod state_layout;
 mod string_codes;
@@ -37,6 +38,7 @@ pub use function::moving::MovingAggregate;
 pub use function::registry::{AggregateExpr, AggregateFunctionRef, DistinctEffect};
 pub use grouping::{EncodedInput, Grouping, InputEncoder, RecordKind};
 pub use key::KeyDictionary;
+pub use selection::ValueSelector;
 pub use state_layout::StateSize;
 pub use sum::decimal_mean;
 pub use tidewater_record::{

@@ -8,7 +8,7 @@ use tidewater_record::{BATCH_BYTES, BATCH_ROWS, HashPartitioner, RowBlock, RowDe
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
 use tidewater_types::{HashRanges, Partitioning, TaskError};
 
-use crate::context::{AggregationTask, CombinerRole, OutputSink};
+use crate::context::{AggregationContext, AggregationTask, CombinerRole, OutputSink};
 use crate::reader::ShuffleReader;
 
 /// The depth whose hash spreads the values of a split range. No reduce task partitions its input this many times.
@@ -126,13 +126,26 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
 impl<S: SpillSink> PartitionWriter<'_, S> {
     pub fn push(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
         let Some(preset) = self.partitioner.codebook().preset(kind) else {
-            return self.push_by(self.attempt.aggregation.grouping.routing_vectors(kind, batch), kind, batch);
+            return self.push_by(self.routing_vectors(kind, batch), kind, batch);
         };
         assert_eq!(self.depth, 0, "a kind with a preset has only the exchange's own hash");
         self.attempt.report_progress();
         preset.hash(batch, &mut self.hashes);
         let batch = &self.writer.select(batch, &mut self.hashes);
         self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
+    }
+
+    /// A task that partitions its range again must be able to divide one group's values.
+    fn routing_vectors<'b>(&self, kind: RecordKindId, batch: &'b ColumnarBatch) -> &'b [ColumnVector] {
+        let AggregationContext { physical, grouping, .. } = self.attempt.aggregation;
+        if physical.gathers_values
+            && self.depth == 0
+            && let RecordKind::Partials { set } = grouping.kind(kind)
+            && let Some(value) = grouping.ranked_word(set)
+        {
+            return &batch.vectors[..value];
+        }
+        grouping.routing_vectors(kind, batch)
     }
 
     /// Adds records by the hash of the `routing` columns. Their record kind must have no preset.

@@ -475,3 +475,34 @@ fn the_time_limit_grows_with_a_joins_work_and_is_shown() {
     let overrides = PlanOverrides { time_limit_s: Some(7), ..PlanOverrides::default() };
     assert_eq!(plan(sql, folder.path(), overrides).time_limit_s, Some(7));
 }
+
+#[test]
+fn percentiles_of_small_groups_are_selected_before_the_sort() {
+    let sql = "SELECT v % 200, CAST(2 * median(k) AS BIGINT), quantile_disc(k, 0.9), quantile_disc(CAST(-v AS INT), 0.25), \
+               quantile_disc(CAST(k % 5 AS INT), 0), count(*) FROM facts GROUP BY 1, 'key ' || v % 200";
+    let mut groups = vec![Vec::new(); 200];
+    facts().into_iter().for_each(|row| groups[row[1].unwrap() as usize % 200].push(row));
+    let percentiles = |(group, rows): (i64, Vec<Row>)| {
+        let sorted = |value: fn(&Row) -> Option<i64>| {
+            let mut values = Vec::from_iter(rows.iter().filter_map(value));
+            values.sort();
+            values
+        };
+        let [k, v, rest] =
+            [sorted(|row| row[0]), sorted(|row| Some(-row[1]?)), sorted(|row| Some(row[0]? % 5))];
+        let median = k[(k.len() - 1) / 2] + k[k.len() / 2];
+        [group, median, k[(9 * k.len()).div_ceil(10) - 1], v[v.len() / 4 - 1], rest[0], 600]
+            .map(Some)
+            .to_vec()
+    };
+    check(sql, (0..).zip(groups).map(percentiles).collect());
+
+    let folder = tempfile::tempdir().unwrap();
+    let gathers = |sql| {
+        let plan = plan(sql, folder.path(), tight());
+        tidewater_physical_plan::PhysicalPlan::decode(&plan, MEMORY_CAP).unwrap().aggregations[0]
+            .gathers_values
+    };
+    assert!(gathers(sql));
+    assert!(!gathers("SELECT k, median(v) FROM facts GROUP BY k"), "a third of the rows have one key");
+}

@@ -39,6 +39,8 @@ pub struct AggregationPlan {
     pub exchanges: Vec<ExchangeSpec>,
     /// The lowest sort key of each range of an ordered result, except the first range.
     pub range_bounds: Vec<Vec<u8>>,
+    /// Whether the values of a percentile are routed by their group alone, in every exchange. One task can then select among them.
+    pub gathers_values: bool,
     /// Whether rows are given width classes and ranks, which save bytes and cost time.
     pub compresses: bool,
     /// Whether the blocks that cross the network are sorted, which saves more bytes and costs more time.
@@ -130,6 +132,7 @@ impl AggregationPlan {
             is_last: true,
             exchanges: Vec::new(),
             range_bounds: Vec::new(),
+            gathers_values: false,
             compresses,
             sorts_blocks: false,
             presets: Vec::new(),

@@ -232,6 +232,30 @@ impl SampleStats {
         Ok((stats, results))
     }
 
+    /// Brings each group's values to one task, if the query has percentiles and no group is hot or too large for a task's memory.
+    pub fn choose_to_gather_values(&mut self, physical: &mut AggregationPlan, slots: u32) {
+        /// A group's task needs this much of its table's memory for each value.
+        const VALUE_BYTES: f64 = 90.0;
+        const MIN_GROUPS_PER_SLOT: f64 = 4.0;
+        if physical.query.ranks.is_none() {
+            return;
+        }
+        let grouping = physical.grouping();
+        let ranked = grouping.aggregated_sets().end..grouping.sets();
+        let mean_rows = self.groups[..ranked.start].iter().map(|set| self.rows / set.distinct_in(self.rows));
+        let hot_rows =
+            self.hottest.report(self.rows as u64, false).first().map_or(0.0, |key| key.rows as f64);
+        let max_rows = (self.rows / MIN_GROUPS_PER_SLOT / f64::from(slots))
+            .min(physical.budget.available.0 as f64 / 4.0 / VALUE_BYTES);
+        physical.gathers_values = grouping.distinct_columns() == 0
+            && ranked.clone().all(|set| grouping.ranked_word(set).is_some())
+            && !self.ignores_filter
+            && mean_rows.fold(hot_rows, f64::max) <= max_rows;
+        if physical.gathers_values {
+            self.groups[ranked].iter_mut().for_each(|set| set.table_bytes = set.table_bytes.max(VALUE_BYTES));
+        }
+    }
+
     fn result_sample(
         &self,
         query: &AggregateQuery,

@@ -89,7 +89,7 @@ impl Keys for WithStrings<'_> {
 impl GroupTable {
     /// Returns each record's group, and creates the groups that are missing. Groups are numbered from zero in the
     /// order of their creation. [`GroupTable::try_reserve`] must be called first.
-    pub(super) fn find(&mut self, keys: &[ColumnVector], rows: usize) -> Vec<u32> {
+    pub fn find(&mut self, keys: &[ColumnVector], rows: usize) -> Vec<u32> {
         let buffers = self.key_words(keys, rows);
         let words: Vec<(usize, &[i64])> = buffers.iter().map(|(at, words)| (*at, &words[..])).collect();
         let is_absent = |place: &RowOffset| matches!(place, RowOffset::Absent);

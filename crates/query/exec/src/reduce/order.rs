@@ -11,7 +11,7 @@ use tidewater_sort::ExternalSorter;
 use tidewater_types::{Failure, TaskError};
 
 use super::context::ReduceContext;
-use super::ranks::{Carries, RankSelector, encode_payloads};
+use super::ranks::{Carries, RankSelector, encode_groups, encode_payloads};
 use crate::rows::BucketWriter;
 
 /// A sorter that keeps only the first OFFSET plus LIMIT rows.
@@ -54,7 +54,12 @@ impl<'a> SortWriter<'a> {
             BucketWriter::new(attempt, &attempt.aggregation.exchanges[exchange + 1], 0, None, budget.buffer)?;
         let physical = &attempt.aggregation.physical;
         let top_k = physical.query.limit().map(|_| sorter(reduce, budget.result));
-        let carries = physical.query.ranks.as_ref().map(|ranks| Carries::new(ranks, &physical.range_bounds));
+        let carries = physical
+            .query
+            .ranks
+            .as_ref()
+            .filter(|_| !physical.gathers_values)
+            .map(|ranks| Carries::new(ranks, &physical.range_bounds));
         Ok(Self { reduce, top_k, carries, partition_writer })
     }
 
@@ -67,7 +72,18 @@ impl<'a> SortWriter<'a> {
             .sort_keys
             .as_ref()
             .ok_or_else(|| Failure::internal("an ordered query has no sort keys"))?;
-        let payloads = match &self.reduce.attempt.aggregation.physical.query.ranks {
+        let physical = &self.reduce.attempt.aggregation.physical;
+        let payloads = match &physical.query.ranks {
+            // Another attempt may select among the values where this one could not, so a group must stay in one range.
+            Some(ranks) if physical.gathers_values => {
+                let ranges = ranges_of(self.reduce, &encode_groups(ranks, &finished.rows)?);
+                return send(
+                    &mut self.partition_writer,
+                    &ranges,
+                    keys.clone(),
+                    encode_payloads(ranks, &finished.rows)?,
+                );
+            }
             Some(ranks) => encode_payloads(ranks, &finished.rows)?,
             None => tidewater_sort::encode(&finished.rows)?,
         };

@@ -109,7 +109,7 @@ impl<'a> Carries<'a> {
 
     /// Accounts for rows that are sent to the given ranges.
     pub fn add(&mut self, rows: &RecordBatch, payloads: &BinaryArray, ranges: &[u32]) -> Result<(), Failure> {
-        let groups = encode_columns(rows, 0..self.selection.group_columns)?;
+        let groups = encode_groups(self.selection, rows)?;
         let values = self.selection.ranked_values;
         for (row, &range) in ranges.iter().enumerate() {
             let next = range as usize + 1;
@@ -236,6 +236,17 @@ impl<'a> RankSelector<'a> {
         self.targets.clear();
         self.targets.extend(self.selection.percentiles.iter().map(target));
     }
+}
+
+/// Returns the start of each row's sort key, which identifies its group.
+pub fn encode_groups(selection: &RankSelection, rows: &RecordBatch) -> Result<BinaryArray, Failure> {
+    encode_columns(rows, 0..selection.group_columns)
+}
+
+/// The ranks that the percentiles of a ranked value need, among `total` values.
+pub fn wanted_ranks(selection: &RankSelection, value: usize, total: u64) -> impl Iterator<Item = u64> {
+    let own = selection.percentiles.iter().filter(move |percentile| percentile.value == value);
+    own.map(move |percentile| TargetRanks::of(percentile, total)).flat_map(|ranks| [ranks.near, ranks.far])
 }
 
 /// The two ranks between which a percentile lies. They count from zero, and are equal if it needs only one value.

@@ -44,8 +44,9 @@ impl Cutter<'_> {
         self.end_in(&mut flow, StageSink::Exchange(self.job.exchanges.len()), 0);
         plan.input_dictionaries = self.job.stages[self.job.stages.len() - 1].stage.dictionaries;
 
-        let (stats, mut sample) =
+        let (mut stats, mut sample) =
             SampleStats::take(&mut plan, &flow.sample, self.cluster.workers, &mut self.dictionary_room)?;
+        stats.choose_to_gather_values(&mut plan, self.cluster.slots);
         sample.total_rows = sample.total_rows.min(query.limit().map_or(f64::INFINITY, |limit| limit as f64));
         let selectivity = (stats.rows / flow.unfiltered_rows.max(1.0)).clamp(f64::EPSILON, 1.0);
         let unfiltered_rows = stats.groups.iter().map(|it| it.distinct_in(stats.rows / selectivity)).sum();
