@@ -70,3 +70,20 @@ For the median of `shipment_id` by depot over 40 TB on 800 workers, the cost mod
 - It is still two jobs. The second reads at most three rows for each group and percentile, and took 0.02 and 0.6 s above.
 - The sample has 131,072 rows, so 5,000 ranges get about 25 each, and will be uneven. A sort task cannot be split.
 - A grouping set that is listed twice is refused, because its two copies would merge in the sort.
+
+## Selecting within small groups
+
+h2o's sixth query still took 3.1 s on one large worker, against DuckDB's 0.45. Its 10,000 groups have 3,000 values each.
+
+| Option | Seconds | Verdict |
+|---|---|---|
+| `row_number()` and `count()` over a window, written by hand | 1.5 | It sends every row, so it loses where values repeat. The optimizer has no sample to choose by |
+| A window that only brings each group together | 1.8 | That was the floor for selecting in the window operator |
+| **Route a group's values to one task, which selects among them** | **1.2** | Chosen. The group stage fell from 1.48 to 0.27 s, and the sort from 0.93 to 0.03 |
+
+It is a filter, and not a second way to compute percentiles. Each selected value takes over the rows of its dropped neighbours, so the sort finds the same
+values at the same ranks. A task that runs out of memory passes its values on unchanged, and so does a fragment. Two attempts can therefore differ, so a group's rows
+all go to one sort task.
+
+The planner chooses it only if the sample shows no group that is hot or too large for a task. A group that the sample misses is counted and sorted by one task, which spills.
+Percentiles of strings, and queries with DISTINCT, always sort. What is left is the map, at 0.65 s. With eight workers of 64 MiB the query takes 1.3 s.

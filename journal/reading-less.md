@@ -45,5 +45,6 @@ Small files of a cluster table shared a task only if they were adjacent and had 
 ## What was not built
 
 - **`count(*)` from the footer.** It takes 0.03 s as it is.
-- **A faster exact median.** h2o's sixth query takes 3.1 s, against DuckDB's 0.45. Written by hand with `row_number()` over a window, it took 1.5 s, and a window that only
-  brings each group together took as long. That plan sends every row, so it would lose where values repeat, and the optimizer has no sample to choose by.
+- **Pruning files by the bound.** A scan may have other readers, so only the workers use it.
+
+Medians have [their own entry](exact-percentiles.md#selecting-within-small-groups).
