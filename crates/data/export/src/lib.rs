@@ -25,13 +25,14 @@ mod staging;
 mod transform;
 mod writer;
 
-use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fmt, thread};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{AllowedPaths, FileOpener};
+use tidewater_s3::MultipartWriter;
 use tidewater_sys::{DirectFile, PageBuffer};
 use tidewater_types::format;
 use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ensure_valid};
@@ -53,6 +54,10 @@ const COPY_BUFFER_BYTES: u64 = 4 << 20;
 const COPY_OVERHEAD_BYTES: u64 = COPY_BUFFER_BYTES + (5 << 20);
 /// The parts that fit in this are sent as fast as a disk can read them.
 const MAX_PART_MEMORY: u64 = 40 << 20;
+/// A small upload mostly waits for its three requests, so a slot runs up to this many together.
+pub const MAX_TASKS_AT_ONCE: usize = 8;
+const STACK_BYTES: usize = 512 << 10;
+const SMALL_COPY_BUFFER_BYTES: u64 = 512 << 10;
 const MEMORY_PER_DIRTY_BYTE: usize = 5;
 
 /// Consecutive files of a result, which become one output file in each partition that they have rows for.
@@ -126,6 +131,14 @@ impl ExportTask {
         self.files.iter().map(|file| file.size).sum()
     }
 
+    /// If the task only uploads one part, returns the memory that it needs beside other such tasks.
+    pub fn small_upload_memory(&self) -> Option<u64> {
+        let is_upload = self.rewrite.is_none() && matches!(self.staging, StagingArea::S3(_));
+        let size = self.size().0;
+        (is_upload && size <= MultipartWriter::MIN_MEMORY as u64)
+            .then(|| size + 2 * SMALL_COPY_BUFFER_BYTES + STACK_BYTES as u64)
+    }
+
     /// Runs one attempt on this thread.
     pub fn run(&self, context: &ExportContext) -> ExportOutcome {
         let for_copy = context.memory.0.saturating_sub(COPY_OVERHEAD_BYTES).min(MAX_PART_MEMORY) as usize;
@@ -150,9 +163,11 @@ impl ExportTask {
         let size = self.files[0].size.0;
         let source = context.opener.open(&self.files[0])?;
         let mut writer = stager.create(self.name.to_string(), self.size(), 1)?;
-        let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&(0..size.min(COPY_BUFFER_BYTES))));
-        for start in (0..size).step_by(COPY_BUFFER_BYTES as usize) {
-            let filled = source.read(start..size.min(start + COPY_BUFFER_BYTES), &mut buffer)?;
+        let step =
+            if self.small_upload_memory().is_some() { SMALL_COPY_BUFFER_BYTES } else { COPY_BUFFER_BYTES };
+        let mut buffer = PageBuffer::new(DirectFile::buffer_len_for(&(0..size.min(step))));
+        for start in (0..size).step_by(step as usize) {
+            let filled = source.read(start..size.min(start + step), &mut buffer)?;
             writer.append(&buffer[filled])?;
             (context.report_progress)()?;
         }
@@ -160,19 +175,54 @@ impl ExportTask {
     }
 }
 
-/// Runs an attempt for a worker, which passes the task and the outcome on without decoding them.
-pub fn run_encoded(task: &[u8], context: &ExportContext) -> Result<Vec<u8>, TaskError> {
-    let task: ExportTask = format::decode(task)
+/// Runs an attempt at each of a batch of tasks for a worker, which passes them and the outcome on without decoding them.
+pub fn run_encoded(tasks: &[u8], context: &ExportContext) -> Result<Vec<u8>, TaskError> {
+    let tasks: Vec<ExportTask> = format::decode(tasks)
         .map_err(|error| TaskError::Local(format!("the export task cannot be read: {error}")))?;
     // Without this check, a client could have a worker copy any file under `--allow-path`, even one that no
     // query can parse.
     let is_stored = |file: &InputFile| matches!(file.location, FileLocation::Stored { .. });
-    ensure_valid(task.files.iter().all(is_stored), "a worker exports only the cluster's own files")?;
-    let outcome = encode_outcome(&Ok(task.run(context)?));
+    let are_stored = tasks.iter().flat_map(|task| &task.files).all(is_stored);
+    ensure_valid(are_stored, "a worker exports only the cluster's own files")?;
+    let each = tasks.iter().map(|task| task.small_upload_memory().unwrap_or(u64::MAX)).max().unwrap_or(1);
+    let at_once =
+        (context.memory.0.saturating_sub(COPY_OVERHEAD_BYTES) / each).clamp(1, MAX_TASKS_AT_ONCE as u64);
+    let mut files = Vec::new();
+    for tasks in tasks.chunks(at_once as usize) {
+        files.extend(run_together(tasks, context)?);
+    }
+    let outcome = encode_outcome(&Ok(files));
     if outcome.len() > MAX_OUTCOME_BYTES {
         return Err(TaskError::Local("a task has too many partitions to list".into()));
     }
     Ok(outcome)
+}
+
+fn run_together(tasks: &[ExportTask], context: &ExportContext) -> ExportOutcome {
+    let &ExportContext { ref opener, allowed, memory, temp_dir, .. } = context;
+    let run = |task: &ExportTask| {
+        task.run(&ExportContext {
+            opener: opener.clone(),
+            allowed,
+            memory,
+            temp_dir,
+            report_progress: &|| Ok(()),
+        })
+    };
+    thread::scope(|scope| {
+        let spawn = |task| {
+            (task, thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, move || run(task)))
+        };
+        let others = Vec::from_iter(tasks[1..].iter().map(spawn));
+        let mut files = tasks[0].run(context)?;
+        for (task, thread) in others {
+            files.extend(
+                thread
+                    .map_or_else(|_| task.run(context), |it| it.join().expect("a panic ends the process"))?,
+            );
+        }
+        Ok(files)
+    })
 }
 
 pub fn encode_outcome(outcome: &ExportOutcome) -> Vec<u8> {

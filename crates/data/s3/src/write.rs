@@ -83,6 +83,7 @@ impl S3Url {
             id: Some(id),
             parts: Vec::new(),
             part_bytes: PART_BYTES,
+            expected_bytes: 0,
             buffer: Vec::new(),
             sending: VecDeque::new(),
             memory: 0,
@@ -147,6 +148,7 @@ pub struct MultipartWriter {
     parts: Vec<String>,
     /// Some stores want all parts but the last to have one size.
     part_bytes: usize,
+    expected_bytes: usize,
     buffer: Vec<u8>,
     /// The parts that follow `parts`, while they are being sent.
     sending: VecDeque<JoinHandle<Result<PartId>>>,
@@ -164,6 +166,7 @@ impl MultipartWriter {
     /// Makes the parts large enough for an object of twice this size. Call it before [`Self::append`].
     pub fn expecting(mut self, bytes: u64) -> Self {
         self.part_bytes = part_bytes_for(bytes);
+        self.expected_bytes = bytes as usize;
         self
     }
 
@@ -180,7 +183,10 @@ impl MultipartWriter {
             }
             let (now, later) = bytes.split_at(bytes.len().min(self.part_bytes - self.buffer.len()));
             // Growing by doubling would overshoot. Pages that are never written take no memory.
-            self.buffer.reserve_exact(self.part_bytes - self.buffer.len());
+            let is_expected = self.buffer.len() + now.len() <= self.expected_bytes;
+            let capacity =
+                if is_expected { self.part_bytes.min(self.expected_bytes) } else { self.part_bytes };
+            self.buffer.reserve_exact(capacity - self.buffer.len());
             self.buffer.extend_from_slice(now);
             bytes = later;
         }

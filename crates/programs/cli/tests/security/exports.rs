@@ -51,7 +51,7 @@ fn a_worker_writes_only_its_own_tables_and_only_in_an_allowed_staging_folder() {
             connection.receive_message(usize::MAX).await.unwrap()
         })
     };
-    let run = |task: ExportTask| send(&format::encode_oldest(&task));
+    let run = |task: ExportTask| send(&format::encode_oldest(&[task][..]));
 
     for staging in
         ["data/plain", "other/.tidewater-staged-b", "data/.tidewater-staged-link", "data/.tidewater-staged-c"]

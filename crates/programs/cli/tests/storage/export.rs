@@ -241,6 +241,45 @@ fn workers_upload_to_s3_and_nothing_shows_before_the_client_commits() {
 }
 
 #[test]
+fn a_worker_uploads_several_small_files_at_once_within_its_cap() {
+    let server = Server::start();
+    let cluster = server.cluster(1);
+    let input = server.path("in.parquet");
+    write_input(&input, 600_000);
+    let parts = server.path("parts");
+    duckdb(&format!(
+        "COPY (SELECT *, n % 8 AS part FROM '{input}') TO '{parts}' (FORMAT parquet, PARTITION_BY part)"
+    ));
+    fs::create_dir(server.path("files")).unwrap();
+    for part in 0..8 {
+        fs::rename(
+            format!("{parts}/part={part}/data_0.parquet"),
+            server.path(&format!("files/{part}.parquet")),
+        )
+        .unwrap();
+    }
+    cluster.run(&["table", "put", "t", &server.path("files")]).succeeded();
+    // The first part is answered only once another has been sent.
+    let parts = AtomicUsize::new(0);
+    let has_overlapped = Arc::new(AtomicBool::new(false));
+    let overlapped = has_overlapped.clone();
+    server.proxy.set(move |head| {
+        if head.contains("partNumber=") && parts.fetch_add(1, SeqCst) == 0 {
+            let has_second = |_| {
+                std::thread::sleep(std::time::Duration::from_millis(100));
+                parts.load(SeqCst) > 1
+            };
+            overlapped.store((0..150).any(has_second), SeqCst);
+        }
+        Fault::None
+    });
+    check_written_by_workers(cluster.run(&["table", "get", "t", "s3://lake/out"]));
+    assert!(has_overlapped.load(SeqCst));
+    check_rows(&server.path("buckets/lake/out"), &format!("FROM '{input}'"));
+    check_workers(&cluster);
+}
+
+#[test]
 fn a_result_that_ends_in_the_client_is_partitioned_and_committed_too() {
     let cluster = Cluster::start(1);
     let input = cluster.path("in.parquet");

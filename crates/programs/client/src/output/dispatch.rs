@@ -15,13 +15,14 @@ use std::env::temp_dir;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_control::protocol::WorkerLiveness;
 use tidewater_datasource::{AllowedPaths, FileOpener, prefetch_files};
 use tidewater_export::{
-    ExportContext, ExportOutcome, ExportTask, MAX_OUTCOME_BYTES, StagedFile, StagingArea,
+    ExportContext, ExportOutcome, ExportTask, MAX_OUTCOME_BYTES, MAX_TASKS_AT_ONCE, StagedFile, StagingArea,
 };
 use tidewater_rpc::{Dialer, NetError, Service};
 use tidewater_sys::CancellationToken;
@@ -180,8 +181,9 @@ impl<'a> ExportDispatcher<'a> {
         progress: &(dyn Fn(ByteCount) + Sync),
     ) -> (Vec<StagedFile>, Result<()>) {
         let mut staged = Vec::new();
+        let batches = batches(tasks, self.workers.lock().free_slots.values().sum());
         let running = async {
-            let attempts = stream::iter(tasks).map(|task| self.run_task(task, progress));
+            let attempts = stream::iter(batches).map(|batch| self.run_batch(batch, progress));
             let mut attempts = attempts.buffer_unordered(MAX_CONCURRENT_TASKS);
             while let Some(files) = attempts.next().await {
                 staged.extend(files?);
@@ -195,12 +197,14 @@ impl<'a> ExportDispatcher<'a> {
         (staged, outcome)
     }
 
-    async fn run_task(
+    /// The tasks succeed or fail together, like one task.
+    async fn run_batch(
         &self,
-        task: ExportTask,
+        tasks: Vec<ExportTask>,
         progress: &(dyn Fn(ByteCount) + Sync),
     ) -> Result<Vec<StagedFile>> {
-        let holders = match task.files.first().map(|file| &file.location) {
+        let size = tasks.iter().map(ExportTask::size).sum();
+        let holders = match tasks[0].files.first().map(|file| &file.location) {
             Some(FileLocation::Stored { holders, .. }) => Some(&holders[..]),
             _ => None,
         };
@@ -229,7 +233,7 @@ impl<'a> ExportDispatcher<'a> {
                     has_tried_locally = worker.is_none();
                     tried.extend(worker);
                     running.extend(worker);
-                    attempts.push(self.attempt(worker, &task));
+                    attempts.push(self.attempt(worker, &tasks));
                     continue;
                 }
                 else => return Err(local_error.expect("the client has made an attempt")),
@@ -239,9 +243,9 @@ impl<'a> ExportDispatcher<'a> {
                 (winner, Ok(files)) => {
                     self.workers.lock().end_losers(&running, winner);
                     if winner.is_none() {
-                        self.summary.lock().bytes_by_client += task.size();
+                        self.summary.lock().bytes_by_client += size;
                     }
-                    progress(task.size());
+                    progress(size);
                     return Ok(files);
                 }
                 (Some(worker), Err(_)) => running.retain(|&it| it != worker),
@@ -284,15 +288,17 @@ impl<'a> ExportDispatcher<'a> {
     async fn attempt(
         &self,
         worker: Option<WorkerId>,
-        task: &ExportTask,
+        tasks: &[ExportTask],
     ) -> (Option<WorkerId>, Result<Vec<StagedFile>>) {
         let outcome = match worker.zip(self.snapshot) {
             Some((worker, snapshot)) => {
-                self.run_on_worker(&snapshot.client.leader.dialer, worker, task).await
+                self.run_on_worker(&snapshot.client.leader.dialer, worker, tasks).await
             }
             None => {
                 let cancel = CancelOnDrop(CancellationToken::default());
-                self.run_locally(task, &cancel.0).await
+                try_join_all(tasks.iter().map(|task| self.run_locally(task, &cancel.0)))
+                    .await
+                    .map(|it| it.concat())
             }
         };
         (worker, outcome)
@@ -302,10 +308,10 @@ impl<'a> ExportDispatcher<'a> {
         &self,
         dialer: &Dialer,
         worker: WorkerId,
-        task: &ExportTask,
+        tasks: &[ExportTask],
     ) -> Result<Vec<StagedFile>> {
         let started = Instant::now();
-        let outcome = call(dialer, worker, task).await;
+        let outcome = call(dialer, worker, tasks).await;
         let outcome = outcome.unwrap_or_else(|error| Err(TaskError::Local(error.kind.to_string())));
         let mut workers = self.workers.lock();
         workers.record(worker, outcome.is_ok());
@@ -360,9 +366,17 @@ impl<'a> ExportDispatcher<'a> {
     }
 }
 
+/// Puts small uploads together, as far as there are more tasks than the workers have slots.
+fn batches(tasks: Vec<ExportTask>, slots: u32) -> Vec<Vec<ExportTask>> {
+    let size = if slots == 0 { 1 } else { tasks.len().div_ceil(slots as usize).clamp(1, MAX_TASKS_AT_ONCE) };
+    let alike =
+        tasks.chunk_by(|one, next| one.small_upload_memory().and(next.small_upload_memory()).is_some());
+    alike.flat_map(|tasks| tasks.chunks(size)).map(Vec::from).collect()
+}
+
 /// The wait ends if the worker is declared dead or stops answering pings. Closing the connection cancels the attempt.
-async fn call(dialer: &Dialer, worker: WorkerId, task: &ExportTask) -> Result<ExportOutcome, NetError> {
-    let mut connection = dialer.call(worker, Service::Export, task).await?;
+async fn call(dialer: &Dialer, worker: WorkerId, tasks: &[ExportTask]) -> Result<ExportOutcome, NetError> {
+    let mut connection = dialer.call(worker, Service::Export, &tasks).await?;
     let outcome = connection.receive_message(MAX_OUTCOME_BYTES).await?;
     dialer.release(connection);
     Ok(outcome)
@@ -372,8 +386,28 @@ async fn call(dialer: &Dialer, worker: WorkerId, task: &ExportTask) -> Result<Ex
 mod tests {
     use futures::FutureExt;
     use tidewater_datasource::PathOpener;
+    use tidewater_export::FileName;
+    use tidewater_types::FileId;
 
     use super::*;
+
+    #[test]
+    fn only_small_uploads_share_a_slot_and_only_if_slots_are_short() {
+        let task = |mib| ExportTask {
+            name: FileName { index: 0, id: FileId(0) },
+            files: vec![InputFile::new(
+                FileLocation::Stored { id: FileId(0), holders: vec![] },
+                ByteCount::mib(mib),
+            )],
+            rows: 1,
+            rewrite: None,
+            staging: StagingArea::S3("s3://lake/out".into()),
+        };
+        let tasks = [1, 1, 1, 1, 50, 1].map(task);
+        let sizes = |slots| Vec::from_iter(batches(tasks.to_vec(), slots).iter().map(Vec::len));
+        assert_eq!(sizes(2), [3, 1, 1, 1]);
+        assert_eq!([sizes(0), sizes(6)], [[1; 6]; 2]);
+    }
 
     #[test]
     fn no_attempt_goes_to_a_worker_whose_slots_the_export_fills() {
