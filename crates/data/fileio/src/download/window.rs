@@ -56,8 +56,6 @@ struct Segment {
     source: Arc<Source>,
     bytes: Range<u64>,
     unread: Vec<Range<u64>>,
-    /// How much of the earlier segments will still be unread when this one is needed, since columns are read side by side.
-    unread_beside: u64,
     /// The blocks that have arrived and have unread bytes.
     blocks: Vec<Arc<Block>>,
     failure: Option<TaskError>,
@@ -94,16 +92,11 @@ impl DownloadWindow {
         let mut queue = self.0.queue.lock();
         let first = queue.next_id;
         queue.next_id += planned.len();
-        let size = |bytes: &Range<u64>| bytes.end - bytes.start;
-        let total: u64 = planned.iter().map(|segment| size(&segment.bytes)).sum();
-        let mut earlier = 0u64;
-        for (PlannedSegment { bytes, parts, needed_at }, id) in planned.into_iter().zip(first..) {
+        for (PlannedSegment { bytes, parts, .. }, id) in planned.into_iter().zip(first..) {
             let source = source.clone();
-            let unread_beside = earlier.saturating_sub((needed_at * total as f64) as u64);
-            earlier += size(&bytes);
-            let segment =
-                Segment { source, bytes, unread: parts, unread_beside, blocks: Vec::new(), failure: None };
-            queue.segments.insert(id, segment);
+            queue
+                .segments
+                .insert(id, Segment { source, bytes, unread: parts, blocks: Vec::new(), failure: None });
             queue.unrequested.insert(id);
         }
         self.request_more(&mut queue);
@@ -210,12 +203,11 @@ impl DownloadWindow {
 impl Queue {
     fn next_to_request(&self, budget: DownloadBudget) -> Option<SegmentId> {
         let first = *self.unrequested.first().filter(|_| self.requests < budget.requests)?;
-        let segment = &self.segments[&first];
-        let fits = self.outstanding_bytes + segment.unread_block_bytes() <= budget.ahead_bytes as u64;
-        // The turnover includes the readers' stalls, so it is taken several times.
-        let turnover = self.turnover.bytes().min(budget.ahead_bytes as u64 * 2);
-        let is_due = self.outstanding_bytes.saturating_sub(segment.unread_beside) < 4 * turnover;
-        self.unrequested.range(self.urgent.clone()).next().copied().or((fits || is_due).then_some(first))
+        // A request needs no memory until its response begins, and by then the readers will have freed some.
+        let room = (budget.ahead_bytes as u64 + self.turnover.bytes().min(budget.ahead_bytes as u64))
+            .saturating_sub(self.outstanding_bytes);
+        let fits = self.segments[&first].unread_block_bytes() <= room;
+        self.unrequested.range(self.urgent.clone()).next().copied().or(fits.then_some(first))
     }
 
     fn remove(&mut self, id: SegmentId) {
