@@ -30,6 +30,9 @@ earlier attempt, and rows in a thousand partitions, for which each task would wr
 **Partitions** have their files open together and share the memory for row groups. The first version also kept a part of 5 MiB in memory for each upload, and so wrote
 nothing directly to S3 even on workers of 256 MiB, whose four slots have 50 MiB each. Parts now wait in temporary files.
 
+**A wrong guess.** A task first wrote the partitions that fitted, and stored its rows from the first one that did not. With six partitions and room for five, each task
+left five files of one batch, and a sort had 200 files where an export has 6. A batch is now written whole or not at all, and only if the planner's estimate leaves 1 MiB for each file.
+
 ## Measured
 
 Six workers on six cores, with all files in memory. Times are of the whole command, with the start of a temporary cluster. These are single runs.
@@ -39,5 +42,7 @@ Six workers on six cores, with all files in memory. Times are of the whole comma
 | In five partitions, workers of 256 MiB | 12.6 s, 31.7 core-seconds | 3.4 s, 15.9 | 4.6 s |
 | Not partitioned | 5.0 s, 22.7 | 2.9 s, 13.0 | |
 | In five partitions, workers of 64 MiB | | 3.3 s, 15.6 | |
+| In five partitions, stored and then exported without a sort | 12.6 s | 7.4 s | |
+| In five partitions, on a shared disk | 19.9 s | 4.5 s | 5.9 s |
 
 The price is smaller files: 180 of 4.6 MB where there were 95, since a task's input is smaller than an export's.

@@ -5,7 +5,7 @@
 //! so whoever takes one for rows gets an error.
 //!
 //! A task stores its rows as usual if its worker cannot reach the staging area. It also stores the rest of them once they fall
-//! in more partitions than it can keep open, since its files would be tiny. The client exports those rows after the job.
+//! in so many partitions that its files would be tiny, or could not all be open. The client exports those rows after the job.
 
 use std::path::Path;
 use std::rc::Rc;
@@ -20,7 +20,7 @@ use tidewater_types::{ByteCount, Failure, FileId, TaskError, format};
 
 use crate::rewrite::Conversion;
 use crate::staging::{Place, StagingLimits};
-use crate::writer::{PartitionedWriter, take_rows};
+use crate::writer::PartitionedWriter;
 use crate::{FileName, MAX_PART_MEMORY, Rewrite, StagedFile, StagingArea};
 
 /// A key in the metadata of a result's schema.
@@ -29,6 +29,7 @@ const LISTING_MAGIC: &[u8] = b"TWLISTING";
 pub const MAX_LISTING_SIZE: ByteCount = ByteCount::mib(2);
 /// A task stores the rest of its rows after this many files, which keeps its listing small.
 const MAX_FILES_PER_TASK: usize = 256;
+const MIN_MEAN_FILE_SIZE: ByteCount = ByteCount::mib(1);
 const MAX_FILE_SIZE: ByteCount = ByteCount::mib(512);
 /// A partition that has had none of this many rows has probably ended, as a day does in rows that are in the order of time.
 const ROWS_UNTIL_IDLE: usize = 64 << 10;
@@ -38,6 +39,8 @@ const ROWS_UNTIL_IDLE: usize = 64 << 10;
 pub struct DirectOutput {
     /// A random number, which is part of the name of each file.
     pub tag: u32,
+    /// How much each task is expected to write.
+    pub task_size: ByteCount,
     pub rewrite: Rewrite,
     pub staging: StagingArea,
 }
@@ -84,6 +87,7 @@ impl DirectOutput {
     pub fn open(&self, allowed: &AllowedPaths) -> Result<ReachableOutput, TaskError> {
         Ok(ReachableOutput {
             first_name: Self::first_name(self.tag),
+            max_partitions: (self.task_size.0 / MIN_MEAN_FILE_SIZE.0) as usize,
             conversion: Conversion::new(&self.rewrite)?.into(),
             place: Place::open(&self.staging, allowed)?,
         })
@@ -110,6 +114,7 @@ impl Listing {
 #[derive(Clone)]
 pub struct ReachableOutput {
     first_name: FileName,
+    max_partitions: usize,
     conversion: Rc<Conversion>,
     place: Place,
 }
@@ -135,31 +140,40 @@ impl ReachableOutput {
         let next_name = move || names.next().expect("they never end");
         let keys = self.conversion.keys.clone();
         let files = PartitionedWriter::new(stager, keys, memory, MAX_FILE_SIZE, next_name);
-        DirectWriter { conversion: self.conversion.clone(), first_name, files }
+        DirectWriter {
+            conversion: self.conversion.clone(),
+            max_partitions: self.max_partitions,
+            first_name,
+            files,
+        }
     }
 }
 
 pub struct DirectWriter {
     conversion: Rc<Conversion>,
     first_name: FileName,
+    /// The most that one batch may have rows of.
+    max_partitions: usize,
     files: PartitionedWriter,
 }
 
 impl DirectWriter {
-    /// If this returns rows, the caller finishes the writer, and stores those rows and all later ones.
-    pub fn write(&mut self, rows: &RecordBatch) -> Result<Option<RecordBatch>, TaskError> {
-        if self.files.staged.len() >= MAX_FILES_PER_TASK {
-            return Ok(Some(rows.clone()));
+    /// If this returns false, the caller finishes the writer, and stores these rows and all later ones.
+    pub fn try_write(&mut self, rows: &RecordBatch) -> Result<bool, TaskError> {
+        let rows = self.conversion.apply(rows)?;
+        let mut assigned = self.files.assign(&rows)?;
+        if !assigned.refused.is_empty() {
+            self.files.close_files(|file| file.idle_rows >= ROWS_UNTIL_IDLE)?;
+            assigned = self.files.assign(&rows)?;
         }
-        let Some(refused) = self.write_to_open_files(rows)? else { return Ok(None) };
-        self.files.close_files(|file| file.idle_rows >= ROWS_UNTIL_IDLE)?;
-        self.write_to_open_files(&refused)
-    }
-
-    fn write_to_open_files(&mut self, rows: &RecordBatch) -> Result<Option<RecordBatch>, TaskError> {
-        let refused = self.files.write(&self.conversion.apply(rows)?)?;
-        self.files.close_files(|file| file.writer.is_full() || file.writer.size() >= MAX_FILE_SIZE)?;
-        Ok((!refused.is_empty()).then(|| take_rows(rows, refused)).transpose()?)
+        let fits = assigned.refused.is_empty()
+            && assigned.partitions() <= self.max_partitions
+            && self.files.staged.len() < MAX_FILES_PER_TASK;
+        if fits {
+            self.files.write_assigned(&rows, assigned)?;
+            self.files.close_files(|file| file.writer.is_full() || file.writer.size() >= MAX_FILE_SIZE)?;
+        }
+        Ok(fits)
     }
 
     pub fn finish(self) -> Result<Listing, TaskError> {

@@ -16,8 +16,8 @@ use crate::partition::{PartitionValues, folder_name, format_value};
 use crate::staging::{StagedWriter, Stager};
 
 /// With less memory than this for each file, row groups would be too short to read quickly.
-const MIN_FILE_MEMORY: usize = 1 << 20;
-const MIN_COLUMN_MEMORY: usize = 128 << 10;
+const MIN_FILE_MEMORY: usize = 512 << 10;
+const MIN_COLUMN_MEMORY: usize = 64 << 10;
 /// With more, a batch has too few rows for each file.
 const MAX_OPEN_FILES: usize = 128;
 
@@ -41,6 +41,22 @@ pub(crate) struct OpenFile {
     pub idle_rows: usize,
 }
 
+/// Where the rows of a batch go. It is void once the writer has changed.
+#[derive(Default)]
+pub(crate) struct Assignment {
+    /// The rows for each open file, and then for each that is to be opened.
+    rows_by_file: Vec<Vec<u32>>,
+    new_keys: Vec<Vec<u8>>,
+    /// The rows for whose partitions there is no room.
+    pub refused: Vec<u32>,
+}
+
+impl Assignment {
+    pub fn partitions(&self) -> usize {
+        self.rows_by_file.iter().filter(|rows| !rows.is_empty()).count()
+    }
+}
+
 impl PartitionedWriter {
     /// `keys` are the positions of the partition columns. No file should be much larger than `max_size`.
     pub fn new(
@@ -54,57 +70,64 @@ impl PartitionedWriter {
         Self { stager, keys, memory, max_size, next_name, open: Vec::new(), staged: Vec::new() }
     }
 
-    /// Returns the positions of the rows for whose partitions it has no room. Without partition columns, even an empty batch
-    /// starts a file.
+    /// Returns the positions of the rows for whose partitions it has no room.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<Vec<u32>, TaskError> {
+        self.write_assigned(batch, self.assign(batch)?)
+    }
+
+    pub fn assign(&self, batch: &RecordBatch) -> Result<Assignment, TaskError> {
+        if self.keys.is_empty() {
+            return Ok(Assignment::default());
+        }
+        let file_memory =
+            MIN_FILE_MEMORY.max(batch.num_columns().saturating_sub(self.keys.len()) * MIN_COLUMN_MEMORY);
+        let max_files = (self.memory / file_memory).clamp(1, MAX_OPEN_FILES);
+        let keys = tidewater_sort::encode(&batch.project(&self.keys).map_err(internal)?)?;
+        let mut files: HashMap<&[u8], usize> = self.open.iter().map(|file| &file.key[..]).zip(0..).collect();
+        let mut assigned =
+            Assignment { rows_by_file: vec![Vec::new(); files.len()], ..Assignment::default() };
+        for (key, row) in keys.iter().flatten().zip(0..) {
+            match files.get(key) {
+                Some(&file) => assigned.rows_by_file[file].push(row),
+                None if files.len() < max_files => {
+                    files.insert(key, files.len());
+                    assigned.new_keys.push(key.into());
+                    assigned.rows_by_file.push(vec![row]);
+                }
+                None => assigned.refused.push(row),
+            }
+        }
+        Ok(assigned)
+    }
+
+    /// Without partition columns, even an empty batch starts a file.
+    pub fn write_assigned(
+        &mut self,
+        batch: &RecordBatch,
+        assigned: Assignment,
+    ) -> Result<Vec<u32>, TaskError> {
         let stored = Vec::from_iter((0..batch.num_columns()).filter(|column| !self.keys.contains(column)));
         let columns = batch.project(&stored).map_err(internal)?;
         if self.keys.is_empty() {
             if self.open.is_empty() {
                 self.start_file(Vec::new(), batch, &columns, 1)?;
             }
-            return self.append(0, &columns).map(|()| Vec::new());
+            self.append(0, &columns)?;
         }
-        let keys = tidewater_sort::encode(&batch.project(&self.keys).map_err(internal)?)?;
-        let (rows_by_file, refused) = self.assign(keys.iter().flatten(), self.max_files(stored.len()));
-        let files = rows_by_file.len();
-        for (file, rows) in rows_by_file.into_iter().enumerate() {
+        let files = assigned.rows_by_file.len();
+        let mut new_keys = assigned.new_keys.into_iter();
+        for (file, rows) in assigned.rows_by_file.into_iter().enumerate() {
             let Some(first) = rows.first().map(|&row| row as usize) else {
                 self.open[file].idle_rows += batch.num_rows();
                 continue;
             };
             if file == self.open.len() {
-                self.start_file(keys.value(first).into(), &batch.slice(first, 1), &columns, files)?;
+                let key = new_keys.next().expect("each new file has one");
+                self.start_file(key, &batch.slice(first, 1), &columns, files)?;
             }
             self.append(file, &take_rows(&columns, rows)?)?;
         }
-        Ok(refused)
-    }
-
-    fn max_files(&self, columns: usize) -> usize {
-        (self.memory / MIN_FILE_MEMORY.max(columns * MIN_COLUMN_MEMORY)).clamp(1, MAX_OPEN_FILES)
-    }
-
-    /// Returns the rows for each open file and then for each that is to be opened, and the remaining rows.
-    fn assign<'a>(
-        &'a self,
-        keys: impl Iterator<Item = &'a [u8]>,
-        max_files: usize,
-    ) -> (Vec<Vec<u32>>, Vec<u32>) {
-        let mut files: HashMap<&[u8], usize> = self.open.iter().map(|file| &file.key[..]).zip(0..).collect();
-        let mut rows_by_file = vec![Vec::new(); self.open.len()];
-        let mut refused = Vec::new();
-        for (key, row) in keys.zip(0..) {
-            match files.get(key) {
-                Some(&file) => rows_by_file[file].push(row),
-                None if files.len() < max_files => {
-                    files.insert(key, files.len());
-                    rows_by_file.push(vec![row]);
-                }
-                None => refused.push(row),
-            }
-        }
-        (rows_by_file, refused)
+        Ok(assigned.refused)
     }
 
     /// Opens a file for the partition of `row`, as one of this many `files`.

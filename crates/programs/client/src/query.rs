@@ -43,7 +43,7 @@ pub struct PreparedJob {
     pub(crate) plan: JobPlan,
     /// The job may be refused only for lack of this much disk. The plan has an estimate, which may be far too high.
     pub(crate) min_disk: ByteCount,
-    pub(crate) suits_direct_output: bool,
+    pub(crate) direct_task_size: Option<ByteCount>,
     /// The version of each of the plan's inputs that is a cluster table.
     pub(crate) reads: Vec<Option<CatalogVersion>>,
     pub(crate) fingerprint: RequestFingerprint,
@@ -69,7 +69,7 @@ impl PreparedJob {
             fingerprint: fingerprint(&plan.sql, &[], InputFingerprint::Absent, &options),
             reads: vec![None; plan.inputs.len()],
             min_disk: plan.peak_disk,
-            suits_direct_output: false,
+            direct_task_size: None,
             plan,
             as_of: client.cluster().await?.as_of,
             statement: None,

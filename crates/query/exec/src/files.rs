@@ -72,9 +72,13 @@ impl<'a> FileWriter<'a> {
     }
 
     fn write_piece(&mut self, rows: &RecordBatch, bytes: usize) -> Result<(), TaskError> {
-        let Some(direct) = &mut self.direct else { return self.store(rows, bytes) };
-        let refused = direct.write(rows).inspect_err(|_| self.attempt.job.output_access.give_up())?;
-        refused.map_or(Ok(()), |rows| self.save_listing().and_then(|()| self.store(&rows, bytes)))
+        if let Some(direct) = &mut self.direct
+            && direct.try_write(rows).inspect_err(|_| self.attempt.job.output_access.give_up())?
+        {
+            return Ok(());
+        }
+        self.save_listing()?;
+        self.store(rows, bytes)
     }
 
     fn save_listing(&mut self) -> Result<(), TaskError> {

@@ -327,10 +327,12 @@ impl StagedJob {
     }
 
     /// An aggregation's result is always stored, since it is small beside the work that it would take to compute it again.
-    pub fn suits_direct_output(&self, shape: &JobShape) -> bool {
+    pub fn direct_task_size(&self, shape: &JobShape) -> Option<ByteCount> {
         let last = self.stages.len() - 1;
-        let least = MIN_DIRECT_OUTPUT.0.max(MIN_DIRECT_TASK_OUTPUT.0 * u64::from(shape.phases[last].tasks));
-        !self.physical.aggregations.iter().any(|plan| plan.is_last) && self.file_bytes(last) >= least as f64
+        let size = ByteCount(self.file_bytes(last) as u64);
+        let of_task = ByteCount(size.0 / u64::from(shape.phases[last].tasks.max(1)));
+        let is_aggregation = self.physical.aggregations.iter().any(|plan| plan.is_last);
+        (!is_aggregation && size >= MIN_DIRECT_OUTPUT && of_task >= MIN_DIRECT_TASK_OUTPUT).then_some(of_task)
     }
 
     pub fn estimate(&self, shape: &JobShape) -> CostEstimate {

@@ -75,8 +75,8 @@ pub struct PlannedJob {
     /// The disk that the job needs however unlike the sample its input is.
     pub min_disk: ByteCount,
     pub estimated_result_size: ByteCount,
-    /// Whether the tasks should write the result straight to its output, if it has one.
-    pub suits_direct_output: bool,
+    /// If the tasks should write the result straight to an output, about how much each will write.
+    pub direct_task_size: Option<ByteCount>,
 }
 
 /// Plans a job. This function blocks, because it reads a sample of each input.
@@ -155,7 +155,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
         estimate,
         min_disk,
         estimated_result_size,
-        suits_direct_output: job.suits_direct_output(&shape),
+        direct_task_size: job.direct_task_size(&shape),
     })
 }
 

@@ -10,6 +10,8 @@ use crate::proxy::Fault;
 use crate::server::Server;
 
 const ROWS: &str = "SELECT n, word, day, city FROM t";
+/// Each task then has enough rows for several partitions.
+const SPLITS: &str = "--split-size=20MiB";
 const INPUT_ROWS: u64 = 1_500_000;
 /// The rows take fifty times as much.
 const MAX_LISTING_BYTES: u64 = 1 << 20;
@@ -33,7 +35,7 @@ fn rows_reach_a_folder_or_a_delta_table_without_being_stored() {
     let delta = ["--partition-by", "day", "--output-format=delta"];
     for (name, flags) in [("flat", &[][..]), ("cities", &replace), ("cities", &replace), ("delta", &delta)] {
         let output = cluster.path(&format!("out/{name}"));
-        let run = ["run", ROWS, "--table", &table, "--output", &output];
+        let run = ["run", ROWS, SPLITS, "--table", &table, "--output", &output];
         assert!(stored_bytes(&cluster, &[&run, flags]) < MAX_LISTING_BYTES, "{name}");
         check_rows(&output, &format!("FROM '{input}'"));
     }
@@ -60,6 +62,20 @@ fn rows_in_too_many_partitions_are_stored_and_every_partition_keeps_its_order() 
         ["1500000,1500000,1"]
     );
     check_workers(&cluster);
+}
+
+#[test]
+fn tasks_write_no_tiny_files() {
+    let cluster = Cluster::start(2);
+    let table = write_input(&cluster.path("in.parquet"), INPUT_ROWS);
+    for partitions in [7, 300] {
+        let output = cluster.path(&format!("out-{partitions}"));
+        let sql = format!("SELECT n, word, n % {partitions} AS k FROM t");
+        let run =
+            ["run", &sql, "--split-size=6MiB", "--table", &table, "--output", &output, "--partition-by=k"];
+        assert!(stored_bytes(&cluster, &[&run]) > MAX_LISTING_BYTES);
+        assert_eq!(names_in(format!("{output}/k=1")).len(), 1);
+    }
 }
 
 #[test]
@@ -91,8 +107,17 @@ fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost(
     let input = cluster.path("in.parquet");
     let table = write_input(&input, 4_000_000);
     let output = cluster.path("out/rows");
-    let run =
-        ["run", ROWS, "--table", &table, "--output", &output, "--partition-by=day", "--request-id=night"];
+    let run = [
+        "run",
+        ROWS,
+        SPLITS,
+        "--table",
+        &table,
+        "--output",
+        &output,
+        "--partition-by=day",
+        "--request-id=night",
+    ];
     let mut client = cluster.spawn(&run);
     await_staged_file(&cluster.path("out"), &mut client);
     drop(client);
@@ -123,7 +148,7 @@ fn retries_complete_the_uploads_that_a_job_made() {
     let table = write_input(&input, INPUT_ROWS);
     for name in ["parquet", "delta"] {
         let output = format!("s3://lake/{name}");
-        let run = ["run", ROWS, "--table", &table, "--output", &output, "--partition-by=day"];
+        let run = ["run", ROWS, SPLITS, "--table", &table, "--output", &output, "--partition-by=day"];
         let run = [&run[..], &["--output-format", name, "--request-id", name]].concat();
         let completions = Arc::new(AtomicUsize::new(0));
         server.proxy.set(move |head| {

@@ -69,7 +69,8 @@ impl JobStaging {
         is_private: bool,
     ) -> Result<Option<Self>> {
         let encoded = &job.plan.result_schema;
-        if !job.suits_direct_output || encoded.len() > MAX_SCHEMA_BYTES {
+        let Some(task_size) = job.direct_task_size else { return Ok(None) };
+        if encoded.len() > MAX_SCHEMA_BYTES {
             return Ok(None);
         }
         let mut schema = decode_schema(encoded)?.as_ref().clone();
@@ -90,7 +91,11 @@ impl JobStaging {
                     (StagingArea::Folder(folder.path().into()), Some(folder), new_parents)
                 }
             };
-            Ok::<_, Error>(JobStaging { output: DirectOutput { tag, rewrite, staging }, folder, new_parents })
+            Ok::<_, Error>(JobStaging {
+                output: DirectOutput { tag, task_size, rewrite, staging },
+                folder,
+                new_parents,
+            })
         });
         // The storage may work again by the time of the export, which reports it otherwise.
         let Ok(staging) = creating.await else { return Ok(None) };

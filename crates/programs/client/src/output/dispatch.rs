@@ -387,7 +387,7 @@ mod tests {
     use futures::FutureExt;
     use tidewater_datasource::PathOpener;
     use tidewater_export::FileName;
-    use tidewater_types::FileId;
+    use tidewater_types::{FileId, InputFile};
 
     use super::*;
 

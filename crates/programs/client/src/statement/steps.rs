@@ -132,7 +132,7 @@ impl CheckedQuery {
                 let mut job = PreparedJob {
                     plan,
                     min_disk: planned.min_disk,
-                    suits_direct_output: planned.suits_direct_output,
+                    direct_task_size: planned.direct_task_size,
                     reads,
                     fingerprint: self.fingerprint(options),
                     as_of,
