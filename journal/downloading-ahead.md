@@ -59,12 +59,28 @@ On one worker of 16 GiB the map took 3.4 s from S3, and 3.8 s from local files.
   of about 400 KiB for each connection, and offers no setting for it.
 - Requests of 1 MiB spilled a third as much and were about as fast, but S3 would bill twice as many.
 
+## A second look at small workers
+
+Six workers of 64 MiB on six cores took 6.6 s for 160 million rows (4.5 GB) in local files, and 10.4 s from and to S3.
+
+| Part | Seconds more than locally | Why |
+|---|---|---|
+| Planning | 0.5 | About twelve requests, one after another |
+| The map | 2.2 | 8.5 more core-seconds, which is 1.4 s. Half of that is in the thread that receives. The rest is stalls |
+| The export | 1.0 | 30 files in five waves of three requests, and about thirteen requests for the folder |
+
+The processor time alone is 1.21 times the local run, so the target of 1.25 needs a cheaper receive path as well as no waiting.
+
+- **A slot now uploads its small files together.** That phase went from 0.72 s to 0.26, unless it meets one of the store's slow requests. The whole command then took 1.45 to 1.6 times
+  the local one. Uploading in the job's own tasks would make each of their five waves wait instead, so it was not built for totals.
+- **A row group of 13.5 MB is larger than the window,** so its last columns are requested only as the previous one ends, and the scan stalls for one latency each time.
+  Requesting each segment by when it is due cut the map from 4.1 and 4.4 s to 3.8 and 4.3, and a window that simply asks for four times its memory gave 3.7 and 3.8.
+  That is under 5% of the command, and both must spill more. The first was committed and reverted.
+
 ## What is left
 
 - Receiving costs 1.3 ns a byte, which is a seventh of the job's processor time. A small worker also sorts its output in half
   the memory. A client that reads a socket straight into the window would save a copy and the library's buffers.
-- A result is uploaded only after the job has committed, with three round trips for each file and fourteen for the folder.
-  An export task holds a slot while it waits, so starting it earlier would displace a task of the job. The task that
-  writes a file would have to upload it too.
+- An aggregation's result is uploaded only after the job has committed. [Plain rows](direct-output.md) are uploaded by their tasks.
 - The folder is not claimed during the job. That would save four round trips, but a job that fails must leave nothing.
 - Local files are not read ahead across tasks.

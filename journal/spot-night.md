@@ -22,9 +22,33 @@ good to about a tenth. Only the first clean night lasted the minute that it shou
 **What it shows.**
 
 - A spot night loses 6 of 16 workers and slows a seventh, which is 44% of the fleet, yet it reads 55% to 101% of the input again.
-  We have not traced why.
+  The next section says why.
 - Notice saved no reading: 31% of the workers left, and 30% was read again. Each held about 190 MB of runs, and its link could
   move 90 MB during the notice.
 - The three other statements add 15% to the rows but 28% to a clean night, which then reads 10% of its input again.
 
-It has not been run on separate machines.
+## Where the time goes
+
+We drew each worker's attempts from its debug log (`--logs`, with `TIDEWATER_LOG=info,tidewater_worker::threads=debug`).
+
+- **Little is really mapped twice.** A night that "read 59% again" finished 106 map tasks for 80 splits, which is the lost workers' third. The rest was attempts that were
+  killed, each counted as a whole split: by the other statements (9%), with their workers, and on the slow one.
+- **The floor is about 1.3.** A clean night is 1,040 slot-seconds. Lost work adds 125, the wait for replacements 80, the slow worker 70, and the election 30.
+- **The slow worker cost up to 0.25.** Each of its attempts was overtaken, so it finished none, was never timed, and got another. All other workers then waited 6 to 12 s for it
+  at the end of `distinct`.
+- **Notice moved nothing.** Three runs of 35 MB shared a leaving worker's link, and all three were lost unfinished. The estimate of its rate counted those 105 MB as
+  moved, so nothing was recomputed either, while the other workers were idle for 3 s.
+
+| Change, by itself | Notice | Spot, seeds 1 to 5 |
+|---|---|---|
+| None | 1.31 and 1.36, with 31 to 34% read again | 1.47 to 1.83, above |
+| Large runs move one at a time, and a worker with too many gives up its running maps | **1.19**, with 25% | 1.59, 1.57, 1.73, 1.62, 1.38 |
+| Also splits of 20 MB in place of 68. Not kept | 1.20, with 23% | 1.53, 1.67, 1.80, 1.71, 1.42 |
+| In its place, the scheduler's later changes, which time a worker by its overtaken attempts | | **1.59**, 1.51, about 1.42, 1.37, 1.38 |
+
+We expected smaller splits to shorten the idle ends of the map. They cut "read again" from 69% to 44%, and saved no time. The last row still misses the target of 1.5, by
+less than the noise: the machine's load was over 200.
+
+**One night lost a saved table.** In that row's third seed, a small statement had saved a file on three of the six workers that then vanished, so the check ended
+the run, and the ratio is from the job's own time. Two of them had had 6 s of notice. Repair waited because the third holder was healthy. It now copies a file
+as soon as two of its holders are stopping, which a rolling restart never causes. Three holders that vanish together without notice still lose a file, so members should not be spot machines.
