@@ -15,7 +15,8 @@ from typing import Any
 
 import machine
 
-FIRST_PORT = 17_440
+# Some systems give outgoing connections the ports from 16,384 on.
+FIRST_PORT = 12_440
 FOUNDERS = 3
 # A joining worker and a client are given this many addresses, so that some of them survive.
 SEEDS = 12
