@@ -3,6 +3,7 @@
 //! Each running job has its own scheduler, which knows nothing of other jobs. [`sharing`] divides the slots.
 
 mod admission;
+mod attempts;
 mod completion;
 mod coordinators;
 mod crashes;
@@ -26,8 +27,7 @@ use std::time::Duration;
 use tidewater_memory::WorkerBudget;
 use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
 use tidewater_types::{
-    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, Priority, RedoneReport, TaskError,
-    TaskOutput, WorkerId,
+    ByteCount, Failure, FileId, JobId, JobReport, JobState, Priority, RedoneReport, TaskOutput, WorkerId,
 };
 
 use self::admission::Admission;
@@ -281,86 +281,6 @@ impl JobManager {
         // After this leader has assigned a task, a worker's counts may include this leader's own attempts.
         if job.schedule.attempts_started() == 0 && counts.attempts > job.earlier_counts.attempts {
             job.earlier_counts = counts;
-        }
-    }
-
-    pub fn attempt_ended(
-        &mut self,
-        cx: &ControlContext,
-        worker: WorkerId,
-        id: JobId,
-        attempt: AttemptId,
-        result: Result<TaskOutput, TaskError>,
-    ) {
-        let Some(job) = self.running.get_mut(&id) else { return };
-        tracing::trace!(job = %id, %attempt, %worker, has_succeeded = result.is_ok(), "attempt ended");
-        job.attempts = job.attempts.saturating_sub(1);
-        match result {
-            Ok(output) => {
-                job.share.attempt_succeeded();
-                job.update_schedule(|schedule| schedule.attempt_succeeded(worker, output, cx.uptime))
-            }
-            Err(error) if job.crowding.may_explain(&error) && crowding::has_typical_memory(cx, worker) => {
-                tracing::warn!(job = %id, %attempt, %worker, %error, "job waits for memory that other jobs' plans take");
-                job.crowding.hold(cx.uptime);
-                job.update_schedule(|schedule| {
-                    schedule.attempt_failed(worker, attempt, TaskError::Cancelled, cx.uptime)
-                });
-            }
-            Err(error) => {
-                if !matches!(error, TaskError::Cancelled | TaskError::InputTooLarge { .. }) {
-                    tracing::warn!(job = %id, %attempt, %worker, %error, "attempt failed");
-                }
-                job.update_schedule(|schedule| schedule.attempt_failed(worker, attempt, error, cx.uptime));
-            }
-        }
-    }
-
-    pub fn input_lost(
-        &mut self,
-        cx: &ControlContext,
-        worker: WorkerId,
-        id: JobId,
-        attempt: AttemptId,
-        error: &TaskError,
-    ) {
-        tracing::warn!(job = %id, %attempt, %worker, %error, "attempt waits for a lost run");
-        if let Some(job) = self.running.get_mut(&id) {
-            job.schedule.input_lost(worker, attempt, error, cx.uptime);
-        }
-    }
-
-    pub fn attempt_stalled(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, attempt: AttemptId) {
-        tracing::trace!(job = %id, %attempt, %worker, "attempt stalled");
-        if let Some(job) = self.running.get_mut(&id) {
-            job.schedule.attempt_stalled(worker, attempt, cx.uptime);
-        }
-    }
-
-    pub fn fetch_ended(&mut self, worker: WorkerId, id: JobId, file: FileId, has_succeeded: bool) {
-        if let Some(job) = self.running.get_mut(&id) {
-            job.update_schedule(|schedule| schedule.fetch_ended(worker, file, has_succeeded));
-            // The list of holders may have changed.
-            job.replica_check = None;
-        }
-    }
-
-    pub fn runs_checked(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, lost: &[AttemptId]) {
-        if let Some(job) = self.running.get_mut(&id) {
-            job.schedule.runs_checked(worker, lost, cx.uptime);
-        }
-    }
-
-    pub fn copy_ended(
-        &mut self,
-        cx: &ControlContext,
-        worker: WorkerId,
-        id: JobId,
-        run: AttemptId,
-        has_succeeded: bool,
-    ) {
-        if let Some(job) = self.running.get_mut(&id) {
-            job.schedule.copy_ended(worker, run, has_succeeded, cx.uptime);
         }
     }
 

@@ -1,0 +1,88 @@
+//! Passes what workers report about attempts and their runs to each job's scheduler.
+
+use tidewater_types::{AttemptId, FileId, JobId, TaskError, TaskOutput, WorkerId};
+
+use super::{JobManager, crowding};
+use crate::context::ControlContext;
+
+impl JobManager {
+    pub fn attempt_ended(
+        &mut self,
+        cx: &ControlContext,
+        worker: WorkerId,
+        id: JobId,
+        attempt: AttemptId,
+        result: Result<TaskOutput, TaskError>,
+    ) {
+        let Some(job) = self.running.get_mut(&id) else { return };
+        tracing::trace!(job = %id, %attempt, %worker, has_succeeded = result.is_ok(), "attempt ended");
+        job.attempts = job.attempts.saturating_sub(1);
+        match result {
+            Ok(output) => {
+                job.share.attempt_succeeded();
+                job.update_schedule(|schedule| schedule.attempt_succeeded(worker, output, cx.uptime))
+            }
+            Err(error) if job.crowding.may_explain(&error) && crowding::has_typical_memory(cx, worker) => {
+                tracing::warn!(job = %id, %attempt, %worker, %error, "job waits for memory that other jobs' plans take");
+                job.crowding.hold(cx.uptime);
+                job.update_schedule(|schedule| {
+                    schedule.attempt_failed(worker, attempt, TaskError::Cancelled, cx.uptime)
+                });
+            }
+            Err(error) => {
+                if !matches!(error, TaskError::Cancelled | TaskError::InputTooLarge { .. }) {
+                    tracing::warn!(job = %id, %attempt, %worker, %error, "attempt failed");
+                }
+                job.update_schedule(|schedule| schedule.attempt_failed(worker, attempt, error, cx.uptime));
+            }
+        }
+    }
+
+    pub fn input_lost(
+        &mut self,
+        cx: &ControlContext,
+        worker: WorkerId,
+        id: JobId,
+        attempt: AttemptId,
+        error: &TaskError,
+    ) {
+        tracing::warn!(job = %id, %attempt, %worker, %error, "attempt waits for a lost run");
+        if let Some(job) = self.running.get_mut(&id) {
+            job.schedule.input_lost(worker, attempt, error, cx.uptime);
+        }
+    }
+
+    pub fn attempt_stalled(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, attempt: AttemptId) {
+        tracing::trace!(job = %id, %attempt, %worker, "attempt stalled");
+        if let Some(job) = self.running.get_mut(&id) {
+            job.schedule.attempt_stalled(worker, attempt, cx.uptime);
+        }
+    }
+
+    pub fn fetch_ended(&mut self, worker: WorkerId, id: JobId, file: FileId, has_succeeded: bool) {
+        if let Some(job) = self.running.get_mut(&id) {
+            job.update_schedule(|schedule| schedule.fetch_ended(worker, file, has_succeeded));
+            // The list of holders may have changed.
+            job.replica_check = None;
+        }
+    }
+
+    pub fn runs_checked(&mut self, cx: &ControlContext, worker: WorkerId, id: JobId, lost: &[AttemptId]) {
+        if let Some(job) = self.running.get_mut(&id) {
+            job.schedule.runs_checked(worker, lost, cx.uptime);
+        }
+    }
+
+    pub fn copy_ended(
+        &mut self,
+        cx: &ControlContext,
+        worker: WorkerId,
+        id: JobId,
+        run: AttemptId,
+        has_succeeded: bool,
+    ) {
+        if let Some(job) = self.running.get_mut(&id) {
+            job.schedule.copy_ended(worker, run, has_succeeded, cx.uptime);
+        }
+    }
+}
