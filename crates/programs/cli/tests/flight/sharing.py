@@ -118,7 +118,7 @@ def surprise():
     with connect() as connection:
         assert_equal(rows(connection, sql), duckdb.sql(sql).fetchall())
     assert_equal(
-        len(tidewater("run", sql, "--format=csv").splitlines()),
+        len(tidewater("run", sql, "--table=outside=outside", "--format=csv").splitlines()),
         1 + len(duckdb.sql(sql)),
     )
     assert_equal(
