@@ -74,7 +74,8 @@ fn a_failure_outlasts_late_renewals_other_deliveries_and_its_own_record() {
 
     for number in 0..2000 {
         let other = Statement { sql: "x".repeat(100), ..Statement::new(JobId(1 << 60 | number), failed()) };
-        tell(&mut cluster, &other, StatementState::InClient);
+        // The deadline puts it in the log.
+        tell(&mut cluster, &Statement { due_ms: Some(1), ..other }, StatementState::InClient);
     }
     cluster.restart(cluster.leader().unwrap());
     let reply = cluster.request(ClientRequest::Statement(statement.id));

@@ -175,7 +175,7 @@ def refusals():
             ("SELEKT 1", "syntax error"),
             ("SELECT sum(tip) FROM trips", 'unknown column "tip"'),
             ("SELECT count(*) FROM nowhere", 'no table "nowhere"'),
-            ("SELECT count(*) FROM 'outside/0.parquet'", "no table"),
+            ("SELECT count(*) FROM 'outside/0.parquet'", "needs --allow-path"),
             ("SELECT count(*) FROM other.trips", "tidewater.public"),
             ("DELETE FROM trips", "read-only"),
             ("VACUUM trips", "VACUUM"),
