@@ -176,7 +176,9 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Attributing a failed attempt](blame.md) | Count it against both the task and the workers until the evidence decides. **Partly superseded** by [worker-states.md](worker-states.md) | `004f5c2` |
 | [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, by one rule, and let the launcher restart the worker. Its middle sections describe a design that was **removed** | `29f5685` |
 | [Finding lost runs](finding-lost-runs.md) | Holders check all their runs, and readers wait for a recomputation. Discarding good runs made it worse | |
-| [Sharing the slots](sharing-slots.md) | A job's weight grows with its size and with the crowd, and it is never preempted below its share | |
+| [Sharing the slots](sharing-slots.md) | A job's weight grows with its size and with the crowd, and it is never preempted below its share. **Partly superseded** by [priorities.md](priorities.md) | |
+| [Priorities](priorities.md) | Divide the slots among pools first, by priority, deadline and length, and keep a credit for shares below one slot | `2012eaf7` |
+| [The fixed cost of a small query](small-queries.md) | Run it as any other job, but without the log or replicas, and run it again after a fault | `5043edf8` |
 | [A map that ran on few workers](mapping-again.md) | Map some splits again on the workers that have become free. Moving the job during its map lost | |
 | [Copying runs](copying-runs.md) | A run has a set of holders. Small, costly runs get a copy, and a worker that gives notice is emptied the same way | |
 | [Keeping readers at work through a loss](readers-through-a-loss.md) | Merges end without a lost source, and the whole cluster redoes a lost worker's parts. Starting tasks early gained nothing | |
