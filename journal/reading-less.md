@@ -5,6 +5,15 @@
 **How it was measured.** The queries have ClickBench's shapes and numbers, on the 100 million generated rows of `bench/standard.py`. One worker had 8 cores of a busy
 machine. Each figure is the seconds of the map stage, in the best of up to three runs. Another 0.07 to 0.15 s passed outside the job.
 
+**The result.** With all the changes, and the other work of 0.3.0, ClickBench's ratio is 0.98 and its worst is 2.2. That of h2o fell from 1.65 to 1.38, which
+**misses** the target of 1.0. Its short queries spend half of their time outside the job. Two of our own workloads also stay behind DuckDB:
+
+| One worker, seconds | 0.2.1 | Now | DuckDB |
+|---|---|---|---|
+| Few groups, 144 million rows | 1.28 | 1.11 | 1.26 |
+| TPC-H Q1, 30 million rows | 0.36 | 0.29, of which the job takes 0.20 | 0.21 |
+| The pivot, 24 million rows that DuckDB wrote | 0.41 | 0.32, of which the job takes 0.18 | 0.17 |
+
 ## What each change gained
 
 | Cause | Change | Query | Before | After |
