@@ -12,8 +12,8 @@ use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, JobSubmission, ReadTarget, ReaderId, UploadRequest,
 };
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, FileLocation, InputFile, JobId, JobPlan, SaveMode, StoredFile,
-    TableManifest, TableState,
+    ByteCount, Failure, FailureKind, FileId, FileLocation, FilePositions, InputFile, JobId, JobPlan,
+    SaveMode, StoredFile, TableManifest, TableState,
 };
 
 use crate::clients::Client;
@@ -71,7 +71,13 @@ impl Inserter {
 
     pub async fn run_workload(&mut self, until: Duration) {
         while self.sim.now() < until {
-            let Some(snapshot) = self.read_table().await else { return };
+            let Some(mut snapshot) = self.read_table().await else { return };
+            if self.sim.with(|world| world.scenario.has_swaps) && self.sim.chance(0.4) {
+                self.swap(&mut snapshot).await;
+                self.close(snapshot).await;
+                self.sim.sleep_ms(0..2000).await;
+                continue;
+            }
             let is_compaction = self.sim.chance(0.3);
             let mode = match is_compaction {
                 true => self.compaction_mode(&snapshot),
@@ -81,11 +87,27 @@ impl Inserter {
             if self.sim.chance(0.5) {
                 self.upload(input, mode).await;
             } else {
-                self.run_job(input, mode).await;
+                self.run_job(input, mode, FilePositions::default()).await;
             }
             self.close(snapshot).await;
             self.sim.sleep_ms(0..2000).await;
         }
+    }
+
+    /// Compacts the first write, and some others. The snapshot is left with their files.
+    async fn swap(&mut self, snapshot: &mut Snapshot) {
+        let files = std::mem::take(&mut snapshot.manifest.files);
+        let mode = SaveMode::Swap(TableState { version: snapshot.version.0, files: files.len() as u32 });
+        let removed = {
+            let world = &mut *self.sim.world();
+            let bit = 1 << world.random.random_range(0..64);
+            let side = |file: &StoredFile| world.history.files[&file.id].owner.0 & bit;
+            let chosen = (0..).zip(files.iter().cloned()).filter(|(_, file)| side(file) == side(&files[0]));
+            let positions: Vec<u32>;
+            (positions, snapshot.manifest.files) = chosen.unzip();
+            positions.into_iter().collect()
+        };
+        self.run_job(Some(snapshot), mode, removed).await;
     }
 
     fn compaction_mode(&self, Snapshot { version, manifest, .. }: &Snapshot) -> SaveMode {
@@ -160,7 +182,7 @@ impl Inserter {
         true
     }
 
-    async fn run_job(&mut self, input: Option<&Snapshot>, mode: SaveMode) {
+    async fn run_job(&mut self, input: Option<&Snapshot>, mode: SaveMode, removed: FilePositions) {
         let as_of = self.client.as_of().await;
         let submission = {
             let world = &mut *self.sim.world();
@@ -169,10 +191,11 @@ impl Inserter {
             let mut plan =
                 workload::plan(&mut world.random, world.scenario.workers, manifest, Some(TABLE.into()));
             plan.destination.mode = mode;
+            plan.destination.removed_files = removed;
             plan.peak_disk = workload::SMALL_JOB_DISK;
             plan.result_schema = id.0.to_le_bytes().to_vec().into();
             // A statement of one job lets the leader list the files, and a longer one lists them itself.
-            if input.is_some() && world.chance(0.5) {
+            if input.is_some() && !matches!(mode, SaveMode::Swap(_)) && world.chance(0.5) {
                 plan.inputs[0].files = Default::default();
             }
             world.history.writes.insert(id, Write { is_compaction: input.is_some(), ..Write::default() });
@@ -186,6 +209,9 @@ impl Inserter {
         match self.wait_for_end(id).await {
             Ok(()) => self.record_success(id),
             Err(failure) => return self.record_failure(id, &failure),
+        }
+        if let SaveMode::Swap(_) = mode {
+            self.sim.world().recorder.count("swaps confirmed", id);
         }
         if input.is_some() {
             // Other clients insert into the job's table in the meantime.
