@@ -48,17 +48,22 @@ Files with field ids are not delta-packed, as a precaution for older vectorized 
 
 ## Results
 
-`bench/changes.py`, in seconds. These are single runs on 8 cores, with 4 workers of 512 MiB. DuckDB changes its own database file in place. All checksums are equal.
+`bench/changes.py`, in seconds. These are single runs on 8 cores, with 4 workers of 512 MiB. DuckDB changes its own database file in place.
+Spark ran at another time, on the same cores of a busy machine, and its first steps include warming up. All checksums are equal.
 
 | | Create | Merge 1 MB | Erase a customer | Update a day | Overwrite a day | Insert | Optimize | Update every file |
 |---|---|---|---|---|---|---|---|---|
 | **20 million rows, 1 GB** | | | | | | | | |
 | Delta | 3.32 | 1.07 | 0.99 | 0.51 | 1.09 | 0.24 | 1.71 | 3.57 |
+| Iceberg | 3.95 | 1.52 | 1.09 | 0.54 | 1.22 | 0.33 | 1.49 | 4.08 |
 | The cluster's | 3.28 | 1.63 | 1.21 | 0.61 | 1.12 | 0.16 | 1.24 | 3.90 |
+| Spark, Delta | 39.63 | 14.91 | 10.58 | 4.88 | 5.07 | 0.63 | 23.10 | 25.64 |
 | DuckDB | 5.99 | 0.17 | 0.02 | 0.04 | 1.55 | 0.79 | 0.00 | 0.21 |
 | **200,000 rows** | | | | | | | | |
 | Delta | 0.47 | 0.86 | 0.61 | 0.58 | 0.58 | 0.18 | 0.56 | 0.62 |
+| Iceberg | 0.95 | 1.02 | 0.69 | 0.74 | 0.62 | 0.25 | 0.61 | 0.81 |
 | The cluster's | 0.22 | 0.80 | 0.39 | 0.37 | 0.41 | 0.11 | 0.16 | 0.44 |
+| Spark, Delta | 7.56 | 5.73 | 2.94 | 2.24 | 2.02 | 0.80 | 2.44 | 2.44 |
 | DuckDB | 0.36 | 0.07 | 0.00 | 0.01 | 0.33 | 0.03 | 0.03 | 0.01 |
 
 The target of twice DuckDB's time is missed by far wherever few rows change. Of the large Delta merge, the search takes 0.16 s, the count 0.17 s and the rewrite 0.33 s.
