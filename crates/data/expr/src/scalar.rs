@@ -161,7 +161,7 @@ fn is_supported(data_type: &DataType) -> bool {
     }
 }
 
-/// A value, as the buffers of an Arrow array of one row. [`flatten`] lists those of a nested one.
+/// A value, as the buffers of an Arrow array of one row. `flatten` lists those of a nested one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Literal {
     data_type: SerializedType,

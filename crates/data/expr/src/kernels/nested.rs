@@ -43,11 +43,11 @@ pub const ANY_TRUE: Kernel = Kernel::of_arrays("any_true", 1, |_| DataType::Bool
 pub const FIRST_TRUE: Kernel = Kernel::of_arrays("first_true", 1, |_| DataType::Int64, first_true);
 /// It takes a list or a map, and a condition for each element.
 pub const KEPT_WHERE: Kernel = Kernel::of_arrays("kept_where", 2, first_type, kept_where);
-/// It takes a list, and one of the [`DIRECTIONS`].
+/// It takes a list, and one of the `DIRECTIONS`.
 pub const SORTED: Kernel = Kernel::of_arrays("sorted", 2, first_type, sorted);
 /// It takes a list of strings, a separator, and what stands for a NULL element, if anything.
 pub const JOINED: Kernel = Kernel::of_rows("joined", 3, |_| DataType::Utf8, joined);
-/// Bytes that sort as some keys do. It takes one of the [`DIRECTIONS`] for each key, as one string, and then the keys.
+/// Bytes that sort as some keys do. It takes one of the `DIRECTIONS` for each key, as one string, and then the keys.
 pub const SORT_KEY: Kernel = Kernel::of_arrays("sort_key", ANY_NUMBER, |_| DataType::Binary, sort_key);
 
 pub(super) const ALL: &[Kernel] = &[

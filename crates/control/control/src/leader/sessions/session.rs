@@ -30,7 +30,7 @@ pub(in crate::leader) struct Session {
     pub(super) phase: SessionPhase,
     /// The latest replica check that the worker has answered, or that began before this session.
     pub last_replica_check: u64,
-    /// See [`WorkerEvent::UnverifiedFor`].
+    /// See [`crate::message::WorkerEvent::UnverifiedFor`].
     pub unverified_for: Vec<WorkerId>,
     pub votes: bool,
     /// Whether the worker runs another build than the leader, and so takes no part in computing its jobs.
@@ -49,7 +49,7 @@ pub(in crate::leader) struct Session {
     pub stopping: BTreeSet<(JobId, AttemptId)>,
     /// The files that the worker should hold and does not, sorted by id.
     pub(super) missing: Vec<FileId>,
-    /// The latest [`WorkerEvent::Drained`].
+    /// The latest [`crate::message::WorkerEvent::Drained`].
     pub(super) is_drained: bool,
 }
 
