@@ -107,6 +107,11 @@ impl<'a> Sorter<'a> {
         Ok(())
     }
 
+    /// For some partitions, a row after which none is kept.
+    pub(crate) fn thresholds(&self) -> Option<&Rows> {
+        self.thresholds.as_ref().map(|thresholds| &thresholds.rows)
+    }
+
     pub fn finish(mut self) -> Result<Sorted<'a>, TaskError> {
         if self.runs.is_empty() {
             return Ok(self.sort_buffer(false));

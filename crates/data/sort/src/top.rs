@@ -23,7 +23,7 @@ pub struct TopFilter {
 }
 
 pub struct Thresholds {
-    rows: Rows,
+    pub rows: Rows,
     order: RowOrder,
     partition: Vec<usize>,
     keys: Rows,
