@@ -144,6 +144,11 @@ pub fn into_stages(
     let scanned = plan.nodes.iter().filter(|node| matches!(node.relation, Relation::Scan { .. }));
     let rows_per_slot =
         scanned.map(|node| node.estimated_rows as usize).max().unwrap_or(0) / cluster.slots as usize;
+    let sets = plan.nodes.iter().map(|node| match &node.relation {
+        Relation::Aggregate { query, .. } => query.sets().len(),
+        _ => 1,
+    });
+    let records_per_slot = rows_per_slot.saturating_mul(sets.fold(1, usize::max));
     let query_bytes = request.sql.len() + tidewater_types::format::encode_oldest(plan).len();
     let mut cutter = Cutter {
         request,
@@ -154,7 +159,7 @@ pub fn into_stages(
         shared: HashMap::new(),
         max_sample_rows: MAX_TOTAL_SAMPLE_ROWS / scans.max(1),
         max_joined_rows: match plan.nodes.iter().any(|node| matches!(node.relation, Relation::Join { .. })) {
-            true => (rows_per_slot / SCANNED_PER_JOINED_ROW).max(DEFAULT_SAMPLE_ROWS),
+            true => (records_per_slot / SCANNED_PER_JOINED_ROW).max(DEFAULT_SAMPLE_ROWS),
             false => usize::MAX,
         },
         dictionary_room: resources.dictionary_room(query_bytes),
