@@ -25,7 +25,7 @@ JOINED = "SELECT count(*), sum(amount + weight), sum(length(note) + weight) FROM
 QUERIES = {
     "left join": JOINED.format("LEFT"),
     "full join": JOINED.format("FULL"),
-    "hot build side": """SELECT count(*), sum(a.amount), sum(length(b.note))
+    "hot build side": """SELECT count(*), sum(length(a.note)), sum(length(b.note) + b.amount)
         FROM facts a FULL JOIN facts b ON a.key = b.moment""",
     "dense_rank": "SELECT sum(place) FROM (SELECT dense_rank() OVER (ORDER BY moment) AS place FROM facts)",
     "window": """SELECT sum(total), sum(place), sum(length(note) + step) FROM (
