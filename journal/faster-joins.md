@@ -25,7 +25,10 @@ Each was turned off alone, for the queries that it should affect. The figures sa
 
 A build side that is costly to scan is now computed once, and not by every executor. TPC-H 2 went from 0.61 s to about 0.4 with that and the cheaper sampling, but 14 mixed queries showed no gain.
 
-The smaller samples are a trade-off. They see fewer repeated keys, so TPC-DS 22 stopped combining, and went from 1.0 s to 1.5 or 1.9.
+The smaller samples are a trade-off. They see fewer repeated keys, so TPC-DS 22 stopped combining, and went from 1.0 s to between 1.5 and 2.1.
+The sample now grows with the number of grouping sets, and that query shuffles 24 MiB again in place of 678. TPC-DS 1, 30 and 81 take up to three times the processor time that they did, and no more time.
+
+Together, and with the same day's faster scans, TPC-H takes 1.8 times DuckDB's time and TPC-DS 2.4 times. The jobs alone take 1.3 and 1.5 times. The target is missed.
 
 ## What did not help
 

@@ -70,6 +70,15 @@ With a key of 5%, spreading from the sample showed no gain over splitting.
 In `bench/skew.py` with 20 million rows, a quarter of its full size, every answer was exact with and without a lost worker. The busiest worker received 1.01 to 1.14 times the mean.
 With 8 million rows, it received up to 1.51 times the mean.
 
+With 10 million rows, in one run each:
+
+| Case | Before: clean, one worker lost | Busiest worker | Divided | Busiest worker |
+|---|---|---|---|---|
+| A key of 30% on the build side | 3.2 s, 4.1 s | 1.39, 1.05 | 1.9 s, 2.7 s | 1.06, 1.14 |
+| `dense_rank` over all rows | 1.3 s, 1.2 s | 5.00, 4.00 | 0.7 s, 1.3 s | 1.04, 1.07 |
+
+The later build has that day's other changes too.
+
 ## Wrong guesses
 
 - A window whose calls cannot tell peers apart skips the tie-breaker, which saves sorting. But a segment tells its own rows from copies by their place in the order. The property test found

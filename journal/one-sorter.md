@@ -17,4 +17,7 @@
 | All groups by two long strings | 5.08, 5.38 | 5.55, 5.23 |
 | The top 10, in the stage `group` | 0.36, 0.44 | 0.51, 0.39 |
 
+**What those queries hid.** A random test with tasks of 2 MiB went from 9 s to 27. The newer sorter spilled blocks of a 192nd of its memory, and waited for the disk each time.
+Its blocks now have 64 KiB, or a 24th of the memory if that is less. The test takes 10 s.
+
 **A wrong guess.** A sorter made for byte strings was expected to win on them. A first comparison on overloaded cores varied by a factor of ten between repeats, and was thrown away.
