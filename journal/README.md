@@ -69,6 +69,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [ORDER BY and LIMIT](ordering.md) | One external sort of byte strings gives a total order. **Partly superseded** by [cliffs.md](cliffs.md) | `1ff07c9` |
 | [Exact percentiles](exact-percentiles.md) | Count each value, sort by range, and carry the counts across the bounds, so that a hot group is spread over many tasks | |
 | [Aggregates that collect](collecting-aggregates.md) | Keep an unordered bag of sort keys and values, and sort it when the group is complete | |
+| [Month-to-date distinct counts](month-to-date.md) | Sparse bitmaps for each day, named after the versions of its files. Spark's bitmaps and joins with earlier ids lost | |
 | [Performance cliffs](cliffs.md) | Give large dictionaries memory, sort in many tasks, and stagger the sample. **Partly superseded** by [exact-percentiles.md](exact-percentiles.md), which lifts the limit of 64 sort tasks | `42c1ff0` |
 
 ## SQL and planning

@@ -331,7 +331,7 @@ impl Grouping {
     pub fn finish_step_rows(&self) -> usize {
         const FINISHED_VALUE_BYTES: usize = 16;
         let columns = self.keys.len() + self.states.aggregate_count();
-        (4 * BATCH_BYTES / (FINISHED_VALUE_BYTES * columns.max(1))).max(1)
+        (4 * BATCH_BYTES / (FINISHED_VALUE_BYTES * columns.max(1) + self.states.padded_bytes())).max(1)
     }
 
     /// The keys and the aggregates' results of complete groups.

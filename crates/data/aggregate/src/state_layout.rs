@@ -126,6 +126,10 @@ impl StateLayout {
         self.aggregates.len()
     }
 
+    pub fn padded_bytes(&self) -> usize {
+        self.aggregates.iter().map(|aggregate| aggregate.function.padded_bytes()).sum()
+    }
+
     /// The aggregates' results, from the states of complete groups. If they have `only_row_counts`, all results but
     /// `count(*)` are NULL.
     pub fn finish(

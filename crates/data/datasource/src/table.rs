@@ -214,6 +214,18 @@ impl InputTable {
             && self.char_columns.is_empty()
     }
 
+    /// Returns a file's value of each of these partition columns, as an array of one row.
+    pub fn partition_of(&self, file: &InputFile, columns: &Schema) -> Result<Vec<ArrayRef>, Failure> {
+        let texts = partition_columns::texts(file, columns, &self.partition_columns);
+        let values = texts
+            .and_then(|texts| partition_columns::parse(&texts, columns))
+            .ok()
+            .and_then(Option::from_iter);
+        values.ok_or_else(|| {
+            Failure::invalid(format!("{} does not have a value of every partition column", file.name()))
+        })
+    }
+
     /// Removes the files that `pruning` rules out. It receives the bounds of the `wanted` columns.
     pub fn prune(&mut self, wanted: &Schema, pruning: &PruningFn) {
         if !self.partition_columns.names.is_empty() {

@@ -10,8 +10,8 @@ use datafusion_expr::ScalarUDF;
 use datafusion_functions::{core, crypto, datetime, encoding, math, string, unicode};
 use datafusion_functions_nested as nested;
 use datafusion_spark::function::{
-    array as spark_array, datetime as spark_datetime, hash as spark_hash, map as spark_map,
-    math as spark_math, string as spark_string,
+    array as spark_array, bitmap as spark_bitmap, datetime as spark_datetime, hash as spark_hash,
+    map as spark_map, math as spark_math, string as spark_string,
 };
 
 use crate::compile::OPTIONS;
@@ -43,8 +43,9 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
         octet_length repeat replace rtrim starts_with to_hex upper;
     unicode: character_length find_in_set left lpad reverse right rpad strpos substr translate;
     spark_array: slice;
+    spark_bitmap: bitmap_bit_position bitmap_bucket_number bitmap_count;
     spark_datetime: last_day;
-    spark_hash: crc32 sha1  sha2;
+    spark_hash: crc32 sha1 sha2;
     spark_map: map_from_arrays map_from_entries;
     spark_math: expm1 hex hypot rint;
     spark_string: soundex;

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use datafusion_common::config::ConfigOptions;
 use datafusion_common::{
@@ -96,6 +97,8 @@ pub fn is_percentile_name(name: &str) -> bool {
 /// What the planning of one statement shares.
 pub struct Context {
     tables: Vec<TableInfo>,
+    /// The rows of the tables that need no scan, by position.
+    pub known_rows: HashMap<usize, RecordBatch>,
     deferred: RefCell<DeferredFunctions>,
     next_id: Cell<usize>,
     /// The lengths of the columns that are a `CHAR`, by their bound expressions.
@@ -118,6 +121,7 @@ impl Context {
         options.sql_parser.enable_subquery_sort_elimination = false;
         Self {
             tables,
+            known_rows: HashMap::new(),
             deferred: RefCell::default(),
             next_id: Cell::new(0),
             outer_aggregates: RefCell::default(),
@@ -131,6 +135,18 @@ impl Context {
             ],
             now: ScalarValue::TimestampMicrosecond(Some(since_1970.as_micros() as i64), Some("UTC".into())),
         }
+    }
+
+    pub fn add_known_table(&mut self, name: String, rows: RecordBatch) {
+        let schema = rows.schema();
+        self.known_rows.insert(self.tables.len(), rows);
+        self.tables.push(TableInfo {
+            name,
+            schema,
+            size: Default::default(),
+            rows: None,
+            char_columns: Vec::new(),
+        });
     }
 
     pub fn tables(&self) -> &[TableInfo] {

@@ -83,7 +83,7 @@ impl Dialect for SqlDialect {
             return Some(parser.parse_object_name(false).and_then(|name| parser.parse_function(name)));
         }
         let has_arrow = [1, 3, 5].into_iter().any(|at| parser.peek_nth_token_ref(at).token == Token::Arrow);
-        if has_arrow && is_place_of_lambda(parser) {
+        if (has_arrow || parser.peek_keyword(Keyword::LAMBDA)) && is_place_of_lambda(parser) {
             return parser.maybe_parse(lambda).transpose();
         }
         let is_exists = parser.peek_keyword(Keyword::EXISTS) || parser.peek_keyword(Keyword::NOT);
@@ -112,15 +112,17 @@ fn lambda(parser: &mut Parser) -> Result<Expr, ParserError> {
     let parameter = |parser: &mut Parser| {
         Ok(LambdaFunctionParameter { name: parser.parse_identifier()?, data_type: None })
     };
+    let has_keyword = parser.parse_keyword(Keyword::LAMBDA);
     let params = match parser.consume_token(&Token::LParen) {
         true => {
             let parameters = parser.parse_comma_separated(parameter)?;
             parser.expect_token(&Token::RParen)?;
             OneOrManyWithParens::Many(parameters)
         }
+        false if has_keyword => OneOrManyWithParens::Many(parser.parse_comma_separated(parameter)?),
         false => OneOrManyWithParens::One(parameter(parser)?),
     };
-    parser.expect_token(&Token::Arrow)?;
+    parser.expect_token(if has_keyword { &Token::Colon } else { &Token::Arrow })?;
     Ok(Expr::Lambda(LambdaFunction {
         params,
         body: parser.parse_expr()?.into(),

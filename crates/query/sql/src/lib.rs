@@ -31,6 +31,7 @@ mod operators;
 mod optimize;
 mod origins;
 mod parse;
+mod partitions;
 mod precedence;
 mod rules;
 mod statement;
@@ -58,6 +59,7 @@ pub use self::functions::ScalarFunction;
 pub use self::names::sql_type_name;
 pub use self::origins::ColumnOrigins;
 pub use self::parse::{CATALOG, MAX_SQL_BYTES, SCHEMA};
+pub use self::partitions::listed_partitions;
 pub use self::statement::{
     DeclaredTimestamp, ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };

@@ -464,6 +464,7 @@ impl Visitor for TableFinder {
 
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
         let ast::TableFactor::Table { name, alias, args: None, .. } = factor else {
+            crate::partitions::table_of(factor).inspect(|table| self.add(table));
             return ControlFlow::Continue(());
         };
         let mut visible = self.enclosing.iter().flat_map(|ctes| ctes.names.iter().take(ctes.visited));

@@ -140,6 +140,8 @@ impl StatementKind {
 pub struct PlanningCatalog {
     /// One entry for each of [`StatementSummary::tables`], in that order.
     pub tables: Vec<TableInfo>,
+    /// The rows of `partitions(t)`, by the name of `t`.
+    pub partitions: Vec<(String, arrow::array::RecordBatch)>,
     /// The names that SHOW TABLES lists.
     pub listing: Vec<String>,
     /// The session's time zone. `None` means UTC.

@@ -98,7 +98,11 @@ impl UntypedStatement {
         let ParsedStatement { summary, query, change } = parse(sql)?;
         time_zone::set(catalog.time_zone.as_deref())?;
         let listing = Vec::from_iter(catalog.listing.iter().map(|name| vec![name.clone()]));
-        let context = Context::new(catalog.tables, catalog.now.unwrap_or_else(std::time::SystemTime::now));
+        let mut context =
+            Context::new(catalog.tables, catalog.now.unwrap_or_else(std::time::SystemTime::now));
+        for (table, rows) in catalog.partitions {
+            context.add_known_table(crate::partitions::name_for(&table), rows);
+        }
         let Some(mut query) = query else {
             return match summary.kind {
                 StatementKind::ShowTables => Self::of_text(context, &["name"], listing),

@@ -15,6 +15,7 @@
 
 mod approx_count_distinct;
 mod arg_extreme;
+mod bitmap;
 mod boolean;
 pub mod collect;
 mod count;
@@ -43,6 +44,11 @@ pub trait AggregateFunction: Sync {
     /// typed. With `None`, that follows from the type of its result.
     fn nominal_type(&self, arguments: &[DataType]) -> Option<DataType> {
         Some(self.result_type(arguments))
+    }
+
+    /// The size of each result, if it is large even when the states are small. Such a function cannot be used in a window.
+    fn padded_bytes(&self) -> usize {
+        0
     }
 
     fn states(&self, arguments: &[DataType]) -> Vec<State>;

@@ -7,6 +7,7 @@ use std::ops::Deref;
 use arrow::datatypes::{DataType, Field};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use super::bitmap::Bitmap;
 use super::boolean::BooleanAggregate;
 use super::collect::Collect;
 use super::moments::{Divisor, Moment};
@@ -19,6 +20,10 @@ static FUNCTIONS: &[&dyn AggregateFunction] = &[
     &arg_extreme::ArgExtreme::MaxBy,
     &arg_extreme::ArgExtreme::Min,
     &arg_extreme::ArgExtreme::MinBy,
+    &Bitmap::Construct,
+    &Bitmap::ConstructSparse,
+    &Bitmap::CountSparse,
+    &Bitmap::Or,
     &BooleanAggregate::And,
     &BooleanAggregate::CountIf,
     &BooleanAggregate::Or,

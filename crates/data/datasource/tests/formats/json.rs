@@ -23,10 +23,10 @@ fn keys_are_columns_with_exact_types() {
             "id Decimal128(38, 0): 12345678901234567890123|1|2|NULL",
             "zip Utf8: 010||NULL|NULL",
             "day Date32: 2027-01-02|NULL|NULL|NULL",
-            r#"to Utf8: {"city": "Troms\u00f8"}|NULL|NULL|NULL"#,
+            r#"to Struct("city": Utf8): {city: Tromsø}|NULL|NULL|NULL"#,
             "to.city Utf8: Tromsø|NULL|NULL|NULL",
             "ok Boolean: NULL|true|NULL|NULL",
-            r#"tags Utf8: NULL|[1, "a"]|NULL|NULL"#,
+            "tags List(Utf8): NULL|[1, a]|NULL|NULL",
             "ratio Float64: NULL|NULL|0.5|NULL",
         ],
     );
@@ -118,7 +118,7 @@ fn only_the_last_copy_of_a_repeated_key_counts() {
     check_table(
         &table(&[("a.json", lines), ("b.json", br#"{"N": 4, "N": 5}"#)], "").1,
         &[
-            r#"a Utf8: {"y": 2}|NULL|NULL"#,
+            r#"a Struct("x": Int64, "y": Int64): {x: , y: 2}|NULL|NULL"#,
             "a.x Int64: NULL|NULL|NULL",
             "a.y Int64: 2|NULL|NULL",
             "n Int64: 2|NULL|5",

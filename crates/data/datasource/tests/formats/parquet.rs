@@ -364,7 +364,6 @@ fn reads_only_the_columns_asked_for_beside_nested_ones_or_none_at_all() {
         columns(source.schema.project(&[1]).unwrap()).next().unwrap().unwrap().column(0),
         &numbers.slice(0, 4096)
     );
-    check_refused(&path, &["column \"c0\"", "nested type", "not supported"]);
 }
 
 #[test]

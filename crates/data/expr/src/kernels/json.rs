@@ -8,7 +8,9 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType;
 use arrow::util::display::FormatOptions;
 use datafusion_common::{Result, exec_datafusion_err};
-use tidewater_nested::json::{JsonReader, JsonWriter, Misfit, RawValue, elements, members, text_of};
+use tidewater_nested::json::{
+    JsonReader, JsonWriter, Misfit, RawValue, elements, members, members_in, text_of,
+};
 use tidewater_nested::list_of;
 
 use super::Kernel;
@@ -86,14 +88,24 @@ impl<'a> Path<'a> {
         Some(steps)
     }
 
-    fn find<'v>(&self, root: &'v RawValue) -> Option<&'v RawValue> {
-        self.0.iter().try_fold(root, |value, step| match *step {
-            Step::Index(index) => elements(value)?.get(index).copied(),
-            Step::Key(key) => {
-                let is_it = |name| text_of(name).is_ok_and(|name| name.as_deref() == Some(key));
-                members(value)?.into_iter().find_map(|(name, value)| is_it(name).then_some(value))
+    fn find<'v>(&self, document: &'v str) -> serde_json::Result<Option<&'v RawValue>> {
+        let member = |members: Vec<(&RawValue, &'v RawValue)>, key: &str| {
+            let is_it = |name| text_of(name).is_ok_and(|name| name.as_deref() == Some(key));
+            members.into_iter().find_map(|(name, value)| is_it(name).then_some(value))
+        };
+        // The usual document is checked and divided in one pass.
+        let (start, steps) = match &self.0[..] {
+            [Step::Key(key), rest @ ..] if let Some(members) = members_in(document) => {
+                (member(members, key), rest)
             }
-        })
+            steps => (Some(serde_json::from_str(document)?), steps),
+        };
+        Ok(start.and_then(|start| {
+            steps.iter().try_fold(start, |value, step| match *step {
+                Step::Index(index) => elements(value)?.get(index).copied(),
+                Step::Key(key) => member(members(value)?, key),
+            })
+        }))
     }
 }
 
@@ -137,13 +149,13 @@ fn extract(
         if last.0 != path {
             last = (path, Path::parse(path, engine)?);
         }
-        let root = match serde_json::from_str(document) {
+        let found = match last.1.find(document) {
             Err(error) if engine == Engine::DuckDb => {
                 return Err(exec_datafusion_err!("'{document:.100}' is not JSON: {error}"));
             }
-            root => root.ok(),
+            found => found.ok().flatten(),
         };
-        results.append_option(root.and_then(|root| last.1.find(root)).and_then(text));
+        results.append_option(found.and_then(text));
     }
     Ok(Arc::new(results.finish()))
 }

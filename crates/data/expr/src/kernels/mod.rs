@@ -71,6 +71,7 @@ pub const UNPACK_INTERVAL: Kernel = Kernel::of_arrays(
     tuple::unpack_interval,
 );
 pub const REJECT_UUID: Kernel = Kernel::of_arrays("reject_uuid", 1, |_| DataType::Binary, text::reject_uuid);
+const ASSERT_TRUE: Kernel = Kernel::of_arrays("assert_true", 2, |_| DataType::Boolean, text::assert_true);
 pub const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
 const SPLIT_PART: Kernel = Kernel::of_arrays("split_part", 3, |_| DataType::Utf8, text::split_part);
 const SUBSTRING_INDEX: Kernel =
@@ -146,6 +147,7 @@ const ALL: &[Kernel] = &[
     FROM_UTC,
     TO_UTC,
     TO_LATEST_UTC,
+    ASSERT_TRUE,
     REGEXP_LIKE,
     REGEXP_EXTRACT,
     REGEXP_COUNT,

@@ -97,3 +97,14 @@ pub fn initcap(text: &str, out: &mut String) -> Result<()> {
     }
     Ok(())
 }
+
+/// Takes a condition and a message.
+pub fn assert_true(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let conditions = convert(&operands[0], &DataType::Boolean)?;
+    match conditions.as_boolean().iter().position(|it| it != Some(true)) {
+        Some(row) => {
+            exec_err!("{:.1000}", convert(&operands[1], &DataType::Utf8)?.as_string::<i32>().value(row))
+        }
+        None => Ok(arrow::array::new_null_array(&DataType::Boolean, conditions.len())),
+    }
+}

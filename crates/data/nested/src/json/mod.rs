@@ -21,10 +21,12 @@ pub fn elements(value: &RawValue) -> Option<Vec<&RawValue>> {
 
 /// The keys and the values of an object, as they are written.
 pub fn members(value: &RawValue) -> Option<Vec<(&RawValue, &RawValue)>> {
-    value
-        .get()
-        .starts_with('{')
-        .then(|| serde_json::from_str(value.get()).ok().map(|Members(members)| members))?
+    members_in(value.get())
+}
+
+/// It also checks the text's syntax. It gives `None` unless the first character opens an object.
+pub fn members_in(text: &str) -> Option<Vec<(&RawValue, &RawValue)>> {
+    text.starts_with('{').then(|| serde_json::from_str(text).ok().map(|Members(members)| members))?
 }
 
 /// A string's content, any other value as it is written, or `None` for null.

@@ -237,8 +237,9 @@ fn random_function(random: &mut StdRng, table: &Table) -> WindowFunction {
             table,
         ),
         _ => {
-            let all =
-                AggregateFunctionRef::all().filter(|it| !it.parameters().contains(&ParameterType::Binary));
+            let all = AggregateFunctionRef::all().filter(|it| {
+                !it.parameters().contains(&ParameterType::Binary) && !it.name().contains("bitmap")
+            });
             random_aggregate(all.choose(random).unwrap(), random, table)
         }
     }

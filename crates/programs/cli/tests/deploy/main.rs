@@ -9,6 +9,7 @@ mod common;
 
 mod dbt;
 mod kubernetes;
+mod month_to_date;
 mod nightly;
 mod pipeline;
 mod settings;

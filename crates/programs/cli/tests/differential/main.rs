@@ -41,9 +41,10 @@ fn every_aggregate_and_window_function_is_right_over_windows() {
 #[test]
 fn nested_values_and_their_functions_agree_with_spark_or_duckdb() {
     let cluster = common::Cluster::start(2);
-    common::Running::start(&mut cluster.python("differential", "import nested; nested.queries()"))
-        .wait()
-        .succeeded();
+    for half in 0..2 {
+        let code = format!("import nested; nested.queries({half})");
+        common::Running::start(&mut cluster.python("differential", &code)).wait().succeeded();
+    }
 }
 
 #[test]

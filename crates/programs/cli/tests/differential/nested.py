@@ -96,7 +96,7 @@ def difference(ours, theirs):
     return ours != theirs and next(((a, b) for a, b in zip(ours, theirs, strict=False) if a != b), (len(ours), len(theirs)))
 
 
-def queries():
+def queries(half):
     os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
     from pyspark.sql import SparkSession
 
@@ -123,7 +123,8 @@ def queries():
     ]
     mismatches = []
     with ThreadPoolExecutor(3) as pool:
-        for reference, pairs in references:
+        for reference, all_pairs in references:
+            pairs = all_pairs[half::2]
             results = pool.map(lambda pair: run(pair[0], "--table", "t=t.parquet"), pairs)
             for (sql, equivalent), ours in zip(pairs, results, strict=True):
                 try:
@@ -131,7 +132,7 @@ def queries():
                 except Exception as error:
                     found = f"the reference failed: {error}"
                 mismatches += [f"{sql}\n  {found!s:.400}"] * bool(found)
-    for items, code, words in cases.FAILURES:
+    for items, code, words in cases.FAILURES[half::2]:
         outcome = run(f"SELECT {items} FROM t", "--table", "t=t.parquet")
         if not (isinstance(outcome, tuple) and outcome[0] == code and words in outcome[1]):
             mismatches.append(f"{items} must fail with '{words}'\n  {outcome!s:.400}")

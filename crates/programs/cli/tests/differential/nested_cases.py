@@ -28,12 +28,14 @@ get_json_object(doc, '$.b[1].c'); get_json_object(doc, '$.b'); get_json_object(d
 from_json(doc, 'a BIGINT, b STRING'); from_json(doc, 'MAP<STRING, STRING>'); from_json(to_json(grid), 'ARRAY<ARRAY<DOUBLE>>')
 from_json(to_json(stops), 'ARRAY<STRUCT<city: STRING, tags: ARRAY<STRING>>>'); from_json(to_json(struct(d, ts)), 'd DATE, ts TIMESTAMP')
 hash(n); hash(s, d, ts, 1, 2.50); hash(a, p, f); hash(CAST(n * 1000 AS DECIMAL(30, 2)), n > 0)
+bitmap_bucket_number(n * 32768); bitmap_bit_position(n * 16384); bitmap_count(CAST(s AS BINARY)); assert_true(id >= 0) IS NULL
 trunc(d, 'MM'); trunc(ts, 'year'); trunc(d, 'week'); trunc('2024-05-05', 'quarter')
 """
 
 DUCKDB_EXPRESSIONS = r"""
 [n, 2]; {'a': n, 'b': [s]}; MAP {'k': n}; a[-1]; len(a); list_value(n); list_contains(a, 1); list_sort(a); list_max(a)
 string_split(s || '.b', '.'); generate_series(n, 3); range(n); range(5, n, -2); row(n, 1) = row(n, 1)
+list_filter(stops, lambda x: x.city > s); list_transform(a, lambda x: x + n)
 json_valid(doc); to_json(m) ->> 'a'; to_json(w) -> 0; to_json(m) ->> 'a' = '1'; json_extract(to_json(grid), '$[0]')
 json_extract_string(to_json(w), '$[1]'); to_json(grid) -> 1 ->> 0; ts AT TIME ZONE zone; timezone(zone, CAST(d AS TIMESTAMP WITHOUT TIME ZONE))
 (CAST(if(n > 0, '2024-11-03', '2024-03-10') AS TIMESTAMP WITHOUT TIME ZONE) + id * INTERVAL 1 MINUTE) AT TIME ZONE zone
@@ -66,6 +68,8 @@ SELECT k, sum(v) FROM t LATERAL VIEW explode(m) e AS k, v GROUP BY k
 SELECT stop.city, count(*) FROM t, LATERAL explode(stops) AS u(stop) GROUP BY stop.city
 SELECT id, (SELECT sum(x) FROM explode(a) AS u(x)) FROM t
 SELECT * FROM explode(array(1, 2))
+SELECT s, d, bitmap_construct_agg(bitmap_bit_position(id * n * 37)) FROM t GROUP BY ROLLUP (s, d)
+SELECT s, bitmap_or_agg(b), bitmap_or_agg(CAST(s AS BINARY)) FROM (SELECT s, bitmap_construct_agg(id * 99) b FROM t GROUP BY s, n) GROUP BY s
 SELECT n, sort_array(collect_list(s)), sort_array(collect_set(a)), sort_array(collect_list(id) FILTER (WHERE id < 9)) FROM t GROUP BY n
 SELECT n, listagg(s, '>') WITHIN GROUP (ORDER BY id DESC) FROM t GROUP BY n
 SELECT s, percentile_approx(id, 0.5), approx_percentile(id, array(0.1, 0.9), 10000) FROM t GROUP BY s
@@ -100,6 +104,10 @@ SELECT * FROM (SELECT n, s, d FROM t) PIVOT (count(*) FOR n IN (0, 1, 2))
 # Ours, and what it means in DuckDB.
 EQUIVALENTS = [
     (
+        "SELECT s, sparse_bitmap_or_count(b) FROM (SELECT s, sparse_bitmap_agg(id * 99) b FROM t GROUP BY ROLLUP (s, n)) GROUP BY s",
+        "SELECT s, if(s IS NULL, 300, count(*)) FROM t GROUP BY s",
+    ),
+    (
         "SELECT d, mode(n) FROM t WHERE n IS NOT NULL GROUP BY d",
         "SELECT d, first(n ORDER BY c DESC, n) FROM (SELECT d, n, count(*) c FROM t WHERE n IS NOT NULL GROUP BY ALL) GROUP BY d",
     ),
@@ -112,6 +120,7 @@ EQUIVALENTS = [
 # A select list, its exit code, and some words of its message.
 FAILURES = [
     ("a[1]", 2, "counts from 0 in Spark"),
+    ("list_filter(a, (x, i) -> i > 1)", 2, "count from 0"),
     ("p.town", 2, "no field"),
     ("filter(a, x -> x > (SELECT 1))", 2, "inside a lambda"),
     ("upper(a)", 2, "cannot stand for a string"),
@@ -121,6 +130,9 @@ FAILURES = [
     ("explode(m)", 2, "AS (key, value)"),
     ("explode(a), explode(b)", 2, "two generators"),
     ("get_json_object(doc, '$.b[*]')", 2, "wildcard"),
+    ("assert_true(id < 9, 'too many')", 1, "too many"),
+    ("bitmap_construct_agg(n)", 1, "has no position -1"),
+    ("sparse_bitmap_or_count(CAST(s AS BINARY))", 1, "only the results of"),
     ("element_at(a, 9)", 1, "has no element 9"),
     ("map(n, 1, n, 2)", 1, "key"),
     ("doc ->> 'a'", 1, "is not JSON"),

@@ -12,6 +12,7 @@
 mod change;
 mod child;
 mod parameters;
+mod partitions;
 mod pool;
 mod process;
 mod protocol;

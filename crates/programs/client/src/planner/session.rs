@@ -73,6 +73,7 @@ impl PlannerSession {
         let now = Some(std::time::SystemTime::now());
         let mut catalog = PlanningCatalog { listing, time_zone, now, ..PlanningCatalog::default() };
         let own_tables = tables.len();
+        let listed = tidewater_sql::listed_partitions(&sql);
         let may_join = tables.len() > 1;
         for (name, source) in tables {
             let mut input = match source {
@@ -85,6 +86,9 @@ impl PlannerSession {
             };
             if let Some(zone) = &catalog.time_zone {
                 input.table.set_time_zone(zone);
+            }
+            if listed.contains(&name) {
+                catalog.partitions.push((name.clone(), super::partitions::of(&input.table)?));
             }
             catalog.tables.push(input.info(name, may_join));
             inputs.push(input);

@@ -250,6 +250,11 @@ impl Binder<'_> {
             *factor = pivot::as_subquery(factor, &input)?;
         }
         generators::enclose(factor)?;
+        if let Some(table) = crate::partitions::table_of(factor).as_deref().map(crate::partitions::name_for)
+            && let TableFactor::Table { name, args, .. } = factor
+        {
+            (*name, *args) = (vec![quoted(&table)].into(), None);
+        }
         let mut table = None;
         let mut char_columns = &[][..];
         let (own_name, columns, alias) = match factor {

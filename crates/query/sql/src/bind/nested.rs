@@ -44,12 +44,22 @@ pub fn as_calls(expr: &mut Expr) -> Result<()> {
             body.visit(&mut Variables(&names)).break_value().map_or(Ok(()), Err)?;
             call_of(LAMBDA, names.iter().map(|name| string(name)).chain([body]))
         }
+        Expr::Function(call) if counts_from_one(call) => {
+            return not_impl_err!("a position in {}: use transform or filter, which count from 0", call.name);
+        }
         Expr::Function(call) if let Some(percentiles) = for_each_fraction(call) => {
             call_of("array", percentiles)
         }
         _ => return Ok(()),
     };
     Ok(())
+}
+
+fn counts_from_one(call: &ast::Function) -> bool {
+    use ast::{FunctionArg::Unnamed, FunctionArgExpr};
+    let FunctionArguments::List(list) = &call.args else { return false };
+    matches!(&list.args[..], [_, Unnamed(FunctionArgExpr::Expr(Expr::Lambda(lambda)))] if lambda.params.len() > 1)
+        && call.name.to_string().to_lowercase().contains("list_")
 }
 
 /// As in Spark, a field is named after its column, or else by its position.

@@ -55,6 +55,10 @@ const CONDITIONS: &[ScalarFunction] = &[
     spark(&["isnotnull"]).written(&[(1, "$1 IS NOT NULL")]),
     spark(&["nullifzero"]).written(&[(1, "nullif($1, 0)")]),
     spark(&["zeroifnull"]).written(&[(1, "coalesce($1, 0)")]),
+    spark(&["assert_true"])
+        .written(&[(1, "assert_true($1, 'the condition is not true')")])
+        .taking(&[Any, Text])
+        .lowered(|call| call.by_kernel()),
     // Only the builds for tests have its kernel.
     unlisted(&["misbehave"]).taking(&[Text]),
     unlisted(&[crate::bind::OUTER_AGGREGATE]),
@@ -113,6 +117,9 @@ const NUMBERS: &[ScalarFunction] = &[
     spark(&["isnan"]).taking(&[Double]).lowered(numbers::isnan),
     spark(&["nanvl"]).taking(&[Number]).lowered(numbers::nanvl),
     spark(&["width_bucket"]).taking(&[Double, Double, Double, Integer]).lowered(numbers::width_bucket),
+    spark(&["bitmap_bucket_number"]).taking(&[Integer]),
+    spark(&["bitmap_bit_position"]).taking(&[Integer]),
+    spark(&["bitmap_count"]),
     spark(&["hash"]).lowered(numbers::hash),
     unlisted(&["integer_divide"]).lowered(numbers::integer_divide),
     unlisted(&["long_literal"]).lowered(numbers::long_literal),

@@ -213,7 +213,22 @@ impl<'a> Translator<'a> {
             columns.push(column);
             values.push(Value { typed, name: field.name().clone() });
         }
-        Ok(Rows::unordered(Rel::Scan { table, columns }, values))
+        let Some(known) = self.context.known_rows.get(&table) else {
+            return Ok(Rows::unordered(Rel::Scan { table, columns }, values));
+        };
+        let row = |row| {
+            known
+                .columns()
+                .iter()
+                .map(|it| {
+                    tidewater_expr::Literal::new(&datafusion_common::ScalarValue::try_from_array(it, row)?)
+                })
+                .collect()
+        };
+        Ok(Rows::unordered(
+            Rel::Values { columns, rows: (0..known.num_rows()).map(row).collect::<Result<_>>()? },
+            values,
+        ))
     }
 
     /// DataFusion writes a CTE out at each use, under the CTE's id.

@@ -103,7 +103,9 @@ impl Translator<'_> {
         name: &str,
         params: &WindowFunctionParams,
     ) -> Result<(WindowFunction, Value)> {
-        if name == MODE || ORDERED_AGGREGATES.contains(&name) {
+        let is_padded =
+            tidewater_aggregate::AggregateFunctionRef::named(name).is_some_and(|it| it.padded_bytes() > 0);
+        if is_padded || name == MODE || ORDERED_AGGREGATES.contains(&name) {
             return not_impl_err!("{name} as a window function");
         }
         let call = WrittenCall {
