@@ -1,0 +1,123 @@
+//! Failures to read input: runs that a live worker has lost, and files or object stores that cannot be reached.
+
+use std::time::Duration;
+
+use tidewater_types::{AttemptId, Failure, TaskError, WorkerId};
+
+use super::{FailedAttempt, FaultTracker};
+use crate::exclusion::Symptom;
+use crate::execution::Execution;
+use crate::ids::{TaskId, WorkerIdx};
+use crate::retry::FailureCause;
+use crate::{lineage, speculation};
+
+/// A task's retries are meant to span a fixed time, so an attempt that waited this long for its input counts
+/// as several failures.
+const LONG_WAIT_FOR_INPUT: Duration = Duration::from_secs(10);
+
+const FAILURES_PER_LONG_WAIT: usize = 4;
+
+/// An attempt finds only one lost run. Once a task has found them on this many live workers, the loss is probably
+/// widespread, and recomputing all of its inputs at once is faster than finding the rest one by one.
+const MAX_HOLDERS_OF_LOST_INPUTS: usize = 8;
+
+impl FaultTracker {
+    /// Records that a file which a task could not read is computed again. That failure no longer counts against the task.
+    pub fn input_replaced(&mut self, task: TaskId) {
+        self.retries.forget_unreadable_input(task);
+    }
+
+    /// A run that its holder cannot serve is recomputed. The failure counts against that run's task, and not the
+    /// reader, unless the holder keeps losing the runs of other tasks too.
+    ///
+    /// Returns the run's holder, if the run was still one of the task's inputs.
+    pub fn input_lost(
+        &mut self,
+        execution: &mut Execution,
+        task: TaskId,
+        worker: WorkerIdx,
+        error: &TaskError,
+        now: Duration,
+    ) -> Result<Option<WorkerIdx>, Failure> {
+        let &TaskError::RunLost { holder, run, .. } = error else { return Ok(None) };
+        let Some((input, holder)) = find_input(execution, task, holder, run) else { return Ok(None) };
+        let error = error.to_string();
+        lineage::delete(execution, vec![input], now);
+        let earlier_holders = self.exclusions.holders_of_lost_runs();
+        if !earlier_holders.is_empty() {
+            earlier_holders
+                .into_iter()
+                .chain([holder])
+                .for_each(|it| self.run_checks.request(execution, it, now));
+        }
+        if self.exclusions.keeps_losing_runs(holder, now) {
+            self.retries.forget_lost_runs(holder);
+        } else {
+            self.retry(execution, input, holder, FailureCause::RunLost, &error, now)?;
+        }
+        self.exclusions.record(Symptom::LostRun(input), worker, Some(holder), &error, now);
+        Ok(Some(holder))
+    }
+
+    /// Recomputes the runs that their holder has found lost. Its earlier losses were then not their tasks' fault either.
+    pub fn runs_checked(
+        &mut self,
+        execution: &mut Execution,
+        holder: WorkerIdx,
+        lost: &[AttemptId],
+        now: Duration,
+    ) {
+        if !lost.is_empty() {
+            self.retries.forget_lost_runs(holder);
+        }
+        self.run_checks.ended(execution, holder, lost, now);
+    }
+
+    /// Recomputes all the inputs of a task whose attempt has failed for a lost one, if many more are probably lost.
+    pub(super) fn discard_doubtful_inputs(
+        &mut self,
+        execution: &mut Execution,
+        task: TaskId,
+        holder: WorkerIdx,
+        now: Duration,
+    ) {
+        let holders = self.holders_of_lost_inputs.entry(task).or_default();
+        holders.insert(holder);
+        // If most workers keep losing runs, the first would be lost again before the last had been recomputed.
+        if holders.len() >= MAX_HOLDERS_OF_LOST_INPUTS
+            && !self.exclusions.are_losses_widespread(&execution.workers)
+        {
+            holders.clear();
+            lineage::invalidate_inputs(execution, task, now);
+        }
+    }
+
+    pub(super) fn handle_unavailable_input(
+        &mut self,
+        execution: &mut Execution,
+        failed: &FailedAttempt,
+        error: &str,
+        now: Duration,
+    ) -> Result<(), Failure> {
+        let &FailedAttempt { task, worker, started } = failed;
+        execution.workers[worker].back_off(now);
+        let expected = speculation::expected_time(&self.job, &execution.graph, task);
+        let has_waited = now >= started + expected + LONG_WAIT_FOR_INPUT;
+        let failures = if has_waited { FAILURES_PER_LONG_WAIT } else { 1 };
+        (0..failures)
+            .try_for_each(|_| self.retry(execution, task, worker, FailureCause::InputUnavailable, error, now))
+    }
+}
+
+/// Returns the input task of `reader` that produced this run, and the run's holder.
+fn find_input(
+    execution: &Execution,
+    reader: TaskId,
+    holder: WorkerId,
+    run: AttemptId,
+) -> Option<(TaskId, WorkerIdx)> {
+    let holder = execution.workers.find(holder)?;
+    let graph = &execution.graph;
+    let input = graph.input_runs(reader).find(|&input| graph.accepted(input) == Some((holder, run)))?;
+    Some((input, holder))
+}

@@ -1,0 +1,307 @@
+//! An attempt's life: choosing and describing it, and checking and accepting its output.
+
+use std::time::Duration;
+
+use tidewater_types::{
+    AttemptId, ByteCount, Failure, RunConsumer, StageId, TaskDescription, TaskError, TaskOutput, TaskStats,
+    WorkerId,
+};
+
+use super::JobScheduler;
+use crate::adoption::AdoptionDecision;
+use crate::dispatch::Dispatcher;
+use crate::faults::FailedAttempt;
+use crate::graph::TaskState;
+use crate::ids::{TaskId, WorkerIdx};
+use crate::{batching, holders, lineage, preemption, redirects, speculation, splitting, waves};
+
+impl JobScheduler {
+    /// Adopts output that a worker holds from before its present session, if it matches a task. A merged run of an
+    /// earlier leader that is reported after the scheduler has started seldom matches, because its inputs are in new
+    /// batches by then.
+    pub fn adopt(&mut self, worker: WorkerId, output: TaskOutput, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        self.consider_output(worker, output, true, now);
+    }
+
+    /// Returns the next task for a worker. `is_queued` says that all of the worker's slots are busy, so the
+    /// task would wait behind a running one.
+    ///
+    /// After `None`, ask again when one of the worker's attempts ends, or on [`SchedulerAction::Wake`].
+    pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<TaskDescription> {
+        self.start(now);
+        let index = self.execution.workers.find(worker)?;
+        // A job that has succeeded still records who is idle, because a loss before its commit makes it run again.
+        let can_take_task = self.outcome.is_none() && self.execution.workers[index].can_take_task(now);
+        let mut task = can_take_task.then(|| self.choose_task(index, is_queued, now)).flatten();
+        while let Some(whole) = task
+            && splitting::split_for_idle_slots(&mut self.execution, whole, now)
+        {
+            self.metrics.count_start(&self.job, &mut self.execution.graph, whole, now);
+            self.execution.graph.mark_started(whole);
+            task = self.choose_task(index, is_queued, now);
+        }
+        self.execution.workers[index].record_request(is_queued, task.is_some(), now);
+        let description = self.start_attempt(task?, index, is_queued, now);
+        redirects::attempt_started(&mut self.execution, task?, index, now);
+        Some(description)
+    }
+
+    /// Records a successful attempt. It is safe to repeat a report, and to report an attempt that was
+    /// cancelled or belongs to another term.
+    pub fn attempt_succeeded(&mut self, worker: WorkerId, output: TaskOutput, now: Duration) {
+        let Some(index) = self.find_if_running(worker) else { return };
+        match self.execution.attempts.task_of(index, output.attempt) {
+            Some(task) => self.complete_attempt(task, index, output, now),
+            None => self.consider_output(index, output, false, now),
+        }
+    }
+
+    /// Records a failed attempt. Report an attempt that never reached its worker as [`TaskError::Cancelled`].
+    pub fn attempt_failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        let Some(task) = self.execution.attempts.task_of(worker, attempt) else { return };
+        let started = self.execution.end_attempt(task, worker, now).started;
+        if let TaskError::InputTooLarge { bytes_by_holder, received } = &error
+            && splitting::max_input_bytes(&self.execution, task).is_some()
+        {
+            return self.split_oversize_task(task, worker, bytes_by_holder, *received, now);
+        }
+        if let TaskError::RunLost { run, .. } = error
+            && waves::run_lost(&mut self.execution, task, run, now)
+        {
+            return self.execution.requeue_if_stopped(task, now);
+        }
+        if let TaskError::FileUnreadable { file, .. } = error
+            && self.faults.retries().confirms_unreadable_input(&self.execution.workers, task, worker)
+            && let Some(writer) = self.result.remove(file)
+        {
+            self.faults.input_replaced(task);
+            lineage::invalidate(&mut self.execution, [writer], now);
+            return self.execution.requeue_if_stopped(task, now);
+        }
+        if let Some(full) =
+            error.full_disk(self.execution.workers[worker].id).and_then(|id| self.execution.workers.find(id))
+        {
+            self.space.disk_filled(full);
+        }
+        let failed = FailedAttempt { task, worker, started };
+        if let Err(failure) = self.faults.attempt_failed(&mut self.execution, attempt, &failed, error, now) {
+            self.fail(failure);
+        }
+    }
+
+    /// Records a [`TaskError::RunLost`] of an attempt that is still running. It keeps what it has read, and is
+    /// redirected once the run has been recomputed. It is safe to repeat a report.
+    pub fn input_lost(&mut self, worker: WorkerId, attempt: AttemptId, error: &TaskError, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        let Some(task) = self.execution.attempts.task_of(worker, attempt) else { return };
+        if matches!(*error, TaskError::RunLost { run, .. } if waves::run_lost(&mut self.execution, task, run, now))
+        {
+            return;
+        }
+        if let Err(failure) = self.faults.input_lost(&mut self.execution, task, worker, error, now) {
+            self.fail(failure);
+        }
+    }
+
+    /// Records that an attempt which waits for lost input has done all that it can without it.
+    pub fn attempt_stalled(&mut self, worker: WorkerId, attempt: AttemptId, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        self.execution.attempts.record_stall(worker, attempt, now);
+    }
+
+    /// Handles output that belongs to no running attempt.
+    fn consider_output(&mut self, worker: WorkerIdx, output: TaskOutput, is_held: bool, now: Duration) {
+        if let Some(wave) = output.wave.filter(|wave| !wave.is_last) {
+            return waves::adopt(&mut self.execution, worker, wave, &output, is_held);
+        }
+        let stage = usize::from(output.stage.0);
+        if output.pass != self.execution.graph.output_pass(stage, &output.fragment).map(|pass| pass.id) {
+            return self.execution.drop_run(worker, output.attempt);
+        }
+        let decision = self.adoption.consider(&self.execution, worker, &output, is_held);
+        if matches!(decision, AdoptionDecision::Candidate | AdoptionDecision::Accept(_))
+            && output.stats.milliseconds > 0
+        {
+            self.execution.graph[stage]
+                .metrics
+                .add_to_mean(Duration::from_millis(output.stats.milliseconds.into()));
+        }
+        match decision {
+            AdoptionDecision::Ignore => {}
+            AdoptionDecision::Candidate => {
+                self.metrics.count_traffic(&mut self.execution, stage, worker, &output.stats)
+            }
+            AdoptionDecision::Accept(task) => self.accept(task, worker, output, now),
+            AdoptionDecision::AddHolder(task) => {
+                holders::add(&mut self.execution, task, worker, output.attempt, now)
+            }
+            AdoptionDecision::Drop => self.execution.drop_run(worker, output.attempt),
+        }
+    }
+
+    fn choose_task(&mut self, worker: WorkerIdx, is_queued: bool, now: Duration) -> Option<TaskId> {
+        let open_stages = self.open_stages();
+        let mut dispatcher =
+            Dispatcher { execution: &mut self.execution, balancer: &self.balancer, worker, open_stages, now };
+        dispatcher.take(self.faults.crashes(), self.faults.retries(), is_queued)
+    }
+
+    fn start_attempt(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        is_queued: bool,
+        now: Duration,
+    ) -> TaskDescription {
+        let execution = &mut self.execution;
+        let mut replicas = Vec::new();
+        if execution.graph.writes_files(task) {
+            replicas = self.result.choose_replicas(execution, &self.faults.exclusions, worker);
+        }
+        let inputs = execution.inputs_of(task);
+        self.metrics.connections.add(worker, &inputs.holders);
+        self.metrics.count_start(&self.job, &mut execution.graph, task, now);
+        let node = execution.graph[task.stage].node();
+        let fragment = execution.graph.fragments().describe(task);
+        TaskDescription {
+            input_pass: execution.graph.input_pass(task.stage).map(|pass| pass.id),
+            output_pass: execution.graph.output_pass(task.stage, &fragment).cloned(),
+            materialized: self.result.input_of(node, task.index),
+            consumer: node
+                .consumer
+                .map(|stage| RunConsumer { stage: StageId(stage as u16), first_piece: node.first_piece }),
+            job: self.job.id,
+            attempt: execution.start_attempt(task, worker, replicas.clone(), is_queued, now),
+            stage: StageId(task.stage as u16),
+            ranges: execution.graph[task.stage].ranges_of(task.index),
+            fragment,
+            wave: execution.attempts.get(task, worker).wave.as_ref().map(|it| it.wave),
+            coverage: inputs.coverage.clone(),
+            sources: inputs.sources_for(worker),
+            input_bytes: ByteCount(execution.graph.input_bytes(task)),
+            max_input_bytes: splitting::max_input_bytes(execution, task)
+                .filter(|_| execution.graph.has_inputs(task)),
+            replica_targets: replicas,
+        }
+    }
+
+    /// Handles the output of a running attempt. Output that is not exactly what was asked for fails the job.
+    fn complete_attempt(&mut self, mut task: TaskId, worker: WorkerIdx, output: TaskOutput, now: Duration) {
+        let execution = &mut self.execution;
+        let attempt = execution.end_attempt(task, worker, now);
+        let ranges = execution.graph[task.stage].ranges_of(task.index);
+        let coverage = attempt.wave.as_ref().map_or_else(|| execution.coverage(task), |wave| wave.coverage());
+        let is_same_task = usize::from(output.stage.0) == task.stage
+            && output.wave == attempt.wave.as_ref().map(|it| it.wave)
+            && output.fragment == execution.graph.fragments().describe(task);
+        let is_partial = output.coverage != coverage;
+        if !is_same_task || output.ranges != ranges || (is_partial && !attempt.may_skip) {
+            let message = format!(
+                "{} on {} was to cover {coverage} in {ranges}, but covers {} in {}",
+                self.job.describe(&execution.graph, task),
+                execution.workers[worker].id,
+                output.coverage,
+                output.ranges
+            );
+            return self.fail(Failure::internal(message));
+        }
+        let elapsed = now.saturating_sub(attempt.started);
+        let metrics = &mut execution.graph[task.stage].metrics;
+        match task.is_fragment() {
+            true => metrics.record_fragment_end(now),
+            false => metrics.record_task_time(task.index, worker, elapsed, now),
+        }
+        execution.speeds.record_run(&execution.graph, task, worker, output.stats.run_bytes.0, elapsed);
+        let stalled = speculation::stalled_attempts(execution, task, elapsed, now);
+        self.faults.attempt_succeeded(execution, task, worker, &attempt);
+        if is_partial {
+            let Some(fragment) = splitting::split_off_unread(execution, task, &output.coverage, now) else {
+                execution.drop_run(worker, output.attempt);
+                return execution.requeue_if_stopped(task, now);
+            };
+            task = fragment;
+        }
+        match attempt.wave.filter(|it| !it.wave.is_last) {
+            Some(wave) => {
+                self.metrics.count_traffic(execution, task.stage, worker, &output.stats);
+                waves::wave_ended(execution, task, worker, &wave, &output, now);
+                self.faults.task_accepted(execution, task, worker, true, now);
+            }
+            None => self.accept(task, worker, output, now),
+        }
+        if self.execution.graph.state(task) == TaskState::Running {
+            let failed = FailedAttempt { task, worker, started: attempt.started };
+            let error = "its result has too few replicas";
+            if let Err(failure) = self.faults.handle_local_error(&mut self.execution, &failed, error, now) {
+                self.fail(failure);
+            }
+        }
+        for (other, started) in stalled {
+            // A remote read says nothing about its worker.
+            if self.execution.workers[other].is_in(task.stage, self.execution.graph.group_of(task)) {
+                self.execution.speeds.record_overtaken(&self.execution.graph, task, other, now - started);
+            }
+            self.faults.count_worker_failure(
+                &mut self.execution,
+                other,
+                started,
+                "another worker ran its task far faster",
+                now,
+            );
+        }
+    }
+
+    /// Splits a task whose attempt found its input too large. If the task has lost an input meanwhile, it is
+    /// requeued instead, and its next attempt measures the input again.
+    fn split_oversize_task(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        bytes_by_holder: &[(WorkerId, ByteCount)],
+        received_bytes: ByteCount,
+        now: Duration,
+    ) {
+        let execution = &mut self.execution;
+        let traffic = TaskStats { received_bytes, ..TaskStats::default() };
+        self.metrics.count_traffic(execution, task.stage, worker, &traffic);
+        match execution.graph.has_inputs(task) {
+            true => splitting::split_oversize(execution, task, bytes_by_holder, now),
+            false => execution.requeue_if_stopped(task, now),
+        }
+    }
+
+    /// Accepts an attempt's output, unless it is part of the result and has already lost too many replicas.
+    fn accept(&mut self, task: TaskId, worker: WorkerIdx, mut output: TaskOutput, now: Duration) {
+        let execution = &mut self.execution;
+        let Some(age) = execution.graph.age_of(output.attempt) else { return };
+        if let Some(pass) = execution.graph.output_pass(task.stage, &output.fragment) {
+            output.stats.run_bytes = ByteCount((output.stats.run_bytes.0 as f64 / pass.share()) as u64);
+        }
+        // Later stages are sized from materialized files just as from runs.
+        if task.stage + 1 < execution.graph.stage_count() {
+            output.stats.run_bytes += output.files.iter().map(|file| file.size).sum();
+        }
+        if execution.graph.writes_files(task) && !self.result.add(&execution.workers, task, output.files) {
+            return;
+        }
+        let is_recomputation = execution.graph[task.stage].metrics.was_accepted(task.index);
+        self.yielded.remove(&task);
+        execution.cancel_all(task, now);
+        execution.mark_done(task, worker, output.attempt.serial, age);
+        self.metrics.count_accepted(execution, task, worker, &output.stats);
+        if execution.has_started {
+            waves::record_waits(execution, task, worker, &output.stats);
+            batching::publish_run(execution, task, output.stats.run_bytes.0, now);
+            if is_recomputation {
+                preemption::preempt_waiting_readers(execution, now);
+            }
+        }
+        self.copier.task_accepted(&self.job, execution, task, &output.stats, now);
+        self.faults.task_accepted(execution, task, worker, is_recomputation, now);
+        if self.execution.has_started {
+            self.finish_if_complete();
+        }
+    }
+}
