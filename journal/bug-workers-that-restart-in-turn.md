@@ -11,4 +11,4 @@ Bug 152, found by [the distributed audit](audit-runs.md).
 **Test.** `a_job_ends_while_the_workers_restart_in_turn` in `crates/control/control/tests/scenarios/jobs.rs`.
 
 **Faster losses** still stalled a job after that fix: on 20 real workers, a job of 13 s did not end in 55 s with a restart every 1.2 s.
-[Five more changes](ending-under-steady-losses.md) ended that. The test is `a_job_ends_while_the_whole_fleet_restarts_sooner_than_it_would_end`.
+[Five more changes](ending-under-steady-losses.md) ended that. If each restart also loses the runs, a job at that rate still takes over three times as long. The test is `a_job_ends_while_the_whole_fleet_restarts_sooner_than_it_would_end`.

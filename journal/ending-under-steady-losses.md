@@ -34,6 +34,31 @@ Every job that ended was exact. To time replaced workers, a wrapper deleted each
 
 These runs kept tasks whole at both rates. Splitting was better at the lower one, so the limit was moved between them.
 
+## On a machine that ran nothing else
+
+`9b024993` and `11871092` ran alternately, three times each, on 32 virtual cores. The new build also [places work by speed](placing-by-speed.md), and has other changes. Six cases ran side by side, each on its own
+cores. In the third pair the cores waited 470 and 624 s for their host, and in the others at most 13 s. Every job that ended was exact. A night was given up at 3.5 times the clean one.
+
+| 20 workers, over the clean night of 13 to 17 s | Target | Before | After |
+|---|---|---|---|
+| A restart every 2 s | 1.6 | 1.53, 1.60, 2.05 | 1.31, 1.12, 1.38 |
+| Every second | 2.5 | no end | 1.67, 1.62, 1.92 |
+| Every 2 s, and the runs are deleted | 1.6 | 1.46, 1.58, 1.94 | **1.90,** 1.52, **2.01** |
+| Every second, and the runs are deleted | 2.5 | no end | **no end, 3.15, no end** |
+
+| 48 workers, seconds | Before | After |
+|---|---|---|
+| Clean | 15.65, 13.30, 16.91 | 14.07, 14.32, 18.83 |
+| One loss at 20% | 14.23, 14.90, 16.53 | 14.62, 14.09, 18.94 |
+| At 30% | 14.77, 14.97, 18.03 | 15.65, 14.61, 16.53 |
+| Stored input, clean | 22.05, 20.28, 24.25 | 23.51, 21.70, 28.20 |
+| Stored input, one loss at 60% | 20.43, 21.07, cut off | 21.84, 20.22, cut off |
+
+**So restarts meet the targets, and workers that lose their runs do not.** At the lower rate those gain nothing, and nor does a single loss. The clean night with stored input was slower in all three pairs, which
+we have not traced. Splitting the last wave is the first suspect.
+
+What is left is the cost of mapping again, which is whole splits even when few ranges still need them. A recomputation that wrote only the unfinished ranges is the next step.
+
 ## Options that were not built
 
 **Pausing a reader.** Its executor holds the slot's memory, so on a small worker it would have to write about 30 MB to the disk and read them back. We estimate 0.5 s for that on
