@@ -300,7 +300,7 @@ fn a_filter_keeps_its_argument_from_the_rows_that_it_drops() {
 
 #[test]
 fn bare_columns_pass_untouched_in_any_physical_form() {
-    let query = plan("SELECT depot, lower(depot), sum(charge), max(charge * 2) FROM t GROUP BY ALL").unwrap();
+    let query = plan("SELECT depot, lower(depot), sum(charge), max(charge * 2) FROM t GROUP BY ROLLUP (depot, lower(depot))").unwrap();
     let charge = cast(&table()["charge"], &DataType::Decimal64(12, 2)).unwrap();
     let depot: ArrayRef = Arc::new(DictionaryArray::<Int32Type>::from_iter(["A", "B", "A"]));
     let batch = RecordBatch::try_from_iter([("charge", charge.clone()), ("Depot", depot.clone())]).unwrap();
