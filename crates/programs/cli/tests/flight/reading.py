@@ -176,7 +176,7 @@ def refusals():
             ("SELECT sum(tip) FROM trips", 'unknown column "tip"'),
             ("SELECT count(*) FROM nowhere", 'no table "nowhere"'),
             ("SELECT count(*) FROM 'outside/0.parquet'", "needs --allow-path"),
-            ("SELECT count(*) FROM other.trips", "tidewater.public"),
+            ("SELECT count(*) FROM other.trips", 'no table "other.trips"'),
             ("DELETE FROM trips", "read-only"),
             ("VACUUM trips", "VACUUM"),
             ("DROP TABLE trips", "read-only"),
