@@ -16,6 +16,9 @@ is a fixed amount above twice the median. The role says whether its runs are sti
 left, and each of them got a sound one excluded. Now, if a worker that was readmitted early is to blame again, no other is readmitted early for as long as it must stay out: 8,438 and 6,996 s.
 Ten times that pause gave 4,214 and 4,154 s. We kept the shorter one, because a job whose faults do pass should get its workers back soon.
 
+**Splits whose holders are all excluded.** Seed 23 of `many_lasting_broken_links_are_found_together` later took 304 s, against its limit of 300. One map task failed on reader after reader, at 18 s each.
+A task that has failed so is now raced on other workers without waiting for a local one. [An earlier trial](readmitting-workers.md) of that idea gained little, because another cause was larger then.
+
 **What stays apart.** Slowness and repeated restarts are judged by the leader, because they outlast a job.
 
 **What changes for users.** A fault that most workers share now excludes none of them. It used to exclude half.

@@ -13,7 +13,7 @@ use crate::execution::{Execution, STRAGGLER_FACTOR};
 use crate::graph::TaskGraph;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::{JobInfo, time_for};
-use crate::retry::RetryTracker;
+use crate::retry::{FailureCause, RetryTracker};
 use crate::workers::PinnedTask;
 
 /// An attempt must exceed [`STRAGGLER_FACTOR`] times its expected time by this much to be a straggler.
@@ -77,7 +77,12 @@ fn is_handicapped(execution: &Execution, task: TaskId, worker: WorkerIdx) -> boo
 }
 
 /// Pins a speculative attempt for each straggler to an idle worker, as far as there are any.
-pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], now: Duration) {
+pub fn speculate(
+    execution: &mut Execution,
+    retries: &RetryTracker,
+    stragglers: &[(TaskId, WorkerIdx)],
+    now: Duration,
+) {
     if stragglers.is_empty() {
         return;
     }
@@ -108,7 +113,10 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
         };
         // Delay scheduling: a remote attempt reads all its input over the network, so wait for a local worker that is not weak.
         let waited = now.saturating_sub(execution.attempts.get(task, slow).started);
-        if (is_remote(&at) || is_weak(&at)) && waited < execution.absence_timeout() * 2 {
+        // There is none to wait for if all holders are excluded. Then only some workers may reach one, and each try takes a timeout.
+        let seeks_a_link = execution.graph[task.stage].groups[group].slots() == 0
+            && retries.failures(task).iter().any(|failure| failure.cause == FailureCause::InputUnavailable);
+        if !seeks_a_link && (is_remote(&at) || is_weak(&at)) && waited < execution.absence_timeout() * 2 {
             continue;
         }
         let worker = free.swap_remove(at);

@@ -259,7 +259,7 @@ impl FaultTracker {
                 }
             }
         }
-        speculation::speculate(execution, &slow.stragglers, now);
+        speculation::speculate(execution, &self.retries, &slow.stragglers, now);
         let absence_timeout = execution.absence_timeout();
         for worker in execution.workers.all() {
             if execution.workers[worker].is_absent(now, absence_timeout) {
