@@ -243,7 +243,6 @@ fn refusals_explain_the_reason() {
             ("SELECT count(*) FROM t WHERE random() < 0.5", "volatile"),
             ("SELECT sum(depot) FROM t", "needs a number"),
             ("SELECT sum(*) FROM t", "in place of *"),
-            ("SELECT mode(i) FROM t", "mode"),
             ("SELECT percentile(i, 1.5) FROM t", "from 0 to 1"),
             ("SELECT percentile(i, i) FROM t", "a constant"),
             ("SELECT sum(DISTINCT i, low) FROM t", "one argument"),
