@@ -1,6 +1,7 @@
 # Counting distinct values while the map runs
 
-**This is not built.** The entry records why the simple form cannot pay, and what the form that can would need.
+**Waves are built, and miss their target.** They take a job whose disks are the limit from 1.55 times the read of its input to about 1.43.
+The target is 1.15. Where the cores are the limit they lose, so the planner chooses them by its cost model.
 
 **The problem.** On Larkspur's proportions the disk is the limit. Two workers of four cores and 1,800 MiB, with disks of 500 MB/s each way, take
 17.3 s for 384 million rows. The map takes 11.5 s, which is the time to read the input, and keeps under three of the eight cores busy. The
@@ -32,20 +33,66 @@ gain more, even from small waves.
 the map's runs, which lineage keeps, and the merged ones. Compaction would have to win that loss back first. If reads and writes share the disk's
 bandwidth, the direct exchange moves 21.8 GB, and a compacting merge at least 18, by arithmetic. We did not time that, or a bad night.
 
-## What would pay
+## What we built
 
 The last row of the table is the gain, so a wave must read the state that the earlier waves left.
 
-1. **Waves are fixed by the plan,** as intervals of splits. The task for wave *k* and range *r* reads that wave's map runs and the run of task
-   (*k* − 1, *r*). Its run covers all the splits so far, so it is a pure function of the plan, and the check of coverage is today's.
-2. **Its run has one record for each value,** with a short list of keys for each grouping set, and merged partials. No ordinary shipment had more
-   than four depots in either data set. Further keys and hot values go as pairs, as they do now. In the prototype a record took 24 bytes, and the partials
-   0.94 bytes a row if merged, or 4.3 if not.
-3. **It is an ordinary run,** so it spills when memory is short. With one row for each value it is as large as its input. The planner must then choose
-   one wave, and a task that finds so must pass its state on without rewriting it.
-4. **A state is dropped once its successor is accepted,** and must free its pages without being written. Today a stage's runs share logs, which are freed only together.
-5. **A range prefers the holder of its state, but is not tied to it.** After a loss, any worker runs one task over all the map runs so far, which is
-   today's distinct task. So a loss costs what it does today, provided that the map's runs are still written in the background.
-6. **Wave tasks take at most half of a worker's slots while it has splits,** or the disk would stand idle.
+**Waves are not stages of the plan.** Our first design made them so: the stage of wave *k* would read that wave's map runs and the runs of wave
+*k* − 1. But a state has to be freed once its successor exists, and after that one loss would repeat every wave before it. A plan also cannot
+stop making waves when the state turns out as large as the rows.
 
-Steps 1, 5 and 6 are in the scheduler, 2 is a new record kind with its own kernel, and 4 is in the runs' memory. None of them gains anything alone.
+**A wave is an early attempt at a reduce task,** made while the map still runs. It leaves a *checkpoint*: a run that stands for the map runs that it has
+read. A checkpoint is only a cache. If it is lost, the task reads the map's runs, as it would without waves, and can be split as before. So
+lineage is unchanged.
+
+- A checkpoint holds the pairs seen in each partition, the merged partials, and the pairs of hot values. Here the pairs take 1.11 GB, which is 23 bytes
+  a shipment against 150 in the map's runs. The partials take 0.43 GB.
+- Waves stop when the checkpoints fill the memory for runs.
+- Waves get slots only while the map's tasks are blocked for over 40% of their time.
+- The pages that will be read last are the first to leave memory.
+- Waves need a direct exchange and at most 16 grouping sets, and serve only `count(DISTINCT)`.
+
+## Measurements
+
+These are single runs of the job above, on a machine with a load of 40 to 150. Reading the input takes 11.2 s. Every result was exact.
+
+| Form | Seconds | GB read from disk |
+|---|---|---|
+| No waves | 17.4, 17.5 | 16.1 |
+| The first form | 19.1, 21.6 | |
+| Waves without a limit: 6.3 a range | 21.7, 23.2 | 12.3 to 12.8 |
+| As in `16f53130` | 18.0 | 14.9 |
+| With slots by blocked time, and eviction by next use. Blocked for over 15% | 18.1 | |
+| The same, over 30% | 16.0 | 13.0 |
+| The same, over 50% | 15.9 | 14.4 |
+
+We chose 40%, between the last two, and did not time it.
+
+The next runs are from an idle machine, **before** slots were divided by blocked time. The input was in the page cache by mistake, so the map was limited
+by its cores.
+
+| Setting | Without waves, seconds | With waves forced |
+|---|---|---|
+| 500 MB/s, 1.4 waves a range | 12.0, at 155 core-ns a row | 11.8, at 201 |
+| The same, 2.9 waves | | 14.8, at 257 |
+| The same, 5.6 waves | | 18.0, at 316 |
+| 250 MB/s | 22.1 | 19.3 |
+| Reads and writes share the bandwidth | 13.0 | **18.5** |
+| One worker of 16 GiB | 8.8 | **13.5** |
+
+We did not repeat the last two with the final form. We did not time the realistic data, or a bad night outside the scheduler's simulation.
+
+**On 47 machines the form of `16f53130` lost:** 77.8 s against 67.9, for 9 billion rows on workers of 1,800 MiB with disks of 125 MiB/s. The model
+had said 50 s. The checkpoints spilled 92 GB, and the map ended at 68 s instead of 45. That form had neither the division of slots nor the eviction by next use.
+
+## What is left
+
+**Each wave costs 22 to 28 core-ns for each row of the job,** where we had guessed 8. So the cores become the limit before the disk stops being one.
+The profile is flat, and about half of it is the merging of partials. Leaving the partials unmerged until the last wave would save that, but in the
+prototype they then took 4.3 bytes a row instead of 0.94.
+
+**A map task holds its slot while it waits for the disk,** and there are as many slots as cores. If local files were read ahead, waves could use the idle
+cores without leaving the disk idle.
+
+Two kernels lost on the way. Classifying the seen and the new pairs together in one hash table was slower than probing each value's short list
+of keys. And one mispredicted branch in packing the state cost 22 ns a row.
