@@ -78,10 +78,14 @@ impl DiskSpace {
         let file_bytes = files.stored_bytes(0..graph.stage_count()).0 as f64;
         let held = file_bytes + sizes.iter().map(|it| it.held).sum::<f64>();
         let expected = file_bytes + sizes.iter().map(|it| it.expected).sum::<f64>();
-        let is_full = self.is_full(execution);
+        let are_disks_full = self.is_full(execution);
+        if are_disks_full {
+            self.full.clear();
+        }
+        // If the job holds little, something else has filled the disks, and passes would not help.
+        let is_full = are_disks_full && held >= MIN_FILL_TO_PROJECT * offered;
         if is_full {
             self.trust = self.trust.min(held / offered);
-            self.full.clear();
         }
         let space = offered * self.trust;
         let is_short = expected > MAX_FILL * space && held >= MIN_FILL_TO_PROJECT * space;
