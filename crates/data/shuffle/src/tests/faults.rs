@@ -258,7 +258,9 @@ fn a_reader_reads_the_other_sources_before_it_stalls_and_checks_the_replacement(
             cluster.workers[0].fetch_spans(&task, &stats, vec![0..1, 1..2], buffers(BUFFER_BYTES), &attempt);
         let first_span = loop {
             match fetcher.next(&mut TaskStats::default()) {
-                Ok(Some(transfer)) => delivered.fetch_add(transfer.segments[0].bytes as usize, Relaxed),
+                Ok(Some(transfer)) => {
+                    delivered.fetch_add(transfer.segments.iter().map(|it| it.bytes as usize).sum(), Relaxed)
+                }
                 end => break end.map(drop),
             };
         };
