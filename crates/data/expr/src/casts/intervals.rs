@@ -12,12 +12,8 @@ pub fn parse_interval(text: &str) -> Option<IntervalMonthDayNano> {
     let mut total = [0i64; 3];
     loop {
         let sign = if text.skip(&['-']) { -1 } else { 1 };
-        let whole = text.digits();
-        let fraction = if text.skip(&['.']) { text.digits() } else { "" };
-        if whole.is_empty() && fraction.is_empty() {
-            return None;
-        }
-        let (whole, fraction) = (format!("0{whole}").parse().ok()?, format!("0.{fraction}0").parse().ok()?);
+        let whole: i64 = text.digits().parse().ok()?;
+        let fraction = if text.skip(&['.']) { format!("0.{}0", text.digits()).parse().ok()? } else { 0.0 };
         text.take_while(is_space);
         let unit = text.take_while(|it| it.is_ascii_alphabetic()).to_ascii_lowercase();
         for (total, part) in total.iter_mut().zip(parts_of(whole, fraction, &unit)?) {
