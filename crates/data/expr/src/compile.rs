@@ -52,7 +52,7 @@ pub fn compile(scalar: &ScalarExpr, input: &Schema) -> Result<PhysicalExprRef> {
 
 /// Rewrites `x = ''` and `x <> ''`. The bytes of an empty constant have no valid address, and with AVX-512 `memcmp` takes
 /// about 200 ns to read nothing from such an address.
-fn as_test_of_length(scalar: &ScalarExpr) -> Option<ScalarExpr> {
+pub(crate) fn as_test_of_length(scalar: &ScalarExpr) -> Option<ScalarExpr> {
     let ScalarExpr::Apply(comparison @ Operation::Binary(symbol), operands) = scalar else { return None };
     let is_empty = |operand: &ScalarExpr| matches!(operand, ScalarExpr::Literal(literal) if literal.value().is_ok_and(|value| value == "".into()));
     let text = match (symbol.as_str(), &operands[..]) {

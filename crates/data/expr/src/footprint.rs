@@ -63,6 +63,7 @@ impl ExpressionFootprint {
             ScalarExpr::Literal(literal) => self.expressions += COPIES * literal.bytes(),
             ScalarExpr::Apply(operation, operands) => {
                 operations.insert(operation);
+                self.expressions += crate::compile::as_test_of_length(scalar).map_or(0, |_| NODE_BYTES);
                 if let Operation::Transform(lambda) = operation {
                     self.add(lambda, operations);
                 }
