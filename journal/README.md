@@ -46,7 +46,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Compressing packed rows](compression.md) | Each block was sorted and its common keys were coded. **Superseded** by [row-format.md](row-format.md) | `3300562` |
 | [Width classes and ranks](width-classes.md) | Two bits chose the width of each number. **Superseded** by [row-format.md](row-format.md) | `eaf25c0` |
 | [Prefetching during the map stage](prefetching.md) | **Removed.** It lost every comparison on separate machines | `4052cca` |
-| [Counting distinct values while the map runs](counting-in-waves.md) | A wave is an early attempt at a reduce task, and leaves a checkpoint that is only a cache. It gains 8% where the disk is the limit, and misses its target | `16f53130` |
+| [Counting distinct values while the map runs](counting-in-waves.md) | A wave is an early attempt at a reduce task, and leaves a checkpoint that is only a cache. It gains 8% where the disk is the limit, loses on 47 machines, and is off by default | `16f53130` |
 | [A shuffle larger than the disks](passes.md) | The leader frees reduced runs, and then has the producers keep some hash ranges in each pass | `2928b726` |
 
 ## Aggregation

@@ -68,23 +68,10 @@ impl<'a> ExchangePlanner<'a> {
         self.flow.checkpoints.as_ref().expect("waves were a candidate")
     }
 
-    /// Adds waves to some candidates, if they may pay. A disk whose speed is not stated may be fast, so they then need runs that
-    /// would otherwise be read back.
-    pub(super) fn with_waves(self, mut candidates: Vec<Topology>, overrides: PlanOverrides) -> Vec<Topology> {
-        let Self { flow, cluster, .. } = self;
-        let Some(checkpoints) = flow.checkpoints.as_ref().filter(|_| candidates.contains(&Topology::Direct))
-        else {
-            return candidates;
-        };
-        let may_wait = cluster.io_limits.disk_bytes_per_s.is_some()
-            || cluster.spilled_share(self.input().stored_bytes) > 0.0;
-        let may_fit = cluster.spilled_share(checkpoints.seen_bytes) == 0.0;
-        match overrides.waves {
-            Some(true) => candidates = vec![Topology::Waves],
-            None if may_wait && may_fit => candidates.push(Topology::Waves),
-            _ => {}
-        }
-        candidates
+    /// Replaces some candidates by waves, if those were asked for and can be had.
+    pub(super) fn with_waves(self, candidates: Vec<Topology>, overrides: PlanOverrides) -> Vec<Topology> {
+        let are_possible = self.flow.checkpoints.is_some() && candidates.contains(&Topology::Direct);
+        if are_possible && overrides.waves == Some(true) { vec![Topology::Waves] } else { candidates }
     }
 
     /// Returns a number of ranges whose partials fit a task's table, and which is at most the `usual` one.
