@@ -83,7 +83,9 @@ pub(super) fn hurry_repair(cx: &ControlContext, sessions: &mut Sessions) -> bool
         return false;
     }
     let tables = &cx.catalog.tables;
-    let mut files = tables.files().filter(|(_, _, file)| is_about_to_vanish(sessions, file)).peekable();
+    let is_at_risk =
+        |file| is_about_to_vanish(sessions, file) || has_several_stopping_holders(sessions, file);
+    let mut files = tables.files().filter(|(_, _, file)| is_at_risk(file)).peekable();
     let has_any = files.peek().is_some();
     let mut by_target = BTreeMap::<WorkerId, Vec<_>>::new();
     for (file, planned) in files.filter_map(|(_, _, file)| Some((file.id, tables.move_of(file.id)?))) {
@@ -91,6 +93,16 @@ pub(super) fn hurry_repair(cx: &ControlContext, sessions: &mut Sessions) -> bool
     }
     by_target.into_iter().for_each(|(target, files)| sessions.send(target, WorkerCommand::Hurry(files)));
     has_any
+}
+
+/// A rolling restart stops one holder at a time. Several are probably machines that have been given notice, and others may
+/// be about to go without any.
+pub(super) fn has_several_stopping_holders(sessions: &Sessions, file: &TableFile) -> bool {
+    file.holders().filter(|&holder| is_stopping(sessions, holder)).count() > 1
+}
+
+pub(super) fn is_stopping(sessions: &Sessions, worker: WorkerId) -> bool {
+    sessions.get(worker).is_some_and(|it| it.is_ready() && !it.is_active())
 }
 
 /// Whether a stopping worker has a replica of the file, and no holder is known to stay. One that is silent, or has not

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{ByteCount, FileId, WorkerId};
 
-use super::graceful_shutdown::is_about_to_vanish;
+use super::graceful_shutdown::{has_several_stopping_holders, is_about_to_vanish, is_stopping};
 use super::rebalance::Rebalancer;
 use super::sessions::Sessions;
 use crate::catalog::{CatalogCommand, ReplicaMove, TableFile, TableVersion};
@@ -342,7 +342,10 @@ impl ReplicaHealth {
         let readable: Vec<_> =
             file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).collect();
         let vanishes = is_about_to_vanish(sessions, file);
-        let staying = readable.iter().copied().filter(|&holder| !vanishes && !members.is_draining(holder));
+        let several_stop = has_several_stopping_holders(sessions, file);
+        let leaves =
+            |holder| vanishes || members.is_draining(holder) || several_stop && is_stopping(sessions, holder);
+        let staying = readable.iter().copied().filter(|&holder| !leaves(holder));
         Self {
             intact: members.one_per_domain(staying).collect(),
             readable: members.one_per_domain(readable.into_iter()).count(),

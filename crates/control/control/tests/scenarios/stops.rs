@@ -123,6 +123,18 @@ fn followers_that_stop_together_in_an_idle_cluster_have_their_files_copied() {
 }
 
 #[test]
+fn a_file_is_copied_while_two_of_its_holders_serve_their_notice() {
+    let mut cluster = TestCluster::new(7);
+    let (table, holders) = save_on(&mut cluster, [1, 2, 3], 1);
+    cluster.submit(plan(50, 15_000, None));
+    cluster.run_for(SECOND);
+    holders[..2].iter().for_each(|&index| cluster.inject(index, ControlEvent::Stop { grace: GRACE }));
+    cluster.run_for(GRACE / 2);
+    holders.iter().for_each(|&index| cluster.crash(index));
+    assert!(is_on_running_workers(&cluster, &table));
+}
+
+#[test]
 fn a_new_leader_does_not_count_on_holders_that_left_before_it_led() {
     let mut cluster = TestCluster::new(7);
     let (table, holders) = save_on(&mut cluster, [1, 2, 0], 1);
