@@ -50,5 +50,5 @@ We expected smaller splits to shorten the idle ends of the map. They cut "read a
 less than the noise: the machine's load was over 200.
 
 **One night lost a saved table.** In that row's third seed, a small statement had saved a file on three of the six workers that then vanished, so the check ended
-the run, and the ratio is from the job's own time. Two of them had had 6 s of notice. Repair waited because the third holder was healthy. It should copy a file
+the run, and the ratio is from the job's own time. Two of them had had 6 s of notice. Repair waited because the third holder was healthy. It now copies a file
 as soon as two of its holders are stopping, which a rolling restart never causes. Three holders that vanish together without notice still lose a file, so members should not be spot machines.
