@@ -45,3 +45,4 @@ runs 16. So **no schedule can take under about 22 s here** with these bytes, and
 1. Do [waves](counting-in-waves.md) pay on the scale model, whose disks are slow and separate, on clean and on bad nights?
 2. Do the changes to placement and to the end of a stage remove the stragglers and the extra wave above? And how fast can these machines' network carry an all-to-all exchange by itself?
 3. Does a spot night stay within 1.5 clean ones when links and disks are separate? That needs only 16 small machines.
+4. What is the number on 800 workers of 64 MiB, with 38.4 billion rows? No code since `120d17b` has a valid clean night there, and only 200 machines can run it.
