@@ -349,6 +349,7 @@ pub struct ClusterSize {
     /// memory.
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_WORKERS)))]
     pub workers: Option<u32>,
+    // `NodeArgs::elastic` says what this gains, why it is off and when to use it. See journal/elastic-workers.md.
     /// How many of the --workers are elastic: they run tasks, but have no vote and store no tables [default: as many
     /// as before]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..i64::from(MAX_WORKERS)))]

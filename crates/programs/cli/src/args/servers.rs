@@ -76,6 +76,9 @@ pub struct NodeArgs {
     /// The addresses of some of the cluster's workers, through which this one joins it. `cluster init` founds a cluster
     #[arg(long, value_name = "ADDR,...", env = "TIDEWATER_PEERS", value_delimiter = ',')]
     pub peers: Vec<String>,
+    // With this, a job outlasts the loss of most of the machines, and commits do not slow down as the cluster grows. It is
+    // off by default because a cluster needs members to vote and to store its tables. Turn it on for spot or autoscaled
+    // machines, beside a few members that stay. See journal/elastic-workers.md.
     /// Run tasks and hold shuffle data, but have no vote and store no tables. Any number of such workers may be lost
     #[arg(long, env = "TIDEWATER_ELASTIC")]
     pub elastic: bool,
@@ -104,6 +107,8 @@ pub struct NodeArgs {
     #[arg(long, value_name = "TIME", env = "TIDEWATER_GRACE", default_value = "25s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub grace: Duration,
+    // With this, a bare majority can elect a leader after a reboot. It is off by default because an old disk could then
+    // undo a confirmed save. Turn it on for one start, if the disk is known to be current. See journal/old-disks.md.
     /// Vote immediately after a restart, without checking that the disk is not an old copy. Use it only when
     /// too few workers are left for that check: with an old disk, it can lose saved tables
     #[arg(long)]
