@@ -18,3 +18,5 @@ a subquery in it could capture its arguments' columns, so both are refused. A te
 ordinary path, and would not find macros.
 
 **The gateway** used to allow any path, because only its operator could name one. With `FROM 'path'` and `LOCATION`, its users could have read any file of its machine, so those need its `--allow-path`.
+**That alone was a mistake,** which a review found: the sample settings give every gateway the workers' `--allow-path`, so an upgrade would have opened all of it to every user. Paths in SQL now need `--paths-in-sql` too.
+The same review found that `--save` accepted the names of temporary tables, which the leader would then have dropped.

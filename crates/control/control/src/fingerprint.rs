@@ -103,7 +103,7 @@ impl RequestFingerprint {
         )))
     }
 
-    /// Returns a retry as it would be if its destination had had no swaps since the `first` try read it.
+    /// Returns a retry as it would be if its destination had had no swaps between its read and that of the `first` try.
     pub(crate) fn before_swaps(
         mut self,
         first: &Self,
@@ -111,7 +111,7 @@ impl RequestFingerprint {
     ) -> Self {
         if let Some(InputDetails { destination: Some(now), .. }) = &mut self.details
             && let Some(InputDetails { destination: Some(read), .. }) = first.details
-            && (origin(*now)..=*now).contains(&read)
+            && ((origin(*now)..=*now).contains(&read) || (origin(read)..=read).contains(now))
         {
             *now = read;
         }

@@ -71,7 +71,10 @@ impl QueryEnvironment {
 
     pub(crate) fn require(&self, access: PathAccess) -> Result<(), Failure> {
         if self.path_access < access {
-            return Err(Failure::invalid("to read this table's path, the gateway needs --allow-path"));
+            let more = if access == PathAccess::Any { " and --paths-in-sql" } else { "" };
+            return Err(Failure::invalid(format!(
+                "to read this table's path, the gateway needs --allow-path{more}"
+            )));
         }
         Ok(())
     }

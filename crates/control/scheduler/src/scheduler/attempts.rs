@@ -27,7 +27,7 @@ impl JobScheduler {
     /// Returns the next task for a worker. `is_queued` says that all of the worker's slots are busy, so the
     /// task would wait behind a running one.
     ///
-    /// After `None`, ask again when one of the worker's attempts ends, or on [`SchedulerAction::Wake`].
+    /// After `None`, ask again when one of the worker's attempts ends, or on [`crate::SchedulerAction::Wake`].
     pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<TaskDescription> {
         self.start(now);
         let index = self.execution.workers.find(worker)?;

@@ -103,6 +103,7 @@ pub enum ScansCommand {
     #[command(after_help = examples::SCANS_SAVE)]
     Save {
         /// The table's name
+        #[arg(value_parser = lasting_name)]
         name: String,
         #[command(flatten)]
         dataset: DatasetArgs,
@@ -182,7 +183,7 @@ pub struct RunArgs {
     #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
     /// Keep the result in the cluster as a table, replacing NAME atomically
-    #[arg(long, value_name = "NAME", requires = "cluster")]
+    #[arg(long, value_name = "NAME", requires = "cluster", value_parser = lasting_name)]
     pub save: Option<String>,
     #[command(flatten)]
     pub delivery: DeliveryArgs,
@@ -515,6 +516,7 @@ pub enum TableCommand {
     #[command(after_help = examples::TABLE_PUT)]
     Put {
         /// The table's name
+        #[arg(value_parser = lasting_name)]
         name: String,
         /// A file, a folder or a glob, local or in s3://
         path: String,
@@ -604,6 +606,11 @@ pub struct JobArgs {
     pub job: JobSelector,
     #[command(flatten)]
     pub target: ClusterArgs,
+}
+
+fn lasting_name(text: &str) -> Result<String, &'static str> {
+    let is_reserved = text.starts_with(tidewater_types::TEMPORARY_PREFIX);
+    if is_reserved { Err("such names are reserved for temporary tables") } else { Ok(text.into()) }
 }
 
 fn named_path(text: &str) -> Result<(String, String), &'static str> {

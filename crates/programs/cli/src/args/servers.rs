@@ -51,6 +51,11 @@ pub struct ServeArgs {
     /// Refuse every statement that writes, whoever sends it
     #[arg(long, env = "TIDEWATER_READ_ONLY")]
     pub read_only: bool,
+    // This lets users query files that no operator has named. It is off by default, because --allow-path often covers more
+    // than they may read. Turn it on if they may read all of that. See journal/names.md.
+    /// Let statements name any path under --allow-path, as in FROM 'file.parquet'
+    #[arg(long, env = "TIDEWATER_PATHS_IN_SQL", requires = "allow_paths")]
+    pub paths_in_sql: bool,
     #[command(flatten)]
     pub planning: PlanningArgs,
     #[command(flatten)]

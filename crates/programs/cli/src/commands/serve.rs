@@ -31,7 +31,13 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
     // By default the gateway reads only the tables that its operator has named, wherever they are. A local cluster has no
     // other client that could make it remember one.
     let path_access = match ClusterLocation::of(&args.cluster)? {
-        _ if !args.listener.access.allow_paths.is_empty() => PathAccess::Any,
+        _ if !args.listener.access.allow_paths.is_empty() => {
+            if args.paths_in_sql {
+                PathAccess::Any
+            } else {
+                PathAccess::Remembered
+            }
+        }
         ClusterLocation::Local(_) => PathAccess::Remembered,
         ClusterLocation::Addresses(_) => PathAccess::None,
     };

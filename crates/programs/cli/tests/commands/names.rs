@@ -58,6 +58,7 @@ fn nothing_but_drop_table_loses_a_tables_rows() {
     ] {
         run(&cluster, sql).ended_with(2, "");
     }
+    cluster.run(&["run", "SELECT 1", "--save", "tidewater_temporary_x.t"]).ended_with(2, "reserved");
     assert_ne!(cluster.run(&["run", "SELECT 2 AS n", "--save", "V"]).code, Some(0));
     assert_eq!(rows(&cluster, "SELECT count(*), min(v.n) FROM t, v"), "3,1");
 }

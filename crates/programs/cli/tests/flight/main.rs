@@ -198,4 +198,10 @@ fn a_write_whose_job_is_forgotten_is_not_reported_as_failed() {
 #[test]
 fn views_are_listed_and_a_statement_names_no_path_of_its_own() {
     check(3, &[], "names", "paths_and_views");
+    check(3, &["--allow-path", env!("CARGO_TARGET_TMPDIR")], "names", "paths_and_views");
+}
+
+#[test]
+fn an_operator_may_let_statements_name_the_allowed_paths() {
+    check(1, &["--allow-path", env!("CARGO_TARGET_TMPDIR"), "--paths-in-sql"], "names", "own_paths");
 }

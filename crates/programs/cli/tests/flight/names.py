@@ -24,3 +24,12 @@ def paths_and_views():
         (catalog,) = connection.adbc_get_objects(db_schema_filter="s").read_all().to_pylist()
         (view,) = catalog["catalog_db_schemas"][0]["db_schema_tables"]
         assert (view["table_name"], view["table_type"], view["table_columns"][0]["column_name"]) == ("v", "VIEW", "m")
+
+
+def own_paths():
+    path = os.path.abspath("shared.parquet")
+    duckdb.sql(f"COPY (SELECT 5 AS n) TO '{path}'")
+    with connect() as connection:
+        assert rows(connection, f"SELECT * FROM '{path}'") == [(5,)]
+        with raises(dbapi.Error, "allow"):
+            rows(connection, "SELECT * FROM '/elsewhere/t.parquet'")

@@ -28,7 +28,9 @@ def planners():
 def check_recovery(connection):
     # An idle planner may be kept for the next query.
     eventually("the planner to end", lambda: len(ticks := planners()) <= 1 and sum(ticks) <= 50)
+    # It must be the one that serves that query, and not one that is stuck.
     assert_equal(rows(connection, "SELECT count(*) FROM outside"), [(1,)])
+    eventually("one idle planner", lambda: len(ticks := planners()) <= 1 and sum(ticks) <= 50)
 
 
 def cancelling():

@@ -192,12 +192,19 @@ fn an_executor_ends_with_its_worker() {
 
 #[test]
 fn executors_that_are_killed_from_outside_cost_only_a_retry() {
+    kill_executors(&[]);
+    // A query with a deadline is in the log, and its result has replicas.
+    kill_executors(&["--deadline", "1h"]);
+}
+
+fn kill_executors(flags: &[&str]) {
     let cluster = Cluster::start(3);
     let pids = worker_pids(&cluster);
     let path = cluster.path("t.parquet");
     duckdb(&format!("COPY (SELECT i % 7 AS k, i // 2 AS v FROM range(20000000) t(i)) TO '{path}'"));
     let sql = "SELECT count(DISTINCT v) AS n, sum(k) AS s FROM t";
-    let job = cluster.spawn(&["run", sql, "--table", &format!("t={path}"), "--format", "csv"]);
+    let job =
+        cluster.spawn(&[&["run", sql, "--table", &format!("t={path}"), "--format", "csv"], flags].concat());
     for &worker in &pids {
         signal(eventually("an executor", || descendants(worker).pop()), Signal::KILL);
     }

@@ -55,22 +55,23 @@ fn a_struct_is_flattened_only_by_a_query_that_names_its_fields() {
     let table = format!("t={input}");
     let run = |sql: &str, flags: &[&str]| cluster.run(&[&["run", sql, "--table", &table], flags].concat());
     let named = "SELECT address.city AS \"address.city\", day FROM t";
-    for outcome in [
-        run("SELECT * FROM t", &["--output", &output]),
-        run("SELECT DISTINCT * FROM t", &["--output", &output, "--output-format=delta"]),
-        run("SELECT * FROM (SELECT * FROM t)", &["--save", "saved"]),
-        run("CREATE TABLE saved AS SELECT t.* FROM t", &[]),
-        cluster.run(&["table", "put", "saved", &input]),
-        run(
-            "SELECT 'Bodo' AS address, 2 AS day",
-            &["--output", &input, "--partition-by=day", "--replace-partitions"],
-        ),
-    ] {
-        outcome.ended_with(2, "Tidewater cannot write");
+    let replace = ["--output", &input, "--partition-by=day", "--replace-partitions"];
+    run("SELECT 'Bodo' AS address, 2 AS day", &replace).ended_with(2, "address");
+    run("SELECT DISTINCT * FROM t", &["--output", &output]).succeeded();
+    assert_eq!(
+        duckdb(&format!("SELECT typeof(address), address.city FROM '{output}/*.parquet'")),
+        ["STRUCT(city VARCHAR),Oslo"]
+    );
+    run("SELECT * FROM (SELECT * FROM t)", &["--save", "saved"]).succeeded();
+    run("CREATE TABLE created AS SELECT t.* FROM t", &[]).succeeded();
+    cluster.run(&["table", "put", "put", &input]).succeeded();
+    run(named, &["--save", "flat"]).succeeded();
+    for (table, first) in
+        [("saved", "address"), ("created", "address"), ("put", "address"), ("flat", "address.city")]
+    {
+        let printed = run(&format!("SELECT * FROM {table}"), &["--format=csv"]).succeeded().stdout;
+        assert_eq!(printed.lines().next(), Some(&*format!("{first},day")));
     }
-    run("SELECT * FROM t", &[]).succeeded();
-    run(named, &["--save", "saved"]).succeeded();
-    run("SELECT * FROM saved", &["--output", &output]).succeeded();
 }
 
 #[test]

@@ -257,6 +257,7 @@ impl QueryRun<'_> {
                 let made = count(copies.into(), "replica");
                 note(match self.is_retry {
                     true => format!("That job saved {table}, in {made}. This run did not save it again."),
+                    false if copies == 0 => format!("Saved as {table}."),
                     false => format!("Saved as {table}, in {made}."),
                 });
                 warn_of_single_replica(copies as usize);
