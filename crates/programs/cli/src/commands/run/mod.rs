@@ -3,6 +3,7 @@
 mod retries;
 mod steps;
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -31,7 +32,6 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
     if args.events {
         events::enable();
     }
-    let script = read_script(&args);
     let interrupts = Interrupts::listen()?;
     if args.cancel_on_eof {
         interrupts.raise_at_end_of_input();
@@ -43,9 +43,16 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         .for_user(user_name().as_deref(), args.priority);
     tracker.set_sql(args.sql.as_deref().unwrap_or_default());
     tracker.set_table(args.save.as_deref());
-    let monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery))?;
+    let mut monitor = JobMonitor::without_output(name.id, std::mem::take(&mut args.delivery))?;
     let save = args.save.take();
     let time_zone = args.planning.time_zone.take();
+    // The options for the result apply to the last statement, but are checked before the first one runs.
+    let script = interrupts
+        .guard(async {
+            monitor.check_output().await?;
+            read_script(&args).await
+        })
+        .await;
     let statements = script.as_deref().ok().and_then(|script| split_script(script).ok()).unwrap_or_default();
     let mut _workers = None;
     if args.cluster.is_none() && statements.len() > 1 && statements.into_iter().any(defines_names) {
@@ -92,14 +99,14 @@ fn user_name() -> Option<String> {
     std::env::var("USER").ok().filter(|name| !name.is_empty())
 }
 
-fn read_script(args: &RunArgs) -> Result<String> {
-    Ok(match &args.file {
-        Some(path) if path == Path::new("-") => {
-            std::io::read_to_string(std::io::stdin()).map_err(invalid_path(path))?
-        }
-        Some(path) => std::fs::read_to_string(path).map_err(invalid_path(path))?,
-        None => args.sql.clone().unwrap_or_default(),
-    })
+async fn read_script(args: &RunArgs) -> Result<String> {
+    let Some(path) = args.file.clone() else { return Ok(args.sql.clone().unwrap_or_default()) };
+    let reading = tokio::task::spawn_blocking(move || {
+        let is_input = path == Path::new("-");
+        let text = if is_input { io::read_to_string(io::stdin()) } else { std::fs::read_to_string(&path) };
+        text.map_err(invalid_path(&path))
+    });
+    Ok(reading.await.map_err(io::Error::from)??)
 }
 
 /// Runs one statement.
@@ -130,8 +137,6 @@ struct QueryRun<'a> {
 
 impl QueryRun<'_> {
     async fn run_script(&mut self, script: Result<String>, interrupts: &Interrupts) -> Result<()> {
-        // The options for the result apply to the last statement, but are checked before the first one runs.
-        interrupts.guard(self.monitor.check_output()).await?;
         check_table_names(&self.args.tables)?;
         let sql = script?;
         let statements = split_script(&sql)?;
