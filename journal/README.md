@@ -269,7 +269,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [A second, realistic kind of scans](realistic-scans.md) | Compute bursts, duplicates and late rows from each row's position | |
 | [The spot night as one command](spot-night.md) | Every machine derives the same events from a seed. Traces of its nights show what notice and a slow worker cost | |
 | [Views, macros, schemas and temporary tables](names.md) | Each is text or an ordinary table, so nothing has a second way to run | |
-| [Losses on 47 machines](losses-on-47-machines.md) | What a loss costs at scale, and where a clean night goes | |
+| [Losses on 47 and on 200 machines](losses-on-47-machines.md) | The gains of one machine mostly did not carry over. Waves lose, and on 800 workers the leader passed its cap | |
 | [Version 0.2.0 on one machine](release-benchmark.md) | Every run against 0.1.0, the baseline and DuckDB. Two targets were met, and four were missed | `7149c409` |
 | [Earlier benchmark results](earlier-benchmarks.md) | The published runs from before the present row format. **Superseded** by [docs/benchmarks.md](../docs/benchmarks.md) | `74383c9` |
 | [Realistic wide workloads](wide-workloads.md) | Add seven queries over 40 columns that Spark writes, and two more engines | `0ce3dde` |

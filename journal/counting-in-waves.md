@@ -1,7 +1,7 @@
 # Counting distinct values while the map runs
 
 **Waves are built, and miss their target.** They take a job whose disks are the limit from 1.55 times the read of its input to about 1.43.
-The target is 1.15. Where the cores are the limit they lose, so the planner chooses them by its cost model.
+The target is 1.15. Where the cores are the limit they lose, and [so they did on 47 machines](losses-on-47-machines.md#waves-on-the-scale-model). The planner at first chose them by its cost model, and now only if asked.
 
 **The problem.** On Larkspur's proportions the disk is the limit. Two workers of four cores and 1,800 MiB, with disks of 500 MB/s each way, take
 17.3 s for 384 million rows. The map takes 11.5 s, which is the time to read the input, and keeps under three of the eight cores busy. The
