@@ -1,6 +1,6 @@
 //! The kernels from which the functions of arrays, maps and structs are put together.
 //!
-//! Most take a list of conditions, which a [lambda](crate::lambda) has computed. So `array_contains` and a lookup in a map compare
+//! Most take a list of conditions, which a lambda has computed. So `array_contains` and a lookup in a map compare
 //! their elements by the same rules as `=`.
 
 use std::sync::Arc;
