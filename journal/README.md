@@ -87,7 +87,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [A join, a sort and a window in fixed memory](row-operators.md) | Plain columns, a hybrid hash join, a radix sort of packed keys, and cursors over a buffer that spills | |
 | [Arrays, maps and structs](nested-values.md) | Arrow's arrays in batches, and one comparable byte string inside operators | |
 | [The worst gaps of TPC-H and TPC-DS](faster-joins.md) | Prune by a broadcast's keys, do first the joins that drop rows, and distrust a sample's count of groups | |
-| [One sorter](one-sorter.md) | Sort encoded rows as two columns of bytes, and delete their own sorter | |
+| [One sorter](one-sorter.md) | Sort encoded rows as two columns of bytes. **Reverted:** the largest keys ran out of memory | |
 | [Hot keys of joins and windows](hot-rows.md) | Spread probe rows and copy build rows, with witnesses for an outer build side. Cut a partition into segments, with carries from its producers | |
 | [The session's time zone](time-zones.md) | Put the zone into the type of each instant | |
 | [INSERT INTO](inserting-rows.md) | Add the files to the table's current version, and check the save's mode at its commit | |

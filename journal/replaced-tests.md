@@ -143,12 +143,13 @@ A second reader judged every test that changed between `7183a4f0` and `823a4f0f`
 |---|---|---|
 | The simulator's scenarios with `has_small_runs`, such as `copies_of_runs_keep_every_promise` and `jobs_succeed_while_one_worker_after_another_restarts` | Each disk reports 640,000 MiB free in place of 10,000. The model was wrong, since it stored more than it reported, and these tests need the room to go on making copies. But no scenario replaced the ones that had reached passes. Only the scheduler's own model now aims faults at passes, with no steady losses | Run the same seeds with 10,000 MiB as well, and require that passes occur. If a job then does not end under steady losses, the fault is in the scheduler, which makes no copies during passes |
 | Flight's `check_recovery` | It required that no planner is left, which is wrong now that the gateway keeps one. It now accepts one with up to 50 ticks, at any single moment. That still catches a spinning planner. It misses one that survives a panic or a failed allocation, and is stuck or holds its memory | Require that the survivor has at most 48 MiB of private memory and gains no ticks, and that there is still only one planner after the next query |
-| The sorter's `every_merge_pass_reports_progress` | The bound went from a report for every 8 KiB spilled to one for every 32 KiB. Yet a block is still about a page, and now reports twice. So the first pass alone should meet the bound, even if no merge reports | Divide by 4,096 again. To make up for the second report, leave out the `/ 2` too |
-| The sorter's `spills.len() < 40` | Deleted with the field. Nothing there checks that open files stay few | The same assertion on the `runs` of `Sorter` |
 | `executors_that_are_killed_from_outside_cost_only_a_retry` | Unchanged, but its query is now unlogged: the same query reported one copy. So no executor dies in a job that replicates its result, and a lost job would run again unnoticed | Run it with `--deadline 1h` too |
 
 The same holds for any other test that only prints a small result. Where such a query shows that a cluster has recovered, it no longer shows that a job can be committed or a result
 replicated. `--deadline 1h` restores that. The audit's jobs from the command line all have `--save` or `--output`, and a statement with an earlier job is always logged, so the tests of those are as before.
+
+Two checks of the encoded sorter were weaker too: `every_merge_pass_reports_progress` asked for a quarter of the reports, and `spills.len() < 40` was deleted.
+[That change was reverted](one-sorter.md#why-it-was-reverted), so both are as before, and `a_flipped_bit_is_an_error` is back.
 
 One new test is lenient from the start. `faults_during_passes_never_change_the_answer_of_a_graph` lets 2% of its jobs reach their time limit, [as its entry says](passes.md#what-is-left).
 
@@ -160,7 +161,6 @@ One new test is lenient from the start. `faults_during_passes_never_change_the_a
 | `a_job_ends_while_the_whole_fleet_restarts_sooner_than_it_would_end` | It lost its `should_panic`, and has the same faults and limit |
 | The tests of `nightly.sh` | They read the statement's `state` in place of `job_state`, which asks more |
 | `a_large_request_takes_back_the_memory_that_a_task_borrowed_and_the_task_starts_again`, and the loan's unit test | Deleted with [the loan](lending-idle-memory.md#why-it-was-removed), which was never released. The test of promise 3.5 is unchanged |
-| The encoded sorter's `a_flipped_bit_is_an_error` | Deleted with its file format. `a_flipped_bit_is_a_fault_of_the_worker` flips the same bit in the format that it now uses |
 | `a_job_ends_with_its_client_or_its_gateway` | `--max-long-queries 0` keeps the single permit on which it relies |
 | The models of the simulator and the scheduler | They now report stalls, as a real reader does. The new workloads are off in the old scenarios |
 | The random window functions | They leave out only new aggregates, of bitmaps and bytes |

@@ -64,4 +64,5 @@ span matters more than any kernel, and the planner now cuts a range into partiti
 ## What is left
 
 - The lists of spilled blocks take 16 to 32 bytes for each block, outside the budget. That is a few MiB for each 10 GB that one small task spills.
+- Ordered aggregations and partitioned exports still use the older sorter of encoded rows.
 - Spills are written and read on the task's thread, which waits for the disk.

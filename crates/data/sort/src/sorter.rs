@@ -15,9 +15,6 @@ use crate::runs::{Merge, SortedRun};
 use crate::top::{Thresholds, TopFilter};
 
 const MAX_FAN_IN: usize = 64;
-/// Each block waits for the disk. So with little memory, larger blocks are worth a smaller fan-in.
-const MIN_BLOCK_BYTES: usize = 64 << 10;
-const MIN_BLOCKS_IN_MEMORY: usize = 24;
 /// The thresholds may take this share of the memory, and so may those that will replace them.
 const THRESHOLDS_SHARE: usize = 32;
 /// After pruning has kept most rows, the buffer grows by this factor before the next try.
@@ -110,11 +107,6 @@ impl<'a> Sorter<'a> {
         Ok(())
     }
 
-    /// For some partitions, a row after which none is kept.
-    pub(crate) fn thresholds(&self) -> Option<&Rows> {
-        self.thresholds.as_ref().map(|thresholds| &thresholds.rows)
-    }
-
     pub fn finish(mut self) -> Result<Sorted<'a>, TaskError> {
         if self.runs.is_empty() {
             return Ok(self.sort_buffer(false));
@@ -201,10 +193,7 @@ impl<'a> Sorter<'a> {
 
     fn write_run(&mut self, mut sorted: Sorted, level: u32) -> Result<(), TaskError> {
         // A merge needs about three times the size of each run's block.
-        let memory = self.workspace.memory();
-        let usual = self.workspace.with_memory(memory / 3).block_limit();
-        let bytes = usual.bytes.max(MIN_BLOCK_BYTES.min(memory / MIN_BLOCKS_IN_MEMORY));
-        let limit = SizeLimit { rows: bytes / size_of::<u64>(), bytes };
+        let limit = self.workspace.with_memory(self.workspace.memory() / 3).block_limit();
         let mut run = SortedRun::new(&Rows::empty(&self.schema)?, level, &self.workspace)?;
         while let Some(block) = sorted.next_rows(limit)? {
             run.push(&block, &self.workspace)?;

@@ -23,7 +23,7 @@ pub struct TopFilter {
 }
 
 pub struct Thresholds {
-    pub rows: Rows,
+    rows: Rows,
     order: RowOrder,
     partition: Vec<usize>,
     keys: Rows,

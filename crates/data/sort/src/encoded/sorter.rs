@@ -1,43 +1,65 @@
-//! A [`Sorter`] of keys and payloads.
+//! The external merge sort (Knuth, TAOCP volume 3, section 5.4).
+//!
+//! Rows collect in a buffer, which is sorted and spilled when it is full. Whenever a fan-in of spills have been
+//! through the same number of merges, they are merged again, so few files are ever open.
+//!
+//! With a limit of k, the k-th row of any sorted buffer is a *threshold*. No row at or beyond it can be among the
+//! first k, so such rows are dropped on arrival. A small limit therefore costs about one comparison for each row.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::io;
+use std::path::{Path, PathBuf};
 
-use arrow::array::{Array, AsArray, BinaryArray};
-use arrow::datatypes::{DataType, Field, Schema};
-use tidewater_batch::{Workspace, batch_of};
-use tidewater_expr::relation::SortColumn;
+use arrow::array::{Array, BinaryArray, BinaryBuilder};
+use tidewater_sys::{ALIGN, align_down};
 use tidewater_types::{ByteCount, Failure, TaskError};
 
-use crate::{Sorted, Sorter};
+use super::buffer::SortBuffer;
+use super::merge::KWayMerge;
+use super::row::{OwnedSortRow, SortRow};
+use super::spill::{SortSpill, SpillWriter};
 
 const MIN_MEMORY: usize = 64 << 10;
-/// A row may take the memory divided by this, because a merge holds several copies of it.
+const MAX_BLOCK_BYTES: usize = 1 << 20;
+const MAX_FAN_IN: usize = 64;
+/// Below this many rows, updating the threshold costs more than it saves.
+const MIN_ROWS_TO_PRUNE: usize = 1024;
+/// A row may take the memory divided by this. A merge holds two rows, besides the threshold and the batch that it
+/// fills.
 const ROW_SHARE: usize = 5;
 
 pub struct ExternalSorter<'a> {
-    sorter: Sorter<'a>,
-    workspace: Workspace<'a>,
+    report_progress: Box<dyn Fn() + 'a>,
+    limit: usize,
+    memory: usize,
     max_row_bytes: usize,
-}
-
-/// The rows in order, as batches of keys and payloads.
-pub struct SortedBatches<'a> {
-    sorted: Sorted<'a>,
-    workspace: Workspace<'a>,
+    temp_dir: PathBuf,
+    buffer: SortBuffer,
+    threshold: Option<OwnedSortRow>,
+    /// Each spill, with the number of merges that it has been through. Those with the fewest come last.
+    spills: Vec<(u32, SortSpill)>,
+    max_key_bytes: usize,
+    max_payload_bytes: usize,
+    spilled_bytes: u64,
 }
 
 impl<'a> ExternalSorter<'a> {
     /// Keeps the first `limit` rows, which is a query's offset plus its limit. Spills go in `temp_dir`.
+    /// A merge takes a time that grows with all rows so far, so it calls `report_progress` for each block.
     pub fn new(limit: Option<u64>, memory: usize, temp_dir: &Path, report_progress: impl Fn() + 'a) -> Self {
-        let workspace = Workspace::new(memory.max(MIN_MEMORY), temp_dir, report_progress);
-        let schema = Schema::new(vec![Field::new("", DataType::Binary, true); 2]).into();
-        let key = SortColumn { column: 0, descending: false, nulls_first: true };
-        let mut sorter = Sorter::new(schema, &[key], &workspace).expect("bytes can be sorted");
-        if let Some(limit) = limit {
-            sorter = sorter.with_limit(limit);
+        let memory = memory.max(MIN_MEMORY);
+        Self {
+            report_progress: Box::new(report_progress),
+            limit: limit.map_or(usize::MAX, |limit| limit as usize),
+            memory,
+            max_row_bytes: memory / ROW_SHARE,
+            temp_dir: temp_dir.into(),
+            buffer: new_buffer(memory),
+            threshold: None,
+            spills: Vec::new(),
+            max_key_bytes: 0,
+            max_payload_bytes: 0,
+            spilled_bytes: 0,
         }
-        Self { sorter, workspace, max_row_bytes: memory.max(MIN_MEMORY) / ROW_SHARE }
     }
 
     /// Accepts rows of this size, even if they exceed their share of the memory. The caller must have set memory aside
@@ -48,47 +70,201 @@ impl<'a> ExternalSorter<'a> {
 
     /// No row with a greater key than this can be among the first.
     pub fn threshold_key(&self) -> Option<&[u8]> {
-        self.sorter.thresholds().map(|rows| rows.columns[0].strings().get(0))
+        self.threshold.as_ref().map(|threshold| threshold.row().key)
     }
 
     /// Whether each of these rows is small enough to be pushed.
     pub fn accepts(&self, keys: &BinaryArray, payloads: &BinaryArray) -> bool {
-        largest_row(keys, payloads) <= self.max_row_bytes
+        rows(keys, payloads).all(|row| row.bytes() <= self.max_row_bytes)
     }
 
     pub fn push(&mut self, keys: &BinaryArray, payloads: &BinaryArray) -> Result<(), TaskError> {
-        if !self.accepts(keys, payloads) {
+        for row in rows(keys, payloads) {
+            if self.limit == 0 || self.threshold.as_ref().is_some_and(|threshold| row >= threshold.row()) {
+                continue;
+            }
+            self.check_row_size(row)?;
+            if self.buffer.len() >= self.limit.saturating_mul(2).max(MIN_ROWS_TO_PRUNE) {
+                self.sort();
+                self.buffer.compact();
+            }
+            if !self.buffer.can_fit(row) && self.buffer.len() > 0 {
+                self.spill().map_err(disk_error)?;
+            }
+            self.buffer.push(row);
+        }
+        Ok(())
+    }
+
+    /// The rows in order, as small batches of keys and payloads.
+    pub fn finish(mut self) -> Result<SortedBatches, TaskError> {
+        let remaining_rows = self.limit;
+        let batch_bytes = block_bytes(self.memory);
+        if self.spills.is_empty() {
+            self.buffer.sort(self.limit);
+            return Ok(SortedBatches {
+                source: SortedRows::Memory(self.buffer, 0),
+                remaining_rows,
+                batch_bytes,
+                spilled_bytes: 0,
+            });
+        }
+        let merge = self.last_merge().map_err(disk_error)?;
+        Ok(SortedBatches {
+            source: SortedRows::Disk(merge),
+            remaining_rows,
+            batch_bytes,
+            spilled_bytes: self.spilled_bytes,
+        })
+    }
+
+    fn check_row_size(&mut self, row: SortRow) -> Result<(), Failure> {
+        if row.bytes() > self.max_row_bytes {
             return Err(Failure::data(format!(
                 "a row of the result takes {} with its sort key, but the memory cap leaves room to sort rows of {}: \
                  raise --memory, or leave out ORDER BY and LIMIT",
-                ByteCount(largest_row(keys, payloads) as u64),
+                ByteCount(row.bytes() as u64),
                 ByteCount(self.max_row_bytes as u64),
-            ))
-            .into());
+            )));
         }
-        self.sorter.push(&batch_of(keys.len(), vec![Arc::new(keys.clone()), Arc::new(payloads.clone())]))
+        self.max_key_bytes = self.max_key_bytes.max(row.key.len());
+        self.max_payload_bytes = self.max_payload_bytes.max(row.payload.len());
+        Ok(())
     }
 
-    pub fn finish(self) -> Result<SortedBatches<'a>, TaskError> {
-        Ok(SortedBatches { sorted: self.sorter.finish()?, workspace: self.workspace })
+    fn sort(&mut self) {
+        self.buffer.sort(self.limit);
+        if let Some(last) = self.buffer.row(self.limit - 1)
+            && self.threshold.as_ref().is_none_or(|threshold| last < threshold.row())
+        {
+            self.threshold = Some(last.into());
+        }
+    }
+
+    fn spill(&mut self) -> io::Result<()> {
+        self.sort();
+        let mut writer = SpillWriter::new(&self.temp_dir, block_bytes(self.memory))?;
+        (0..).map_while(|position| self.buffer.row(position)).try_for_each(|row| writer.push(row))?;
+        // A new buffer takes no memory until it is used, which leaves all of it to the merges.
+        self.buffer = new_buffer(self.memory);
+        self.add_spill(0, writer)?;
+        (self.report_progress)();
+        let fan_in = self.fan_in();
+        while let Some(first) = self.spills.len().checked_sub(fan_in)
+            && self.spills[first].0 == self.spills[first + fan_in - 1].0
+        {
+            self.merge_last(fan_in)?;
+        }
+        Ok(())
+    }
+
+    fn last_merge(&mut self) -> io::Result<KWayMerge> {
+        self.spill()?;
+        let fan_in = self.fan_in();
+        while self.spills.len() > fan_in {
+            self.merge_last(fan_in.min(self.spills.len() - fan_in + 1))?;
+        }
+        KWayMerge::new(self.spills.drain(..).map(|(_, spill)| spill))
+    }
+
+    fn merge_last(&mut self, count: usize) -> io::Result<()> {
+        let first = self.spills.len() - count;
+        let merges = self.spills[first].0 + 1;
+        let mut merge = KWayMerge::new(self.spills.drain(first..).map(|(_, spill)| spill))?;
+        let mut writer = SpillWriter::new(&self.temp_dir, block_bytes(self.memory))?;
+        let mut unreported_bytes = 0;
+        for _ in 0..self.limit {
+            let Some(row) = merge.first() else { break };
+            unreported_bytes += row.bytes();
+            if unreported_bytes >= block_bytes(self.memory) {
+                (self.report_progress)();
+                unreported_bytes = 0;
+            }
+            writer.push(row)?;
+            merge.advance()?;
+        }
+        self.add_spill(merges, writer)
+    }
+
+    fn add_spill(&mut self, merges: u32, writer: SpillWriter) -> io::Result<()> {
+        let (spill, bytes) = writer.finish()?;
+        self.spills.push((merges, spill));
+        self.spilled_bytes += bytes;
+        Ok(())
+    }
+
+    /// Each input needs a block and a row. The output and the threshold each need no more than that.
+    fn fan_in(&self) -> usize {
+        let each = block_bytes(self.memory) + self.max_key_bytes + self.max_payload_bytes;
+        (self.memory / each).saturating_sub(2).clamp(2, MAX_FAN_IN)
     }
 }
 
-fn largest_row(keys: &BinaryArray, payloads: &BinaryArray) -> usize {
-    (0..keys.len()).map(|row| keys.value(row).len() + payloads.value(row).len()).max().unwrap_or(0)
+fn rows<'a>(keys: &'a BinaryArray, payloads: &'a BinaryArray) -> impl Iterator<Item = SortRow<'a>> {
+    (0..keys.len()).map(|at| SortRow { key: keys.value(at), payload: payloads.value(at) })
 }
 
-impl SortedBatches<'_> {
+fn block_bytes(memory: usize) -> usize {
+    (align_down(memory as u64 / 32) as usize).clamp(ALIGN, MAX_BLOCK_BYTES)
+}
+
+/// The buffer leaves memory for an outgoing block or batch, and for the threshold or that batch's last row.
+fn new_buffer(memory: usize) -> SortBuffer {
+    SortBuffer::new(memory - memory / ROW_SHARE - 2 * block_bytes(memory))
+}
+
+fn disk_error(error: io::Error) -> TaskError {
+    TaskError::Local(format!("cannot sort on this worker's disk: {error}"))
+}
+
+pub struct SortedBatches {
+    source: SortedRows,
+    remaining_rows: usize,
+    batch_bytes: usize,
+    spilled_bytes: u64,
+}
+
+enum SortedRows {
+    /// The sorted buffer, and the position of the next row.
+    Memory(SortBuffer, usize),
+    Disk(KWayMerge),
+}
+
+impl SortedBatches {
+    /// The bytes that the sort wrote to disk, over all passes.
     pub fn spilled_bytes(&self) -> u64 {
-        self.workspace.spilled_bytes()
+        self.spilled_bytes
     }
 }
 
-impl Iterator for SortedBatches<'_> {
+impl Iterator for SortedBatches {
     type Item = Result<(BinaryArray, BinaryArray), TaskError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        Some(self.sorted.next()?.map(|rows| [0, 1].map(|at| rows.column(at).as_binary().clone()).into()))
+        let mut keys = BinaryBuilder::new();
+        let mut payloads = BinaryBuilder::new();
+        let mut bytes = 0;
+        while self.remaining_rows > 0 && bytes < self.batch_bytes {
+            let row = match &self.source {
+                SortedRows::Memory(buffer, position) => buffer.row(*position),
+                SortedRows::Disk(merge) => merge.first(),
+            };
+            let Some(row) = row else { break };
+            keys.append_value(row.key);
+            payloads.append_value(row.payload);
+            bytes += row.bytes();
+            self.remaining_rows -= 1;
+            match &mut self.source {
+                SortedRows::Memory(_, position) => *position += 1,
+                SortedRows::Disk(merge) => {
+                    if let Err(error) = merge.advance() {
+                        self.remaining_rows = 0;
+                        return Some(Err(disk_error(error)));
+                    }
+                }
+            }
+        }
+        (bytes > 0).then(|| Ok((keys.finish(), payloads.finish())))
     }
 }
 
@@ -107,6 +283,7 @@ mod tests {
         for batch in rows.chunks(100) {
             let keys = BinaryArray::from_iter_values(batch.iter().map(|row| &row.0));
             sorter.push(&keys, &BinaryArray::from_iter_values(batch.iter().map(|row| &row.1))).unwrap();
+            assert!(sorter.spills.len() < 40);
         }
         assert_eq!(temp_dir.path().read_dir().unwrap().count(), 0);
         let mut sorted = sorter.finish().unwrap();
@@ -161,7 +338,7 @@ mod tests {
         sorter.push(&keys, &keys).unwrap();
         let spilled_bytes = sorter.finish().unwrap().spilled_bytes() as usize;
         // All but the first pass are merges, and there are at least two of them.
-        assert!(reports.get() > spilled_bytes / 2 / (MIN_MEMORY / 4), "{}", reports.get());
+        assert!(reports.get() > spilled_bytes / 2 / block_bytes(MIN_MEMORY), "{}", reports.get());
     }
 
     #[test]
