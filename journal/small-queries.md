@@ -50,3 +50,9 @@ Of the servers' processor time, about a quarter is in tasks, a fifth in planners
 - ADBC prepares each statement before it runs it, so the statement is bound twice.
 - Learning and copying key dictionaries is a fifth of the planner's time, and gains a small table little.
 - The web page's poller fetches every job's report, and the crash note reads the kernel's counters for every task.
+
+## Naming a lost job
+
+The audit once found a task that "crashed: exit status: 0" in a job that no client had named. We suspected the executor, wrongly. The job was a hostile query's, which exits on purpose.
+Its leader was killed after the first crash, and the client started again under a new id without printing the old one. A user could not have traced that line of the log either,
+so the client now names the job that it has lost. The audit is unchanged.

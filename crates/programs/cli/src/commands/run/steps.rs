@@ -66,7 +66,10 @@ impl QueryRun<'_> {
             {
                 return Err(failure.into());
             }
-            note(format!("Nothing was published, so the statement starts again: {failure}"));
+            // The cluster has no record of a lost job, so only this leads to its lines in the workers' logs.
+            let lost =
+                if query.has_lost_job(&failure) { format!(" (job {})", self.name.id) } else { String::new() };
+            note(format!("Nothing was published, so the statement starts again: {failure}{lost}"));
             if has_failed_job {
                 self.name = JobIdentity::new(None);
                 self.tracker = self.tracker.restarted(client, self.name.id).await;
