@@ -46,3 +46,9 @@ Six workers on six cores, with all files in memory. Times are of the whole comma
 | In five partitions, on a shared disk | 19.9 s | 4.5 s | 5.9 s |
 
 The price is smaller files: 180 of 4.6 MB where there were 95, since a task's input is smaller than an export's.
+
+## Two clients that complete one upload
+
+In CI, one of two concurrent retries got 403 for an upload of the job. A refused completion already looked for the object, but only once. s3s-fs forgets an upload first and
+joins its parts afterwards, so for a moment there is neither. An export never met this, as each client has its own uploads. A client now waits up to 10 s for the object of a job's upload.
+The price is that a real refusal is reported 10 s later. Probing with a new upload, as for aborts, cannot tell the two apart without publishing an object.

@@ -1,7 +1,8 @@
 //! The tasks of a job write plain rows straight to the output, which still appears whole, once, or not at all.
 
-use std::sync::Arc;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
 use crate::common::{Cluster, Signal, check_workers, descendants, duckdb, names_in, read_json, signal};
 use crate::delta_output::compare;
@@ -169,4 +170,29 @@ fn retries_complete_the_uploads_that_a_job_made() {
     check_workers(&cluster);
     check_rows(&server.path("buckets/lake/parquet"), &format!("FROM '{input}'"));
     assert_eq!(compare(&server.path("buckets/lake/delta"), &format!("FROM '{input}'")), "version 0, 0 wrong");
+}
+
+#[test]
+fn a_client_waits_for_an_upload_that_another_is_completing() {
+    let server = Server::start();
+    let cluster = server.cluster(2);
+    let input = server.path("in.parquet");
+    let table = write_input(&input, INPUT_ROWS);
+    // Each file's completion takes effect but is refused, and the next two requests do not find its object.
+    let misses = Mutex::new(HashMap::new());
+    server.proxy.set(move |head| {
+        let path = head.split([' ', '?']).nth(1).unwrap();
+        let mut misses = misses.lock().unwrap();
+        if head.starts_with("POST") && head.contains("uploadId=") && path.contains("/part-") {
+            misses.insert(path.to_owned(), 0..2);
+            return Fault::ReplaceStatus("403 Forbidden");
+        }
+        match misses.get_mut(path).and_then(Iterator::next) {
+            Some(_) => Fault::Respond("404 Not Found", String::new()),
+            None => Fault::None,
+        }
+    });
+    let run = ["run", ROWS, SPLITS, "--table", &table, "--output", "s3://lake/out", "--partition-by=day"];
+    assert!(stored_bytes(&cluster, &[&run]) < MAX_LISTING_BYTES);
+    check_rows(&server.path("buckets/lake/out"), &format!("FROM '{input}'"));
 }

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
@@ -239,7 +240,10 @@ impl S3Folder {
         let (id, parts) = upload_of(file)?;
         let url = self.folder.join_path(&file.path)?;
         if is_wanted {
-            url.complete_upload(id, parts)?;
+            match url.complete_upload(id, parts) {
+                Err(error) if self.is_of_job(&file.path) && is_completed_by_another(&url, &error) => {}
+                outcome => outcome?,
+            }
         } else {
             url.abort_upload(id);
         }
@@ -279,6 +283,16 @@ impl S3Folder {
     fn refuse(&self, why: &str) -> Failure {
         Failure::invalid(format!("the output folder {} {why}: remove it, or choose another", self.folder))
     }
+}
+
+/// Waits for the object of a job's upload that the store has refused to complete. All clients of the job share the upload,
+/// and a store may forget it as soon as one of them asks for its completion, before the object appears.
+fn is_completed_by_another(url: &S3Url, refusal: &S3Error) -> bool {
+    /// A missing permission can look the same, and is reported this much later.
+    const PATIENCE: Duration = Duration::from_secs(10);
+    let started = Instant::now();
+    let may_appear = |error: &S3Error| error.kind == S3ErrorKind::NotFound && started.elapsed() < PATIENCE;
+    refusal.kind != S3ErrorKind::Unavailable && tidewater_s3::retry_while(may_appear, || url.head()).is_ok()
 }
 
 /// Gives the files the sizes that they have in a folder. Another attempt may have published its own encoding of their rows.
