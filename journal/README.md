@@ -294,7 +294,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 ## The bugs of 0.2.0
 
 Each has its own entry, with the cost of its fix. Numbers up to 137 are those of the audit of `bdc434ae`. A bug with a higher number, or with none, was found while the fixes were checked, and some numbers are unused.
-See also [format version 11](format-version-11.md), [the checks of the promises](promise-checks.md), [the tests that were replaced](replaced-tests.md) and [what the fixes cost](cost-of-the-fixes.md).
+See also [format version 11](format-version-11.md), [the checks of the promises](promise-checks.md), [that of changes, passes and direct output](promise-check-changes.md), [the tests that were replaced](replaced-tests.md) and [what the fixes cost](cost-of-the-fixes.md).
 
 | Bug | What was wrong |
 |---|---|
