@@ -41,3 +41,9 @@ The first try at damaging staged files looked for names that end in `.parquet`, 
 Network partitions, so a deposed leader was only ever a paused one. Power cuts, S3, Iceberg, the gateway, Spark, Python, elastic workers and priorities.
 Views, macros, schemas and temporary tables. Small queries whose results outgrow their limit. The project's history checker was not run.
 Memory was sampled every 100 ms, and the logs were not examined to see how many kept runs were reused.
+
+## What was done about the findings
+
+- The overlapping retry is now recognized, whichever of the two planned first.
+- Promise 2.11 now exempts a plain INSERT into a cluster table, which has read one version and conflicted with nothing in every release. Making such an insert a swap that removes no file would serialize it. That is not built.
+- Passes that fail after faults, and the request id that a full output disk spends, are open. The README and the changelog say so.

@@ -165,3 +165,6 @@ One new test is lenient from the start. `faults_during_passes_never_change_the_a
 | The models of the simulator and the scheduler | They now report stalls, as a real reader does. The new workloads are off in the old scenarios |
 | The random window functions | They leave out only new aggregates, of bitmaps and bytes |
 | `a_malformed_plan_is_refused`, and refusals of nested columns, `DELETE`, `mode`, temporary tables, outer aggregates and defaults of `lag` | The limit was raised, or the feature exists now |
+
+**After that reading,** `executors_that_are_killed_from_outside…` also runs with a deadline, and `check_recovery` looks at the planners again after its next query. It still has no limit on an idle planner's memory.
+The simulator's seeds with small runs are not also run with the old disks, where seed 211 misses its deadline in nested passes.
