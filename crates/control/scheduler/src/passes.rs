@@ -34,7 +34,9 @@ pub struct DiskSpace {
     last_pass: PassId,
     /// The most space that the job has been offered. What is free now is less by the job's own runs.
     offered: Option<ByteCount>,
-    /// The share of that which it counts on. It falls when the disks fill all the same, and recovers with each pass.
+    /// Whether `offered` includes what the job held at the first offer. Under a new leader, that can be most of its space.
+    counts_adopted_runs: bool,
+    /// The share of `offered` which it counts on. It falls when the disks fill all the same, and recovers with each pass.
     trust: f64,
     /// The workers whose disks have been full since runs were last deleted.
     full: BTreeSet<WorkerIdx>,
@@ -53,7 +55,13 @@ struct ExchangeSize {
 
 impl DiskSpace {
     pub fn new(term: u32) -> Self {
-        Self { last_pass: PassId { term, serial: 0 }, offered: None, trust: 1.0, full: BTreeSet::new() }
+        Self {
+            last_pass: PassId { term, serial: 0 },
+            offered: None,
+            counts_adopted_runs: false,
+            trust: 1.0,
+            full: BTreeSet::new(),
+        }
     }
 
     pub fn offer(&mut self, space: ByteCount) {
@@ -72,12 +80,16 @@ impl DiskSpace {
 
     /// Starts the next pass or makes room, if either is due. Returns the stages whose runs it has deleted.
     pub fn review(&mut self, execution: &mut Execution, files: &ResultTracker, now: Duration) -> Vec<usize> {
-        let Some(offered) = self.offered.map(|bytes| bytes.0.max(1) as f64) else { return Vec::new() };
+        let Some(offered) = &mut self.offered else { return Vec::new() };
         let graph = &execution.graph;
         let sizes = ExchangeSize::all(graph);
         let file_bytes = files.stored_bytes(0..graph.stage_count()).0 as f64;
         let held = file_bytes + sizes.iter().map(|it| it.held).sum::<f64>();
         let expected = file_bytes + sizes.iter().map(|it| it.expected).sum::<f64>();
+        if !std::mem::replace(&mut self.counts_adopted_runs, true) {
+            *offered += ByteCount(held as u64);
+        }
+        let offered = offered.0.max(1) as f64;
         let are_disks_full = self.is_full(execution);
         if are_disks_full {
             self.full.clear();

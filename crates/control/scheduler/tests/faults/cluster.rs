@@ -117,6 +117,8 @@ pub struct SimCluster {
     /// The space that the scheduler is offered, and the real size of all the disks together. With that, no deletion is lost.
     pub offered_space: Option<ByteCount>,
     pub disk_size: Option<ByteCount>,
+    /// Whether each offer is less by the runs on the disks, as a real leader's is.
+    pub offers_only_free_space: bool,
     pub full_disk_errors: u32,
     /// Whether tasks report that they were blocked.
     pub waits_for_input: bool,
@@ -179,6 +181,7 @@ impl SimCluster {
             runs_read: 0,
             offered_space: None,
             disk_size: None,
+            offers_only_free_space: false,
             full_disk_errors: 0,
             waits_for_input: true,
             runs_read_at_the_end: 0,
@@ -241,7 +244,12 @@ impl SimCluster {
         let now = self.now();
         match event {
             Event::Tick => {
-                self.offered_space.into_iter().for_each(|space| self.scheduler.offer_space(space));
+                if let Some(space) = self.offered_space {
+                    let disks = self.machines.iter().filter(|_| self.offers_only_free_space);
+                    let used =
+                        disks.flat_map(|it| it.runs.values()).map(|(it, _)| it.stats.run_bytes.0).sum();
+                    self.scheduler.offer_space(ByteCount(space.0.saturating_sub(used)));
+                }
                 self.scheduler.tick(now);
                 assert!(self.scheduler.progress() >= self.progress && self.scheduler.progress() <= 1.0);
                 self.progress = self.scheduler.progress();

@@ -100,3 +100,23 @@ fn what_a_loss_takes_from_earlier_passes_is_redone_in_the_later_ones() {
         assert!(cluster.now_ms < clean.now_ms + 2 * pass_ms, "{} against {}", cluster.now_ms, clean.now_ms);
     }
 }
+
+#[test]
+fn a_new_leader_counts_the_runs_that_it_adopts_as_part_of_the_space() {
+    let members = Vec::from_iter((0..8).map(|id| member(id, id, 1)));
+    let run = |new_leader_ms: Option<u64>| {
+        let merged = Exchange { is_reduce_side_merge: true, ..exchange(64, &[(8, 8, 8)]) };
+        let mut cluster = SimCluster::new(1, &members, plan(external_table(&members, 400), vec![merged]));
+        (cluster.offered_space, cluster.disk_size) = (Some(ByteCount::mib(1000)), Some(ByteCount::mib(1000)));
+        cluster.offers_only_free_space = true;
+        new_leader_ms.into_iter().for_each(|at_ms| cluster.plan_fault(at_ms, Fault::NewLeader));
+        cluster.run().unwrap();
+        let passes = passes_of(&cluster.scheduler.report());
+        assert_eq!((passes, cluster.full_disk_errors), (vec![0; 3], 0), "a new leader at {new_leader_ms:?}");
+        cluster.now_ms
+    };
+    let clean_ms = run(None);
+    for fifth in 1..5 {
+        run(Some(clean_ms * fifth / 5));
+    }
+}
