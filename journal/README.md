@@ -81,6 +81,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Planning whole statements](whole-statements.md) | DataFusion plans the relations, our rules type the expressions, and the client runs what lies above the jobs, on several threads if that is large | |
 | [From a statement to one relational plan](one-relational-plan.md) | Unnest and optimize in an algebra of our own with column ids, and delete the client's engine | |
 | [An independent check of the one engine's answers](one-engine-review.md) | Compare with DuckDB and with 0.2.1 at once, on other engines' tests and on random plans | Five faults fixed, none of them in an operator |
+| [A check of the shortcuts, changes and names](sql-check-short-queries.md) | Read each change, aim queries at its conditions, and compare with DuckDB | Four faults fixed, none in a shortcut |
 | [Ordering joins](ordering-joins.md) | Join the pair with the smallest estimated result next, from the tables' rows alone | |
 | [Guards, under an optimizer](guards-in-one-rule.md) | A term that can fail never passes its guards. A key that can is NULL where it fails, and is checked | |
 | [Joins, unions and nested aggregations](joins-and-chains.md) | Make the chain of stages longer, let each executor scan and cache a dimension, and refuse one that does not fit | |

@@ -7,7 +7,7 @@ use std::ops::{ControlFlow, Range};
 
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Spanned, Visit};
-use datafusion_sql::sqlparser::tokenizer::Token;
+use datafusion_sql::sqlparser::tokenizer::{Span, Token};
 use tidewater_types::{Definition, Failure};
 
 use crate::parse::{MAX_SQL_BYTES, SCHEMA, TableFinder, as_path, parse_one, parse_query, table_name};
@@ -84,6 +84,8 @@ fn macro_edits(
     let tokens = tokenize(sql).map_err(|failure| plan_datafusion_err!("{failure}"))?;
     let mut edits = Vec::new();
     let calls = calls(statement);
+    let mut in_keys = CallsInKeys(Vec::new());
+    let _ = statement.visit(&mut in_keys);
     for (name, definition) in definitions {
         let Definition::Macro { parameters, body } = definition else { continue };
         let uses = parameter_uses(parameters, body)?;
@@ -96,10 +98,35 @@ fn macro_edits(
                 return plan_err!("the macro {name} takes ({}), and no other clause", parameters.join(", "));
             }
             let values = uses.iter().map(|(range, at)| (range.clone(), format!("({})", arguments[*at])));
-            edits.push((start..end, format!("({})", apply(body, values.collect())?)));
+            let text = apply(body, values.collect())?;
+            let sign = if in_keys.0.contains(&call.name.span()) && is_number(&text) { "+" } else { "" };
+            edits.push((start..end, format!("({sign}{text})")));
         }
     }
     Ok(edits)
+}
+
+/// The names of the calls in ORDER BY and GROUP BY, where a number without a sign would be a position.
+struct CallsInKeys(Vec<Span>);
+
+impl ast::Visitor for CallsInKeys {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        self.0.extend(calls(&query.order_by).iter().map(|(_, call)| call.name.span()));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+        self.0.extend(calls(&select.group_by).iter().map(|(_, call)| call.name.span()));
+        ControlFlow::Continue(())
+    }
+}
+
+fn is_number(text: &str) -> bool {
+    let is_part =
+        |it: &Token| matches!(it, Token::Number(..) | Token::LParen | Token::RParen | Token::Whitespace(_));
+    tokenize(text).is_ok_and(|tokens| tokens.iter().all(|(token, _)| is_part(token)))
 }
 
 /// Returns the text of each argument in the parentheses that the tokens begin with, and the offset after them.
@@ -148,6 +175,7 @@ pub(crate) fn calls(syntax: &impl Visit) -> Vec<(String, ast::Function)> {
 pub(crate) fn is_built_in(name: &str) -> bool {
     crate::ScalarFunction::named(name).is_some()
         || crate::context::is_aggregate_name(name)
+        || crate::bind::is_generator_name(name)
         || datafusion_functions_window::all_default_window_functions().iter().any(|it| it.name() == name)
 }
 
@@ -178,6 +206,8 @@ pub(crate) fn parameter_uses(parameters: &[String], body: &str) -> Result<Vec<(R
         ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => {
             not_impl_err!("a subquery in a macro")
         }
+        // Its variable would hide a column of the same name in an argument.
+        ast::Expr::Lambda(_) => not_impl_err!("a lambda in a macro"),
         _ => Ok(()),
     };
     let visited = ast::visit_expressions(&query, |expr| crate::parse::control_flow(visit(expr)));

@@ -83,6 +83,31 @@ fn schemas_keep_tables_apart_and_outlast_a_restart() {
 }
 
 #[test]
+fn a_change_refuses_a_generator_even_in_a_macro() {
+    let cluster = with_table();
+    rows(&cluster, "CREATE MACRO each_of(a) AS explode_outer(a)");
+    for sql in [
+        "UPDATE t SET n = unnest([1, 2]) WHERE k = 'a'",
+        "UPDATE t SET n = 1 + each_of([1, 2])",
+        "MERGE INTO t USING (SELECT 9 AS m) s ON n = m WHEN NOT MATCHED THEN INSERT (n) VALUES (EXPLODE([1, 2]))",
+    ] {
+        run(&cluster, sql).ended_with(2, "compute it in a subquery");
+    }
+    rows(&cluster, "UPDATE t SET n = (SELECT unnest([7])) WHERE n IN (SELECT unnest([1, 2]))");
+    assert_eq!(rows(&cluster, "SELECT n FROM t ORDER BY n"), "3 7 7");
+}
+
+#[test]
+fn a_macro_is_never_taken_for_a_position_or_a_variable() {
+    let cluster = with_table();
+    rows(&cluster, "CREATE MACRO one() AS 1; CREATE MACRO same(x) AS x");
+    assert_eq!(rows(&cluster, "SELECT n FROM t ORDER BY same(one()), n DESC"), "3 2 1");
+    assert_eq!(rows(&cluster, "SELECT count(*), one() FROM t GROUP BY one()"), "3,1");
+    run(&cluster, "CREATE MACRO f(a, v) AS transform(a, x -> v)").ended_with(2, "a lambda in a macro");
+    run(&cluster, "CREATE MACRO unnest(x) AS x").ended_with(2, "built-in");
+}
+
+#[test]
 fn a_macro_keeps_the_precedence_and_the_scope_of_its_arguments() {
     let cluster = with_table();
     rows(&cluster, "CREATE MACRO scaled(n, k) AS n * k + 1; CREATE MACRO twice(x) AS scaled(x, 2) - 1");

@@ -23,6 +23,11 @@ const OF_LISTS: [&str; 4] = ["unnest", "explode", "posexplode", "inline"];
 /// In a select list, these are scalar functions that give an array.
 const OF_SERIES: [&str; 2] = ["generate_series", "range"];
 
+/// Whether a function with this lower-case name makes rows in a select list.
+pub fn is_generator_name(name: &str) -> bool {
+    OF_LISTS.contains(&name.strip_suffix("_outer").unwrap_or(name))
+}
+
 struct Generator {
     name: String,
     arguments: Vec<Expr>,

@@ -39,6 +39,7 @@ use tidewater_nested::is_field;
 
 use self::constant_keys::WrittenKeys;
 use self::expr::{BindSubquery, ExprBinder};
+pub use self::generators::is_generator_name;
 pub use self::outer_aggregates::OUTER_AGGREGATE;
 pub use self::rewrite::plain_arguments;
 use self::rewrite::{call_of, number};

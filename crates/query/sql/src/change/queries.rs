@@ -139,7 +139,8 @@ impl QueryWriter<'_> {
         Ok(branches)
     }
 
-    /// A select list would accept an aggregate or a window, and compute it over the affected files alone.
+    /// A select list would accept an aggregate or a window, and compute it over the affected files alone. A generator
+    /// would repeat or drop their rows.
     fn check_values(&self) -> Result<()> {
         let Change { matched, unmatched, inserts, .. } = self.change;
         for value in matched.iter().chain(unmatched).chain(inserts).flat_map(Clause::written_values) {
@@ -383,7 +384,7 @@ impl VisitorMut for Frame {
     }
 }
 
-/// Finds an aggregate or a window function outside any subquery.
+/// Finds an aggregate, a generator or a window function outside any subquery.
 struct SetFunctionFinder {
     depth: usize,
 }
@@ -409,7 +410,8 @@ impl ast::Visitor for SetFunctionFinder {
             .last()
             .and_then(|it| it.as_ident())
             .map_or(String::new(), |it| it.value.to_lowercase());
-        match self.depth == 0 && (call.over.is_some() || crate::context::is_aggregate_name(&name)) {
+        let changes_rows = crate::context::is_aggregate_name(&name) || crate::bind::is_generator_name(&name);
+        match self.depth == 0 && (call.over.is_some() || changes_rows) {
             true => ControlFlow::Break(name),
             false => ControlFlow::Continue(()),
         }
