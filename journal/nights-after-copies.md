@@ -112,3 +112,16 @@ fits the guess that the export had caused the kills. Each bad night was exact, a
 |---|---|---|
 | `ab45ad54` | 14.75, 13.64, 16.47 s | 18.21, 16.86, 21.07 s |
 | `3df74543` | 12.81, 13.24, 14.08 s | 15.80, 17.71, 17.09 s |
+
+## After placement by speed, and without the memory loan
+
+`84c92573` and 0.2.1 took turns on an idle machine of 32 cores, with release builds. The two scripts ran at the same time on different cores, and may have disturbed each other.
+
+| Seconds, in the order of the runs | 0.2.1 | `84c92573` | Ratio of medians |
+|---|---|---|---|
+| 48 workers, 144 million rows in memory, default plan: clean | 20.8, 20.7, 20.0 | 13.3, 13.0, 12.7 | 0.63 |
+| The same, with a loss at 70% | 29.2, 29.1, 28.7 | 14.9, 14.2, 14.4 | 0.50 |
+| 8 workers of 64 MiB, 384 million rows on disk: clean | 12.3, 12.1, 12.2 | 11.6, 12.3, 12.0 | 0.98 |
+| The same, with a loss at 60% | 15.5, 16.1, 16.9 | 16.6, 15.2, 15.8 | 0.98 |
+
+Every answer was exact. **On 8 workers no gain is left.** The loan's removal explains about 4.5 points of the 10 that were lost. Much of the gain on 48 workers still comes from the choice of plan.
