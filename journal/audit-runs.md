@@ -33,7 +33,7 @@ three times. To separate the causes, one query of nine stages ran on 56 workers 
 A run has one copy, and each task of a shuffle reads from every worker. So a late loss costs tasks in every earlier stage, one stage after another, and the next loss comes before they have
 ended. The job stays at 98% until the faults pause, or until enough workers have been lost twice and are excluded. That fits the 21 late calls below, which all ended within 40 s of their
 last fault, but their records were not kept. It is within the bound of 4.3, and **still breaks the audit's limit**. On 24 or 32 workers, a job of under 7 s ended despite such restarts.
-This is [bug 152](bug-workers-that-restart-in-turn.md), which has a test on virtual time.
+This is [bug 152](bugs/workers-that-restart-in-turn.md), which has a test on virtual time.
 
 ## The code of 0.2.0, on 28 separate machines
 
@@ -76,7 +76,7 @@ Spark's executors, 30 queries were exact through 21 more faults. Of 100 concurre
 Seeds 3,000,000 to 4,000,018 of [the simulator](../tools/sim) ran at `00864f46`, in five minutes on 188 cores. They had 9.4 million successful jobs, 2.3 million elections and
 440,000 power losses in 49 million virtual seconds. **One failed:** a drain left a result with one replica. That is fixed, and the million was not run again. About 110,000 further seeds passed after the fix.
 
-Over a million other seeds ran on the commits just before, and [their findings](bugs-simulator.md) are fixed too, with one exception. Seed 1048200, at an earlier commit, broke links of
+Over a million other seeds ran on the commits just before, and [their findings](bugs/early-simulator.md) are fixed too, with one exception. Seed 1048200, at an earlier commit, broke links of
 344 of 1,000 workers for good. Each broken link is found by a timeout, and near the end of a job they are found one at a time. The jobs kept advancing, but the run exceeded the simulator's bound
 of 300 s. Seed 2430350, with 193 workers and lasting broken links, still exceeds it, and was not traced. The promised bound is over 15 minutes.
 
@@ -133,7 +133,7 @@ crash of its task. An executor ignores the signal only once it has started, so t
 the same race on two workers would fail its job. The job in question was later cancelled.
 
 **Before that commit,** five soaks (seeds 901 to 905) and all of the scenarios ran on the commits from `cec48053` on. They found no wrong
-answer, and three bugs, which are fixed and are the last three in [bugs-audit.md](bugs-audit.md). These results led to no change in the code:
+answer, and three bugs, which are fixed and are the last three in [bugs/early-audit.md](bugs/early-audit.md). These results led to no change in the code:
 
 - `rebalancing` failed with seed 923. A worker that came back after repair got 14 replicas, where the mean was 26. Every file had
   its three. The leader planned only those 14 moves, apparently because no other file suited the worker's copysets.
@@ -242,4 +242,4 @@ of that kind was then played alone, and passed. Neither is in the table.
 
 **Before that commit,** the same workload found three bugs: a late retry that was told of zero rows and copies, a slow
 scrub of a damaged disk, and a gateway that gave up releasing a result. They are fixed, and are in
-[bugs-audit.md](bugs-audit.md) with the four that earlier audits found.
+[bugs/early-audit.md](bugs/early-audit.md) with the four that earlier audits found.

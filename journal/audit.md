@@ -49,7 +49,7 @@ The new clients have random streams of their own, so compression is the only cha
 
 All three bugs that these additions found came from soaks of seven or eight minutes, and none from the shorter ones, or from the separate
 machines. Two needed something to pile up first: 256 reports, or ten minutes of exports on a disk. All came from one seed,
-run again after each fix, which says how little a seed repeats. See [bugs-audit.md](bugs-audit.md).
+run again after each fix, which says how little a seed repeats. See [bugs/early-audit.md](bugs/early-audit.md).
 
 On separate machines, the first try had 6 million rows a job. The clients' one core, which also served S3, was the limit:
 26 jobs in two minutes. So the audit's jobs were made small, and a client on another machine

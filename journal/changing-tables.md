@@ -69,4 +69,4 @@ Spark ran at another time, on the same cores of a busy machine, and its first st
 The target of twice DuckDB's time is missed by far wherever few rows change. Of the large Delta merge, the search takes 0.16 s, the count 0.17 s and the rewrite 0.33 s.
 A rewrite is limited by the Parquet writer, at about 0.9 million rows a second on a core. The next gains are to count within the search, and to copy untouched row groups as they are.
 
-Comparing with Spark also found [an older bug that lost data](bug-vacuum-deleted-escaped-paths.md).
+Comparing with Spark also found [an older bug that lost data](bugs/vacuum-deleted-escaped-paths.md).

@@ -1,7 +1,7 @@
 # Founding a cluster
 
 **Problem.** Workers founded a cluster as soon as all their `--peers` had empty folders. Three workers that restarted without their volumes made a new cluster, and confirmed an insert into a new
-table of the old name. [Four patches](bug-second-cluster.md) had narrowed this: a wait of 5 s, calls to retired founders, a mark in drained folders, and `--cluster-id`. None could end it, because on that
+table of the old name. [Four patches](bugs/second-cluster.md) had narrowed this: a wait of 5 s, calls to retired founders, a mark in drained folders, and `--cluster-id`. None could end it, because on that
 day the workers see exactly what they saw on their first. That entry concluded that no fix exists. It had only weighed a flag, which stays in a unit file.
 
 | Option | Verdict |

@@ -18,7 +18,7 @@ The plug-in ran the same query on the same cores with `bench/spark_plugin.py`, S
 | Peak memory of a worker, MiB | 54.1 to 54.2 | 50.8 to 51.3 | 0.94 |
 
 A clean run costs no more than the runs differ from each other. A run with a loss was slower each time, and which fix causes that was not traced. The peaks are by the measure of 0.2.0,
-which [leaves out some code](bug-unshared-code-exceeded-the-cap.md). An earlier comparison, of `3826d5c9` on half as many rows in a warm cache, gave medians of 5.92 s against 5.71.
+which [leaves out some code](bugs/unshared-code-exceeded-the-cap.md). An earlier comparison, of `3826d5c9` on half as many rows in a warm cache, gave medians of 5.92 s against 5.71.
 
 `74682760`, which has about 100 more fixes, was compared in the same way, but with the project's benchmark at 8 workers, and with the leader as the worker that is lost. All twelve results were exact.
 These peaks count all the code. The plug-in was not timed again.
@@ -42,6 +42,6 @@ The first repeat lost the leader, and the others a follower. All twelve results 
 
 Separate machines have not been timed again. These costs show only in part, or not at all:
 
-- [An export to a file system is read back](bug-exported-pages-without-checksums.md) by the client, which matters for a large result.
-- [The plug-in shuffles each result](bug-spark-overwrite.md), and [reads every footer first](bug-spark-contradicting-schema.md).
-- [Exact sums in the client](bug-rounded-sums-in-the-client.md) are many times slower over millions of groups.
+- [An export to a file system is read back](bugs/exported-pages-without-checksums.md) by the client, which matters for a large result.
+- [The plug-in shuffles each result](bugs/spark-overwrite.md), and [reads every footer first](bugs/spark-contradicting-schema.md).
+- [Exact sums in the client](bugs/rounded-sums-in-the-client.md) are many times slower over millions of groups.

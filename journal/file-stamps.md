@@ -1,7 +1,7 @@
 # Telling a local file from its replacement
 
 **The problem.** A plan identified a local file by its path, size and modification time. `cp -p`, `rsync -a` and reproducible builds keep all three, so a job could
-mix two versions of a file. [Release 0.2.1](bug-file-replaced-with-the-same-time.md) hashed 64 KiB of up to 1,024 files. That missed the middle of a file, every other
+mix two versions of a file. [Release 0.2.1](bugs/file-replaced-with-the-same-time.md) hashed 64 KiB of up to 1,024 files. That missed the middle of a file, every other
 file, and a write while a task had the file open. Its entry proved that no check is exact, but assumed that `chmod` must never disturb a job. It only must not cost the answer.
 
 **The choice.** Each listed file carries a stamp: its inode, its change time, the time of the listing, and a hash of the client's kernel, mount namespace and root.

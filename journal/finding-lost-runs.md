@@ -2,8 +2,8 @@
 
 ## The problem
 
-In [bug 383](bug-every-worker-loses-runs.md), jobs failed at their time bound while every disk kept losing a few percent of its runs. It also blocked the fix of
-[bug 382](bug-failing-fetches-starve-others.md), because any change of timing could make one simulator seed hit it.
+In [bug 383](bugs/every-worker-loses-runs.md), jobs failed at their time bound while every disk kept losing a few percent of its runs. It also blocked the fix of
+[bug 382](bugs/failing-fetches-starve-others.md), because any change of timing could make one simulator seed hit it.
 
 That entry concluded that runs need replicas. That was wrong for small losses, whose recomputation takes about one slot of seven. The limit was *finding* them. An attempt names
 one lost run and then fails, so a round of attempts found fewer than the disks lost meanwhile. The scheduler then discarded all the reader's inputs, which decayed again while they were recomputed.

@@ -13,7 +13,7 @@ Under AddressSanitizer, one core each, on a loaded machine:
 | `messages` | 7 | 1,673,000 | 6,825 | |
 | `requests` | 17 | 325,000 | 21,084 | |
 | `blocks` | 17 | 1,746,000 | 1,337 | |
-| `index` | 2 | 45,000 | 1,839 | Blind mutation had already found [one bug](bugs-security.md) |
+| `index` | 2 | 45,000 | 1,839 | Blind mutation had already found [one bug](bugs/early-security.md) |
 | `manifest` | 10 | 2,301,000 | 3,267 | |
 | `input` | 17 | 323,000 | 12,126 | |
 

@@ -33,7 +33,7 @@ We did not make requests wait for those bytes. A request arrives in parts, so wa
 
 ## A cursor that is closed unread
 
-Its result held a permit for 60 s, and the driver says nothing. An [earlier fix](bug-cursor-closed-unread.md) dropped such results, and so hurt slow clients.
+Its result held a permit for 60 s, and the driver says nothing. An [earlier fix](bugs/cursor-closed-unread.md) dropped such results, and so hurt slow clients.
 Now a query's task reads up to 1 MiB of rows without waiting for the ticket. If that is all of them, it ends its planner, releases the stored result,
 and trades its permit for a share of 16 MiB. No result is dropped early. A larger one still holds its permit for 60 s, which now only delays others.
 A download of 1,167 MiB took the gateway to a peak of 46 MiB.

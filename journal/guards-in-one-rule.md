@@ -1,7 +1,7 @@
 # Guards, under an optimizer
 
 **The problem.** `n <> 0 AND 1 / n > 2` must not fail, wherever its parts end up. The two back ends each had their own rules for this, with a list of
-exceptions ([bug 162](bug-guards-of-a-sole-key.md)). An optimizer that moves filters and reorders joins would multiply them.
+exceptions ([bug 162](bugs/guards-of-a-sole-key.md)). An optimizer that moves filters and reorders joins would multiply them.
 
 **The rule.** A condition is an ordered list of terms. One that cannot fail moves freely. One that can stays above the terms before it, and above
 any operator that drops rows. A copy of it as `fails(t) OR t`, which cannot fail, goes down in its place and prunes files.

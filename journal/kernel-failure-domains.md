@@ -19,5 +19,5 @@ Never requiring two would be simpler, but a holder's death just before a job end
 
 **Stored clusters** change their names at their first start. If three domains become one, the tables keep their three replicas, and new saves are refused. Local clusters and Spark's workers state their domains, so nothing changes for them.
 
-**Cost.** Virtual machines that are resumed from one snapshot of their memory [share a boot id](bugs-control.md), and now refuse to save until they are given domains. Their boot times differ, but so do those that two containers
+**Cost.** Virtual machines that are resumed from one snapshot of their memory [share a boot id](bugs/early-control.md), and now refuse to save until they are given domains. Their boot times differ, but so do those that two containers
 compute before and after the clock is set, and that mistake would be the unsafe one.

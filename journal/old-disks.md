@@ -59,8 +59,8 @@ A restarted worker votes once a survey has been answered by:
 - If all answer and an empty disk is among them, nothing more will ever be learnt, so the cluster goes on.
   That brings three workers back from a power cut that took one disk. Should another of the three also
   be old, an entry that only those two held is gone.
-- One worker cannot tell that its own disk is old. A copy made while it was the only member [needs `--peers` to tell](bug-copy-of-a-sole-member-led-alone.md).
+- One worker cannot tell that its own disk is old. A copy made while it was the only member [needs `--peers` to tell](bugs/copy-of-a-sole-member-led-alone.md).
   Two workers survive restarts and one old disk, but not the loss of a disk.
 - Clocks must run at about the same rate, and a paused process must see the time that passed. This
   matters only to a vote or an entry that is in flight when a disk goes back in time.
-- A worker may restart at another address. If a majority does, their `--peers` must [name some of the new addresses](bug-all-workers-moved.md).
+- A worker may restart at another address. If a majority does, their `--peers` must [name some of the new addresses](bugs/all-workers-moved.md).

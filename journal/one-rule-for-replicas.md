@@ -3,7 +3,7 @@
 ## The problem
 
 Ten fixes had each added a case to the worker's reconciler. A replica had six Booleans and a state, a deletion had six conditions, and a drain had its own
-exemptions and two events. Bugs [249](bug-drained-folder-keeps-replicas.md) and [382](bug-failing-fetches-starve-others.md) were still open: a drained worker could leave with the
+exemptions and two events. Bugs [249](bugs/drained-folder-keeps-replicas.md) and [382](bugs/failing-fetches-starve-others.md) were still open: a drained worker could leave with the
 last intact page of a file, and fetches that always fail starved the others. Each had a test that was expected to fail.
 
 Nearly every case came from two choices. A drain could end while the worker had replicas, so each kind of replica needed a rule for when it could be left. And the check

@@ -25,7 +25,7 @@ With blocks of 64 KiB, or a 24th of the memory if that is less, the test took 10
 
 ## Why it was reverted
 
-Two cases of `long_strings_stay_within_the_cap` failed: those that [order groups by the largest keys](bug-order-by-long-keys.md), of 2.5 MiB, on a worker of 64 MiB.
+Two cases of `long_strings_stay_within_the_cap` failed: those that [order groups by the largest keys](bugs/order-by-long-keys.md), of 2.5 MiB, on a worker of 64 MiB.
 The task of the stage `order` needed more than its 39.2 MiB. The measurements above had no such keys.
 
 Such a row takes 5 MiB, as a key and a payload. The likely cause is that the newer sorter holds more copies of it: its merge needs about three times each run's block, and takes at least two runs.

@@ -33,7 +33,7 @@ With the last design, 200 clients that never paused got all of 570 answers, with
 
 ## Taking turns
 
-[An earlier fix](bug-readers-fail-at-the-connection-limit.md) kept evicting active connections, lest stalled readers hold every place. They still lose theirs after 15 s without progress.
+[An earlier fix](bugs/readers-fail-at-the-connection-limit.md) kept evicting active connections, lest stalled readers hold every place. They still lose theirs after 15 s without progress.
 
 Clients that poll are almost never idle, so they could keep others out for ever. The first remedy closed a connection after its request whenever a caller had been refused. The test
 showed that this starves the caller all the same: the closed peer reconnects at once, while the other is asleep. Now the connection stops reading and waits to be evicted, so its place goes straight to a newcomer.

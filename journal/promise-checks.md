@@ -241,7 +241,7 @@ The episodes were divided among three seeds for lack of time. Together those met
 | What was broken | Seeds | Bug |
 |---|---|---|
 | A bare majority stopped after a reboot | 270701, 270704, 270706 | 137 |
-| A read failed although one holder was alive and reachable, because a leader had just declared it dead. 0.2.0 does the same | 270705 | [174](bug-read-skipped-a-living-holder.md), which is new |
+| A read failed although one holder was alive and reachable, because a leader had just declared it dead. 0.2.0 does the same | 270705 | [174](bugs/read-skipped-a-living-holder.md), which is new |
 
 The save that ends `full-catalog` succeeded (bug 142), and no job was refused for a full queue (143). Promise 4.4 held in all 736 checks. A leader gave way four times (144),
 each time while it was itself cut off or deaf. No episode has slow disks (108), passing read errors (220), or a queue that is filled by clients that give up (143).
@@ -295,7 +295,7 @@ The first three seeds and 270907 together met every episode. The longest call, a
 | What was broken | Seeds | Bug |
 |---|---|---|
 | A bare majority stopped after a reboot | 270901, 270904 | 137 |
-| Six jobs failed while the leader alone was cut off from six workers, among them all holders of some files. 0.2.0 fails in the same case | 270908 | [231](bug-leader-cut-off-from-the-holders.md), which is new, and has since been fixed |
+| Six jobs failed while the leader alone was cut off from six workers, among them all holders of some files. 0.2.0 fails in the same case | 270908 | [231](bugs/leader-cut-off-from-the-holders.md), which is new, and has since been fixed |
 | A worker held 64.2 MiB while it ran the stand-in, which was not optimised. In one rollup, that build's workers and executors mapped 36 to 41 MiB of files, and the release's 10 to 23, counting shared pages twice. An optimised stand-in stayed within the cap in the next check | 270907 | Probably none |
 
 **The audit's own reproductions ran unchanged on this commit, each once.** Of their 145 cases, for 134 bugs, 144 held and none failed to be set up. The other showed bug 137.
@@ -324,7 +324,7 @@ Seeds 271101 to 271103 together met every episode, and the timed runs did not. `
 | What was broken | Seeds | Bug |
 |---|---|---|
 | A bare majority stopped after a reboot | 271101 | 137 |
-| A worker with a hung disk ended only when the disk returned, 16 s after SIGTERM. It had logged the end of its shutdown after 1 s. Its threads were not recorded, but [the episode's steps can leave one in the kernel](bug-hung-disk-ignored-sigterm.md) | 271105 | Almost certainly 106 |
+| A worker with a hung disk ended only when the disk returned, 16 s after SIGTERM. It had logged the end of its shutdown after 1 s. Its threads were not recorded, but [the episode's steps can leave one in the kernel](bugs/hung-disk-ignored-sigterm.md) | 271105 | Almost certainly 106 |
 
 **Seed 270908 met the fault of bug 231 again, and no job failed for it.** The same leader was cut off from the same six workers for 60 s, and declared them dead. All holders of a file of `ledger` were among them.
 One attempt on the leader itself could not read that file, and its job succeeded 0.4 s later.
@@ -361,7 +361,7 @@ The first three seeds together met every episode but `upgrade`, whose stand-in r
 | What was broken | Seeds | Bug |
 |---|---|---|
 | A bare majority stopped after a reboot | 271201, 271205 | 137 |
-| A drain's target counted a stale, corrupt replica that it already had as received. With the same page corrupt on the other holders too, the drained worker deleted the last intact replica. It happened with two replicas and with three, and 0.2.0 does the same | None: a separate case | [233](bug-move-trusted-an-old-replica.md), which is new, and has since been fixed |
+| A drain's target counted a stale, corrupt replica that it already had as received. With the same page corrupt on the other holders too, the drained worker deleted the last intact replica. It happened with two replicas and with three, and 0.2.0 does the same | None: a separate case | [233](bugs/move-trusted-an-old-replica.md), which is new, and has since been fixed |
 
 **The audit's own reproductions ran unchanged.** Of their 145 cases, for 134 bugs, 144 held. The other showed bug 137. Nine of Spark could not be set up at first, because the jar
 had not been built yet, and were run again once it was. The Rust tests in the audit's patches were not run.
@@ -403,8 +403,8 @@ The first three seeds together met every episode but `upgrade`, whose stand-in r
 |---|---|---|
 | A bare majority stopped after a reboot | 271301 | 137 |
 | A worker with a hung disk ended only when the disk returned, 16 s after SIGTERM. It had logged the end of its shutdown after 2 s. Its threads were not recorded | 271302 | Almost certainly 106 |
-| In `full-queue`, the leader held 64.3 MiB when two wide queries began just after the rollups and inserts had ended. Only two requests were open, so this is not the flood of bug 221 | 271302 | [234](bug-wide-queries-after-a-burst.md), which is new |
-| Two clients sent the same request id for a statement of two jobs. One published it. The other was paused for 18 s, lost its lease, could not read a file, and exited with 1. The request published only once | 271304 | [235](bug-paused-client-of-a-finished-request.md), which is new |
+| In `full-queue`, the leader held 64.3 MiB when two wide queries began just after the rollups and inserts had ended. Only two requests were open, so this is not the flood of bug 221 | 271302 | [234](bugs/wide-queries-after-a-burst.md), which is new |
+| Two clients sent the same request id for a statement of two jobs. One published it. The other was paused for 18 s, lost its lease, could not read a file, and exited with 1. The request published only once | 271304 | [235](bugs/paused-client-of-a-finished-request.md), which is new |
 
 **The excess of memory needs no fault.** In a separate case, 52 rollups ran at once, and then two queries of 900 sums. On five workers the largest peaks of three runs were 61.9, 66.2 and 67.8 MiB,
 and on three workers one run reached 68.4. Every excess included the leader, and once another worker too. Without the rollups the peak was 56.4, and after a mix of 60 smaller and larger jobs it was 63.9 and 64.0.
@@ -460,7 +460,7 @@ none of 4 on `c5401879`, and none of 6 on 0.2.0.
 
 **The run of the audit's own reproductions ended early.** 101 of their 145 cases held, and the other 44 have no verdict.
 
-`5d87ad4d` [was then undone](bug-move-trusted-an-old-replica.md).
+`5d87ad4d` [was then undone](bugs/move-trusted-an-old-replica.md).
 
 ## 2027-01-02: `b56715db`, with `5d87ad4d` undone
 
@@ -648,7 +648,7 @@ Not run: the audit's reproductions, the fuzzers, Spark, and slow disks.
 ## 2027-01-02: `aac84811`
 
 Every worker had 64 MiB and one core. Three runs at a time shared the machine with other work, so its load was as high as 226, and it stalled for 1 s in all. Each seed ran once.
-No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. **[Bug 480](bug-drain-under-steady-load.md) is new,** and was reported before the check had ended.
+No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap. **[Bug 480](bugs/drain-under-steady-load.md) is new,** and was reported before the check had ended.
 
 | Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Peak MiB | Broken promises |
 |---|---|---|---|---|---|---|---|---|---|
@@ -696,17 +696,17 @@ No data was lost, no answer was wrong, no call hung, no worker exceeded its cap,
 | Seed | Case | Calls | Result |
 |---|---|---|---|
 | 275021 | A plain folder and a Delta table, rewritten from themselves, with 23 kills or pauses of workers | 1,462 | Of 630 rewrites, 398 succeeded and were applied once. The others exited with 1 or 2 because their input had changed, and were not applied. Each of 163 appends was there once |
-| 275022 | 37 drains and 35 joins between one and four workers, with 29 pauses or restarts | 2,351 | All calls but one succeeded, and 1,695 answers were right. 20 drains were of one of two workers. Every drain ended within about 12 s, so [bug 480](bug-drain-under-steady-load.md) did not show |
+| 275022 | 37 drains and 35 joins between one and four workers, with 29 pauses or restarts | 2,351 | All calls but one succeeded, and 1,695 answers were right. 20 drains were of one of two workers. Every drain ended within about 12 s, so [bug 480](bugs/drain-under-steady-load.md) did not show |
 
 **The script of 275022 reports every failed call, and reported that one.** It breaks no promise. A second worker had just joined a cluster of one, and the first was killed 0.3 s after the copying of its files began.
 A read then failed with 1 and named a file whose only holder was down, as [the promises](../docs/promises.md) say it does. One of two workers is not a minority. The next read, under a second later, was right.
 
-Of the audit's 145 cases, 144 held. The other showed bug 137, which is open and breaks B4 and 4.2. The Spark cases used this binary with the jars of `aac84811`, so they did not cover [the plug-in's last fix](bug-spark-filter-across-time-zones.md).
+Of the audit's 145 cases, 144 held. The other showed bug 137, which is open and breaks B4 and 4.2. The Spark cases used this binary with the jars of `aac84811`, so they did not cover [the plug-in's last fix](bugs/spark-filter-across-time-zones.md).
 Not run: the audit's Rust tests (bugs 11, 28, 33 and 107), the fuzzers, the other episodes, `--plant`, and the separate scripts for S3, Python, and full or slow disks.
 
 ## 2027-01-02: `f4aef54e`
 
-The check was repeated after the fix of [bug 481](bug-drain-during-a-fetch.md). Drains had 15 times their usual weight among the random faults, and damaged replicas 10 times. Every worker had 64 MiB and one core. Each seed ran once.
+The check was repeated after the fix of [bug 481](bugs/drain-during-a-fetch.md). Drains had 15 times their usual weight among the random faults, and damaged replicas 10 times. Every worker had 64 MiB and one core. Each seed ran once.
 No data was lost, no answer was wrong, no call hung, and no worker exceeded its cap.
 
 | Seed | Workers | TLS | Run | Calls | Answers compared | Writes confirmed | Faults | Drains | Faults that damaged replicas | Peak MiB | Broken promises |

@@ -52,4 +52,4 @@ shuffle, so it could win a few percent at most.
 
 ## Bugs
 
-The differential test found two here: see [bugs-answers.md](bugs-answers.md).
+The differential test found two here: see [bugs/early-answers.md](bugs/early-answers.md).

@@ -11,7 +11,7 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | The time to declare a death, in both audits | The extra 2 s are gone (bug 135) | Stricter |
 | Percentiles, in the audit | They are no longer excused when replicas are lost (bug 119) | Stricter |
 | A worker's memory, in the audits, the hostile queries and `tools/history` | It includes the code that a worker and its executor do not share (bug 111). `tools/history` compares each process with its own cap | Stricter |
-| What a task is allowed, in the hostile queries | If the executor's limit falls while the pages are counted, they are added to the new limit. The monitor used to add [one job's limit to the next job's code](bug-no-margin-for-code.md). Any other sample has the same value as before, and so has the memory that was really used | As strict while the limit stays the same. Of a sample in which it falls it asks for less, and the old one was wrong: the higher limit then counts only with the code of the process that has most |
+| What a task is allowed, in the hostile queries | If the executor's limit falls while the pages are counted, they are added to the new limit. The monitor used to add [one job's limit to the next job's code](bugs/no-margin-for-code.md). Any other sample has the same value as before, and so has the memory that was really used | As strict while the limit stays the same. Of a sample in which it falls it asks for less, and the old one was wrong: the higher limit then counts only with the code of the process that has most |
 | `the_smallest_workers_executor_maps_its_code_in_pieces_of_32_kib` | It is now `a_small_worker_and_its_executor_map_their_code_in_pieces_of_32_kib` (bug 221). The executor at 48 MiB has the same query, the same percentile and the same expected size, and is still read again only if it is gone or shows no code. The test adds the worker itself, and both at 64 MiB | Stricter |
 | The simulator's `--peers` | They are no longer rewritten when founders retire (bug 35) | Stricter |
 | The simulator's refused uploads | Only the present leader's links excuse one. If an earlier leader gave it up, the client must start again, as the real one does. `79bc0654` widened the excuse for seed 501622, and only its seed was kept | Stricter |
@@ -27,26 +27,26 @@ No limit was raised, no seed was dropped, and no case of the audit had its steps
 | `hung-output`, `moving-replicas` and `full-catalog`, in `tools/history` | The first two have more data, because 0.2.0 passed them, and `moving-replicas` needs five workers. The third lost a sleep that hid bug 142 | Stricter |
 | `a_gateway_stays_near_its_documented_size_after_many_queries` | It also checks the size after a fixed number of reads, because a busy machine ran too few to show bug 173 | Stricter |
 | `a_worker_exits_after_sigterm_although_its_disk_hangs_within_a_request` | Once it has its outcome, it lets the stopped FUSE server go on. Otherwise the cleanup could wait for ever | As strict: its steps and its assertion are the same |
-| `a_worker_whose_disk_hangs_exits_after_sigterm` | It could stop the FUSE server within a request, which is [the open part of bug 106](bug-hung-disk-ignored-sigterm.md) and has the case above. If the kernel counts an unanswered request at the stop, the server now goes on, and is stopped again. A process that wrote and synced in a loop could not be killed after 98 of 150 stops before, and after none of 150 now. Workload, waits and assertion are unchanged, and it still fails on 0.2.0 | As strict |
-| `a_delta_partition_time_from_a_writer_in_utc_is_read_in_any_time_zone` | It now expects a refusal. [No answer is right for every writer](bug-delta-partition-time-without-offset.md) (bug 83) | It asks for less, and the old one was wrong |
+| `a_worker_whose_disk_hangs_exits_after_sigterm` | It could stop the FUSE server within a request, which is [the open part of bug 106](bugs/hung-disk-ignored-sigterm.md) and has the case above. If the kernel counts an unanswered request at the stop, the server now goes on, and is stopped again. A process that wrote and synced in a loop could not be killed after 98 of 150 stops before, and after none of 150 now. Workload, waits and assertion are unchanged, and it still fails on 0.2.0 | As strict |
+| `a_delta_partition_time_from_a_writer_in_utc_is_read_in_any_time_zone` | It now expects a refusal. [No answer is right for every writer](bugs/delta-partition-time-without-offset.md) (bug 83) | It asks for less, and the old one was wrong |
 | `a_first_row_that_is_unlike_the_others_is_not_taken_for_a_header` | It lost `Oslo,red` above `Bergen,blue` and `Oslo,green` for a while, and has that input again, with more (bug 167) | Stricter |
 | `a_header_that_has_something_of_a_row_is_still_a_header` | `key,value` above `name,x` and `key,y` now has 101 rows. With two, it has the same form as the `Oslo,red` above, so no reader can pass both, and a refusal is safer than a lost row. The other test now checks that refusal | It asks for less, and the old one was wrong. The short file, which 0.2.0 read, needs `header=true` |
 | `damage_to_an_eviction_file_costs_a_recomputation`, and the other two faults in `eviction.rs` | They chose their victim in advance. On a busy machine it could get so few tasks that it never evicted, or only after its first file had been read, so the job rightly redid nothing. The victim is now the first to evict, and for damage that may be the leader. Workload, damage and assertions are unchanged | As strict |
 | `rows_are_written_at_most_once_and_the_files_go_with_the_job` | It estimated the runs as 1.5 times the shuffled bytes, which holds only if all three workers do equal shares. It now adds up the stages' `run_bytes`, which are the same 429 MB then. Its limits are unchanged | As strict |
-| `a_job_that_waits_for_room_is_overtaken_only_by_small_plans` and `the_files_of_a_cluster_table_count_towards_a_waiting_plan` | Their waiter asks twice, 1 s apart, as a real client does. The leader cannot tell one that has asked once from one that has [given up](bug-full-queue.md) (bug 143). A second reader found the plans, the limits and every expected refusal unchanged | As strict from the second try on. They ask for less before it, when a job can now be overtaken |
+| `a_job_that_waits_for_room_is_overtaken_only_by_small_plans` and `the_files_of_a_cluster_table_count_towards_a_waiting_plan` | Their waiter asks twice, 1 s apart, as a real client does. The leader cannot tell one that has asked once from one that has [given up](bugs/full-queue.md) (bug 143). A second reader found the plans, the limits and every expected refusal unchanged | As strict from the second try on. They ask for less before it, when a job can now be overtaken |
 | The reproduction of bug 222 | It left a file with one holder by a removal that is now refused (bug 224), and drains that holder instead. It still fails without the fix of 222 | As strict |
 | A removal in the soak of `tidewater-audit` | It had to succeed. It must now be refused if no holder of a file is up (bug 224), so the soak accepts that one refusal if at least three faults can take holders out, which needs seven workers. The worker then returns as the member that it was. At first any second fault excused it, so a program that refused every removal passed beside one kill. It now fails. On seven workers, two of six chosen episodes met the refusal, and recovered with no violation | As strict with up to two such faults. With more it asks for less, and the old one was wrong |
 | The S3 server of `tools/reproductions/output.py` | An object from a multipart upload has a suffix in its ETag, as in S3 (bug 140) | As strict |
-| The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bug-audit-measured-itself.md) | As strict |
-| `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bug-reused-process-id-in-a-test.md). A worker now counts as ended only once all its threads have | As strict |
-| `workers_with_a_narrower_allow_path_are_done_without` and `workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without` | Speculative attempts could [finish their short job before an unfit worker had started a task](bug-test-expected-an-exclusion-too-soon.md) (bug 364). That job is unchanged, but may miss one unfit worker for each speculative attempt. A second job, which does not end, must always exclude exactly those workers, with the same checks | The old one was wrong: with the unfit workers' fsyncs delayed by 2.5 s it fails on a right answer, and a wait is no reason to exclude. It asks less of a short job that speculates, but every old check is always made of the second job, so it is as strict. The second reader added the bound by the number of attempts, and that `cluster status` names the job, so that the first job's exclusion cannot pass for the second's |
+| The sampler of the audit's memory | It skips a worker that has not yet started its program, and so [shows the audit's own pages](bugs/audit-measured-itself.md) | As strict |
+| `test_workers_survive_the_loss_of_processes_and_end_with_spark` | It knows a worker by a pidfd, because [its process id can be reused](bugs/reused-process-id-in-a-test.md). A worker now counts as ended only once all its threads have | As strict |
+| `workers_with_a_narrower_allow_path_are_done_without` and `workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without` | Speculative attempts could [finish their short job before an unfit worker had started a task](bugs/test-expected-an-exclusion-too-soon.md) (bug 364). That job is unchanged, but may miss one unfit worker for each speculative attempt. A second job, which does not end, must always exclude exactly those workers, with the same checks | The old one was wrong: with the unfit workers' fsyncs delayed by 2.5 s it fails on a right answer, and a wait is no reason to exclude. It asks less of a short job that speculates, but every old check is always made of the second job, so it is as strict. The second reader added the bound by the number of attempts, and that `cluster status` names the job, so that the first job's exclusion cannot pass for the second's |
 | Promise 11.6 in `tools/history` | A drain counts as done once the member is removed, so the checker could kill the worker before it had heard of that. Restarted on its folder, it left as it had been told to, and [was reported](promise-checks.md) to have ended by itself. That one exit is now accepted: once, with 0, from the member whose drain the checker completed and whose process it then killed, and with the departure as the last line of its log. The exit code of a draining process, which was ignored, must now be 0 or that kill. Faults, timing and limits are unchanged. With real workers, it accepted three forced cases of the race, which the old check reported, and it reported a drain and a SIGTERM that the checker had not asked for, and an abort during a drain. `--plant` has seven new errors for it | As strict: the old check failed a worker that did as it was told, and every other exit is still reported |
-| `1 IN (SELECT …)` under `ROLLUP (one)`, in `grouping_sets.slt` | It was expected to be true in the total, and is now [refused](bug-constant-key-by-its-alias.md) (bug 404). The second reader ran it: Spark gives false there, and DuckDB NULL. The other four columns keep their expected values, and the refusal must have its exit code and its message. The second reader added the same test with `one` in every set, where it is still true | The old one was wrong, and the new ones are as strict |
-| `HAVING dayname(seen) = 'Fri'` under `ROLLUP (CAST(seen AS DATE))`, in `clauses.slt` | It was expected to read the column and give 2027-01-02, and is now [refused](bug-hidden-alias-in-having.md) (bug 406). The second reader ran it: Spark reads the alias and gives no row, and neither does DuckDB give that row. The refusal must have its exit code and its message. The same expression in ORDER BY must still read the column and give 2027-01-02, as it does in Spark | The old one was wrong, and the new ones are as strict |
+| `1 IN (SELECT …)` under `ROLLUP (one)`, in `grouping_sets.slt` | It was expected to be true in the total, and is now [refused](bugs/constant-key-by-its-alias.md) (bug 404). The second reader ran it: Spark gives false there, and DuckDB NULL. The other four columns keep their expected values, and the refusal must have its exit code and its message. The second reader added the same test with `one` in every set, where it is still true | The old one was wrong, and the new ones are as strict |
+| `HAVING dayname(seen) = 'Fri'` under `ROLLUP (CAST(seen AS DATE))`, in `clauses.slt` | It was expected to read the column and give 2027-01-02, and is now [refused](bugs/hidden-alias-in-having.md) (bug 406). The second reader ran it: Spark reads the alias and gives no row, and neither does DuckDB give that row. The refusal must have its exit code and its message. The same expression in ORDER BY must still read the column and give 2027-01-02, as it does in Spark | The old one was wrong, and the new ones are as strict |
 | `a_request_whose_job_has_failed_has_an_outcome_if_another_cluster_wrote_its_output` | Its last retry must exit with 4 and not with 1, as promise 5.3 says (bug 370) | The old one was wrong: it required code 1 beside a published output. As strict: one exact code, and the same message |
 | `job_wait_finishes_the_swaps_of_its_own_input_unless_the_rest_has_changed` | The receipt that it builds has the checked state, as a real one now does (bug 371). Its refusal must exit with 4 and not with 1 (bug 373). The totals are the same | The old one was wrong: it required code 1 with one partition replaced, and no client writes its receipt now. As strict: the refusal's new text names the same cause |
 | `the_retry_of_a_half_done_rewrite_without_a_cluster_says_what_is_left` | It deletes the staging folder, from which the retry would now succeed (bug 342). Its assertions were the same | The old one required a failure that is now a success, so the deletion is right. But it had become weaker, since a new note also says "half rewritten". The second reader made it require the refusal's own text and code 4 |
-| `a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use` | One of its three endings required that the worker's death ends the drain, although it may have the file's last replica. That was [bug 249](bug-drained-folder-keeps-replicas.md). It now requires that the worker is still a member 60 s after its death, that `cluster remove` is accepted, and that the worker has then left within the same 60 s. A second reader found the setup, the limits and the other two endings unchanged, and saw the new ending fail without the fix | The old one was wrong. It asks for less in that a death alone no longer ends the drain, and is stricter about the replica |
+| `a_surplus_replica_of_a_lost_file_holds_up_a_drain_only_while_it_may_be_of_use` | One of its three endings required that the worker's death ends the drain, although it may have the file's last replica. That was [bug 249](bugs/drained-folder-keeps-replicas.md). It now requires that the worker is still a member 60 s after its death, that `cluster remove` is accepted, and that the worker has then left within the same 60 s. A second reader found the setup, the limits and the other two endings unchanged, and saw the new ending fail without the fix | The old one was wrong. It asks for less in that a death alone no longer ends the drain, and is stricter about the replica |
 
 ## For 0.3.0: consensus, control, the scheduler and the simulator
 
@@ -98,7 +98,7 @@ Changes that only follow a new signature, or only add a case or an assertion, ar
 | `between-jobs`, the case of bug 119 in `known.py`, that of bug 157 in `output.py`, and two tests of a statement's earlier job | A percentile or a window is one job, so `LIMIT (SELECT …)` makes the earlier one | As strict: the faults and the assertions are the same |
 | The two cases of bug 157 in `known.py` | They kill the holders of a materialized edge, in place of an earlier job's result | Stricter: the loss of four of nine must now be survived |
 | `a_statement_starts_again_if_its_final_job_fails_for_a_lost_result` | Deleted. No job reads an earlier job's result any more | Accepted. The two rows above cover both losses that remain |
-| `a_join_does_not_lengthen_the_time_bound` | It was expected to fail (bug 151). Its successor requires a longer limit, which `EXPLAIN` shows and an option sets | The opposite assertion. **Promise 4.3 was loosened** to what the code did, [on purpose](bug-joins-and-the-time-bound.md) |
+| `a_join_does_not_lengthen_the_time_bound` | It was expected to fail (bug 151). Its successor requires a longer limit, which `EXPLAIN` shows and an option sets | The opposite assertion. **Promise 4.3 was loosened** to what the code did, [on purpose](bugs/joins-and-the-time-bound.md) |
 | `a_join_that_does_not_fit_is_refused`, `a_dimension_fits_within_the_cap_or_is_refused_with_its_size` | The same joins must now give the right rows within the cap | Stricter |
 | `a_change_that_the_client_would_commit_on_every_retry_is_refused`, `test_dynamic_allocation_needs_a_standing_cluster` | The refusals were withdrawn. A repeated insert must take effect once, and the query must be right | As strict. Only `INSERT` is repeated, and not a tiny `--save` or `CREATE OR REPLACE` |
 | `in_input_that_is_staged_from_s3` | It has 20 columns, because one column no longer reaches the disk | As strict: it still requires that a bit was flipped |

@@ -1,7 +1,7 @@
 # Retrying a link before excluding a worker
 
 **The problem.** One timeout excluded one end of its link for ten minutes. The end was chosen when the timeout arrived, so a wrong choice stood as long.
-Passing faults used up the workers ([bug 185](bug-intermittent-broken-links.md)), and with many lasting faults a job found one link every 18 s for 250 s.
+Passing faults used up the workers ([bug 185](bugs/intermittent-broken-links.md)), and with many lasting faults a job found one link every 18 s for 250 s.
 
 | Option | Against |
 |---|---|

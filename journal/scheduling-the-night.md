@@ -31,7 +31,7 @@ Losses at about 80% were worse than at any of the three points: 47.0 on average,
 ## What was tried
 
 The first version took 39.6 clean, and 43.1, 51.9 and 46.0. Two mistakes in the order of work made most
-of the difference (see [bugs-schedule.md](bugs-schedule.md)). After those:
+of the difference (see [bugs/early-schedule.md](bugs/early-schedule.md)). After those:
 
 | Variant | Clean | 30% | 60% | 90% | Most pairs | Kept? |
 |---|---|---|---|---|---|---|

@@ -16,7 +16,7 @@ plan alone. One number a run keeps a cluster of a thousand affordable. Copies ar
 All of its 10,000 seeds passed, with 91,743 jobs. It was too kind in one way: every fault but death was
 undone within 40 s, so the cluster could pass by waiting. *Sieges* were added, whose faults last until
 every job has ended, with stricter checks on refusals and on declared deaths. The bugs in
-[bugs-simulator.md](bugs-simulator.md) followed.
+[bugs/early-simulator.md](bugs/early-simulator.md) followed.
 
 One new check was itself wrong. It excused a refused upload only after a lost disk, but an upload is
 rightly refused when its holders go silent before it is published. It now excuses one only if some fault
@@ -50,10 +50,10 @@ was `raft-rs` checking its configuration once for each member, whenever a worker
 Seeds 31,000,000 to 31,099,999 all passed at `3826d5c9`.
 
 The scenario of `jobs_end_while_one_minority_after_another_fails` was run on 17,750 seeds, shortly before that commit. In two (9331 and 15125, with
-3 workers), a job failed because one map task had lost its run 24 times. That has since been [traced and fixed](bug-workers-that-keep-losing-runs.md).
+3 workers), a job failed because one map task had lost its run 24 times. That has since been [traced and fixed](bugs/workers-that-keep-losing-runs.md).
 
 Seeds 41,000,000 to 41,249,999 ran at `438b9e24`, and one of the 250,000 failed. In seed 41236674, two workers returned and
-[deleted the last intact replicas of a file](bug-surplus-replica-was-the-last-intact.md), whose three listed replicas had been damaged unnoticed.
+[deleted the last intact replicas of a file](bugs/surplus-replica-was-the-last-intact.md), whose three listed replicas had been damaged unnoticed.
 The fault was the system's, and the checker is unchanged. With the fix, that seed passes, and so do seeds 42,000,000 to 42,029,999.
 
 Seeds 43,000,000 to 43,249,999 then all passed at `70ec5644`. Seeds 47,000,000 to 47,149,999 all passed at `b56715db`, which has the last change to the control plane.

@@ -9,7 +9,7 @@
 | **Preempt only the readers that cost least** | In the model, with 30% of 20 workers lost in turn: 1.39 times as long, against 1.49 if all are preempted |
 | Split a task that takes over half of the time between two losses | Built and **removed**. It was no faster on real workers (below) |
 
-Splitting seemed to fix the test of [bug 152](bug-workers-that-restart-in-turn.md). But the same change made the test's workers report their tasks' times, so that
+Splitting seemed to fix the test of [bug 152](bugs/workers-that-restart-in-turn.md). But the same change made the test's workers report their tasks' times, so that
 their runs were copied. The test passes without the splitting.
 
 **Restarts no longer exclude everyone.** A worker that restarted often was excluded. After two turnovers of the fleet, that left a job with half of it.

@@ -42,7 +42,7 @@ the codecs. `cargo run --release --example scan -- PATH` measures it.
 - That a dictionary on disk could be read with a system call a value. The one-group file then took
   379–549 ns a row. Large dictionaries are mostly read in order, so keeping the 512 bytes after each
   read gave the figure above. That was wrong too: [many are read at random](cliffs.md).
-- That giving stashes a fixed two fifths of the memory left enough for the rest. See [bugs-input.md](bugs-input.md).
+- That giving stashes a fixed two fifths of the memory left enough for the rest. See [bugs/early-input.md](bugs/early-input.md).
 
 **Left.** Large LZ4 pages and zstd windows were refused at first, and [are now read](large-compressed-pages.md).
 Each column needs up to 88 KiB, so a worker of 64 MiB reads about a hundred

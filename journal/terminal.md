@@ -13,5 +13,5 @@ totals and `job list` were unreadable: the terminal broke every line of both in 
 Piped output is never folded, so that `grep` finds whole rows.
 
 **Progress** was a bar of indicatif's for each stage, and is now one frame that is made from one report and written at once.
-That took two tries. Both bugs are in [bugs-terminal.md](bugs-terminal.md). The tests now run the commands on a
+That took two tries. Both bugs are in [bugs/early-terminal.md](bugs/early-terminal.md). The tests now run the commands on a
 pseudo-terminal, and match the whole screen of an emulator.

@@ -1,7 +1,7 @@
 # The smallest cluster that may change
 
-**Problem.** Two bugs came from clusters that grew. [A backup of a sole member](bug-copy-of-a-sole-member-led-alone.md) led alone, and confirmed saves that the real cluster never got.
-[Two members that were becoming three](bug-disk-lost-as-two-become-three.md) stopped for good if a disk was lost at that moment.
+**Problem.** Two bugs came from clusters that grew. [A backup of a sole member](bugs/copy-of-a-sole-member-led-alone.md) led alone, and confirmed saves that the real cluster never got.
+[Two members that were becoming three](bugs/disk-lost-as-two-become-three.md) stopped for good if a disk was lost at that moment.
 
 | Option | Verdict |
 |---|---|

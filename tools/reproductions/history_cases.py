@@ -49,7 +49,7 @@ def interrupt_once_published(cluster, words, is_published):
 def ctrl_c_does_not_say_that_nothing_was_published_when_it_was(folder):
     """A statement that is interrupted by Ctrl-C and exits with 1, 2 or 3 has published nothing.
 
-    See journal/bug-exit-code-after-publishing.md.
+    See journal/bugs/exit-code-after-publishing.md.
     """
     (folder / "rows.csv").write_text("k,n\n1,10\n2,20\n")
     totals = "SELECT k, max(n) AS n FROM rows GROUP BY k"
@@ -93,7 +93,7 @@ def failures(cluster, clients, sql):
 def concurrent_queries_of_a_healthy_cluster_do_not_fail(folder):
     """Thirty-two clients that query a cluster table at once all get their answers, when nothing has failed.
 
-    See journal/bug-readers-fail-at-the-connection-limit.md.
+    See journal/bugs/readers-fail-at-the-connection-limit.md.
     """
     sql = "SELECT depot, count(DISTINCT shipment_id) AS n, sum(charge) AS charge, min(scanned_at) AS first FROM scans GROUP BY depot"
     with Cluster(folder, 3) as cluster:
@@ -110,7 +110,7 @@ def concurrent_queries_of_a_healthy_cluster_do_not_fail(folder):
 def a_few_readers_of_a_table_of_many_inserts_do_not_fail(folder):
     """Sixteen clients that read a table of a year's daily inserts at once all get their rows, when nothing has failed.
 
-    See journal/bug-readers-fail-at-the-connection-limit.md.
+    See journal/bugs/readers-fail-at-the-connection-limit.md.
     """
     with Cluster(folder, 3) as cluster:
         cluster.start()
@@ -130,7 +130,7 @@ def sixty_rollups_are_not_refused_on_large_workers(folder):
     The brief allows a refusal only for lack of disk. Promise 4.1 says that the queue holds 256 jobs unless their plans reach the limit of 3.2,
     which grows with the cap, and the changelog says about 90 on workers of 64 MiB. In fact about 40 rollups fill it on workers of any size.
 
-    See journal/bug-full-queue.md.
+    See journal/bugs/full-queue.md.
     """
     table = "--table", f"scans={write_scans(folder / 'scans')}"
     # The slow links only keep the jobs open.
@@ -149,7 +149,7 @@ def sixty_rollups_are_not_refused_on_large_workers(folder):
 def a_silent_worker_is_shown_as_down_although_no_leader_lasts(folder):
     """A paused worker is shown as down within 5 s, also if each leader is lost soon after its election.
 
-    See journal/bug-silence-forgotten-with-the-leader.md.
+    See journal/bugs/silence-forgotten-with-the-leader.md.
     """
     with Cluster(folder, 7) as cluster:
         cluster.start()
@@ -175,7 +175,7 @@ def a_silent_worker_is_shown_as_down_although_no_leader_lasts(folder):
 def dropped_tables_make_room_after_a_change_of_leader(folder):
     """Once the tables that filled the catalog have been dropped, a save succeeds, also under a new leader.
 
-    See journal/bug-full-catalog.md.
+    See journal/bugs/full-catalog.md.
     """
     with Cluster(folder, 3) as cluster:
         def create(table):
@@ -240,7 +240,7 @@ def clients_that_gave_up_do_not_keep_the_queue_full(folder):
 def a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead(folder):
     """Workers whose own links are healthy are not declared dead when a job saturates the leader's link.
 
-    See journal/bug-leader-behind-a-bad-link.md.
+    See journal/bugs/leader-behind-a-bad-link.md.
     """
     scans = write_scans(folder / "scans")
     with Cluster(folder, 16) as cluster:
@@ -278,7 +278,7 @@ def put_beside(cluster, leader, rows):
 def a_read_tries_a_living_holder_that_is_shown_as_down(folder):
     """A client reads a table from a holder that it can reach, although that holder is cut off from the leader.
 
-    See journal/bug-read-skipped-a-living-holder.md.
+    See journal/bugs/read-skipped-a-living-holder.md.
     """
     (folder / "rows.csv").write_text("k,n\n1,10\n2,20\n")
     with Cluster(folder, 7) as cluster:
@@ -298,7 +298,7 @@ def a_read_tries_a_living_holder_that_is_shown_as_down(folder):
 def a_job_reads_from_holders_that_only_the_leader_cannot_reach(folder):
     """A job reads a table whose holders are alive and reach every worker but the leader (4.1).
 
-    See journal/bug-leader-cut-off-from-the-holders.md.
+    See journal/bugs/leader-cut-off-from-the-holders.md.
     """
     (folder / "rows.csv").write_text("k,n\n1,10\n2,20\n")
     with Cluster(folder, 7) as cluster:
@@ -317,7 +317,7 @@ def a_job_reads_from_holders_that_only_the_leader_cannot_reach(folder):
 def a_gateway_stays_near_its_documented_size_after_many_queries(folder):
     """A gateway that runs two queries at a time holds about 100 MiB, and 15 MiB for each of them.
 
-    See journal/bug-gateway-kept-freed-memory.md.
+    See journal/bugs/gateway-kept-freed-memory.md.
     """
     from adbc_driver_flightsql import dbapi
 
@@ -365,7 +365,7 @@ def a_gateway_stays_near_its_documented_size_after_many_queries(folder):
 def wide_queries_after_a_burst_of_rollups_leave_the_workers_within_their_cap(folder):
     """No worker of 64 MiB exceeds its cap when two queries of 900 sums follow 52 rollups.
 
-    Promise 3.1. See journal/bug-wide-queries-after-a-burst.md.
+    Promise 3.1. See journal/bugs/wide-queries-after-a-burst.md.
     """
     sys.path.append(str(options.project / "crates/programs/cli/tests/hostile"))
     from memory_monitor import MemoryMonitor
@@ -387,7 +387,7 @@ def wide_queries_after_a_burst_of_rollups_leave_the_workers_within_their_cap(fol
 def a_paused_client_reports_no_failure_once_another_has_finished_its_request(folder):
     """A client does not exit with 1 if its request has published.
 
-    See journal/bug-paused-client-of-a-finished-request.md.
+    See journal/bugs/paused-client-of-a-finished-request.md.
     """
     with Cluster(folder, 3) as cluster:
         cluster.start()

@@ -100,7 +100,7 @@ fn disks_that_need_most_of_the_quorum_timeout_elect_a_leader_that_lasts_under_lo
     }
 }
 
-/// This shows what is left of a known bug. See journal/bug-slow-fsyncs-leave-no-leader.md.
+/// This shows what is left of a known bug. See journal/bugs/slow-fsyncs-leave-no-leader.md.
 #[test]
 fn expected_failure_disks_that_need_the_whole_quorum_timeout_elect_a_leader() {
     let mut cluster = RaftCluster::bootstrap(3, 1);

@@ -649,7 +649,7 @@ fn a_leader_does_not_give_way_to_a_worker_that_has_fallen_silent() {
     }
 }
 
-/// This shows what is left of a known bug. See journal/bug-leader-behind-a-bad-link.md.
+/// This shows what is left of a known bug. See journal/bugs/leader-behind-a-bad-link.md.
 #[test]
 fn expected_failure_no_live_worker_is_declared_dead_if_one_leader_after_another_is_congested() {
     let mut cluster = TestCluster::new(9);

@@ -138,7 +138,7 @@ fn a_small_worker_and_its_executor_map_single_pages_of_code_where_the_kernel_all
     check_small_workers(is_code_registered, |is_registered| assert_eq!(is_registered, is_allowed));
 }
 
-/// A page fault maps at most one mapping. See `journal/bug-no-margin-for-code.md`.
+/// A page fault maps at most one mapping. See `journal/bugs/no-margin-for-code.md`.
 #[test]
 fn without_userfaultfd_a_small_worker_and_its_executor_map_their_code_in_pieces_of_32_kib() {
     use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};

@@ -1,4 +1,4 @@
-//! Deliberately reproduces the bugs of journal/bugs-audit.md that the trials hit only occasionally.
+//! Deliberately reproduces the bugs of journal/bugs/early-audit.md that the trials hit only occasionally.
 
 use std::fs;
 use std::time::Duration;

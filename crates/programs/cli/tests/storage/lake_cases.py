@@ -703,7 +703,7 @@ def a_delta_char_is_padded_as_in_spark():
         refused(aliased("c", f"WHERE {test}"), "t", "alias of a constant")
     check(aliased("count(*)", "GROUP BY c = z"), "t", [("a", 2)] * 2)
     check(aliased("CASE c WHEN z THEN 'alias' WHEN 'a' THEN z END", "WHERE s = z AND c = 'a'"), "t", [("a", "a")] * 2)
-    # Here Spark finds no row, because it takes the written 'a' for z. See journal/bug-char-beside-an-alias.md.
+    # Here Spark finds no row, because it takes the written 'a' for z. See journal/bugs/char-beside-an-alias.md.
     check(aliased("c AS k", "GROUP BY c HAVING k = 'a' AND z = 'a'"), "t", [("a", "a  ")])
 
     declare("struct<y:string,renamed:char(3)>")

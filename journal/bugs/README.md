@@ -1,0 +1,474 @@
+# Notes on bugs
+
+Each note gives a bug's cause, its fix and its test. The design decisions are in [the journal](../README.md).
+
+## Bugs found before 0.2.0
+
+- By the tool that found them: [the differential test](early-answers.md), [the simulators](early-simulator.md) and
+  [the audit](early-audit.md).
+- By area: [reading input](early-input.md), [the scheduler](early-schedule.md), [the control plane](early-control.md),
+  [the worker, the network and storage](early-worker.md), [security](early-security.md) and
+  [the terminal](early-terminal.md).
+
+## The bugs of 0.2.0
+
+Each has its own entry, with the cost of its fix. Numbers up to 137 are those of the audit of `bdc434ae`. A bug with a higher number, or with none, was found while the fixes were checked, and some numbers are unused.
+See also [format version 11](../format-version-11.md), [the checks of the promises](../promise-checks.md), [that of changes, passes and direct output](../promise-check-changes.md), [the tests that were replaced](../replaced-tests.md) and [what the fixes cost](../cost-of-the-fixes.md).
+
+| Bug | What was wrong |
+|---|---|
+| 1 | [Replacing a table with rows computed from it erased the inserts that were confirmed meanwhile](replacing-a-table-erased-inserts.md) |
+| 2 | [With the plug-in, a Spark job that overwrote its own input deleted it first](spark-overwrite.md) |
+| 3 | [An old disk voted at once if the other workers' disks had been replaced since](old-disk-among-replaced-workers.md) |
+| 4 | [Replicas that came to share a failure domain were never moved apart](replicas-in-one-failure-domain.md) |
+| 5 | [A late retry put old partitions back over newer ones](late-retry-replaces-newer-partitions.md) |
+| 240 | [A late retry replaced newer rows of a Delta table that had been deleted and made again](late-retry-into-a-deleted-delta-table.md) |
+| 236 | [A late retry replaced newer rows in S3 after a Delta log had been deleted](late-retry-into-a-deleted-delta-log-in-s3.md) |
+| 6 | [`--replace-partitions` deleted live files of Delta, Hudi and Structured Streaming tables](replacing-partitions-of-a-table-format.md) |
+| 7 | [The client deleted the data files of a Delta commit that was stored](delta-files-deleted-after-commit.md) |
+| 8 | [A closed pipe gave exit code 0 although the work was not done](closed-pipe.md) |
+| 9 | [A reused request id gave exit code 0 and wrote nothing](reused-request-id-skips-a-write.md) |
+| 10 | [One INSERT made a table with an all-NULL column unreadable](insert-into-a-column-of-nulls.md) |
+| 11 | [Inserts could make a table too long to open](table-too-long-to-open.md) |
+| 12 | [A saved duration came back as a BIGINT of microseconds](saved-durations.md) |
+| 13 | [`min` in the client gave the first value, and not the least](min-in-the-client.md) |
+| 14 | [The ORDER BY of a CTE or a subquery was dropped under an outer LIMIT](order-of-a-subquery.md) |
+| 15 | [A filter on a float that was cast to DECIMAL pruned rows that matched](pruning-through-a-cast-to-decimal.md) |
+| 16 | [The plug-in took UNPIVOT and sliding windows for grouping sets](spark-unpivot.md) |
+| 17 | [An Iceberg partition column whose name Avro does not allow was NULL](iceberg-partition-names.md) |
+| 18 | [The plug-in read an Iceberg column as NULL if its name had a space, a hyphen or a leading digit](spark-iceberg-column-names.md) |
+| 19 | [One file that held a Hive partition column made it NULL in all the others](partition-column-in-some-files.md) |
+| 20 | [`--replace-partitions` doubled a partition whose folder spelled its value in another way](partition-spelled-differently.md) |
+| 21 | [An unfinished partitioned export in S3 was read as a table](unfinished-export-read.md) |
+| 22 | [A decimal parameter in Flight SQL rounded the column that it met](decimal-parameter.md) |
+| 23 | [A moving sum, average or deviation of floats depended on rows outside its frame](moving-aggregates-of-floats.md) |
+| 24 | [`ORDER BY day RANGE 7 PRECEDING` covered seven months](offsets-of-range-frames.md) |
+| 25 | [Arguments and clauses of function calls were silently ignored](ignored-parts-of-calls.md) |
+| 26 | [A job's result gained the rows that were later inserted into its table](result-gains-inserted-rows.md) |
+| 28 | [One worker that kept restarting stalled a job until its time bound](restarting-worker-stalls-jobs.md) |
+| 29 | [Concurrent readers of a healthy cluster failed with "no replica could be read"](readers-fail-at-the-connection-limit.md) |
+| 30 | [A cluster whose saves filled its disks stopped, and could not drop a table](saves-fill-the-disks.md) |
+| 31 | [A query that named a table many times took every worker over its cap](table-named-many-times.md) |
+| 32 | [A malformed plan of 81 bytes took each leader over its cap](plan-with-many-parts.md) |
+| 33 | [A job older than an hour failed at a new leader that had none of its output](old-job-failed-at-a-new-leader.md) |
+| 34, 144 | [A leader behind a bad link declared healthy workers dead until the job failed](leader-behind-a-bad-link.md), of which 144 is partly open |
+| 35 | [Founders with empty disks founded a second cluster, or waited for ever](second-cluster.md), which [`cluster init`](../cluster-init.md) ended |
+| 36 | [A backup from when the cluster had one worker led a cluster of its own](copy-of-a-sole-member-led-alone.md), which [fixed sizes](../three-members.md) ended |
+| 37 | [Two builds with one version number shared a job, which gave a wrong answer](builds-of-one-release-mixed.md) |
+| 38 | [The retry of a job that had replaced one of its inputs was refused, with advice to run it again](retry-of-an-incremental-rollup-refused.md) |
+| 39 | [A replica that the file system reported as corrupt still counted](unreadable-replica-still-counts.md) |
+| 40 | [Replicas with different bad pages were neither read nor repaired](replicas-with-different-bad-pages.md) |
+| 41 | [Files that could not be repaired starved the repair of others](repair-starved.md) |
+| 42 | [`recover` left out an insert whose commit no log recorded](recover-omits-an-insert.md) |
+| 43 | [Two jobs of one statement could disagree about a table that was empty](empty-table-in-two-jobs.md) |
+| 44 | [A request id that was reused after an insert into its input gave the old answer](request-id-ignored-inserts.md) |
+| 46 | [Delta settings that were spelled `True` or `Name` were ignored](delta-settings-in-another-case.md) |
+| 47 | [An export to S3 deleted a finished export below it](export-deletes-export-below-it.md) |
+| 48 | [`--save` with `--output` could export another statement's rows](save-exports-other-rows.md) |
+| 49 | [A reader that paused missed a partition that was being replaced](paused-reader-misses-a-partition.md) |
+| 50 | [One client's clean-up made a client on another machine publish part of its result](clean-up-on-another-machine.md) |
+| 51 | [The export of `examples/nightly.sh` could be lost in a power cut after exit code 0](nightly-export-not-synced.md) |
+| 52 | [The example pipeline kept the totals of a day whose scans had all been withdrawn](pipeline-empty-day.md) |
+| 53 | [A bit that flipped in a staged export was published, and nothing could notice](exported-pages-without-checksums.md) |
+| 54 | [A slow attempt doubled the rows of a finished folder in S3](slow-attempt-doubles-rows.md) |
+| 55 | [A store that ignored conditional writes lost Delta commits silently](store-without-conditional-writes.md) |
+| 56 | [Adding days to an instant failed or was an hour off when the clocks change](days-added-to-an-instant.md) |
+| 57 | [Correlated aggregates mishandled HAVING, ANY and ALL](conditions-on-correlated-aggregates.md) |
+| 58 | [INSERT did not cast as CAST does, and stored other values](casts-of-an-insert.md) |
+| 59 | [A percentile in the client was cut to six digits](percentiles-in-the-client.md) |
+| 60 | [`DROP TEMPORARY TABLE t` dropped the saved table](drop-temporary-table.md) |
+| 61 | [`events` and `EVENTS` in one statement could be two versions of the table](spellings-of-a-table.md) |
+| 62 | [Two uses of a CTE with LIMIT saw different rows](ties-under-the-limit-of-a-cte.md) |
+| 63 | [Some expressions differed between the workers and the client](types-on-the-workers-and-in-the-client.md) |
+| 64 | [`INTERVAL 30 MINS` was 30 seconds, `1_000` was 1, and other text was misread](misread-text.md) |
+| 65 | [An alias captured an outer column, and INTERSECT kept the left side's type](outer-columns-and-set-operations.md) |
+| 66 | [A Delta log that lacked its first commits was replayed anyway](truncated-delta-log.md) |
+| 67 | [An Iceberg folder with two histories was read at the old one](iceberg-folder-with-two-histories.md) |
+| 68 | [A table that had moved from Delta to Iceberg was still read as Delta](folder-of-both-table-formats.md) |
+| 69 | [A UUID column never equalled its text](uuid-compared-with-text.md) |
+| 70 | [Equality deletes were missed after a partition column was widened](equality-deletes-after-widening.md) |
+| 71 | [Equality deletes were missed in imported files](equality-deletes-in-imported-files.md) |
+| 72 | [An Iceberg branch was read with an old schema](schema-of-an-iceberg-branch.md) |
+| 73 | [The data folder of a large Iceberg table in S3 was read as plain files](large-iceberg-table-in-s3.md) |
+| 74 | [A Parquet file of another table was counted among many files](unrelated-parquet-file.md) |
+| 75 | [One pair of names that differed in case made other columns NULL](one-pair-of-spellings.md) |
+| 76 | [Delta's column mapping made a column NULL in files that spelled it in another case](delta-physical-names-in-any-case.md) |
+| 77 | [An imported Iceberg partition column of floats was NULL](imported-partition-of-floats.md) |
+| 78 | [A struct's field was NULL where another file had no struct](field-of-a-conflicting-struct.md) |
+| 79 | [The CSV escape removed other backslashes too](csv-escape-before-other-characters.md) |
+| 80 | [An Iceberg manifest that was cut short was taken as whole](truncated-iceberg-manifest.md) |
+| 81 | [An S3 key with brackets read another object](s3-key-with-brackets.md) |
+| 82 | [An S3 listing that ended early was taken as whole](s3-listing-that-ends-early.md) |
+| 83 | [A Delta timestamp partition with no offset was shifted by the time zone](delta-partition-time-without-offset.md) |
+| 84 | [With the plug-in, a subquery could see another Delta version than its query](spark-delta-subquery.md) |
+| 85 | [The plug-in dropped a `repartition` or `coalesce` that Spark keeps above an aggregation](spark-partitioning.md) |
+| 86 | [`to_pandas()` rounded BIGINTs in a column that had a NULL](pandas-integers.md) |
+| 87 | [Python returned part of a failed query as a success if SIGCHLD was ignored](python-lost-exit-code.md) |
+| 88 | [The fallback to Spark read a newer Iceberg snapshot than its query](spark-fallback-snapshot.md) |
+| 89 | [Flight SQL cut a parameter in nanoseconds to microseconds](nanosecond-parameter.md) |
+| 90 | [`inputFiles()` was empty after an aggregation that was pushed down](spark-input-files.md) |
+| 91 | [The plug-in let two keys of a CUBE become one](spark-equal-keys.md) |
+| 92 | [The plug-in's values differed from Spark's where a given schema contradicted a file](spark-contradicting-schema.md) |
+| 93 | [One statement or parameter could end the gateway](parameters-ended-the-gateway.md) |
+| 94 | [An Iceberg catalog's secrets appeared in errors](catalog-secrets-in-errors.md) |
+| 95 | [An S3 session token appeared in errors and reports](session-token-in-errors.md) |
+| 96 | [A job could read a worker's key through its real path](keys-behind-links.md) |
+| 97 | [Small requests could take the gateway to gigabytes](requests-inflated-the-gateway.md) |
+| 98 | [The gateway read a table's metadata outside its allowed paths](metadata-outside-allowed-paths.md) |
+| 99 | [Private rows were left open to other users of the client's machine](rows-open-to-other-users.md) |
+| 100 | [A change of one worker's release or memory voided the restart markers](new-details-voided-restart-markers.md) |
+| 102 | [Workers could not start while an allowed mount hung, and never saw one that came late](allowed-paths-were-resolved-at-start.md) |
+| 101 | [With a request id, planning waited for ever on a hung mount](request-id-on-a-hung-mount.md) |
+| 104 | [A query from Python hung if standard input was closed](python-closed-standard-input.md) |
+| 107, 147 | [Many lasting broken links were found one timeout at a time](many-broken-links.md) |
+| 106 | [A worker whose disk hung ignored SIGTERM](hung-disk-ignored-sigterm.md), which is partly open |
+| 105 | [One worker whose mount hung held up each export for 300 s](hung-worker-holds-up-an-export.md) |
+| 109 | [As many table files as are allowed took a worker of 64 MiB to 78](start-with-many-replicas-exceeded-the-cap.md) |
+| 110 | [A job of very many tasks took a worker over its cap](many-finished-tasks.md) |
+| 112 | [Jobs were refused for a full queue](full-queue.md) |
+| 143 | [Clients that had given up kept an empty queue full](full-queue.md) |
+| 113 | [A wrong estimate of disk space refused a job that fits](refused-for-a-wrong-estimate.md) |
+| 114 | [One worker with more cores failed jobs that the others could run](worker-with-more-cores.md) |
+| 111 | [The code that only the worker runs was not counted, and took it over its cap](unshared-code-exceeded-the-cap.md) |
+|  | [The audit took its own memory for a worker's](audit-measured-itself.md) |
+|  | [A test of the plug-in could take another thread for a worker that had ended](reused-process-id-in-a-test.md) |
+| 111 | [The smallest worker had no margin for its code, and its test added up two moments](no-margin-for-code.md) |
+| 221 | [A flood beside a wide query took a small worker over its cap](flood-beside-a-wide-query.md) |
+| 246 | [A full catalog beside a wide query took a small worker over its cap](full-catalog-beside-a-wide-query.md) |
+| 115 | [A join that used a dimension's TIMESTAMPTZ failed outside UTC](instants-of-a-dimension.md) |
+| 116 | [The retry of a finished write failed](retry-of-a-finished-write.md) |
+| 242 | [Hidden files in an emptied input folder got a retry refused](hidden-files-refused-a-retry.md) |
+| 118 | [A job that succeeded alone failed beside large plans](job-fails-beside-large-plans.md) |
+| 119, 157 | [A percentile failed if the holders of its first job's result were lost](lost-intermediate-result.md) |
+| 120 | [A reader with a lease failed when the replicas moved](reader-fails-when-replicas-move.md) |
+| 121 | [Valid Iceberg tables were refused](valid-iceberg-tables-refused.md) |
+| 122 | [A broken connection to a Delta log in S3 was not retried, or panicked the planner](broken-connections-to-a-delta-log.md) |
+| 123 | [A sort in the client failed with more memory and threads](sort-on-several-threads.md) |
+| 124 | [The client's part of a query ignored its container's limit, and was killed](client-in-a-container.md) |
+| 125 | [Each result that Python kept held a file descriptor](python-result-descriptors.md) |
+| 126 | [Valid statements failed with DataFusion's internal messages](statements-that-datafusion-rejected.md) |
+| 127 | [`CREATE TABLE IF NOT EXISTS` failed if another client created the table at the same moment](concurrent-create-if-not-exists.md) |
+| 128 | [A wide pivot of mostly zero columns ran out of memory](wide-pivot-of-zeros.md) |
+| 129 | [Hundreds of percentiles were accepted, and ran out of memory](many-percentiles.md) |
+| 130 | [ORDER BY failed on keys that GROUP BY accepts](order-by-long-keys.md) |
+| 131 | [The planner's own dictionaries got a job refused](dictionaries-made-a-plan-too-large.md) |
+| 132 | [Large rows that came together made a Flight message that clients refused](flight-large-rows.md) |
+| 133 | [AND, CASE and FILTER did not guard across joins, subqueries and windows](guards-across-joins.md) |
+| 134 | [`recover` exited with 1 long after a damaged log had healed](recover-after-a-healed-log.md) |
+| 135, 141 | [A death took over 5 s to be declared across a change of leader](silence-forgotten-with-the-leader.md) |
+| 137 | [A bare majority stops after one machine reboots](bare-majority-reboot.md), which is open |
+| 169 | [A worker died of SIGXFSZ at its limit on the size of a file](file-size-limit.md) |
+| 170 | [A worker panicked at its limit on processes](process-limit.md) |
+| 171 | [A sort of wide rows took a worker over its cap](fetch-buffers-outlived-the-fetch.md) |
+| 159 | [An empty lake table hid that a request id was reused for other input](empty-table-hides-a-reused-request-id.md) |
+| 160 | [Outside UTC, replacing a Delta partition whose time had no offset doubled it](delta-partition-of-an-unknown-zone-doubled.md) |
+| 173 | [A busy gateway held more memory than documented](gateway-kept-freed-memory.md) |
+| 220 | [A passing read error kept a file from being copied, and a drain then lost it](passing-error-lost-a-table.md) |
+| 222, 223 | [A drain during a read error took the last replica away](drain-during-a-read-error.md) |
+| 224 | [`cluster remove` took the last intact replica away](remove-took-the-last-intact-replica.md) |
+| 158 | [Local times were written to a Delta table as if they were in UTC](delta-local-times-as-utc.md) |
+| 241 | [`job wait` took the local times of an old client's job to be in UTC](job-of-an-old-client-taken-for-utc.md) |
+| 139 | [A timestamp in the name of an exported partition had no offset](partition-time-without-offset.md) |
+| 163 | [A guarded condition no longer shrank a dimension](guards-kept-a-dimension-large.md) |
+| 164 | [A guarded equality was no longer a join's key](guards-made-a-join-quadratic.md) |
+| 200 | [The check of a join's key left no room for its dimension](key-checks-filled-the-memory.md) |
+| 204 | [`lag` by an offset of NULL gave the current row](lag-by-null.md) |
+| 208 | [A month beside a day in a CASE was 30 days](month-among-alternatives.md) |
+| 230 | [Days beside a difference of instants became 24 hours each](days-beside-elapsed-time.md) |
+|  | [Computed days became 24 hours each in a sum with months](days-summed-with-months.md) |
+| 161 | [Some subqueries that Spark answers were refused](subqueries-without-a-join.md) |
+| 162 | [Some guards do not protect a join's key or a subquery](guards-of-a-sole-key.md) |
+| 250 | [A condition that was NULL did not guard the next one](null-guarded-nothing.md) |
+| 252 | [The client computed the select list before WHERE](select-list-before-where.md) |
+|  | [A cluster waited for ever after a reboot in which a few workers changed addresses](moved-worker-could-not-recover.md) |
+| 27, 45 | [A command exited with 1 or 2 after it had published](exit-code-after-publishing.md) |
+|  | [A leader that had just been upgraded could declare itself dead](upgraded-leader-declares-itself-dead.md) |
+| 347 | [A worker that returned with less memory could fail a running job](leader-applied-a-record-last.md) |
+| 363 | [A running job kept the old failure domain of a worker](job-kept-a-failure-domain.md) |
+| 364 | [A test expected a short job to exclude workers that had not tried a task](test-expected-an-exclusion-too-soon.md) |
+| 140 | [A slow export to S3 took another job's folder for its own](slow-export-to-a-removed-folder.md), since [closed](../replacing-partitions.md) |
+|  | [The workers' umask made an export unreadable](export-hidden-by-umask.md) |
+|  | [The lengths of a Delta table's strings were not enforced](delta-string-lengths.md) |
+| 155 | [A Delta table whose path had a percent escape could not be read](delta-path-with-an-escape.md) |
+| 284 | [Rewriting a Delta table from itself erased commits that were made meanwhile](delta-rewrite-erased-appends.md) |
+| 285 | [Rewriting a partition from itself deleted files that were added meanwhile](folder-rewrite-erased-new-files.md) |
+| 286 | [A double gained digits in a Delta table's DECIMAL column](delta-decimal-from-a-double.md) |
+| 287 | [A saved table gained a column from the name of the temporary folder](column-from-the-temporary-folder.md) |
+| 288 | [A partition in the year 10000 made a Delta table unreadable](delta-partition-of-a-remote-year.md) |
+| 289 | [The files of a table that came from structs disagreed after an insert](exported-table-of-structs.md) |
+| 290 | [The refusal to change an external table showed its catalog's password](password-in-a-refused-change.md) |
+| 243 | [Rewriting a partition from itself deleted a file that was added during the swaps](file-added-during-the-swaps.md) |
+| 291 | [`job wait` erased commits to a table that its job had read](job-wait-erased-commits.md) |
+| 294 | [A reused request id missed a change of the types in a list of files](reused-id-with-other-declared-types.md) |
+| 238 | [A reused request id missed a change of a lake table's columns](reused-id-after-a-schema-change.md) |
+| 295 | [A script that ended in `SET TIME ZONE` ignored `--output` and `--save`](script-that-ends-in-set.md) |
+| 296 | [`EXPLAIN (ANALYZE)` ran nothing](explain-options-in-parentheses.md) |
+| 292 | [Rewriting a Delta table from itself erased a new table in its place](delta-rewrite-of-a-replaced-table.md) |
+| 293 | [Rewriting a folder from itself erased another that had been moved to its place](folder-rewrite-after-a-move.md) |
+| 298 | [A rewrite that lost a race for its version was reported as in doubt](refused-rewrite-was-in-doubt.md) |
+| 299 | [`job wait` made the export that had been refused as outdated](job-wait-after-a-refused-rewrite.md) |
+| 244 | [A script erased commits to an output that an earlier statement had read](script-erased-commits.md) |
+| 245 | [A rewrite of a plain folder can undo what another program does just before the swap](late-writer-of-a-plain-folder.md), since [closed](../replacing-partitions.md) |
+| 340 | [`job wait` did not recognize its input behind a link](job-wait-behind-a-link.md) |
+| 341 | [A file that was written just before a swap was lost after a kill, or counted twice](late-file-of-a-killed-rewrite.md) |
+| 342 | [The retry of a half-done rewrite was refused](retry-of-a-half-done-rewrite.md), since [closed](../replacing-partitions.md) |
+| 369 | [The rest of a half-done rewrite could erase a newer file](retry-after-a-link-to-a-swapped-file.md) |
+| 370 | [A retry exited with 1 although its request had written the output](exit-code-1-beside-a-written-output.md) |
+| 371 | [The rest of a half-done rewrite could erase a folder that had been moved in](retry-after-a-folder-was-moved-in.md) |
+| 372 | [The retry of a rewrite skipped partitions whose files kept their names](swap-of-an-equal-result.md) |
+| 373 | [A retry that could not finish a half-done rewrite invited a new request id](failed-retry-of-a-half-done-rewrite.md) |
+| 374 | [The late file of a killed rewrite was deleted after a copy or a move](late-file-after-a-move.md) |
+| 375 | [Undoing a swap erased a file that another program had added](undone-swap-erased-a-file.md) |
+| 376 | [Only the same user removed the folder of a killed rewrite](staging-folder-of-another-user.md) |
+| 377 | [A killed rewrite's folder stays while it has the only copy of some rows](staging-folder-that-is-still-needed.md), since [closed](../replacing-partitions.md) |
+| 490 | [A rewrite brought back a partition that had been removed](rewrite-of-a-removed-partition.md) |
+| 491 | [The retry of a rewrite copied whatever stood in the staging folder](retry-copied-a-planted-file.md) |
+| 492 | [The clean-up of staging folders followed a link](clean-up-followed-a-link.md) |
+| 493 | [A slow clean-up removed the only copy of a half-done rewrite](clean-up-of-a-folder-listed-too-early.md) |
+| 494 | [The staged files of a half rewritten folder were removed while it was moved aside](staged-files-of-a-moved-folder.md) |
+| 495 | [An overlapping attempt exited with 2 beside a half-done rewrite](exit-code-2-beside-a-half-done-rewrite.md) |
+| 496 | [A link could still lead the clean-up into another folder](clean-up-raced-by-a-link.md) |
+| 497 | [A folder whose swaps had been undone passed for half rewritten](kill-after-an-undone-rewrite.md) |
+| 498 | [A rewrite brought back the partitions of a folder that had been left empty](rewrite-of-an-emptied-folder.md) |
+| 499 | [A staging folder that was moved during a clean-up lost the only copy of some rows](staging-folder-moved-during-the-clean-up.md) |
+| 515 | [Replacing a partition deleted what was mounted in it](mount-point-in-a-partition.md) |
+| 516 | [An undone rewrite passed for half done if its staged output could not be renamed](failed-rename-after-an-undone-rewrite.md) |
+| 517 | [A staging folder with deeply nested folders was never removed](deeply-nested-staging-folder.md) |
+| 518 | [A rewrite brought back a folder that had been removed or moved](rewrite-of-a-removed-folder.md) |
+| 519 | [A linked partition was refused for a mount point in its target](mount-point-behind-a-linked-partition.md) |
+| 520 | [What was mounted in a partition just before its swap was deleted](mount-just-before-a-swap.md) |
+| 521 | [A partition with a mounted file is replaced, and its staging folder stays](mounted-file-in-a-partition.md), since [closed](../replacing-partitions.md) |
+| 522 | [An output that cannot be renamed over fails only after the job](output-that-cannot-be-renamed-over.md), since [closed](../replacing-partitions.md) |
+|  | [`table get` appended to a Delta table](table-get-appended.md) |
+|  | [A Delta commit in doubt was called safe to repeat without a request id](unsafe-advice-to-repeat.md) |
+|  | [An Iceberg manifest list that was cut short was taken as whole](truncated-iceberg-manifest-list.md) |
+|  | [An upload failed if two holders of one file died before its commit](upload-fails-when-holders-die.md) |
+|  | [Jobs that each fitted in the leader together took it over its cap](running-jobs-add-up.md) |
+|  | [Sums of floats and averages in the client were rounded at each step](rounded-sums-in-the-client.md) |
+|  | [The plug-in read a bucket at another store than Spark did](spark-bucket-endpoints.md) |
+|  | [The plug-in took whatever files Spark found for a job's whole result](spark-incomplete-result.md) |
+|  | [The plug-in wrote unencrypted temporary files for an application that encrypts its own](spark-io-encryption.md) |
+|  | [The tags and branches of an Iceberg table of format version 1 were not found](references-of-iceberg-version-1.md) |
+|  | [A BINARY partition column that `deltalake` wrote was read as the text of its escapes](escaped-bytes-of-a-delta-partition.md) |
+| 264 | [A filter on strings missed rows of a table that PyIceberg wrote](long-strings-in-iceberg-bounds.md) |
+| 265 | [A filter missed the rows of files that were imported into an Iceberg table](bounds-of-imported-iceberg-files.md) |
+| 266 | [A filter on strings missed rows of a Delta table that `deltalake` converted](long-strings-in-delta-bounds.md) |
+| 267 | [A filter missed rows at the bounds that older releases of Delta wrote](bounds-of-older-delta-writers.md) |
+| 268 | [A glob read files that it should have left out](globs-that-read-too-much.md) |
+| 269 | [A Delta commit whose file was empty was skipped](empty-delta-commit.md) |
+| 270 | [A folder `år=1` and a column `År` were two columns](folder-and-column-in-another-case.md) |
+| 271 | [One ambiguous name made a Delta table unreadable](ambiguous-name-in-a-delta-table.md) |
+| 272 | [NULLs in an imported Iceberg file were read as its partition's value](nulls-in-an-imported-partition.md) |
+| 273 | [A filter on strings still missed rows of some converted Delta tables](unrecognized-delta-conversions.md) |
+| 300 | [A filter on strings missed rows of an imported file that had an Iceberg name](imported-file-with-an-iceberg-name.md) |
+| 301 | [NaN and long strings in an imported Iceberg file were read as its partition's value](values-outside-an-imported-partition.md) |
+| 302 | [The folders `k=2027-01-1` and `k=2027-01-01` were one group](folder-with-a-short-date.md) |
+| 303 | [The option `types` hid the conflicts of other columns](stated-type-hid-other-conflicts.md) |
+| 420 | [A folder that a path left through `..` gave its value to a column](folder-left-by-two-dots.md) |
+| 421 | [The glob `[^a]` read the file that it was meant to leave out](caret-in-a-glob.md) |
+| 422 | [A file named `a.tsv.csv` was taken to be separated by tabs](csv-converted-from-tsv.md) |
+| 423 | [A REST catalog could be asked for another table than the one that was named](names-in-a-catalog-url.md) |
+| 424 | [A folder whose date was followed by a space was grouped with that date](folder-with-a-date-and-a-space.md) |
+| 425 | [A stated DECIMAL with a huge negative exponent was read as zero](stated-decimal-with-a-huge-exponent.md) |
+| 426 | [The files of `table get` could have different types for one column](table-get-with-mixed-types.md) |
+| 427 | [One value of a Delta `CHAR(n)` column could form two groups](delta-char-padding.md) |
+| 428 | [A `CHAR(n)` in Spark's Parquet files was not padded](parquet-char-padding.md) |
+| 429 | [A repeated JSON key kept the fields of its earlier copy](repeated-json-key.md) |
+| 430 | [A file named like `_k=1.csv` was read with its folder](hidden-file-with-an-equals-sign.md) |
+| 431 | [A Delta partition of a year after 9999 could not be read](partition-with-a-remote-year.md) |
+| 432 | [The files of `table get` could have both JSON and plain strings](table-get-with-json.md) |
+| 433 | [A `CHAR` field of a Delta struct cannot be read once it is renamed](renamed-char-field.md), which is open |
+| 166 | [Damaged statistics in a Parquet footer lose rows through pruning](false-parquet-statistics.md), which is partly open |
+| 165 | [A file that is replaced by one of the same size and time is not noticed](file-replaced-with-the-same-time.md) |
+| 434 | [The alias of a constant was padded beside a `CHAR`](char-beside-an-alias.md) |
+|  | [Early dates that Spark 2 wrote were read in the wrong calendar](unmarked-calendar-of-spark-2.md) |
+|  | [A wildcard silently left out the columns that only unsampled files or rows have](wildcard-omitted-unsampled-columns.md) |
+|  | [A column named "a.b" answered for the field b of the struct a](column-with-a-dot-hid-a-field.md) |
+|  | [A refusal spoke of a struct that no file had](message-named-a-missing-struct.md) |
+|  | [A late JSON string was read as a number, and a deep key as NULL](late-json-strings-and-deep-keys.md) |
+| 167 | [A CSV file with no header could lose its first row](first-row-taken-for-a-header.md), which [the model of inference](../inferring-text.md) ends |
+|  | [An explicit list counted a file twice if it spelled its path in two ways](file-listed-by-two-paths.md) |
+|  | [`EXPLAIN ANALYZE` with `--output` wrote nothing for a statement that ends in the client](explain-analyze-without-output.md) |
+|  | [`FROM a, b RIGHT JOIN c` silently differed from Spark](comma-before-an-outer-join.md) |
+|  | [`INTERVAL 24 HOURS` was an hour off Spark's value when the clocks change](hours-of-an-interval.md) |
+|  | [`bool_and` and `bool_or` failed over a moving frame](boolean-aggregates-over-moving-frames.md) |
+| 138 | [`table list` counted replicas that a restored worker had yet to fetch](unfetched-replicas-were-counted.md) |
+|  | [`recover` took the files of old inserts for those of unknown jobs](recover-took-old-inserts-for-strays.md) |
+| 108 | [A majority whose fsyncs took 5 s had no leader](slow-fsyncs-leave-no-leader.md), which is partly open |
+| 117 | [A failed export could not be repeated on a busy cluster](results-dropped-early.md) |
+|  | [A cluster could have more tables than it could list](too-many-tables-to-list.md) |
+| 103, 142 | [A full catalog stopped queries of the tables that exist](full-catalog.md) |
+| 136 | [A cluster whose workers all had new addresses waited for ever](all-workers-moved.md) |
+| 145 | [A worker that could not read its log did not say what to do](unreadable-log.md) |
+| 146 | [A disk that is lost just as two workers become three stops the cluster](disk-lost-as-two-become-three.md), which [fixed sizes](../three-members.md) ended |
+|  | [Without TLS, a message that was corrupted on its way was believed](messages-without-checksums.md) |
+|  | [`unix_timestamp(t, pattern)` moved an instant by the zone's offset](instants-converted-again.md) |
+|  | [`unix_timestamp` read a timestamp without a zone in the session's zone](seconds-of-a-local-time.md) |
+|  | [Jobs failed while live workers kept losing their runs](workers-that-keep-losing-runs.md) |
+| 149 | [Jobs failed at their time bounds because they shared the slots](shared-slots-and-the-time-bound.md) |
+| 150 | [Links that broke one after another left a job with one worker](intermittent-broken-links.md) |
+| 151 | [A job with joins can outlast the promised time bound](joins-and-the-time-bound.md) |
+| 152 | [A job stalls while the workers restart in turn](workers-that-restart-in-turn.md), which is open |
+| 185 | [A long job fails if links time out faster than exclusions end](intermittent-broken-links.md) |
+| 174 | [A read skipped a living holder that was shown as down](read-skipped-a-living-holder.md) |
+| 231 | [A job fails while the leader alone is cut off from a file's holders](leader-cut-off-from-the-holders.md) |
+| 232 | [A worker deleted a surplus replica that was the last intact one](surplus-replica-was-the-last-intact.md) |
+| 233 | [A drain trusted an old replica on the move's target](move-trusted-an-old-replica.md) |
+| 239 | [A move was reported although its fetch had failed](failed-fetch-was-reported.md) |
+| 248 | [Jobs could not read a file whose last replicas were unlisted and had different bad pages](corrupt-unlisted-replicas.md) |
+| 249 | [A drained worker can leave with replicas](drained-folder-keeps-replicas.md) |
+| 380 | [A drain that moved nothing trusted replicas that no one had read](drain-that-moves-nothing.md) |
+| 381 | [A drained worker deleted a replica between its removal and its exit](deletion-after-leaving.md) |
+| 382 | [Fetches that keep failing starve the others of their worker](failing-fetches-starve-others.md) |
+| 383 | [A job can fail at its time bound while every worker keeps losing runs](every-worker-loses-runs.md) |
+| 384 | [A job failed if a drain left one worker while it ran](drain-to-one-worker.md) |
+| 385 | [A save kept one replica although a second worker had joined](save-while-a-second-worker-joins.md) |
+| 386 | [A query failed if the workers that were left shared one failure domain](query-left-with-one-failure-domain.md) |
+| 235 | [A paused client exited with 1 although another had finished its request](paused-client-of-a-finished-request.md) |
+| 237 | [Every retry exited with 4 if the output had been written before](unknown-outcome-on-every-retry.md) |
+| 234 | [Wide queries after a burst of jobs took a small worker over its cap](wide-queries-after-a-burst.md) |
+|  | [A job that ran out of time did not say why](causes-at-the-time-bound.md) |
+|  | [A small job waited for a whole task when long jobs had every slot](small-job-behind-long-tasks.md) |
+| 153 | [Requests without a token took the gateway to 380 MiB](requests-without-a-token.md) |
+| 154 | [A job could read the runs of another worker on its machine](neighbours-runs-were-readable.md) |
+|  | [Python called a script retryable after it had changed a table](python-script-after-a-write.md) |
+|  | [A staging folder that could not be reached failed a Spark query](spark-unreachable-staging.md) |
+|  | [A precision made a TIMESTAMPTZ a local time](precision-of-an-instant.md) |
+| 156 | [A timestamp parameter without a zone became an instant](local-time-parameter.md) |
+| 190 | [The plug-in listed a table's files earlier than Spark does](spark-moment-of-listing.md) |
+| 191 | [`date_bin` read a time without a zone in UTC](origin-of-date-bin.md) |
+| 251 | [`date_bin` put a summer Monday in the week before](bins-of-local-times.md) |
+| 253 | [NOT bound too tightly before EXISTS](not-exists-before-a-test.md) |
+| 254 | [A minus sign negated only the first field of an interval](negated-interval.md) |
+| 255 | [`ORDER BY (2)` sorted by a constant](position-in-parentheses.md) |
+| 256 | [A constant key of grouping sets was confused with its value](constant-key-of-grouping-sets.md) |
+| 257 | [A number in a string was read as an interval of months](string-interval-without-a-unit.md) |
+| 258 | [A join looked past the tables before a comma](names-across-a-comma.md) |
+| 259 | [The workers converted a chain of unions in one step](types-of-a-chain-of-unions.md) |
+| 260 | [A column named `current_date` gave today's date](column-named-like-a-function.md) |
+| 261 | [Two aggregates over IN or EXISTS were refused](two-tests-of-subqueries.md) |
+| 262 | [Some sorts and windows over a union were refused](sorted-union-of-repeated-keys.md) |
+| 263 | [A part of a function's definition was taken for a key](definition-matched-a-key.md) |
+| 315 | [`width_bucket` put a value on an edge in the bucket below](edge-of-a-bucket.md) |
+| 316 | [A name that two results shared meant the first](name-of-two-results.md) |
+| 317 | [A delimiter that overlapped itself was found in other places](overlapping-delimiters.md) |
+| 318 | [`timestampdiff` counted a month more than Spark near the end of a month](months-from-the-end-of-a-month.md) |
+| 319 | [`date_diff('week', …)` counted Mondays](weeks-between-dates.md) |
+| 320 | [`overlay` with a negative length repeated characters](negative-length-of-overlay.md) |
+| 321 | [`%x` and `%c` were American dates in `strftime`](whole-dates-of-strftime.md) |
+| 322 | [A possessive quantifier was read as two quantifiers](possessive-quantifier.md) |
+| 323 | [A quoted `position` swapped its arguments](quoted-function.md) |
+| 324 | [Parts of a table in FROM or WITH were ignored](ignored-parts-of-a-table.md) |
+| 325 | [`GROUP BY ALL` of constants gave a row for no rows](group-by-all-of-constants.md) |
+| 326 | [A stray END dropped the rest of a statement](stray-end.md) |
+| 327 | [The rewritten `width_bucket` lost its types](types-of-a-bucket.md) |
+| 328 | [ORDER BY refused a column that USING had merged](order-by-a-merged-column.md) |
+| 329 | [A minus was applied after `::`](minus-before-a-cast.md) |
+| 353 | [`trunc` of a float overflowed](trunc-overflowed.md) |
+| 354 | [`next_day` gave NULL for an unknown day](unknown-day-of-the-week.md) |
+| 355 | [`regexp_count` missed an empty match after another match](empty-match-after-a-match.md) |
+| 356 | [A negative position was a constant](negative-position.md) |
+| 357 | [A fraction of a month or a day had a meaning of its own](fraction-of-an-interval.md) |
+| 358 | [The epoch of a year was 360 days](epoch-of-a-year.md) |
+| 359 | [Binary was cut and padded as text](binary-cut-as-text.md) |
+| 360 | [The pattern `y` padded the year](padded-year.md) |
+| 361 | [`strptime` read 69 as 2069](year-69.md) |
+| 362 | [The pattern `y` put a plus before a year after 9999](plus-before-a-year.md) |
+| 305 | [`nvl2` did not match a key of `IS NOT NULL`](nvl2-and-its-key.md) |
+| 306 | [`dayname(t)` was refused beside a key of `CAST(t AS DATE)`](argument-that-is-not-a-key.md) |
+| 307 | [A window did not partition by a constant key](window-over-a-constant-key.md) |
+| 308 | [`GROUP BY ALL` left out a correlated subquery](group-by-all-and-a-subquery.md) |
+| 309 | [A key with a subquery could not be written out again](subquery-key-written-twice.md) |
+| 310 | [A column as the default of `lag` gave an obscure message](default-of-lag.md) |
+| 311 | [A window over the ranks of one row was refused](window-over-ranks-of-one-row.md) |
+| 312 | [The client could not return a constant interval](constant-interval-in-the-client.md) |
+| 313 | [A constant key kept its value inside an expression](constant-key-inside-an-expression.md) |
+| 314 | [A subquery that selected `current_date` hid the function](column-named-by-the-clock.md) |
+| 400 | [The default of `lag` still changed the other rows](default-retyped-the-value.md) |
+| 401 | [A default of `lag` that failed gave an internal message](default-that-fails.md) |
+| 402 | [The default of `lag` over extracted seconds lost its fraction](default-of-extracted-seconds.md) |
+| 403 | [An alias lost to a column that was only a part of a key](alias-of-a-part-of-a-key.md) |
+| 404 | [A constant key that was named by its alias kept its value inside an expression](constant-key-by-its-alias.md) |
+| 405 | [The negation of a key with IN or EXISTS was not read from that key](negated-key.md) |
+| 406 | [HAVING read a column where Spark and DuckDB read its alias](hidden-alias-in-having.md) |
+| 407 | [ORDER BY did not read an alias named `current_date`](alias-named-by-the-clock.md) |
+| 408 | [NOT BETWEEN, and the two spellings of NOT IN, did not match their key](spellings-of-a-negated-key.md) |
+| 409 | [`CASE x WHEN` and `ifnull` did not match their key](key-in-another-spelling.md) |
+| 410 | [A constant key that was not spelled out in an expression kept its value](unwritten-constant-key.md) |
+| 411 | [A constant key could not be compared with its alias](constant-key-beside-its-alias.md) |
+| 412 | [The default of `lag` was still rounded if the field of `date_part` was computed](computed-field-of-seconds.md) |
+| 413 | [The default of `lag` was refused beside unrelated seconds](default-beside-seconds.md) |
+| 414 | [Two kinds of name are not found across parentheses](names-across-parentheses.md) |
+| 415 | [The alias of a constant key could not be tested with IN, BETWEEN or LIKE](test-of-a-constant-key.md) |
+| 416 | [HAVING could not repeat a rounded key that was named like its column](rounded-key-in-having.md) |
+| 417 | [HAVING read a larger key where Spark and DuckDB read an alias](larger-key-in-having.md) |
+| 418 | [HAVING took `left` with a negative length for a prefix](negative-length-in-having.md) |
+| 419 | [An expression over an alias turned into another key](alias-inside-a-key.md) |
+| 348 | [`lag` did not read a constant key](lag-of-a-constant-key.md) |
+| 349 | [A retry that was refused blamed its input](refused-retry-blamed-its-input.md) |
+| 350 | [A column of an enclosing query hid `current_date`](outer-column-hid-the-clock.md) |
+|  | [With `AWS_ENDPOINT_URL_S3` set, the plug-in read from another store than Spark](spark-endpoint-variable.md) |
+| 274 | [The plug-in read a column as NULL if the query spelled it in two ways](spark-two-spellings.md) |
+| 275 | [The plug-in read the wrong field of an Iceberg file if the table had forgotten its history](spark-forgotten-iceberg-schemas.md) |
+| 277 | [Python returned a drawn table as the result of a script whose rows were written](python-script-with-an-output.md) |
+| 278 | [Python raised other exceptions than its own if the command could not be started](python-errors-before-the-start.md) |
+| 440 | [A committed write could be reported as failed, and held its permit for a minute](write-ticket.md) |
+| 441 | [The gateway reported a write as aborted if the cluster had forgotten its job](gateway-forgotten-write.md) |
+| 442 | [Python returned an earlier statement's plan, or only a part of a plan](python-plan-of-a-script.md) |
+| 443 | [Python returned no rows for `save=False`](python-destination-switched-off.md) |
+| 444 | [Python misread some arguments, or raised other exceptions than its own for them](python-argument-types.md) |
+| 445 | [A comment hid the SQL after a lone carriage return](comment-and-carriage-return.md) |
+| 446 | [A `?` beside numbered parameters could take the wrong value](mixed-placeholders.md) |
+| 447 | [A parameter of an extension type was taken for its integer](extension-type-parameter.md) |
+| 448 | [The Airflow DAG rolled up the wrong day east of UTC, and skipped one each autumn](dag-time-zone.md) |
+| 449 | [The Airflow DAG could run the nightly script twice at once](dag-overlapping-runs.md) |
+| 450 | [Rows of parameters after the eighth message were dropped](parameters-cut-short.md) |
+| 451 | [A cursor that is closed unread counts as a query for 60 s](cursor-closed-unread.md) |
+| 452 | [A statement ran once for several empty rows of parameters](empty-rows-of-parameters.md) |
+| 453 | [A task of the Airflow DAG that timed out left its command running](dag-timeout-leaves-a-child.md) |
+| 454 | [The Airflow DAG was a day behind if Airflow made data intervals](dag-data-intervals.md) |
+| 455 | [Drivers run a batch without parameters once, and JDBC ignores a rollback](what-drivers-do-not-send.md) |
+| 276 | [Summer time ended for good with the year 2099](summer-time-after-2099.md) |
+| 279 | [An instant after 2262 could not be formatted](formatting-late-instants.md) |
+| 280 | [A zone or an offset in a parsed text could be misread](zones-in-parse-patterns.md) |
+| 281 | [An offset was still misread if the pattern was not a constant](zones-in-computed-patterns.md) |
+| 365 | [`date_format` could not print the offset of a TIMESTAMP in UTC](formatting-an-offset.md) |
+| 366 | [`unix_timestamp` with a pattern rounded down before 1970](fraction-before-1970.md) |
+| 367 | [The default of `lag` changed the type of its result](type-of-a-default.md) |
+| 368 | [Some texts could not be parsed by a pattern](pattern-without-a-day.md) |
+| 390 | [`yy` and offsets of early times were not Spark's](formatting-early-times.md) |
+| 391 | [A date was formatted as a midnight that the clocks skipped](hour-of-a-date.md) |
+| 392 | [The client ordered intervals field by field](intervals-ordered-by-fields.md) |
+| 393 | [A pattern read texts that Spark rejects](lenient-patterns.md) |
+| 394 | [`to_date` kept the date of a time that the clocks skip](date-of-a-skipped-time.md) |
+| 395 | [Four quotes in a date pattern gave two](four-quotes.md) |
+| 396 | [`strptime` read other texts than DuckDB does](strptime-unlike-duckdb.md) |
+| 397 | [`strptime` differed from DuckDB for some numbered weeks](weeks-in-strptime.md) |
+| 398 | [`strptime` refused a no-break space](no-break-space-in-strptime.md) |
+| 399 | [`strptime` did not apply PM to `%H`](pm-beside-a-24-hour-field.md) |
+| 510 | [`strptime` refused `epoch`](words-in-strptime.md) |
+| 511 | [HAVING could not repeat a key that was rounded to tens](key-rounded-to-tens.md) |
+| 512 | [An alias beside a subquery is refused if a key has another subquery](alias-beside-a-subquery.md) |
+| 513 | [HAVING cannot read an alias and the column that it hides](alias-and-column-in-one-condition.md) |
+| 330 | [The plug-in aggregated a damaged file that Spark refuses](spark-crc-files.md) |
+| 331 | [The fallback to Spark padded a LIKE on a CHAR column](spark-fallback-analyzed-twice.md) |
+| 332 | [The plug-in read buckets that Spark skips](spark-skipped-buckets.md) |
+| 333 | [The plug-in kept -0 in a constant key that was an array](spark-nested-constant-keys.md) |
+| 334 | [The plug-in aggregated a page whose header was damaged](spark-page-headers.md) |
+| 460 | [The plug-in read a dropped column in place of Iceberg's metadata column](spark-dropped-metadata-name.md) |
+| 461 | [The plug-in counted the rows of a file whose footer was damaged](spark-damaged-row-count.md) |
+| 462 | [The plug-in ignored `spark.sql.optimizer.metadataOnly`](spark-metadata-only.md) |
+| 463 | [The plug-in read files beyond a table's declared buckets](spark-undeclared-buckets.md) |
+| 464 | [The plug-in counted distinct values across buckets, where Spark counts within each](spark-distinct-by-bucket.md) |
+| 465 | [The plug-in kept rows that Spark skips in a file of milliseconds](spark-filter-in-milliseconds.md) |
+| 466 | [The plug-in read bytes of a fixed length as a string, which Spark refuses](spark-fixed-bytes-as-string.md) |
+| 467 | [The plug-in kept rows that Spark skips in a file with a narrower decimal](spark-filter-on-a-narrow-decimal.md) |
+| 468 | [The plug-in missed a setting that changed between planning and running](spark-settings-after-planning.md) |
+| 469 | [The plug-in kept rows that Spark skips under a filter in October 1582](spark-filter-in-october-1582.md) |
+| 470 | [The plug-in kept rows that Spark skips under NOT IN in a file with narrower integers](spark-list-on-a-narrow-integer.md) |
+| 471 | [The plug-in read a column that Spark fills with the rows' positions](spark-row-index-column.md) |
+| 472 | [The plug-in counted across buckets if two functions had the same distinct values](spark-two-distincts-by-bucket.md) |
+| 473 | [A Spark query that has failed waits for its job](spark-failed-query-waits.md), which is open |
+| 474 | [The plug-in kept rows that Spark skips if its executors are in another time zone](spark-filter-across-time-zones.md) |
+| 480 | [The drain of one of two workers did not end under steady load](drain-under-steady-load.md) |
+| 481 | [A drain ended while the holder that stays was still replacing its damaged replica](drain-during-a-fetch.md) |

@@ -1,0 +1,40 @@
+# A leader behind a bad link declared healthy workers dead until the job failed
+
+Bug 34 of the audit of `bdc434ae`.
+
+**How it showed.** With a quarter of the leader's packets dropped, a job of 64 workers stayed where it was until its time bound, and so did every
+later job.
+
+**Cause.** Each of the leader's connections stalled for 3 s now and then, and the worker at its other end was declared dead and lost its runs. Most
+connections worked at any moment, so Raft kept the leader. The slow-worker detector saw no symptom in a leader that runs no tasks, and each false
+death ended its trials.
+
+**Fix.** The leader remembers the deaths that the same incarnation then refutes. Once most live workers have had one within an hour, it transfers its
+leadership. A lower threshold would let a minority that keeps pausing unseat every leader. The next leader sees one worker that keeps dying, and
+[excludes it](restarting-worker-stalls-jobs.md).
+
+**Test.** `a_leader_that_has_wrongly_declared_most_workers_dead_is_replaced` in `crates/control/control/tests/scenarios/members.rs`, and
+`jobs_succeed_while_the_links_of_a_leader_keep_stalling` in `tools/sim/tests/seeds.rs`.
+
+**Cost.** If most workers are paused for over 3 s within an hour for another reason, the leader changes once without need, which restarts the running
+attempts. A false death still costs the worker's runs.
+
+## Giving way before the first death (bug 144)
+
+**How it showed.** Found while checking the fixes for 0.2.1. A leader at 8 Mbit/s declared 41 of 56 workers dead in 15 s, because the rule above acts only after the harm.
+
+**Fix.** A worker that dies does not delay the others. So when a death is due, and most of the workers that are still heard have been a second late within the last 5 s, the leader
+declares no death and transfers its leadership to a worker that is not late now. If that has not worked after 1.5 s, it steps down, which needs no message. Its successor judges the silent workers.
+No fault of a minority meets that condition, and no rule of consensus changes. Asking other workers whether they hear the suspect was not built, because the question
+and its answer would cross the same link.
+
+**Test.** `a_leader_behind_a_congested_link_gives_way_and_declares_no_live_worker_dead` and `a_leader_does_not_give_way_to_a_worker_that_has_fallen_silent` in `members.rs`, and
+`a_leader_behind_a_saturated_link_declares_no_healthy_worker_dead` in `tools/reproductions/history_cases.py`.
+
+**Cost.** If most workers are late for another reason just as one dies, the leader changes without need, which restarts the running attempts. The other workers then learn of
+that death after about 4 s. If the transfer fails, as when the successor has died within the last second, they learn of it after an election, which took until 7.2 s
+after the death in a simulated idle cluster. Clients get no answer during the election, and see the worker as down after it. No format changes.
+
+**What remains.** If every link is congested, endless changes of leader would let no long task end. So the fourth leader within 5 min declares deaths as before, as
+`expected_failure_no_live_worker_is_declared_dead_if_one_leader_after_another_is_congested` shows. So does a leader with only a few late connections, which it cannot tell
+from faults of those workers. The workers behind the saturated link are themselves still declared dead after 3 s of silence.
