@@ -32,8 +32,10 @@ export function jobPage(cluster, job, report, choices) {
   const hasRun = report?.stages.length > 0;
   return [
     back,
-    h('section.card.job', headline(job, cluster), job.error && h('p.error', job.error.message), deadlineBar(job, cluster), hasRun && figures(report), otherJobs(cluster, job),
-      isOpen(job) && !job.is_in_client && cancelling(job, choices)),
+    h('section.card.job', headline(job, cluster),
+      // The buttons come before whatever arrives later, so that they do not move under the pointer.
+      isOpen(job) && !job.is_in_client && cancelling(job, choices),
+      job.error && h('p.error', job.error.message), deadlineBar(job, cluster), hasRun && figures(report), otherJobs(cluster, job)),
     alertAdvice(cluster, job.id),
     hasRun && stages(job, report),
     h('div.columns',

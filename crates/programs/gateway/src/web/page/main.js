@@ -18,6 +18,7 @@ let lastResponse = null;
 /** The job report that was fetched last. */
 let report = null;
 let isPolling = false;
+let isSigningOut = false;
 /** The start of the current run of unanswered polls. */
 let pollingSince = null;
 /** The user's selections, keyed by each button's `data-choice`, and the answers to their actions. */
@@ -40,8 +41,8 @@ const statements = cluster =>
 
 async function get(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  // The session has expired, so reloading shows the sign-in form.
-  if (response.status === 401) location.reload();
+  // The session has expired, so reloading shows the sign-in form. A reload would abort the navigation of a sign-out.
+  if (response.status === 401 && !isSigningOut) location.reload();
   if (!response.ok) throw new Error(`${path}: ${response.status}`);
   return response.json();
 }
@@ -113,6 +114,8 @@ addEventListener('click', event => {
   const button = event.target.closest('[data-action]');
   if (button) actions[button.dataset.action](button.value, choices, draw).then(draw);
 });
+addEventListener('submit', () => (isSigningOut = true));
+addEventListener('pageshow', () => (isSigningOut = false));
 addEventListener('input', ({ target }) => {
   choices.search = target.value;
   draw();
