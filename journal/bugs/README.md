@@ -1,6 +1,7 @@
 # Notes on bugs
 
 Each note gives a bug's cause, its fix and its test. The design decisions are in [the journal](../README.md).
+[The full notes of 0.2.1](release-notes-0.2.md) say how a user can tell whether each bug struck.
 
 ## Bugs found before 0.2.0
 
