@@ -24,64 +24,48 @@ class Loss:
     seed: int
 
 
-class Cluster:
-    """A local cluster that is stopped when the block ends. Everything that it writes is under `folder`."""
+class Cluster(machine.LocalCluster):
+    """A local cluster with each worker in a cgroup. Everything that it writes is under `folder`."""
 
     def __init__(self, binary, folder, workers, memory_mib, environment=None):
+        size = "--workers", workers, "--memory", f"{memory_mib}MiB"
         self.environment = os.environ | (environment or {})
-        self.binary, self.folder, self.size, self.memory_mib = binary, folder, workers, memory_mib
-        self.workers, self.cgroups, self.lost = [], [], None
+        super().__init__(binary, folder / "cluster", *size, env=environment, timeout_s=machine.RUN_TIMEOUT_S)
+        self.folder, self.memory_mib = folder, memory_mib
+        self.pids, self.cgroups, self.lost = [], [], None
 
-    def __enter__(self):
-        try:
-            self.call("cluster", "up", "--workers", self.size, "--memory", f"{self.memory_mib}MiB")
-            self.workers = self.status()
-            self.cgroups = [machine.add_to_cgroup(worker["pid"], self.memory_mib) for worker in self.workers]
-        except BaseException:
-            self.__exit__()
-            raise
-        return self
+    def up(self):
+        super().up()
+        self.pids = [worker["pid"] for worker in self.workers()]
+        self.cgroups = [machine.add_to_cgroup(pid, self.memory_mib) for pid in self.pids]
 
-    def __exit__(self, *_):
+    def down(self):
         if self.lost:
             machine.signal_process_tree(self.lost["pid"], signal.SIGKILL)
-        subprocess.run(self.command("cluster", "down"), timeout=120, capture_output=True, check=False)
+        super().down()
         for group in filter(None, self.cgroups):
             machine.remove_cgroup(group)
 
-    def command(self, *words):
-        return list(map(str, [self.binary, *words, "--cluster", self.folder / "cluster"]))
-
     def call(self, *words):
-        done = subprocess.run(
-            self.command(*words),
-            env=self.environment,
-            timeout=machine.RUN_TIMEOUT_S,
-            capture_output=True,
-            text=True,
-            check=False,
-        )
+        done = self.attempt(*words)
         if done.returncode != 0:
             raise RunFailed("failed", done.stderr)
         return done.stdout
 
-    def status(self):
-        return json.loads(self.call("cluster", "status", "--json"))["workers"]
-
     def cpu_seconds(self):
         """The total includes this process's children, of which the client is one."""
         own = os.times()
-        workers = sum(machine.cpu_seconds(worker["pid"]) for worker in self.workers)
+        workers = sum(machine.cpu_seconds(pid) for pid in self.pids)
         return workers + own.children_user + own.children_system
 
     def peak_mib(self):
-        peaks = [machine.peak_mib(worker["pid"]) for worker in self.workers]
+        peaks = [machine.peak_mib(pid) for pid in self.pids]
         if None in peaks:
             raise RunFailed("worker-died", "a worker died by itself")
         return max(peaks)
 
     def choose_victim(self, loss):
-        return random.Random(loss.seed).choice([w for w in self.status() if w["leader"] == loss.leader])
+        return random.Random(loss.seed).choice([w for w in self.workers() if w["leader"] == loss.leader])
 
     def lose(self, victim):
         """Emulates a dead machine, which sends no resets and keeps no disk: pauses the worker and removes its data."""
@@ -96,7 +80,7 @@ class Cluster:
         words = ["run", query.sql, "--table", f"{query.table}={data}", *destination, "--report", report]
         victim = loss and self.choose_victim(loss)
         cpu_before = self.cpu_seconds()
-        with machine.MemorySampler([worker["pid"] for worker in self.workers]) as sampled:
+        with machine.MemorySampler(self.pids) as sampled:
             seconds = self.time_job(words, victim, loss and loss.after_s)
         self.peak_mib()  # A worker that died has no CPU time to read.
         cpu_seconds = self.cpu_seconds() - cpu_before

@@ -33,21 +33,9 @@ POLL_S = 0.25
 Worker = dict[str, Any]
 
 
-class Fleet:
-    def __init__(self, binary: Path, folder: Path) -> None:
-        self.binary, self.folder = binary, folder
-
-    def command(self, *words: object) -> list[str]:
-        return list(map(str, [self.binary, *words, "--cluster", self.folder]))
-
-    def call(self, *words: object) -> str:
-        return subprocess.run(self.command(*words), stdout=subprocess.PIPE, text=True, check=True).stdout.strip()
-
-    def status(self) -> dict[str, Any]:
-        return json.loads(self.call("cluster", "status", "--json"))
-
+class Fleet(machine.LocalCluster):
     def declared_dead(self, members: int) -> set[str]:
-        logs = "".join((self.folder / f"logs/{number + 1}.log").read_text() for number in range(members))
+        logs = "".join((self.path / f"logs/{number + 1}.log").read_text() for number in range(members))
         return set(re.findall(r"declared dead worker=(\w+)", logs))
 
 
@@ -99,9 +87,8 @@ def measure(args: argparse.Namespace, fleet: Fleet, scans: Path) -> dict[str, An
     rows = args.workers * args.rows_per_worker
     offline("write", scans, "--rows", rows, "--rows-per-file", args.rows_per_worker // FILES_PER_WORKER)
     expected = offline("expect", "--rows", rows)
-    elastic = args.workers - args.members
-    fleet.call("cluster", "up", "--workers", args.workers, "--elastic", elastic, "--memory", args.memory)
-    before = fleet.status()
+    fleet.up()
+    before = fleet.ask("cluster", "status")
     separate_members(before["workers"])
     [leader] = [worker for worker in before["workers"] if worker["leader"]]
     others = [worker for worker in before["workers"] if not worker["leader"]]
@@ -113,7 +100,7 @@ def measure(args: argparse.Namespace, fleet: Fleet, scans: Path) -> dict[str, An
     meter = CoreMeter(leader)
     report = roll_up(fleet, offline("sql"), scans, victims)
     busy_cores = meter.read()
-    after = fleet.status()
+    after = fleet.ask("cluster", "status")
     return {
         "workers": args.workers,
         "members": args.members,
@@ -145,11 +132,12 @@ def main() -> None:
     parser.add_argument("--keep", action="store_true", help="keep the folder, with the workers' logs")
     args = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="fleet-", dir=args.folder)).resolve()
-    fleet = Fleet(args.binary, folder / "cluster")
+    size = "--workers", args.workers, "--elastic", args.workers - args.members, "--memory", args.memory
+    fleet = Fleet(args.binary, folder / "cluster", *size)
     try:
         result = measure(args, fleet, folder / "scans")
     finally:
-        subprocess.run(fleet.command("cluster", "down"), check=False)
+        fleet.down()
         if not args.keep:
             shutil.rmtree(folder, ignore_errors=True)
     print(json.dumps(result))

@@ -100,9 +100,11 @@ class Fleet:
         self.stack.callback(machine.remove_cgroup, group)
         self.slow_down(worker, 1)
         # The shell joins the cgroup first, so that the worker is slow from its start.
-        command = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', str(group), *self.command("node", *words)]
-        with ((options.logs or self.folder) / f"{worker}.log").open("ab") as log:
-            self.processes[worker] = subprocess.Popen(command, env=self.environment, stdout=log, stderr=log)
+        prefix = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', group]
+        log = (options.logs or self.folder) / f"{worker}.log"
+        self.processes[worker] = machine.start_worker(
+            options.binary, words, log, prefix, self.environment, process_group=None
+        )
         self.stack.callback(self.processes[worker].wait)
         self.stack.callback(self.signal, worker, signal.SIGKILL)
 

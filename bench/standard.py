@@ -12,13 +12,14 @@ import argparse
 import os
 import re
 import shutil
-import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
 
 import duckdb
+
+from machine import LocalCluster
 
 H2O = [
     "SELECT id1, sum(v1) AS v1 FROM x GROUP BY id1",
@@ -118,7 +119,7 @@ def is_same(database, ours, theirs):
     return database.execute(differing).fetchall() == [(0,)]
 
 
-def run_query(options, folder, database, sql, table):
+def run_query(options, cluster, folder, database, sql, table):
     """The engines take turns, and both write Parquet. Returns the best time of each, and a verdict on the answer."""
     output = folder / "output"
     ours, theirs = [], []
@@ -128,7 +129,7 @@ def run_query(options, folder, database, sql, table):
         database.execute(f"COPY ({sql}) TO '{folder}/duckdb.parquet'").fetchall()
         theirs.append(time.monotonic() - started)
         started = time.monotonic()
-        done = tidewater(options, folder, "run", sql, "--table", table, "--output", output)
+        done = cluster.attempt("run", sql, "--table", table, "--output", output)
         ours.append(time.monotonic() - started)
     if done.returncode != 0:
         verdict = done.stderr.strip().splitlines()[-1][:150]
@@ -138,7 +139,7 @@ def run_query(options, folder, database, sql, table):
     return min(ours), min(theirs), verdict
 
 
-def run_suite(options, folder, suite, table, make_rows, queries):
+def run_suite(options, cluster, folder, suite, table, make_rows, queries):
     """Prints a row of a Markdown table for each query, and returns how many went wrong."""
     chosen = {f"{suite} {number}": sql for number, sql in enumerate(queries, 1)}
     chosen = {name: sql for name, sql in chosen.items() if re.fullmatch(options.only, name)}
@@ -151,15 +152,10 @@ def run_suite(options, folder, suite, table, make_rows, queries):
     database.execute(f"CREATE VIEW {table} AS FROM '{path}'")
     wrong = 0
     for name, sql in chosen.items():
-        ours_s, theirs_s, verdict = run_query(options, folder, database, sql, f"{table}={path}")
+        ours_s, theirs_s, verdict = run_query(options, cluster, folder, database, sql, f"{table}={path}")
         wrong += verdict != "same"
         print(f"| {name} | {ours_s:.2f} | {theirs_s:.2f} | {ours_s / theirs_s:.2f} | {verdict} |", flush=True)
     return wrong
-
-
-def tidewater(options, folder, *words):
-    command = [options.binary, *words, "--cluster", folder / "cluster"]
-    return subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
 
 
 def main():
@@ -181,14 +177,11 @@ def main():
         if options.clickbench:
             queries = [line.strip().rstrip(";") for line in options.clickbench.read_text().splitlines() if line.strip()]
             suites.append(("ClickBench", "hits", hits_rows, queries))
-        try:
-            cores = max(options.cores // options.workers, 1)
-            size = ["--workers", options.workers, "--memory", options.memory, "--cores", cores]
-            tidewater(options, folder, "cluster", "up", *size).check_returncode()
+        cores = max(options.cores // options.workers, 1)
+        size = ["--workers", options.workers, "--memory", options.memory, "--cores", cores]
+        with LocalCluster(options.binary, folder / "cluster", *size) as cluster:
             print("| Query | Tidewater, s | DuckDB, s | Ratio | Answer |\n|---|---|---|---|---|")
-            return any([run_suite(options, folder, *suite) for suite in suites])
-        finally:
-            tidewater(options, folder, "cluster", "down")
+            return any([run_suite(options, cluster, folder, *suite) for suite in suites])
 
 
 if __name__ == "__main__":

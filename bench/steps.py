@@ -21,6 +21,8 @@ from typing import NamedTuple
 
 import duckdb
 
+from machine import LocalCluster
+
 TABLES = ["scans", "shipments", "depots"]
 PARTITIONED_BY = {"backfill": "day", "etl": "event"}
 
@@ -121,14 +123,9 @@ def main() -> bool:
     parser.add_argument("--folder", type=Path, required=True, help="for the cluster, and to keep the generated rows in")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder.resolve()) as name:
-        cluster = [options.binary, "cluster"]
-        place = ["--cluster", f"{name}/cluster"]
-        try:
-            size = [f"--workers={options.workers}", f"--memory={options.memory}", "--cores=1"]
-            subprocess.run([*cluster, "up", *size, *place], capture_output=True, check=True)
+        size = [f"--workers={options.workers}", f"--memory={options.memory}", "--cores=1"]
+        with LocalCluster(options.binary, Path(name, "cluster"), *size):
             return not run_steps(options, Path(name))
-        finally:
-            subprocess.run([*cluster, "down", *place], capture_output=True, check=False)
 
 
 if __name__ == "__main__":

@@ -24,6 +24,8 @@ from typing import Any
 
 import duckdb
 
+from machine import LocalCluster
+
 SUITES = {"tpch": "dbgen", "tpcds": "dsdgen"}
 # DuckDB rounds a sum of floats at each step, and Tidewater only once.
 FLOAT_TOLERANCE = 1e-9
@@ -145,13 +147,10 @@ def main() -> int:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder) as name:
         scratch = Path(name)
-        try:
-            size = ["--workers", options.workers, "--memory", options.memory, "--cores", 1]
-            tidewater(options, scratch, "cluster", "up", *size).check_returncode()
+        size = ["--workers", options.workers, "--memory", options.memory, "--cores", 1]
+        with LocalCluster(options.binary, scratch / "cluster", *size):
             print("| Query | Tidewater, s | DuckDB, s | Ratio | Answer |\n|---|---|---|---|---|")
             return sum(run_suite(options, scratch, suite) for suite in SUITES) > 0
-        finally:
-            tidewater(options, scratch, "cluster", "down")
 
 
 if __name__ == "__main__":

@@ -1,8 +1,7 @@
 """The tests import the package from its source, and run target/release/tidewater. See test_dist.py for the wheel."""
 
-import json
 import os
-import subprocess
+import sys
 from pathlib import Path
 
 import pyarrow as pa
@@ -12,6 +11,8 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 os.environ["PATH"] = f"{ROOT / 'target/release'}:{os.environ['PATH']}"
 os.environ["PYTHONPATH"] = str(ROOT / "python")
+sys.path.append(str(ROOT / "tools/launcher"))
+from launcher import LocalCluster  # noqa: E402
 
 
 def pytest_addoption(parser):
@@ -32,23 +33,8 @@ def numbers(tmp_path_factory):
     return {"numbers": path}
 
 
-class Cluster:
-    def __init__(self, folder):
-        self.folder = folder
-
-    def command(self, *words):
-        return subprocess.check_output(["tidewater", *words, "--cluster", self.folder])
-
-    def addresses(self):
-        return [worker["address"] for worker in json.loads(self.command("cluster", "status", "--json"))["workers"]]
-
-    def job(self, id):
-        return json.loads(self.command("job", "show", id, "--json"))
-
-
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("cluster") / "night")
-    cluster.command("cluster", "up", "--workers=3", "--memory=128MiB", "--cores=1")
-    yield cluster
-    cluster.command("cluster", "down")
+    size = "--workers=3", "--memory=128MiB", "--cores=1"
+    with LocalCluster("tidewater", tmp_path_factory.mktemp("cluster") / "night", *size) as cluster:
+        yield cluster

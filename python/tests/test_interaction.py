@@ -22,7 +22,7 @@ TIMEOUT_S = 60
 @pytest.fixture
 def program(cluster, numbers):
     tables = {name: str(path) for name, path in numbers.items()}
-    return f"import tidewater_engine as tw; tw.connect({str(cluster.folder)!r}).sql({ENDLESS!r}, {tables!r})"
+    return f"import tidewater_engine as tw; tw.connect({str(cluster.path)!r}).sql({ENDLESS!r}, {tables!r})"
 
 
 @pytest.fixture
@@ -43,7 +43,7 @@ def in_terminal(program, tmp_path):
 
 
 def is_cancelled(cluster, job):
-    return (cluster.job(job).get("error") or {}).get("kind") == "cancelled"
+    return (cluster.ask("job", "show", job).get("error") or {}).get("kind") == "cancelled"
 
 
 def test_ctrl_c_cancels_the_job_before_python_goes_on(cluster, in_terminal):
@@ -82,10 +82,10 @@ def test_a_notebook_shows_a_bar_and_its_stop_button_cancels(cluster, program):
 def test_a_job_that_someone_else_cancels_raises(cluster, numbers):
     def cancel(progress):
         if progress.state == "running":
-            subprocess.run(["tidewater", "job", "cancel", progress.job, "--cluster", cluster.folder])
+            subprocess.run(["tidewater", "job", "cancel", progress.job, "--cluster", cluster.path])
 
     with pytest.raises(tw.CancelledError):
-        tw.connect(cluster.folder).sql(ENDLESS, numbers, progress=cancel)
+        tw.connect(cluster.path).sql(ENDLESS, numbers, progress=cancel)
 
 
 def test_progress_goes_to_a_function_and_not_to_a_log(trips, capfd):

@@ -2,7 +2,6 @@
 
 import datetime
 import decimal
-import json
 import os
 import signal
 import socket
@@ -54,12 +53,12 @@ def test_pandas_keeps_large_integers_beside_a_null(options):
 
 
 def test_a_result_of_many_batches_keeps_its_order(cluster, numbers):
-    result = tw.connect(cluster.folder).sql("SELECT DISTINCT n FROM numbers ORDER BY n", numbers)
+    result = tw.connect(cluster.path).sql("SELECT DISTINCT n FROM numbers ORDER BY n", numbers)
     assert result.to_arrow()["n"].to_pylist() == list(range(300_000))
 
 
 def test_results_that_are_kept_hold_no_descriptors(cluster, numbers):
-    connection = tw.connect(cluster.folder)
+    connection = tw.connect(cluster.path)
     before = len(os.listdir("/proc/self/fd"))
     kept = [connection.sql(query, numbers).to_arrow() for query in ["SELECT 7 AS n", "SELECT DISTINCT n FROM numbers"]]
     assert len(os.listdir("/proc/self/fd")) <= before
@@ -67,7 +66,7 @@ def test_results_that_are_kept_hold_no_descriptors(cluster, numbers):
 
 
 def test_an_empty_result_has_its_columns(cluster, trips):
-    result = tw.connect(cluster.folder).sql("SELECT DISTINCT city FROM trips WHERE fare < 0", trips)
+    result = tw.connect(cluster.path).sql("SELECT DISTINCT city FROM trips WHERE fare < 0", trips)
     assert result.to_arrow().to_pydict() == {"city": []}
 
 
@@ -90,7 +89,7 @@ def test_a_result_can_be_written_in_partitions(trips, tmp_path):
 
 
 def test_a_script_whose_result_is_written_has_no_rows(cluster, trips, tmp_path):
-    connection = tw.connect(cluster.folder)
+    connection = tw.connect(cluster.path)
     for options in [{"save": "after_a_query"}, {"output": tmp_path / "out"}]:
         assert str(connection.sql(f"SELECT 1; EXPLAIN {FARES}", trips, **options)).startswith("Input: ")
         result = connection.sql(f"SELECT 1; {FARES}", trips, **options)
@@ -98,7 +97,7 @@ def test_a_script_whose_result_is_written_has_no_rows(cluster, trips, tmp_path):
 
 
 def test_a_plan_is_that_of_the_last_result_and_is_whole(cluster, trips, tmp_path):
-    connection = tw.connect(cluster.folder)
+    connection = tw.connect(cluster.path)
     for options in [{"save": "after_a_plan"}, {"output": tmp_path / "out"}]:
         assert str(connection.sql(f"EXPLAIN {FARES}; {FARES}", trips, **options)) == "Result(rows=0, columns=[])"
     assert str(connection.sql(f"EXPLAIN {FARES}; EXPLAIN {FARES}", trips)).count("Input: ") == 1
@@ -107,7 +106,7 @@ def test_a_plan_is_that_of_the_last_result_and_is_whole(cluster, trips, tmp_path
 
 
 def test_a_cluster_saves_a_table_once_for_each_request(cluster, trips):
-    connection = tw.connect(cluster.addresses(), credentials=cluster.folder / "local-keys")
+    connection = tw.connect([worker["address"] for worker in cluster.workers()], credentials=cluster.path / "local-keys")
     first, second = (connection.sql(FARES, trips, save="totals", request_id="totals-1") for _ in range(2))
     assert first.report["id"] == second.report["id"]
     connection.sql("INSERT INTO totals VALUES ('Molde', 1)")
@@ -162,7 +161,7 @@ def test_a_query_ends_in_a_process_whose_standard_streams_are_closed(closed):
 
 
 def test_a_script_that_fails_after_a_write_says_so_and_is_not_retryable(cluster, trips):
-    connection = tw.connect(cluster.folder)
+    connection = tw.connect(cluster.path)
     tables = {**trips, "unreachable": "n.t#catalog=http://127.0.0.1:1"}
     insert = "INSERT INTO halfway SELECT city, rider, max(fare) FROM trips GROUP BY 1, 2"
     for first in ["SELECT 1", "CREATE TABLE halfway AS SELECT * FROM trips", insert, "DROP TABLE halfway"]:
@@ -211,10 +210,10 @@ def test_a_cluster_of_another_version_is_refused():
 
 
 def test_a_query_has_its_own_priority_or_that_of_its_connection(cluster, trips):
-    connection = tw.connect(cluster.folder, priority="low")
+    connection = tw.connect(cluster.path, priority="low")
     for options, priority in [({}, "low"), ({"priority": "high"}, "high")]:
         job = connection.sql(FARES, trips, **options).report["id"]
-        listed = json.loads(cluster.command("job", "list", "--json"))
+        listed = cluster.ask("job", "list")
         assert [it["priority"] for it in listed if it["id"] == job] == [priority]
 
 

@@ -63,4 +63,4 @@ def start_spark(jar, tmp_path_factory):
 def cluster(jar, tmp_path_factory):
     standing = StandingCluster(jar.parent.parent / "binary/tidewater", tmp_path_factory.mktemp("cluster"))
     yield standing
-    standing.run("cluster", "down")
+    standing.down()

@@ -1,14 +1,17 @@
 """Helpers for the plug-in's tests."""
 
-import json
 import os
 import subprocess
+import sys
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pyarrow.parquet as pq
 from pyspark.sql import functions
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tools/launcher"))
+from launcher import LocalCluster  # noqa: E402
 
 HANG_TIMEOUT_S = 180
 ROLLUP = """
@@ -18,25 +21,15 @@ ROLLUP = """
     FROM scans GROUP BY GROUPING SETS ((route_id), (depot), (customer_id))"""
 
 
-class StandingCluster:
+class StandingCluster(LocalCluster):
     """A local cluster of three workers, which requires credentials."""
 
     def __init__(self, binary, folder):
-        self.binary, self.folder = binary, folder
+        super().__init__(binary, folder / "cluster", "--workers=3", "--cores=1", f"--credentials={folder / 'keys'}")
         subprocess.run([binary, "credentials", "new", folder / "keys"], check=True, capture_output=True)
-        self.start()
-        addresses = ",".join(worker["address"] for worker in self.json("cluster", "status")["workers"])
+        self.up()
+        addresses = ",".join(worker["address"] for worker in self.workers())
         self.settings = {"spark.tidewater.cluster": addresses, "spark.tidewater.credentials": str(folder / "keys")}
-
-    def start(self, *options):
-        self.run("cluster", "up", "--workers=3", "--cores=1", f"--credentials={self.folder / 'keys'}", *options)
-
-    def run(self, *arguments):
-        command = [self.binary, *arguments, f"--cluster={self.folder / 'cluster'}"]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
-
-    def json(self, *arguments):
-        return json.loads(self.run(*arguments, "--json"))
 
 
 @contextmanager

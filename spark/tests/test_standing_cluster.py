@@ -34,17 +34,17 @@ def listed(sequence):
 
 
 def test_only_an_action_runs_the_job_and_it_reports_metrics(spark, cluster):
-    jobs = len(cluster.json("job", "list"))
+    jobs = len(cluster.ask("job", "list"))
     frame = spark.sql(ROLLUP)
     frame.explain("formatted")
-    assert len(cluster.json("job", "list")) == jobs
+    assert len(cluster.ask("job", "list")) == jobs
 
     rows = len(frame.collect())
     metrics = metrics_of_last_query(spark)
     assert (metrics["number of input rows"], metrics["number of output rows"]) == ("20,000", f"{rows:,}")
     assert metrics["input size"].endswith("KiB") and metrics["spill size"].endswith("B")
     frame.collect()
-    assert len(cluster.json("job", "list")) == jobs + 1
+    assert len(cluster.ask("job", "list")) == jobs + 1
     check(spark, ROLLUP)
 
 
@@ -71,7 +71,7 @@ def test_cancelling_in_spark_cancels_the_job(spark, cluster, tmp_path):
         many.cube("depot", "route_id", "customer_id").count().collect()
 
     def running_jobs():
-        return [job["id"] for job in cluster.json("job", "list") if job["state"] == "running"]
+        return [job["id"] for job in cluster.ask("job", "list") if job["state"] == "running"]
 
     with ThreadPoolExecutor() as threads, configured(spark, {"spark.tidewater.fallback": "true"}):
         query = threads.submit(run)
@@ -79,11 +79,11 @@ def test_cancelling_in_spark_cancels_the_job(spark, cluster, tmp_path):
         spark.sparkContext.cancelJobGroup("nightly")
         assert "SPARK_JOB_CANCELLED" in str(query.exception())
         assert running_jobs() == []
-    assert "cancelled" in str(cluster.json("job", "show", job)["error"]).lower()
+    assert "cancelled" in str(cluster.ask("job", "show", job)["error"]).lower()
     check(spark, COUNT)
 
 
 def test_jobs_have_the_priority_of_their_session(spark, cluster):
     with configured(spark, {"spark.tidewater.priority": "high"}):
         spark.sql(COUNT).collect()
-    assert cluster.json("job", "list")[-1]["priority"] == "high"
+    assert cluster.ask("job", "list")[-1]["priority"] == "high"

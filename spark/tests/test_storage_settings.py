@@ -130,4 +130,4 @@ def test_input_in_s3_is_read_from_sparks_endpoint(start, cluster, store, tmp_pat
         spark = start(settings | workers.settings | {"spark.tidewater.binary": str(binary)})
         check(spark, COUNT.format("s3a://lake/data/input"))
     finally:
-        workers.run("cluster", "down")
+        workers.down()

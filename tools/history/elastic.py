@@ -12,10 +12,8 @@ import subprocess
 import time
 from typing import Any
 
-from lab import GRACE_S, listing, memory_mib, sh, until
+from lab import GRACE_S, GUESTS_HOST, listing, memory_mib, until
 
-# No partition of the members cuts this address off, so elastic workers hear from both sides.
-HOST = "10.9.0.253"
 FIRST_PORT = 10_000
 WORKERS_PER_MEMBER = 2
 JOIN_LIMIT_S = 60
@@ -30,7 +28,6 @@ class Fleet:
         self.started: dict[int, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> "Fleet":
-        sh(f"ip address replace {HOST}/24 dev hub")
         self.fill()
         self.check_all_up()
         return self
@@ -52,18 +49,13 @@ class Fleet:
         lab = self.lab
         while len(self.live) < WORKERS_PER_MEMBER * lab.size:
             port = FIRST_PORT + len(list(lab.folder.glob("e*.log")))
-            words = [lab.binaries[lab.leader], "node", "--elastic", "--data", lab.folder / f"e{port}", *lab.cluster.flags]
-            words += ["--listen", f"{HOST}:{port}", "--peers", ",".join(lab.cluster.addresses)]
-            words += ["--memory", f"{lab.args.memory_mib}MiB", "--cores", lab.args.cores, "--failure-domain", port]
-            with open(lab.folder / f"e{port}.log", "w") as log:
-                process = subprocess.Popen(list(map(str, words)), stdout=log, stderr=log, process_group=0)
-            self.live[port] = self.started[port] = process
+            self.live[port] = self.started[port] = lab.start_guest(f"e{port}", port, "--elastic")
 
     def check_all_up(self) -> None:
         def absent() -> list[int]:
             workers = (self.lab.ask("cluster", "status")[1] or {}).get("workers", [])
             up = {worker["address"] for worker in workers if worker["state"] == "up"}
-            return [port for port in self.live if f"{HOST}:{port}" not in up]
+            return [port for port in self.live if f"{GUESTS_HOST}:{port}" not in up]
 
         ports = [] if until(lambda: not absent(), JOIN_LIMIT_S) else absent()
         self.lab.record("leftovers", what="elastic workers that are not up", promises="B4", names=ports)

@@ -27,7 +27,7 @@ import removal
 import scenarios
 from checker import Checker, load
 from client import Client
-from lab import CALM_LIMIT_S, GRACE_S, Cluster, Lab, listing, until
+from lab import CALM_LIMIT_S, GRACE_S, Lab, Machines, listing, until
 from nemesis import LASTING, Nemesis
 from plant import plant
 from workload import TABLES, Reference
@@ -58,9 +58,9 @@ def record(args):
         )
         os.environ["TIDEWATER_CREDENTIALS"] = str(args.keep / "keys")
     flags = ["--grace", f"{GRACE_S}s", "--allow-path", args.keep]
-    cluster = Cluster(
-        args.keep, [f"machine{n % args.machines}" for n in range(args.workers)], flags + ["--open"] * (not args.tls)
-    )
+    domains = [f"machine{n % args.machines}" for n in range(args.workers)]
+    # The machines end with this process's namespaces.
+    cluster = Machines(args.binary, args.keep, domains, flags + ["--open"] * (not args.tls)).__enter__()
     lab = Lab(args, cluster)
     os.environ["TMPDIR"] = tempfile.tempdir = str(args.keep / "tmp")
     lab.record(
@@ -73,8 +73,7 @@ def record(args):
     )
     for n in range(args.workers):
         lab.start(n)
-    # This fails with release 0.2, whose workers found a cluster by themselves.
-    subprocess.run([args.binary, "cluster", "init", "--cluster", ",".join(cluster.addresses)], capture_output=True)
+    cluster.found(*range(args.workers))
     if not until(lambda: [worker["state"] for worker in lab.status()] == ["up"] * args.workers, 60):
         raise RuntimeError("the workers did not start")
     first = Client(lab, reference, "first", is_rough=False)

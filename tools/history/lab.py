@@ -1,4 +1,4 @@
-"""The workers' processes and network, and the recorder that runs commands and writes the history."""
+"""The recorder, which runs the workers and the commands, and writes the history."""
 
 import contextlib
 import itertools
@@ -16,69 +16,15 @@ import time
 import traceback
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "audit/scenarios"))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "launcher"))
+from launcher import CLIENTS_HOST, Machines, sh, start_worker  # noqa: F401 (The episodes take them from here.)
 from resident import mapped_kib
 
 GRACE_S = 6
 CALM_LIMIT_S = 180
-CLIENTS_ADDRESS = "10.9.0.254"
+GUESTS_HOST = "10.9.0.253"
 # Every token, key and password contains this, and nothing that Tidewater prints or logs may.
 SECRET = "must-stay-secret"
-
-
-def sh(command):
-    subprocess.run(command, shell=True, check=True, capture_output=True)
-
-
-class Cluster:
-    """Workers as processes, each in its own network namespace. The namespaces end with the recorder's own."""
-
-    def __init__(self, folder, domains, flags):
-        self.folder, self.domains, self.flags = folder, domains, flags
-        self.addresses = [f"10.9.0.{n + 1}:9000" for n in range(len(domains))]
-        self.peers = [self.addresses] * len(domains)
-        self.processes, self.spaces = {}, []
-        sh("ip link add hub type bridge && ip address add 10.9.0.254/24 dev hub && ip link set hub up")
-        for n in range(len(self.addresses)):
-            self.spaces.append(space := subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; cat"], stdin=-1, stdout=-1))
-            space.stdout.readline()
-            sh(f"ip link add m{n} type veth peer name eth0 netns {space.pid} && ip link set m{n} master hub up")
-            self.inside(n, f"ip address add 10.9.0.{n + 1}/24 dev eth0 && ip link set eth0 up && ip link set lo up")
-
-    def data(self, n):
-        return self.folder / f"n{n}"
-
-    def start(self, n, binary, flags):
-        words = [
-            "nsenter",
-            "-n",
-            "-t",
-            self.spaces[n].pid,
-            binary,
-            "node",
-            "--data",
-            self.data(n),
-            "--failure-domain",
-            self.domains[n],
-            "--listen",
-            self.addresses[n],
-            "--peers",
-            ",".join(self.peers[n]),
-            *self.flags,
-            *flags,
-        ]
-        with open(self.folder / f"n{n}.log", "a") as log:
-            self.processes[n] = subprocess.Popen(
-                list(map(str, words)), stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
-            )
-
-    def signal(self, how, *workers):
-        for n in workers:
-            if self.processes[n].poll() is None:
-                os.killpg(self.processes[n].pid, how)
-
-    def inside(self, n, command):
-        sh(f"nsenter -n -t {self.spaces[n].pid} sh -c '{command}'")
 
 
 class Lab:
@@ -132,8 +78,15 @@ class Lab:
             if cap != self.caps[n]:
                 self.caps[n], self.peaks[n] = cap, 0
             flags = ["--memory", f"{cap}MiB", "--cores", cores, "--runtime-dir", markers, "--health", f"10.9.0.{n + 1}:9001"]
-            self.cluster.start(n, self.binaries[n], flags + self.extra_flags)
+            self.cluster.launch(n, flags + self.extra_flags, self.binaries[n])
             self.wanted.add(n)
+
+    def start_guest(self, name, port, *flags):
+        """Starts one more worker, at an address that no partition of the members cuts off."""
+        sh(f"ip address replace {GUESTS_HOST}/24 dev hub")
+        flags += "--data", self.folder / name, "--listen", f"{GUESTS_HOST}:{port}", "--peers", ",".join(self.cluster.addresses)
+        flags += "--memory", f"{self.args.memory_mib}MiB", "--cores", self.args.cores, "--failure-domain", port
+        return start_worker(self.binaries[self.leader], [*flags, *self.cluster.flags], self.folder / f"{name}.log")
 
     def stop(self, n, how=signal.SIGKILL):
         with self.lock:

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from client import Client
-from lab import CALM_LIMIT_S, CLIENTS_ADDRESS, children, listing, until
+from lab import CALM_LIMIT_S, CLIENTS_HOST, children, listing, until
 from workload import TABLES
 
 LASTING = ["partial", "partial", "deaf", "mute", "isolate", "lossy", "black-hole"]
@@ -95,7 +95,7 @@ class Nemesis:
             others = rng.sample(others, rng.randint(1, max(1, len(others) - 1)))
         # A leader that the clients alone cannot reach stays the leader, so a lasting fault leaves their links alone.
         cuts_clients = not others or rng.random() < 0.35 and (not seconds or kind == "isolate")
-        addresses = [f"10.9.0.{n + 1}" for n in others] + [CLIENTS_ADDRESS] * cuts_clients
+        addresses = [f"10.9.0.{n + 1}" for n in others] + [CLIENTS_HOST] * cuts_clients
         hooks = {"deaf": ["input"], "mute": ["output"]}.get(kind, ["input", "output"])
         only = {"lossy": "numgen random mod 10 0", "black-hole": "meta length 1200-1000000"}.get(kind, "")
         name = f"fault{next(self.lab.serials)}"

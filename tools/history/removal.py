@@ -11,8 +11,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from elastic import HOST
-from lab import CALM_LIMIT_S, GRACE_S, sh, until
+from lab import CALM_LIMIT_S, GRACE_S, GUESTS_HOST, until
 from scenarios import cut
 
 FIRST_PORT = 20_000
@@ -24,16 +23,10 @@ class Spares:
     def __init__(self, lab: Any, count: int) -> None:
         self.lab = lab
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        sh(f"ip address replace {HOST}/24 dev hub")
         for _ in range(count):
             port = FIRST_PORT + len(lab.spare_folders)
-            lab.spare_folders.append(data := lab.folder / f"s{port}")
-            words = [lab.binaries[lab.leader], "node", "--data", data, *lab.cluster.flags]
-            words += ["--listen", f"{HOST}:{port}", "--peers", ",".join(lab.cluster.addresses), "--failure-domain", port]
-            words += ["--memory", f"{lab.args.memory_mib}MiB", "--cores", lab.args.cores, "--runtime-dir", lab.folder / "markers"]
-            with open(lab.folder / f"s{port}.log", "w") as log:
-                process = subprocess.Popen(list(map(str, words)), stdout=log, stderr=log, process_group=0)
-            self.processes[f"{HOST}:{port}"] = process
+            lab.spare_folders.append(lab.folder / f"s{port}")
+            self.processes[f"{GUESTS_HOST}:{port}"] = lab.start_guest(f"s{port}", port, "--runtime-dir", lab.folder / "markers")
 
     def lose(self, nemesis: Any) -> None:
         """Each is lost for good, after the one before it has been removed, so the cluster has then replaced its replicas."""
@@ -68,7 +61,7 @@ def take_away(nemesis: Any, n: int, how: str, victims: list[int]) -> Callable[[]
         lab.cluster.signal(signal.SIGSTOP, n)
         return lambda: lab.cluster.signal(signal.SIGCONT, n)
     if how == "cut":
-        spares = int(HOST.split(".")[-1]) - 1
+        spares = int(GUESTS_HOST.split(".")[-1]) - 1
         return cut(lab, [n], [spares, *(other for other in nemesis.everyone if other not in victims)])
     lab.stop(n)
     if how == "old-disk":

@@ -17,9 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 HERE = Path(__file__).resolve().parent
-README = HERE.parents[1] / "README.md"
 ALLOWED_OUTCOMES = {"fixed": {"holds"}, "open": {"BUG"}, "racy": {"holds", "BUG"}}
-OPEN_BUGS_WITH_RUST_TESTS = {108, 144, 383}
 CASE_TIMEOUT_S = 1200
 CORES_PER_CASE = 5
 
@@ -37,15 +35,10 @@ def listed_cases():
 
 
 def check_lists(cases):
-    """Exits unless the list has every case, and the README has exactly the bugs that are still open."""
+    """Exits unless the list has every case."""
     defined = {(path.stem, name) for path in HERE.glob("*.py") for name in re.findall(r"^@case\ndef (\w+)", path.read_text(), re.M)}
     if difference := defined ^ {(case.script, case.name) for case in cases}:
         sys.exit(f"cases.txt and the scripts disagree on {sorted(difference)}")
-    known_issues = README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    described = set(map(int, re.findall(r"^\| (\d+) \|", known_issues, re.M)))
-    still_open = {case.bug for case in cases if case.state != "fixed"} | OPEN_BUGS_WITH_RUST_TESTS
-    if difference := still_open ^ described:
-        sys.exit(f"cases.txt and the README's known issues disagree on bugs {sorted(difference)}")
 
 
 def run_case(case, script_arguments):

@@ -8,11 +8,13 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[3] / "tools/launcher"))
 from resident import mapped_kib
 
 CALL_TIMEOUT_S = 300

@@ -14,6 +14,7 @@
 
 pub mod check;
 pub mod history;
+pub mod launcher;
 pub mod nemesis;
 pub mod process_tree;
 pub mod testbed;

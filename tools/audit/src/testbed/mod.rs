@@ -13,7 +13,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 pub use rustix::process::Signal;
@@ -27,8 +27,8 @@ pub use self::sandbox::Sandbox;
 use self::sandbox::shell;
 use crate::history::{Observation, Recorder};
 use crate::process_tree::{self, MemoryWatch};
-use crate::wait_until;
 use crate::workload::{BUCKET, ClusterTarget, ServiceOptions};
+use crate::{launcher, wait_until};
 
 const PORT: u16 = 7440;
 /// How long a worker's children may take to exit after SIGKILL.
@@ -179,13 +179,10 @@ impl Testbed {
         let mut words: Vec<String> = cgroup.iter().flat_map(Cgroup::enter).collect();
         words.extend(self.sandbox.iter().flat_map(|sandbox| sandbox.on(machine)));
         words.push(self.program.to_string_lossy().into());
-        let process = Command::new(&words[0])
-            .args(&words[1..])
-            .args(["node", "--listen", address, "--peers", &self.target().addresses.join(",")])
+        let process = launcher::node(&words, mount.join("data"), address, &self.cap_bytes.to_string())
+            .args(["--peers", &self.target().addresses.join(",")])
             .args(["--failure-domain", &format!("machine-{machine}"), "--cores", "1"])
-            .args(["--memory", &self.cap_bytes.to_string(), "--die-with", &std::process::id().to_string()])
-            .arg("--data")
-            .arg(mount.join("data"))
+            .args(["--die-with", &std::process::id().to_string()])
             .arg("--runtime-dir")
             .arg(self.runtime_dir(machine))
             // Credentials, if there are any, take precedence over `TIDEWATER_OPEN`.

@@ -6,6 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use serde_json::Value;
+use tidewater_audit::launcher;
 use tidewater_audit::testbed::Cgroup;
 use tidewater_client::Client;
 use tidewater_rpc::Credentials;
@@ -124,19 +125,10 @@ fn a_task_whose_worker_is_twice_killed_for_lack_of_memory_fails_its_job() {
     let folder = scratch();
     let data = folder.path().join("data");
     let address = format!("{}1:20001", own_network());
-    let node = [
-        BINARY,
-        "node",
-        "--open",
-        "--data",
-        data.to_str().unwrap(),
-        "--listen",
-        &address,
-        "--memory",
-        "64MiB",
-    ];
+    let program = [&cgroup.enter()[..], &[BINARY.into()]].concat();
+    let start = || Running::start(launcher::node(&program, &data, &address, "64MiB").arg("--open"));
 
-    let mut worker = in_cgroup(&node);
+    let mut worker = start();
     tidewater(&["cluster", "init", "--cluster", &address]).succeeded();
     let job = submit_one_long_task(&address, &endless(folder.path()));
     for _ in 0..2 {
@@ -146,7 +138,7 @@ fn a_task_whose_worker_is_twice_killed_for_lack_of_memory_fails_its_job() {
         fs::write(format!("/proc/{}/oom_score_adj", worker.pid()), "1000").unwrap();
         in_cgroup(&["tail", "/dev/zero"]).wait();
         assert_eq!(worker.wait().code, None);
-        worker = in_cgroup(&node);
+        worker = start();
     }
     tidewater(&["job", "wait", &job, "--cluster", &address]).ended_with(1, "was killed for lack of memory");
 }

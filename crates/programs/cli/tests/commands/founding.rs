@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::Value;
 
 use crate::cluster::{check_trips, save_trips};
-use crate::common::{Cluster, Machines, Running, command, eventually, tidewater};
+use crate::common::{Cluster, Machines, Running, command, eventually, node, tidewater};
 
 fn init(addresses: &[String], options: &[&str]) -> Running {
     Running::start(command(&["cluster", "init", "--json", "--cluster", &addresses.join(",")]).args(options))
@@ -136,10 +136,8 @@ fn workers_on_one_kernel_are_one_failure_domain_and_keep_their_replicas() {
     machines.put("t", 10);
     (0..3).for_each(|worker| machines.kill(worker));
     let _workers = [0, 1, 2].map(|worker| {
-        let mut node =
-            command(&["node", "--open", "--memory", "64MiB", "--listen", &machines.addresses[worker]]);
-        node.arg("--runtime-dir").arg(machines.runtime_dir(worker));
-        Running::start(node.arg("--data").arg(machines.data(worker)))
+        let mut node = node(machines.data(worker), &machines.addresses[worker]);
+        Running::start(node.args(["--open", "--runtime-dir"]).arg(machines.runtime_dir(worker)))
     });
     machines.check_rows("t", 10);
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap().replace('-', "");

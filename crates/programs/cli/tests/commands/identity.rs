@@ -35,8 +35,8 @@ fn count_tables(command: &mut Command) -> usize {
 /// Stops a worker, and starts the only worker of another cluster at its address.
 fn replace_with_other_cluster(ours: &Cluster, worker: &Worker) -> Running {
     worker.kill();
-    let node = ["node", "--data", &ours.path("stranger"), "--listen", &worker.address, "--memory", "64MiB"];
-    let node = Running::start(&mut ours.command_with_key(&node));
+    let mut node = crate::common::node(ours.path("stranger"), &worker.address);
+    let node = Running::start(node.args(["--credentials", &ours.keys()]));
     finish(&mut ours.command_with_key(&["cluster", "init", "--cluster", &worker.address])).succeeded();
     node
 }

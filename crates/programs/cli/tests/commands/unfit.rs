@@ -1,9 +1,9 @@
 //! Workers that restart in a state in which they cannot run a job that the others can.
 
 use std::fs;
-use std::process::Command;
 
 use serde_json::Value;
+use tidewater_audit::launcher;
 
 use crate::common::{BINARY, Cluster, Running, Worker, eventually, read_json, tidewater};
 use crate::endless;
@@ -15,29 +15,22 @@ const COUNT: &str = "SELECT count(*) AS trips FROM t";
 const DIGITS: &str = "SELECT sum(length(CAST(n AS VARCHAR))) FROM t";
 
 /// Kills two workers of five, and starts them again with this prefix to the command and these options.
-fn restart_minority(cluster: &Cluster, prefix: &[&str], options: &[&str]) -> Vec<(Worker, Running)> {
+fn restart_minority(
+    cluster: &Cluster,
+    prefix: &[&str],
+    memory: &str,
+    options: &[&str],
+) -> Vec<(Worker, Running)> {
     let workers = cluster.workers();
     let peers = Vec::from_iter(workers.iter().map(|worker| &*worker.address)).join(",");
     let restart = |worker: &Worker| {
         let label = status_of(cluster, worker)["failure_domain"].as_str().unwrap().to_owned();
         worker.kill();
         eventually("its death", || (status_of(cluster, worker)["down_for_s"].is_u64()).then_some(()));
-        let data = worker.data_dir.to_str().unwrap();
-        let node = [
-            BINARY,
-            "node",
-            "--data",
-            data,
-            "--listen",
-            &worker.address,
-            "--peers",
-            &peers,
-            "--failure-domain",
-            &label,
-        ];
-        let keys = cluster.keys();
-        let line = [prefix, &node, &["--cores", "1", "--credentials", &keys], options].concat();
-        let process = Running::start(Command::new(line[0]).args(&line[1..]));
+        let mut node =
+            launcher::node(&[prefix, &[BINARY]].concat(), &worker.data_dir, &worker.address, memory);
+        node.args(["--peers", &peers, "--failure-domain", &label, "--cores", "1"]);
+        let process = Running::start(node.args(["--credentials", &cluster.keys()]).args(options));
         eventually("its return", || (status_of(cluster, worker)["state"] == "up").then_some(()));
         (worker.clone(), process)
     };
@@ -125,7 +118,7 @@ fn check_done_without(cluster: &Cluster, mount: &str, unfit: &[(Worker, Running)
 fn workers_with_a_narrower_allow_path_are_done_without() {
     let cluster = Cluster::start(5);
     let mount = write_mount(&cluster, "input");
-    let unfit = restart_minority(&cluster, &[], &["--memory", "64MiB", "--allow-path", "/nowhere"]);
+    let unfit = restart_minority(&cluster, &[], "64MiB", &["--allow-path", "/nowhere"]);
     check_done_without(&cluster, &mount, &unfit, "--allow-path");
 }
 
@@ -140,11 +133,7 @@ fn workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without()
             "-t tmpfs none".into()
         };
         let script = format!("mount {view} {mount} && exec \"$@\"");
-        let unfit = restart_minority(
-            &cluster,
-            &["unshare", "-rm", "sh", "-c", &script, "sh"],
-            &["--memory", "64MiB"],
-        );
+        let unfit = restart_minority(&cluster, &["unshare", "-rm", "sh", "-c", &script, "sh"], "64MiB", &[]);
         check_done_without(&cluster, &mount, &unfit, cause);
     }
 }
@@ -159,7 +148,7 @@ fn workers_that_come_back_with_less_memory_end_no_job() {
     let running =
         cluster.run(&["run", &wide.replace("fare", "n"), "--table", &endless(cluster.path("")), "--detach"]);
     let job = running.succeeded().stdout;
-    let unfit = restart_minority(&cluster, &[], &["--memory", "48MiB"]);
+    let unfit = restart_minority(&cluster, &[], "48MiB", &[]);
     let report = || cluster.run_json(&["job", "show", job.trim()]);
     eventually("their exclusion", || {
         let report = report();

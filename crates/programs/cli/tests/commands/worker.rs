@@ -165,12 +165,9 @@ fn a_reboot_while_another_of_three_is_down_says_what_to_do() {
     workers[..2].iter().for_each(Worker::kill);
     let empty_memory = tempfile::tempdir_in(tidewater_data_folder::DEFAULT_RUNTIME_DIR).unwrap();
     let restart = |more: &[&str]| {
-        let (data, address) = (workers[1].data_dir.to_str().unwrap(), &workers[1].address);
-        let node =
-            ["node", "--data", data, "--listen", address, "--memory", "64MiB", "--failure-domain", "second"];
-        Running::start(
-            cluster.command_with_key(&node).arg("--runtime-dir").arg(empty_memory.path()).args(more),
-        )
+        let mut node = crate::common::node(&workers[1].data_dir, &workers[1].address);
+        node.args(["--failure-domain", "second", "--credentials", &cluster.keys()]);
+        Running::start(node.arg("--runtime-dir").arg(empty_memory.path()).args(more))
     };
     let unproven = restart(&[]);
     eventually("the advice", || {

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use tempfile::TempDir;
+use tidewater_audit::launcher;
 
 use super::{BINARY, Outcome, Running, Signal, eventually, own_network, scratch, signal, tidewater};
 
@@ -82,11 +83,11 @@ impl Machines {
     }
 
     pub fn node(&self, worker: usize, peers: &[String]) -> Command {
-        let mut node = Command::new(&self.binaries[worker]);
-        node.args(["node", "--open", "--memory", self.memory_cap, "--cores", "1"]);
-        node.args(["--listen", &self.addresses[worker], "--failure-domain", &self.labels[worker]]);
+        let binary = [&self.binaries[worker]];
+        let mut node = launcher::node(&binary, self.data(worker), &self.addresses[worker], self.memory_cap);
+        node.args(["--open", "--cores", "1", "--failure-domain", &self.labels[worker]]);
         node.args(["--health", &self.health_address(worker)]);
-        node.arg("--data").arg(self.data(worker)).arg("--runtime-dir").arg(self.runtime_dir(worker));
+        node.arg("--runtime-dir").arg(self.runtime_dir(worker));
         node.args(peers.iter().flat_map(|peer| ["--peers", peer]));
         node
     }

@@ -24,6 +24,7 @@ use rustix::process::Pid;
 pub use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewater_audit::launcher;
 use tidewater_audit::process_tree::MemoryWatch;
 pub use tidewater_audit::process_tree::{descendants, is_alive};
 
@@ -92,6 +93,11 @@ pub fn command(arguments: &[impl AsRef<OsStr>]) -> Command {
     let mut command = Command::new(BINARY);
     command.args(arguments).env_remove("TIDEWATER_CLUSTER");
     command
+}
+
+/// Returns the command of a worker with a cap of 64 MiB.
+pub fn node(data: impl AsRef<Path>, listen: &str) -> Command {
+    launcher::node(&[BINARY], data, listen, "64MiB")
 }
 
 /// Runs the binary until it exits.
@@ -225,6 +231,7 @@ pub fn check_cases(script: &str, arguments: &[&str]) {
     let scratch = scratch();
     let mut command = Command::new(python_path());
     command.arg("-B").arg(format!("{}/tests/{script}", env!("CARGO_MANIFEST_DIR")));
+    command.env("PYTHONPATH", in_repository("tools/launcher"));
     let status = command.arg(BINARY).arg(scratch.path()).args(arguments).status().unwrap();
     assert!(status.success(), "some cases failed: see above");
 }

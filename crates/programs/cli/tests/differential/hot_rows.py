@@ -62,7 +62,7 @@ def main(binary, scratch):
                     assert share < 0.5, f"one task wrote {share:.0%} of the rows"
             assert fixture.tally["split a task"] >= 8, fixture.tally
         finally:
-            fixture.call("cluster", "down")
+            fixture.down()
 
 
 if __name__ == "__main__":

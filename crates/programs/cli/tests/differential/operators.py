@@ -17,6 +17,7 @@ from pathlib import Path
 from random import Random
 
 import duckdb
+from launcher import LocalCluster
 
 SEEDS_PER_TABLE = 15
 WORKERS = 5
@@ -89,25 +90,20 @@ def random_query(random: Random) -> str:
     ])
 
 
-class Fixture:
+class Fixture(LocalCluster):
     def __init__(self, binary: str, folder: Path, seed: int) -> None:
-        self.binary, self.folder = binary, folder
+        super().__init__(binary, folder / "cluster", "--workers", WORKERS, "--memory", f"{MEMORY_MIB}MiB", timeout_s=TIMEOUT_S)
+        self.folder = folder
         self.database = duckdb.connect(config={"threads": 2})
         self.database.execute("SET enable_progress_bar = false")
         self.tally: Counter[str] = Counter()
         write_tables(self.database, folder, Random(f"tables {seed}"))
 
-    def command(self, *words: object) -> list[str]:
-        return [self.binary, *map(str, words), "--cluster", str(self.folder / "cluster")]
-
-    def call(self, *words: object) -> str:
-        return subprocess.run(self.command(*words), capture_output=True, text=True, timeout=TIMEOUT_S, check=True).stdout
-
     def mismatch(self, sql: str, flags: list[str], random: Random) -> str | None:
         output, report = self.folder / "output", self.folder / "report.json"
         shutil.rmtree(output, ignore_errors=True)
-        self.call("cluster", "up", "--workers", WORKERS, "--memory", f"{MEMORY_MIB}MiB")
-        victim = random.choice(json.loads(self.call("cluster", "status", "--json"))["workers"])
+        self.up()
+        victim = random.choice(self.workers())
         tables = [f"--table={name}={self.folder / name}.parquet" for name in "ab"]
         command = self.command("run", sql, *tables, "--output", output, "--report", report, *flags)
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as job:
@@ -154,7 +150,7 @@ def run_cases(binary: str, scratch: str, seeds: list[int]) -> Counter[str]:
                 if mismatch:
                     print(f"\nTIDEWATER_SEED={seed}: {mismatch}\n  {sql}\n  {' '.join(flags)}", flush=True)
         finally:
-            fixture.call("cluster", "down")
+            fixture.down()
     return fixture.tally
 
 

@@ -8,7 +8,6 @@ subqueries too, and is not always right. So where it differs, the answer of SQLi
 import os
 import re
 import sqlite3
-import subprocess
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +15,7 @@ from pathlib import Path
 from random import Random
 
 import duckdb
+from launcher import LocalCluster
 
 TABLE_ROWS = {"t0": 0, "t1": 1, "t2": 5, "t3": 7, "t4": 12}
 COLUMNS = "abc"
@@ -191,17 +191,9 @@ def main(binary, scratch, first, count):
     database = duckdb.connect()
     for statement in [*definitions(), *(f"COPY {name} TO '{folder / name}.parquet'" for name in TABLE_ROWS)]:
         database.execute(statement)
-
-    def tidewater(*arguments):
-        command = [binary, *arguments, "--cluster", folder / "cluster"]
-        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-
-    try:
-        tidewater("cluster", "up", "--workers", "2", "--memory", "256MiB").check_returncode()
+    with LocalCluster(binary, folder / "cluster", "--workers=2", "--memory=256MiB", timeout_s=TIMEOUT_SECONDS) as cluster:
         with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), 6)) as pool:
-            tally = Counter(pool.map(lambda seed: check(tidewater, folder, seed), range(int(first), int(first) + int(count))))
-    finally:
-        tidewater("cluster", "down")
+            tally = Counter(pool.map(lambda seed: check(cluster.attempt, folder, seed), range(int(first), int(first) + int(count))))
     print(", ".join(f"{number} {what}" for what, number in tally.items()))
     return tally["failed"] > 0 or tally["passed"] == 0
 

@@ -10,11 +10,11 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 from random import Random
-from subprocess import run
 
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
+from launcher import LocalCluster
 from pyarrow import types
 
 import tables
@@ -109,18 +109,11 @@ def run_cases(tidewater, folder, seeds, tally):
 
 
 def main(binary, scratch, first, count):
-    def tidewater(*arguments):
-        command = [binary, *arguments, "--cluster", Path(scratch) / "cluster"]
-        return run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-
     tally, seeds = Counter(), range(int(first), int(first) + int(count))
-    try:
-        tidewater("cluster", "up", "--workers", "2", "--memory", "64MiB").check_returncode()
+    with LocalCluster(binary, Path(scratch) / "cluster", "--workers=2", "--memory=64MiB", timeout_s=TIMEOUT_SECONDS) as cluster:
         for table in sorted({seed // SEEDS_PER_TABLE for seed in seeds}):
             with tempfile.TemporaryDirectory(dir=scratch) as folder:
-                run_cases(tidewater, Path(folder), [seed for seed in seeds if seed // SEEDS_PER_TABLE == table], tally)
-    finally:
-        tidewater("cluster", "down")
+                run_cases(cluster.attempt, Path(folder), [seed for seed in seeds if seed // SEEDS_PER_TABLE == table], tally)
     print(", ".join(f"{number} {what}" for what, number in tally.items()))
     # Answers that are right because nothing was pruned would prove nothing.
     is_telling = len(seeds) < 100 or (tally["pruned files"] > len(seeds) / 20 and tally["pruned row groups"] > len(seeds) / 4)

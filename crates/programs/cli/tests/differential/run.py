@@ -21,6 +21,7 @@ from random import Random
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
+from launcher import LocalCluster
 
 import answers
 import queries
@@ -41,8 +42,10 @@ class Fixture:
 
     def __init__(self, binary, folder, number):
         random = Random(f"setting {number}")
-        self.binary, self.folder, self.data = binary, folder, folder / "data"
+        self.folder, self.data = folder, folder / "data"
         self.size = ["--workers", random.choice("1233458"), "--memory", random.choice(["48MiB", "64MiB", "64MiB", "1GiB"])]
+        self.cluster = LocalCluster(binary, folder / "cluster", *self.size, timeout_s=TIMEOUT_SECONDS)
+        self.tidewater = self.cluster.attempt
         self.is_csv, self.is_stored = random.random() < 0.2, random.random() < 0.2
         self.longest_value = Random(f"length {number}").choice(self.LONGEST_VALUES)
         self.columns = tables.random_table(random, self.is_csv, self.longest_value)
@@ -59,14 +62,11 @@ class Fixture:
         form = ("CSV" if self.is_csv else "Parquet") + (" in the cluster" if self.is_stored else "")
         return f"{' '.join(self.size)}; {len(self.columns[0].values)} rows of {form}: {', '.join(map(str, self.columns))}"
 
-    def tidewater(self, *arguments):
-        command = [self.binary, *arguments, "--cluster", self.folder / "cluster"]
-        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-
     def start(self):
-        for command in [["cluster", "up", *self.size]] + [["table", "put", "t", self.source]] * self.is_stored:
-            outcome = self.tidewater(*command)
-            assert outcome.returncode == 0, f"{self}\n{command}: {outcome.stderr}"
+        self.cluster.up()
+        if self.is_stored:
+            outcome = self.tidewater("table", "put", "t", self.source)
+            assert outcome.returncode == 0, f"{self}\ntable put: {outcome.stderr}"
 
     def table_flags(self):
         return [] if self.is_stored else ["--table", f"t={self.source}"]
@@ -146,7 +146,7 @@ def run_cases(binary, scratch, fixture, generator, seeds):
                 if mismatch:
                     print(f"\nTIDEWATER_SEED={seed}: {mismatch}\n  {query.sql()}\n  {' '.join(flags)} {setting}", flush=True)
         finally:
-            setting.tidewater("cluster", "down")
+            setting.cluster.down()
     return tally
 
 

@@ -6,7 +6,7 @@ import sys
 import threading
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[5] / "tools/audit/scenarios"))
+sys.path.append(str(Path(__file__).resolve().parents[5] / "tools/launcher"))
 from resident import mapped_kib
 
 SAMPLE_INTERVAL_S = 0.004

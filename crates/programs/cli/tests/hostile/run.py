@@ -8,7 +8,6 @@ that names a cause in the query or its data. A task that panics, or that has to 
 limit, counts as a failure here: the worker survives it, but the engine should not have needed that.
 """
 
-import json
 import re
 import shutil
 import subprocess
@@ -17,6 +16,7 @@ import time
 from pathlib import Path
 
 import duckdb
+from launcher import LocalCluster
 
 import generate
 import known
@@ -30,25 +30,19 @@ CAUSES = re.compile(r"cannot compute|too large for the memory cap|memory cap lea
 DEFECTS = re.compile(r"panic|crash|internal error|that a task may use", re.IGNORECASE)
 
 
-class Cluster:
-    def __init__(self, binary, folder, workers, cap_mib):
-        self.binary = binary
-        self.folder = folder
-        self.run("cluster", "up", "--workers", workers, "--memory", f"{cap_mib}MiB").check_returncode()
-        status = json.loads(self.run("cluster", "status", "--json").stdout)
-        self.pids = [worker["pid"] for worker in status["workers"]]
-
-    def run(self, *arguments):
-        command = [self.binary, *map(str, arguments), "--cluster", self.folder]
-        return subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=TIMEOUT_S)
+class Cluster(LocalCluster):
+    def __init__(self, binary, path, workers, cap_mib):
+        super().__init__(binary, path, "--workers", workers, "--memory", f"{cap_mib}MiB", timeout_s=TIMEOUT_S)
+        self.up()
+        self.pids = [worker["pid"] for worker in self.workers()]
 
     def memory_retries(self):
         """Counts the tasks that have reached their hard limit and been retried with smaller buffers."""
-        return sum(log.read_text().count("a task ran out of memory") for log in (self.folder / "logs").iterdir())
+        return sum(log.read_text().count("a task ran out of memory") for log in (self.path / "logs").iterdir())
 
     def stop(self):
-        self.run("cluster", "down")
-        shutil.rmtree(self.folder)
+        self.down()
+        shutil.rmtree(self.path)
 
 
 def difference_from_duckdb(case, table, output):
@@ -90,7 +84,7 @@ def check(case, cluster, folder):
     started = time.monotonic()
     with MemoryMonitor(cluster.pids) as watch:
         try:
-            done = cluster.run("run", "-f", query, "--table", f"t={table}{options}", "--output", output, "--leader-timeout", "10s")
+            done = cluster.attempt("run", "-f", query, "--table", f"t={table}{options}", "--output", output, "--leader-timeout", "10s")
             code, message = done.returncode, done.stderr.strip()
         except subprocess.TimeoutExpired:
             code, message = None, "the job did not end"

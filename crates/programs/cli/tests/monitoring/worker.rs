@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use serde_json::Value;
 
 use crate::common::{
-    Cluster, Gateway, Running, Signal, command, eventually, own_network, scratch, signal, tidewater,
+    Cluster, Gateway, Running, Signal, eventually, node, own_network, scratch, signal, tidewater,
 };
 
 /// Returns the response, or an empty string if nothing answers.
@@ -24,10 +24,10 @@ fn a_worker_is_ready_only_while_it_can_vote_for_a_leader() {
     let host = own_network() + "2";
     let (folder, health) = (scratch(), format!("{host}:20010"));
     let found = |port: u16, arguments: &[&str]| {
-        let mut node =
-            command(&["node", "--open", "--memory", "64MiB", "--listen", &format!("{host}:{port}")]);
-        node.args(["--peers", &format!("{host}:20001,{host}:20002")]).args(arguments);
-        Running::start(node.arg("--data").arg(folder.path().join(port.to_string())))
+        let mut node = node(folder.path().join(port.to_string()), &format!("{host}:{port}"));
+        Running::start(
+            node.args(["--open", "--peers", &format!("{host}:20001,{host}:20002")]).args(arguments),
+        )
     };
     let answers = |path: &str, status: &str, words: &str| {
         eventually(&format!("{path} to give {status} {words}"), || {

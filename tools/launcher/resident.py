@@ -7,6 +7,8 @@ A worker and its executors run different parts of one program, so the largest `R
 import collections
 import contextlib
 import os
+from collections.abc import Iterable
+from typing import Any
 
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 ENTRY_BYTES = 8
@@ -15,14 +17,14 @@ PRESENT_AND_FILE = 0b1010_0000
 IS_COUNTED = bytes(byte & PRESENT_AND_FILE == PRESENT_AND_FILE for byte in range(256))
 
 
-def file_mappings(pid):
+def file_mappings(pid: int) -> list[list[Any]]:
     """Returns the file, the offset, the first address and the end of each mapping. Adjacent parts of a file are joined."""
-    mappings = []
+    mappings: list[list[Any]] = []
     with open(f"/proc/{pid}/maps", "rb") as lines:
         for line in lines:
-            addresses, _, offset, device, inode = line.split()[:5]
+            addresses, _, digits, device, inode = line.split()[:5]
             start, end = (int(address, 16) for address in addresses.split(b"-"))
-            file, offset = (device, inode), int(offset, 16)
+            file, offset = (device, inode), int(digits, 16)
             match mappings[-1:]:
                 case [last] if last[0] == file and last[3] == start and last[1] + start - last[2] == offset:
                     last[3] = end
@@ -31,10 +33,10 @@ def file_mappings(pid):
     return mappings
 
 
-def mapped_kib(pids):
+def mapped_kib(pids: Iterable[int]) -> int:
     """Returns the size of the program's pages and of the shared memory that any of these processes has resident."""
     # Each file has an integer with one byte for each of its pages.
-    pages = collections.defaultdict(int)
+    pages: dict[tuple[bytes, bytes], int] = collections.defaultdict(int)
     for pid in pids:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(f"/proc/{pid}/pagemap", "rb", 0) as table:
             for file, offset, start, end in file_mappings(pid):
