@@ -2,7 +2,7 @@
 
     cargo xtask bench                           every case, with the current commit
     cargo xtask bench --binary baseline=OLD --binary now=NEW --only main
-    cargo xtask bench report --chart docs/benchmarks.svg     the results as Markdown, and a chart
+    cargo xtask bench report --chart journal/benchmarks.svg     the results as Markdown, and a chart
     cargo xtask bench pages --page 1            the results in a few short pages, which `report` also reads
 
 Every run starts with its input out of the page cache, and ends with its result on disk. Spark needs Java 17. The exit

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws nights on many machines, from the lines that `night.py run` prints. Only the standard library is needed.
 
-  bench/plots.py docs/nights.jsonl docs/nights.svg
+  bench/plots.py journal/nights.jsonl journal/nights.svg
 
 Each line also says which `plots` it is in, its `series` or `night` there, and how many `workers` it had.
 """

@@ -1,4 +1,4 @@
-"""Formats results as a short summary, and as Markdown for docs/benchmarks.md."""
+"""Formats results as a short summary, and as Markdown for docs/reference/benchmarks.md."""
 
 import cases
 from figures import MIN_BALANCE_MIB, Scores, binaries

@@ -7,7 +7,7 @@ COPY .cargo .cargo
 COPY xtask xtask
 COPY crates crates
 COPY tools tools
-# Position independence costs 5 MiB for each process, which matters only to tiny workers. See docs/security.md.
+# Position independence costs 5 MiB for each process, which matters only to tiny workers. See docs/operations/security.md.
 RUN cargo build --release --locked --bin tidewater --features pie
 
 FROM debian:bookworm-slim

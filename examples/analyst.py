@@ -1,4 +1,4 @@
-"""Reads from a Tidewater cluster into pandas, Polars and DuckDB. docs/clients.md explains how to set one up.
+"""Reads from a Tidewater cluster into pandas, Polars and DuckDB. docs/guide/flight-sql.md explains how to set one up.
 
     python examples/analyst.py grpc://127.0.0.1:7441 token
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Counts each depot's scans and distinct shipments over a range of days, exactly. It keeps a state for each day, and reads
-# only the days that are new or have changed. See docs/month-to-date.md.
+# only the days that are new or have changed. See docs/guide/month-to-date.md.
 #
 # Each state appears whole or not at all, so the script may be killed or run again at any time. Further arguments go to the
 # `tidewater run` that gives the result. Set TIDEWATER_CLUSTER to use a standing cluster.

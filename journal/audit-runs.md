@@ -1,7 +1,7 @@
 # Long runs of the audit
 
 These are the results of running [the audit](audit.md) for minutes at a time, newest first.
-[The promises](../docs/promises.md#what-the-audit-has-covered) say what it leaves out.
+[Its README](../tools/audit/README.md#what-the-audit-leaves-out) says what it leaves out.
 
 ## The distributed audit on one machine, and the cause of its late calls
 
@@ -137,7 +137,7 @@ answer, and three bugs, which are fixed and are the last three in [bugs/early-au
 
 - `rebalancing` failed with seed 923. A worker that came back after repair got 14 replicas, where the mean was 26. Every file had
   its three. The leader planned only those 14 moves, apparently because no other file suited the worker's copysets.
-  [Sizing](../docs/sizing.md) had promised the mean, and now states that limit.
+  [Sizing](../docs/operations/sizing.md) had promised the mean, and now states that limit.
 - In seed 904, percentiles of 6 million rows outgrew the disks of 2 GiB. One request was refused twice and one failed, each with the right cause.
 - Of 2,200 random queries with new seeds, one differed from DuckDB (seed 7700512). DuckDB puts a time 9 ns before 1970 on the first of
   January, so Tidewater was right. Three percentiles with keys of 64 KiB failed in tasks of 2 MiB, and asked for more memory.

@@ -19,7 +19,7 @@ The constants came from earlier profiles of `120d17b`. These were its first esti
 | 188 workers of 64 MiB, direct; with a reduce-side merge | 29.0; 35.0 | 26.0; 36.0 |
 | 47 workers of 1,800 MiB, whose fast disks were not stated | 29.2 | 20.4 |
 
-A profile then gave 5.3 ns of a core for each byte on the network, with the cores 72% busy, so that constant went from 9 to 7.5 ns. [The benchmarks](../docs/benchmarks.md#the-planners-estimates) have the errors since.
+A profile then gave 5.3 ns of a core for each byte on the network, with the cores 72% busy, so that constant went from 9 to 7.5 ns. [The last section](#estimates-against-later-runs) has the errors since.
 
 **A wrong guess** was that `--input-size` could scale up a small generated table. Such a table has few customers, so the planner chose to combine at the map, and expected 16% too few bytes.
 It needs real files of the large table. **The network's cost is that of VMs whose network runs on their cores,** so on real servers the estimates should be too high.
@@ -72,3 +72,18 @@ on a slow disk.
 At 40 TB the disk sets two thirds of the time, because each row is written twice and read three times. Runs stay in memory
 first come, first served. Keeping the *newest* map runs there instead, until they are merged, would spare most of one read,
 or by the model about 45 s.
+
+## Estimates against later runs
+
+These runs, at `ce4eda1b` and soon after, were made after its constants were last changed. The estimates do not count what sorted blocks save.
+
+| Cluster | Estimated seconds | Measured | Error | Error in network bytes | In spilled bytes |
+|---|---|---|---|---|---|
+| 100 workers of 64 MiB | 18.9 | 19.8 | −5% | +13% | +9% |
+| 188 workers, 6.6 billion rows | 19.9 | 20.5 | −3% | +12% | +9% |
+| 188 workers, 9 billion rows | 26.4 | 27.5 | −4% | +12% | +9% |
+| 800 workers, against their fastest night, which lost two machines | 24.1 | 29.2 | −17% | +9% | +6% |
+
+The two clean nights on 800 workers took over twice the estimate. In one the measuring script overloaded the leader, and the other
+was encrypted and followed a restart of every worker. For 40 TB on 800 workers of four cores and 16 GB, with disks of 500 MB/s, the model
+expects **about 270 s**. That plan sends 25 TiB, spills 16 TiB once, and reads about 290 KiB at a time. Nothing of that size has been run.

@@ -1,17 +1,17 @@
 # Earlier benchmark results
 
 These are the results that were published before the present row format, in the words of their time. A *sitting* is one
-benchmark run. The current results are in [docs/benchmarks.md](../docs/benchmarks.md).
+benchmark run. The current results are in [docs/reference/benchmarks.md](../docs/reference/benchmarks.md).
 
 On 8 cores and 512 MiB in all, Tidewater rolls up 384 million scans (11 GB) in **15 to 16 s**, from a cold cache to
 three fsynced copies. DuckDB takes 34 to 37 s with 18 GB, and just reading the data takes 3.4 s. In another sitting, a
 tuned Spark took 167 s. [Many workers](#many-workers) has the nights on up to 100 machines.
 
-![The rollup against the floor and DuckDB, and the other workloads against DuckDB](../docs/benchmarks.svg)
+![The rollup against the floor and DuckDB, and the other workloads against DuckDB](benchmarks.svg)
 
 ```sh
 cargo xtask bench --binary baseline=OLD --binary now=target/release/tidewater   # OLD is a build of 1f456c8
-cargo xtask bench report --chart docs/benchmarks.svg
+cargo xtask bench report --chart journal/benchmarks.svg
 ```
 
 Down to "Many workers", everything was measured on one VM at a time, an AMD EPYC of 32 cores on a shared host, with DuckDB 2.0.1,
@@ -244,7 +244,7 @@ With a limit of 512 MiB, on 96 million rows, seed 21. The last two are from a Xe
 ## Many workers, since `7b3dd77`
 
 These runs use 64 MiB workers with 48 million rows each. Every result's digest equalled the reference's. Spare memory was not locked
-away. `bench/night.py` runs the pieces, and [nights.jsonl](../docs/nights.jsonl) has every run.
+away. `bench/night.py` runs the pieces, and [nights.jsonl](nights.jsonl) has every run.
 
 **50 one-core VMs,** with the two builds run alternately. Most cells are single runs, and not the worst of three.
 
@@ -285,9 +285,9 @@ On 100 separate one-core machines of 64 MiB each, 4.8 billion scans (138 GB) tak
 **800 separate machines could not be had,** so every figure for 800
 workers comes from one machine, and the time for 40 TB is a projection.
 
-![Time against machines, time against fan-in, and the stages of a clean night and a bad one](../docs/nights.svg)
+![Time against machines, time against fan-in, and the stages of a clean night and a bad one](nights.svg)
 
-`bench/night.py` runs the pieces, [nights.jsonl](../docs/nights.jsonl) has every run on separate machines, and `bench/plots.py`
+`bench/night.py` runs the pieces, [nights.jsonl](nights.jsonl) has every run on separate machines, and `bench/plots.py`
 draws them. Each result's digest equalled the reference's. The machines are VMs whose spare memory was locked away. Their
 network costs about 8 ns of the one core for each byte, and their speed drifts by a tenth from one sitting to the next.
 A lost worker is frozen, and its folder removed.

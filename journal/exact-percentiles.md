@@ -65,7 +65,7 @@ For the median of `shipment_id` by depot over 40 TB on 800 workers, the cost mod
 
 **What was left.**
 
-- DuckDB is still [several times faster](../docs/standard-queries.md) on that query. It gathers each group's values in memory and selects
+- DuckDB is still [several times faster](standard-queries.md) on that query. It gathers each group's values in memory and selects
   one, while here every value crosses two exchanges. Doing the same for groups that are known to be small would be a second mechanism.
 - It is still two jobs. The second reads at most three rows for each group and percentile, and took 0.02 and 0.6 s above.
 - The sample has 131,072 rows, so 5,000 ranges get about 25 each, and will be uneven. A sort task cannot be split.

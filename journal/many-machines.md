@@ -1,7 +1,7 @@
 # What a hundred machines taught
 
 **The problem.** Until now the exchange had been chosen by a timing model and on loopback. The figures are in
-[the benchmarks](earlier-benchmarks.md#many-workers), and every run is in `docs/nights.jsonl`. The losers are `f612d7b`
+[the benchmarks](earlier-benchmarks.md#many-workers), and every run is in `journal/nights.jsonl`. The losers are `f612d7b`
 and `463143e`, behind one switch.
 
 | Question | On 61 one-core VMs | So |

@@ -67,4 +67,4 @@ Three runs of each, in turn. The last two columns are the worst run over the oth
 | Nearly unique groups | 4.41 to 4.73 (35.5) | 3.84 to 4.61 (33.1) | 3.92 to 4.55 (32.1) | 3.21 to 3.98 (25.7) | 0.84 | 0.83 |
 
 The targets are 1, and 0.85 for the four that spill, so the figures in bold **miss**. Q1 and the pivot use as much processor time as DuckDB, and lose by the fixed cost.
-Memory in place of a disk favours the workloads that spill, so [the benchmark](../docs/benchmarks.md) decides.
+Memory in place of a disk favours the workloads that spill, so [the benchmark](../docs/reference/benchmarks.md) decides.

@@ -3,7 +3,7 @@
 ## The problem
 
 Adding five workers with a third of the link to seven made the rollup take twice as long. A map uses no network, so the five took their full share of the splits, and every reader then waited for
-their links. The [detector of slow machines](../docs/deploying.md#slow-machines) needs a fourfold gap and few suspects, so it did not act.
+their links. The [detector of slow machines](../docs/operations/failures.md#slow-machines) needs a fourfold gap and few suspects, so it did not act.
 
 Three other cases had the same root, which is that the scheduler took all slots for equal:
 

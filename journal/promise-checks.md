@@ -1,7 +1,7 @@
 # Checks of the promises
 
 [The history checker](../tools/history/README.md) records what clients send and get back while workers fail, and checks the record against
-[the promises of 0.2.0](../docs/promises-0.2.0.md). Each check is made by someone who did not write the code. Bugs have the numbers of the audit of `bdc434ae`.
+the promises of 0.2.0 (`git show ab45ad54:docs/promises-0.2.0.md`). Each check is made by someone who did not write the code. Bugs have the numbers of the audit of `bdc434ae`.
 
 ## 2027-01-02: `bdc434ae`, release 0.2.0
 
@@ -134,7 +134,7 @@ To see it, back up one of three workers, make 400 inserts, and restore the backu
 **A variant lost data.** The variants used one worker. The history checker ran afterwards, and the next section has its results.
 
 **What remains of bug 5.** Export a day with `--replace-partitions --request-id wrong`, empty the folder with `rm -r out/*`, and export the corrected day
-without `--replace-partitions`. A retry of `wrong` then replaces the corrected rows and exits with 0, although docs/output.md says that it fails.
+without `--replace-partitions`. A retry of `wrong` then replaces the corrected rows and exits with 0, although docs/guide/output.md says that it fails.
 A plain export removes the emptied folder's receipts, and leaves no marker in their place. `bdc434ae` loses the rows too.
 
 | Fix | Variants | Result |
@@ -378,8 +378,8 @@ had not been built yet, and were run again once it was. The Rust tests in the au
 |---|---|
 | 8 drains of one to three of six workers. During five, the drained workers, another one or all were killed and restarted | All ended with enough replicas. Every table was exact with one more worker down, and after the drained folders joined again |
 | A drain of the only intact replica, and one whose target has a stale, corrupt replica while another holder's is intact | Both held |
-| A drained folder in another cluster | It joined, brought no tables and took replicas. While it was listed among the founders, no cluster was founded and its log said why: [such a folder never founds one](../docs/using.md) |
-| 1,440 random sums of intervals, in three zones | All matched a model of [the documented rules](../docs/sql.md). 0.2.0 differs from it in 59 |
+| A drained folder in another cluster | It joined, brought no tables and took replicas. While it was listed among the founders, no cluster was founded and its log said why: [such a folder never founds one](../docs/operations/deploying.md) |
+| 1,440 random sums of intervals, in three zones | All matched a model of [the documented rules](../docs/reference/sql.md). 0.2.0 differs from it in 59 |
 | 8 sums with months, added to a date and to an instant in 7 spellings | All spellings gave the same time. For a date and `2 * INTERVAL 1 DAY + INTERVAL 1 MONTH`, two give a date, and the others its midnight as a timestamp |
 
 ## 2027-01-02: `c2d4b80e`, with the fix of bug 233
@@ -699,7 +699,7 @@ No data was lost, no answer was wrong, no call hung, no worker exceeded its cap,
 | 275022 | 37 drains and 35 joins between one and four workers, with 29 pauses or restarts | 2,351 | All calls but one succeeded, and 1,695 answers were right. 20 drains were of one of two workers. Every drain ended within about 12 s, so [bug 480](bugs/drain-under-steady-load.md) did not show |
 
 **The script of 275022 reports every failed call, and reported that one.** It breaks no promise. A second worker had just joined a cluster of one, and the first was killed 0.3 s after the copying of its files began.
-A read then failed with 1 and named a file whose only holder was down, as [the promises](../docs/promises.md) say it does. One of two workers is not a minority. The next read, under a second later, was right.
+A read then failed with 1 and named a file whose only holder was down, as [the promises](../docs/reference/promises.md) say it does. One of two workers is not a minority. The next read, under a second later, was right.
 
 Of the audit's 145 cases, 144 held. The other showed bug 137, which is open and breaks B4 and 4.2. The Spark cases used this binary with the jars of `aac84811`, so they did not cover [the plug-in's last fix](bugs/spark-filter-across-time-zones.md).
 Not run: the audit's Rust tests (bugs 11, 28, 33 and 107), the fuzzers, the other episodes, `--plant`, and the separate scripts for S3, Python, and full or slow disks.

@@ -44,7 +44,7 @@ answer that neither of the others gives:
 | **Match where they agree, and refuse where they disagree and each meaning has another spelling** | Chosen |
 
 Refusing every disagreement would refuse `concat`, `ORDER BY` and `CAST(x AS INT)`. Those follow one engine, and
-[sql.md](../docs/sql.md) lists them.
+[the manual](../docs/reference/spark-differences.md) lists them.
 
 The corrections are made while types are coerced, in `plan/dialect.rs`. Most rewrite a call into other DataFusion calls, or
 translate a constant pattern once in the client, so they cost nothing for each row. Fourteen small kernels do the rest.

@@ -37,7 +37,7 @@ plans and evaluates in the test's own process.
 The first seed had 57 differences in 804 expressions. What the test taught:
 
 - Spark rounds `-x` and `abs(x)` of a decimal to 34 digits, wraps `div` of decimals, and says that a NULL TINYINT is not
-  `>= 9223372036854775808`. We do not copy these, and [sql.md](../docs/sql.md) lists them.
+  `>= 9223372036854775808`. We do not copy these, and [the manual](../docs/reference/spark-differences.md) lists them.
 - Spark casts a long decimal to INT through a double, so eighteen nines after the point round up. We copy that above 18 digits,
   where Spark always does it.
 - Rust prints a float's shortest digits with ties going up, and Java with ties going to even: `-1344908.25` as a FLOAT. `ryu` agrees with Java.

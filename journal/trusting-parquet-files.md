@@ -17,7 +17,7 @@ The list is in [`created_by.rs`](../crates/data/parquet/src/reader/created_by.rs
 still prunes by its numbers and times. Bounds of variable-length decimals are never used, since arrow-rs still gets them wrong.
 The differential test of pruning prunes row groups in 180 of its 300 cases, against 181 when it was written.
 
-A listed writer may have a fault that nobody has found. That stays an assumption in [the promises](../docs/promises.md).
+A listed writer may have a fault that nobody has found. That stays an assumption in [the promises](../docs/reference/promises.md).
 
 ## INT96
 

@@ -1,5 +1,5 @@
 # Elastic workers for the cluster in tidewater.yaml, and their autoscaler. Any number of them may be lost, so they suit
-# spot machines. See docs/elastic.md.
+# spot machines. See docs/operations/elastic.md.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

@@ -1,5 +1,5 @@
 # Five workers and a gateway. It needs the image from deploy/Dockerfile, and a Secret with the files from
-# `tidewater credentials new`. Nothing here founds the cluster, which you do once, by hand. See docs/deploying.md.
+# `tidewater credentials new`. Nothing here founds the cluster, which you do once, by hand. See docs/operations/deploying.md.
 apiVersion: v1
 kind: ConfigMap
 metadata:

@@ -1,4 +1,4 @@
-# One scrape of the gateway covers the whole cluster. See docs/monitoring.md.
+# One scrape of the gateway covers the whole cluster. See docs/operations/monitoring.md.
 # Copy ca.pem and token here from the folder that `tidewater credentials new` made.
 
 global:

@@ -11,7 +11,7 @@ before it is bound, so each of its tests is judged alone. Spark does pad in a GR
 where the comparison is now refused. Spark 4.1 has no QUALIFY, which follows HAVING, and no lateral alias within an aggregate or a window, which follow the select list.
 
 In the HAVING or ORDER BY of a grouped query, Spark 4.1 also takes a written constant for a column if the select list has the same one. So adding `'a' AS z` to
-`SELECT code … HAVING code = 'a'` makes it lose the group. We pad a written constant whatever else is selected, as [documented](../../docs/lake.md).
+`SELECT code … HAVING code = 'a'` makes it lose the group. We pad a written constant whatever else is selected, as [documented](../../docs/guide/lake.md).
 
 **Test.** `a_delta_char_is_padded_as_in_spark` in `crates/programs/cli/tests/storage/lake_cases.py`, and `the_alias_of_a_constant_is_not_padded_beside_a_char` in `tools/reproductions/input.py`.
 

@@ -3,7 +3,7 @@
 Bug 249, whose rest [a later design](../one-rule-for-replicas.md) has closed. The fix of [bug 232](surplus-replica-was-the-last-intact.md) made it more likely.
 
 **How it showed.** A worker returned after its replicas had been replaced, and was drained. It left with some of them. Each replica names its cluster, so the folder then joined no
-other, although [the guide](../../docs/using.md) says that it can join a cluster again. A restart during the drain could do the same. Nothing was deleted.
+other, although [the guide](../../docs/operations/deploying.md) says that it can join a cluster again. A restart during the drain could do the same. Nothing was deleted.
 If the holders of such a file had all lost it, the table could not be read until the folder joined its own cluster again.
 
 **Cause.** A drain waited only for the files that list the worker as a holder, or [as the target that may have the last replica](failed-fetch-was-reported.md). A surplus replica is deleted only after it has been read from its holders, which can take longer than the drain.

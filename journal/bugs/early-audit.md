@@ -16,7 +16,7 @@ The tests are in `crates/programs/cli/tests/promises`, unless another place is g
 | A soak that lost the majority during the first of a percentile's two jobs | After exit code 4, `--report` named the first job, and `job show` later said that it had succeeded, although no table had been saved | The report of the earlier job was written whole. It now keeps the id of the final job, as the message does | `a_statement_that_stops_in_an_earlier_job_reports_the_id_of_its_final_job`, in `tests/commands` |
 | The simulator, with a delayed submission | A first try got no answer, its retry was refused, and the client exited with code 3, "nothing ran". The first try then arrived, ran and published | The client took any refusal as final. It now exits with code 4 if an earlier try of the change was sent and not answered, or timed out at the leader. Asking for the job would settle nothing, because the first try can arrive after any answer. Only a log entry that bars the try could, and that needs a new format | `a_refused_retry_leaves_the_outcome_unknown_while_the_first_try_can_still_arrive`, in `tests/commands` |
 | 150 clients at once on workers of 64 MiB | An ordinary job failed because a task "needs more than the 22.9 MiB". On two workers, a join to 210,000 rows fails in the same way once 32 plans of 125 kB follow it | Open plans take their memory from every task, and the queue accepted 4 MiB of them whatever the open jobs needed. Retrying later cannot work, because the jobs that hold the memory may be queued behind this one, or be short of it too. The planner now states how much of other plans each job tolerates, with half of its spare memory as a margin, and a submission that exceeds any job's limit is refused. In that example 4 of the 32 are accepted, and the join succeeds | `a_crowd_of_jobs_does_not_take_the_memory_that_an_accepted_job_needs`, in `tests/commands` |
-| Random queries | `GROUP BY CUBE ((k + 1) % 2, s)` is a syntax error | The parser library takes the parenthesis for the start of a list. A fix would have to rewrite the tokens before parsing, so `docs/sql.md` gives the way round it instead | `grouping_sets.slt`, in `tests/slt` |
+| Random queries | `GROUP BY CUBE ((k + 1) % 2, s)` is a syntax error | The parser library takes the parenthesis for the start of a list. A fix would have to rewrite the tokens before parsing, so `docs/reference/sql.md` gives the way round it instead | `grouping_sets.slt`, in `tests/slt` |
 
 ## Not fixed: heartbeats on a saturated link
 

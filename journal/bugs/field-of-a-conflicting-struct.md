@@ -11,7 +11,7 @@ that the client has not seen. A column whose own name has a dot is not affected.
 
 **Test.** `a_field_cannot_be_read_if_its_struct_is_something_else_in_another_file` in `crates/data/datasource/tests/formats/schemas.rs`.
 
-**Cost.** Such queries now fail, as docs/input.md says.
+**Cost.** Such queries now fail, as docs/guide/input.md says.
 
 Stating the field's type with `types` does not remove that conflict.
 

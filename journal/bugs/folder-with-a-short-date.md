@@ -2,7 +2,7 @@
 
 Bug 302, found while checking the fixes for 0.2.1.
 
-**How it showed.** The column was a DATE, although [only canonical forms are typed](../../docs/storage.md#hive-style-partitions), and `k=2027-1-01` is text.
+**How it showed.** The column was a DATE, although [only canonical forms are typed](../../docs/guide/input.md#partition-columns), and `k=2027-1-01` is text.
 
 **Cause.** The check for a date looked only at the places of the two hyphens.
 

@@ -29,4 +29,4 @@ The same holds for a request whose id the table has let expire. A client of 0.2.
 Nor does Spark's `CREATE TABLE … LOCATION`, although its `save` and `deltalake` do. With 50,000 receipts, an append took about 0.3 s longer.
 
 **What is out of reach.** `rm -r out`, and the deletion of a prefix in S3, leave nothing of the output, whatever its format. A retry then cannot be told from a first export to a new place, which
-[a request may ask for](../../docs/using.md#reusing-a-request-id). The deletion of the log alone in S3 is [bug 236](late-retry-into-a-deleted-delta-log-in-s3.md).
+[a request may ask for](../../docs/guide/scripts.md#reusing-a-request-id). The deletion of the log alone in S3 is [bug 236](late-retry-into-a-deleted-delta-log-in-s3.md).

@@ -1,6 +1,6 @@
 //! Builds a stand-in for the next release, with which a rolling upgrade can be tested.
 //!
-//! It is a copy of the source with the changes that a release might make, made as `docs/formats.md` says: new fields in
+//! It is a copy of the source with the changes that a release might make, made as `docs/design/formats.md` says: new fields in
 //! a report, a heartbeat and the catalog, a new message, a new command in the log, and another routing hash. Once the
 //! upgrade is finalized, each worker *greets* the leader, which records that in the catalog. `cluster status --json`
 //! shows the number of greetings.

@@ -5,7 +5,7 @@
 //!
 //! In a position-independent executable (PIE), the loader patches the tables of everything that is linked in, including
 //! the SQL planner's. That takes about 5 MiB in a worker and in each of its executors, which a worker of 64 MiB cannot
-//! spare. See `docs/security.md` and `journal/position-independence.md`.
+//! spare. See `docs/operations/security.md` and `journal/position-independence.md`.
 
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};

@@ -9,7 +9,7 @@
 //! | `sample` | An encoded value. Together the samples have every variant | decode, and encode to the same bytes |
 //! | `bytes` | The output of an encoder that is written by hand | still be the same |
 //!
-//! `docs/formats.md` says how to change a format.
+//! `docs/design/formats.md` says how to change a format.
 
 mod tracer;
 
@@ -34,7 +34,7 @@ A format that other releases read has changed, so a rolling upgrade would break.
 - If this is the newest version and it has not been released, write its golden files again:
       UPDATE_GOLDEN=1 cargo xtask test --lib --test upgrade golden
 - If only a name has changed, change it in the golden files too. Names are not encoded.
-See docs/formats.md.";
+See docs/design/formats.md.";
 
 type RoundTrip = fn(FormatVersion, &[u8]) -> Result<Vec<u8>, FormatError>;
 

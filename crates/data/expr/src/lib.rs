@@ -11,7 +11,7 @@
 //!
 //! Both are pure functions of the query and their input, so every attempt computes the same values. They
 //! [`compile`] each [`ScalarExpr`] to DataFusion's physical expressions, and keep it within a memory [`budget`].
-//! `docs/sql.md` describes the semantics.
+//! `docs/reference/sql.md` describes the semantics.
 
 mod branchless_case;
 pub mod budget;

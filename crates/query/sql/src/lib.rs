@@ -1,5 +1,5 @@
-//! The SQL front end. It runs only in the client, and turns a statement into one relational plan. `docs/sql.md` describes
-//! the dialect.
+//! The SQL front end. It runs only in the client, and turns a statement into one relational plan.
+//! `docs/reference/sql.md` describes the dialect.
 //!
 //! 1. `parse` finds out what the statement does and which tables it reads, so that the caller can open them.
 //! 2. `bind` resolves the names in the syntax tree, and hides its scalar expressions (`deferred`).

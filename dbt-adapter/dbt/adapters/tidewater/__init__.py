@@ -1,4 +1,4 @@
-"""The dbt adapter for Tidewater. docs/dbt.md describes it."""
+"""The dbt adapter for Tidewater. docs/guide/dbt.md describes it."""
 
 from pathlib import Path
 

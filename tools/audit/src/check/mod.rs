@@ -1,4 +1,4 @@
-//! Checks a history against each promise. `docs/promises.md` states the promises.
+//! Checks a history against each promise. `docs/reference/promises.md` states the promises.
 
 mod jobs;
 mod outages;

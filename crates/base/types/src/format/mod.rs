@@ -10,7 +10,7 @@
 //! | A log entry, a snapshot or a record of the log file | The cluster version, which every member supports |
 //! | A value whose readers are not known yet, such as a physical plan | The oldest that can hold it |
 //!
-//! A field or a variant is added with [`Since`] or [`OptionalSince`]. `docs/formats.md` has the rules.
+//! A field or a variant is added with [`Since`] or [`OptionalSince`]. `docs/design/formats.md` has the rules.
 
 mod evolution;
 mod untrusted;

@@ -42,7 +42,7 @@ fn a_job_is_computed_wholly_by_the_build_that_most_workers_run() {
     }
 }
 
-/// `docs/upgrading.md` says that running jobs start again when the leadership moves, and do not fail. The new
+/// `docs/operations/upgrading.md` says that running jobs start again when the leadership moves, and do not fail. The new
 /// build's leader has no output to adopt, which would show that the job had started.
 #[test]
 fn a_job_of_over_an_hour_survives_a_rolling_upgrade() {

@@ -1,5 +1,5 @@
 //! An explicit list of files with their partition values, as a JSON document. Another engine, such as Spark, writes
-//! one to pass on the files that it has selected. `docs/input.md` describes the format.
+//! one to pass on the files that it has selected. `docs/guide/input.md` describes the format.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;

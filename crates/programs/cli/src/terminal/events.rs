@@ -1,6 +1,6 @@
 //! With `run --events`, standard error carries one JSON object on each line, for a program to read.
 //!
-//! The Python package depends on this format, which `docs/python.md` describes.
+//! The Python package depends on this format, which `docs/guide/python.md` describes.
 
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, Ordering};

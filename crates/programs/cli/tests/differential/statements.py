@@ -235,7 +235,7 @@ def is_same(ours, theirs):
 
 
 def check_three_outputs(database):
-    """The recipe in docs/sql.md, for one output for each grouping set."""
+    """The recipe in docs/guide/output.md, for one output for each grouping set."""
     per = "CASE 0 WHEN GROUPING(depot) THEN 'depot' WHEN GROUPING(route) THEN 'route' ELSE 'weight' END"
     sql = f"SELECT {per} AS per, depot, route, weight, count(*) AS n FROM scans GROUP BY GROUPING SETS (depot, route, weight)"
     harness.tidewater("run", sql, "--output", "totals", "--partition-by", "per")

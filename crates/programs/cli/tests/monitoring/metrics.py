@@ -76,9 +76,9 @@ try:
     )
     for name in re.findall(r"tidewater_\w+", (FOLDER / "alerts.yml").read_text()):
         assert re.search(rf"^{name}\b", text, re.MULTILINE), f"an alert needs {name}"
-    documented = (ROOT / "docs/monitoring.md").read_text()
+    documented = (ROOT / "docs/operations/monitoring.md").read_text()
     for name in re.findall(r"^# TYPE tidewater_(\w+)", text, re.MULTILINE):
-        assert f"`{name}`" in documented, f"docs/monitoring.md lacks {name}"
+        assert f"`{name}`" in documented, f"docs/operations/monitoring.md lacks {name}"
     eventually("an alert for the late job", lambda: has_alert("TidewaterJobLate", job_id=job))
     eventually("a call for workers", lambda: re.search(r"^tidewater_elastic_workers_wanted [1-9]", fetch(f"{URL}/metrics")[2], re.M))
 

@@ -1,4 +1,4 @@
-//! The promises of docs/promises.md, on real processes under load. See `tidewater_audit`.
+//! The promises of docs/reference/promises.md, on real processes under load. See `tidewater_audit`.
 
 #[path = "../common/mod.rs"]
 mod common;

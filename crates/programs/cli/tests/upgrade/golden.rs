@@ -35,7 +35,7 @@ fn the_golden_data_folders_are_read() {
     if std::env::var_os("UPDATE_GOLDEN").is_some() {
         write_folder(&golden(FormatVersion::NEWEST));
     }
-    eprintln!("A failure here means that a format has changed. See docs/formats.md.");
+    eprintln!("A failure here means that a format has changed. See docs/design/formats.md.");
     for version in VersionRange::READABLE.iter() {
         let mut machines = Machines::start(&["a"]);
         machines.kill(0);

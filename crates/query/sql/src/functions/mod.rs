@@ -2,7 +2,7 @@
 //!
 //! Each function has one reference engine. It gives that engine's answers, and fails where that engine fails. If Spark
 //! and DuckDB disagree on ordinary arguments, and each meaning can be written another way, the call is refused with a
-//! message that shows both. `docs/sql.md` lists the remaining differences.
+//! message that shows both. `docs/reference/spark-differences.md` lists the remaining differences.
 //!
 //! A function is either written in terms of other SQL, which the binder puts in place of the call, or it is lowered. Its
 //! arguments then get Spark's implicit casts, and its lowering turns them into calls of the workers' kernels. The default

@@ -13,7 +13,7 @@ use crate::context::{GENERATOR, PADDED};
 use crate::rules::Parameter::{Any, Date, Double, Integer, Number, Text, Time};
 use crate::typed::TypedExpr;
 
-/// These are the rows of the table of functions in `docs/sql.md`.
+/// These are the rows of the table of functions in `docs/reference/functions.md`.
 pub const SUBJECTS: [(&str, &[ScalarFunction]); 10] = [
     ("Conditions", CONDITIONS),
     ("Numbers", NUMBERS),
@@ -378,8 +378,8 @@ mod tests {
         };
         let table = SUBJECTS.map(row).concat();
         assert!(
-            include_str!("../../../../../docs/sql.md").contains(&table),
-            "docs/sql.md should have:\n{table}"
+            include_str!("../../../../../docs/reference/functions.md").contains(&table),
+            "docs/reference/functions.md should have:\n{table}"
         );
     }
 }

@@ -13,7 +13,7 @@ class Case:
     # The same in the engine's SQL, if that differs.
     reference: str = ""
     zone: str = "UTC"
-    # Whether docs/sql.md lists these operands as failing here, even if the engine answers.
+    # Whether docs/reference/functions.md lists these operands as failing here, even if the engine answers.
     may_fail: object = False
     # Whether Tidewater needs `p` and `r` as constants.
     is_constant: bool = False

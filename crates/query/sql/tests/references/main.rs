@@ -17,7 +17,7 @@ use tidewater_expr::{AggregateQuery, RowEvaluator};
 use tidewater_sql::{PLANNING_STACK_BYTES, PlanningCatalog, StatementPlan, TableInfo};
 use tidewater_types::{ByteCount, Failure};
 
-/// Parts of the messages for what an engine answers, and docs/sql.md lists as refused.
+/// Parts of the messages for what an engine answers, and docs/reference/functions.md lists as refused.
 const LISTED_REFUSALS: [&str; 14] = [
     "is too large",
     "has an unclosed quote",

@@ -167,7 +167,7 @@ def duckdb_differences(random):
         start = instant(random)
         end = start + random.randint(-99, 99) * random.choice([7001, 600 * SECOND, DAY // 9, 9 * DAY])
         operands = {"p": unit, "a": start, "b": end, "t": end, "d": start // DAY}
-        # docs/sql.md lists the days that have no midnight, and the local times that the clocks repeat.
+        # docs/reference/functions.md lists the days that have no midnight, and the local times that the clocks repeat.
         if unit == "hour" and any(0 < change - time <= 3600 * SECOND for change in CHANGES[1::2] for time in (start, end)):
             continue
         with_midnights = ZONES[:3]

@@ -58,7 +58,7 @@ class Demand:
     FAILURE = "f"
     # Beside a NULL, or in nanvl or IN, Spark may leave out an implicit cast that would fail.
     VALUE_OR_FAILURE = "n"
-    # Either an operand failed, or this is a difference that docs/sql.md lists.
+    # Either an operand failed, or this is a difference that docs/reference/spark-differences.md lists.
     NOTHING = "-"
 
 
@@ -160,7 +160,7 @@ def numbers_among(values):
 
 
 def is_still_answered(term, values):
-    """Whether docs/sql.md lists this as having a value where Spark fails."""
+    """Whether docs/reference/spark-differences.md lists this as having a value where Spark fails."""
     form = term.form.text
     divides_floats = (" / " in form or " % " in form) and any(operand.is_a("float", "double") for operand in term.operands)
     takes_int = form.startswith("substr") or "<<" in form or ">>" in form or form.startswith("({t}")
@@ -174,7 +174,7 @@ def is_rounded_to_34_digits(term, values):
 
 
 def is_inexact_in_spark(term, row, values):
-    """Whether docs/sql.md lists this as a value that Spark wraps, or that depends on how it is run."""
+    """Whether docs/reference/spark-differences.md lists this as a value that Spark wraps, or that depends on how it is run."""
     numbers = numbers_among(values)
     largest = max(map(abs, numbers), default=0)
     if term.form.text.startswith("div"):

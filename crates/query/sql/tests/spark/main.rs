@@ -20,7 +20,7 @@ use tidewater_types::Failure;
 /// Libraries of mathematical functions differ in the last bit or two.
 const FLOAT_TOLERANCE: f64 = 1e-14;
 
-/// Parts of the messages for what Spark answers, and docs/sql.md lists as refused.
+/// Parts of the messages for what Spark answers, and docs/reference/spark-differences.md lists as refused.
 const LISTED_REFUSALS: [&str; 8] = [
     "abs cannot take the arguments",
     "Unsupported CAST from Duration",

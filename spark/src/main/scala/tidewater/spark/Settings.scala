@@ -6,7 +6,7 @@ import org.apache.spark.SparkConf
 import org.apache.spark.network.util.JavaUtils
 import org.apache.spark.sql.SparkSession
 
-/** The `spark.tidewater.*` settings, which `docs/spark.md` describes. */
+/** The `spark.tidewater.*` settings, which `docs/guide/spark.md` describes. */
 final class Settings private (lookUp: String => Option[String]) {
   def isEnabled: Boolean = get("enabled").forall(_.toBoolean)
 

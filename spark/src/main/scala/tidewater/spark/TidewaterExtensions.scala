@@ -6,7 +6,7 @@ import tidewater.spark.execution.TidewaterStrategy
 import tidewater.spark.plan.PushDownAggregates
 
 /**
- * The entry point for `spark.sql.extensions`. `docs/spark.md` is the user's guide.
+ * The entry point for `spark.sql.extensions`. `docs/guide/spark.md` is the user's guide.
  *
  * A query passes through the packages in this order:
  *

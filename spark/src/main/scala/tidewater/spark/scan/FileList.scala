@@ -16,7 +16,7 @@ final case class DataFile(path: Path, size: Long, partitionValues: Seq[String] =
   val location: String = FileList.location(path)
 }
 
-/** The explicit list of Parquet files that `docs/input.md` describes. */
+/** The explicit list of Parquet files that `docs/guide/input.md` describes. */
 final case class FileList(columns: Seq[Column], partitionColumns: Seq[Column], files: Seq[DataFile]) {
   Unsupported.when(files.isEmpty, "there are no files to read")
   Unsupported.when(files.distinctBy(_.location).size < files.size, "it reads a file twice")
