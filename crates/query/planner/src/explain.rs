@@ -37,6 +37,11 @@ pub struct PlanDescription<'a> {
 impl PlanDescription<'_> {
     pub fn text(&self) -> String {
         let mut lines = self.summary();
+        // The limit follows the real files, so it says nothing about an input of a stated size.
+        if self.job.scans().all(|scan| scan.scale == 1.0) {
+            let seconds = self.plan.time_limit_s.unwrap_or_default();
+            lines.push(format!("Its time limit is {seconds} s. See --time-limit."));
+        }
         lines.extend((0..self.plan.stages.len()).flat_map(|position| self.stage(position)));
         lines.push(self.worker_memory());
         lines.join("\n") + "\n"
@@ -70,7 +75,6 @@ impl PlanDescription<'_> {
                 ByteCount(self.estimate.network_bytes),
                 ByteCount(self.estimate.spilled_bytes)
             ),
-            format!("Its time limit is {} s. See --time-limit.", self.plan.time_limit_s.unwrap_or_default()),
         ]
     }
 
