@@ -44,7 +44,8 @@ pub fn disk_space(folder: &Path) -> io::Result<DiskSpace> {
         let stats = stats.assume_init();
         Ok(DiskSpace {
             free_bytes: stats.f_bavail * stats.f_frsize,
-            size_bytes: stats.f_blocks * stats.f_frsize,
+            // As in the percentage that `df` shows, blocks that are reserved for root do not count.
+            size_bytes: (stats.f_blocks.saturating_sub(stats.f_bfree) + stats.f_bavail) * stats.f_frsize,
         })
     }
 }
