@@ -41,6 +41,16 @@ SELECT * EXCLUDE (staff), staff * 2 AS staff FROM depots
 
 SELECT count(*) AS n
 
+SELECT day, count(*) FROM (SELECT d.day, route FROM scans JOIN {DAILY} d ON scans.day = d.day GROUP BY 1, 2) GROUP BY day
+
+SELECT day, sum(m) OVER (ORDER BY day)
+FROM (SELECT d.day, route, count(*) AS m FROM {DAILY} d JOIN scans ON scans.day = d.day GROUP BY 1, 2)
+
+WITH t AS {TOTALS} SELECT * FROM t WHERE w > (SELECT max(w) FROM t WHERE depot = 'OSL')
+
+WITH t AS {TOTALS}, d AS {DAILY}
+SELECT c FROM t WHERE c < (SELECT max(c) FROM d WHERE n > 1) UNION ALL SELECT c FROM d WHERE c > (SELECT max(c) FROM t WHERE n > 1)
+
 SELECT depot, median(weight), quantile_cont(km, 0.95), quantile_disc(charge, 0.25), median(DISTINCT weight), stddev(km),
 count(DISTINCT route), percentile_cont(0.9) WITHIN GROUP (ORDER BY id DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY day),
 median(day - DATE '2027-01-01'), GROUPING(depot) FROM scans GROUP BY GROUPING SETS (depot, ())

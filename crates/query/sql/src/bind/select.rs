@@ -230,7 +230,10 @@ impl<'a> SelectBinder<'a> {
         Ok(())
     }
 
-    /// Replaces GROUP BY with a plain list of keys, or with one list of grouping sets.
+    /// Replaces GROUP BY with one list of grouping sets, even if there is only one set.
+    ///
+    /// From a plain list of keys, DataFusion infers which columns determine others, and gets that wrong after a join.
+    /// It would then add keys to a later GROUP BY, and change the default frame of a window.
     fn group_by(&mut self, select: &mut ast::Select) -> Result<()> {
         let finish = |key| refuse_aggregates(self.expressions.finish(key)?, "GROUP BY");
         let mut sets = match &select.group_by {
@@ -270,11 +273,7 @@ impl<'a> SelectBinder<'a> {
         }
         sets.iter_mut().for_each(|set| *set = distinct(std::mem::take(set)));
         self.keys = Some(distinct(sets.concat()));
-        let entries = match &sets[..] {
-            [keys] if !keys.is_empty() => sets.remove(0),
-            _ => vec![ast::Expr::GroupingSets(sets)],
-        };
-        select.group_by = GroupByExpr::Expressions(entries, Vec::new());
+        select.group_by = GroupByExpr::Expressions(vec![ast::Expr::GroupingSets(sets)], Vec::new());
         Ok(())
     }
 

@@ -18,7 +18,7 @@ pub struct Pushdown<'a> {
     pub plan: &'a mut Plan,
     pub estimator: &'a Estimator,
     /// For each subplan, what each of its readers so far requires of its rows.
-    wanted_by_readers: HashMap<SubplanId, Vec<Term>>,
+    wanted_by_readers: HashMap<SubplanId, Vec<Vec<Term>>>,
 }
 
 pub fn push_down(plan: &mut Plan, estimator: &Estimator, root: &mut Rel) {
@@ -28,7 +28,7 @@ pub fn push_down(plan: &mut Plan, estimator: &Estimator, root: &mut Rel) {
     let mut done = HashSet::new();
     while let Some(subplan) = pushdown.plan.subplans_below(root).into_iter().find(|it| !done.contains(it)) {
         done.insert(subplan);
-        let wanted = pushdown.wanted_by_readers.remove(&subplan).and_then(any_of);
+        let wanted = pushdown.wanted_of(subplan);
         let rel = std::mem::take(&mut pushdown.plan.subplans[subplan]);
         pushdown.plan.subplans[subplan] = pushdown.push(rel, Vec::from_iter(wanted));
     }
@@ -41,6 +41,15 @@ fn any_of(terms: Vec<Term>) -> Option<Term> {
 }
 
 impl Pushdown<'_> {
+    /// A condition that holds for every row that any reader of a subplan keeps.
+    fn wanted_of(&mut self, subplan: SubplanId) -> Option<Term> {
+        let mut readers = self.wanted_by_readers.remove(&subplan)?;
+        // A subplan cannot be filtered by a subquery that is computed from its own rows.
+        let needed_by = |term: &Term| self.plan.subplans_below(&Rel::default().filter(vec![term.clone()]));
+        readers.iter_mut().for_each(|terms| terms.retain(|term| !needed_by(term).contains(&subplan)));
+        any_of(readers.iter().map(|terms| Term::all(terms)).collect())
+    }
+
     pub fn push_into(&mut self, rel: &mut Rel, terms: Vec<Term>) {
         rel.update(|rel| self.push(rel, terms));
     }
@@ -56,7 +65,7 @@ impl Pushdown<'_> {
             Rel::Shared { subplan, ref columns } => {
                 let own = rel.columns();
                 let total = Vec::from_iter(terms.iter().filter_map(|term| implied(self.plan, term, &own)));
-                let wanted = Term::all(&renamed(&total, columns.iter().copied()));
+                let wanted = renamed(&total, columns.iter().copied());
                 self.wanted_by_readers.entry(subplan).or_default().push(wanted);
                 return rel.filter(terms);
             }
