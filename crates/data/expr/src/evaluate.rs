@@ -24,8 +24,7 @@ use crate::budget::{self, SLICE_BYTES};
 use crate::compile::{compile_as, root_cause};
 use crate::decimal_words::DecimalWords;
 use crate::footprint::Temporaries;
-use crate::query::AggregateQuery;
-use crate::query::{ColumnDef, NamedExpr};
+use crate::query::{AggregateQuery, ColumnDef, NamedExpr, SortKey};
 use crate::scalar::ScalarExpr;
 use crate::short_circuit::as_filter;
 use crate::string_conditions::StringConditions;
@@ -121,6 +120,14 @@ pub struct GroupEvaluator {
     is_ordered: bool,
     /// This is present if the query has ORDER BY.
     order: Option<RowConverter>,
+    /// The positions of the sort keys for which [`needs_packing`] holds.
+    packed_keys: Vec<usize>,
+}
+
+/// NULLS LAST does not apply inside a value, so a nested key is sorted as bytes. In Arrow's default order that makes no
+/// difference, and the key stays as it is, because percentiles decode their rows from such keys.
+fn needs_packing(key: &SortKey) -> bool {
+    key.expression.column.data_type.0.is_nested() && (key.descending || !key.nulls_first)
 }
 
 pub struct ResultRows {
@@ -136,7 +143,10 @@ impl GroupEvaluator {
         let sort_fields = query.order.iter().map(|key| {
             let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
             let own = &key.expression.column.data_type.0;
-            SortField::new_with_options(if own.is_nested() { DataType::Binary } else { own.clone() }, options)
+            SortField::new_with_options(
+                if needs_packing(key) { DataType::Binary } else { own.clone() },
+                options,
+            )
         });
         let order = (!query.order.is_empty()).then(|| RowConverter::new(sort_fields.collect()));
         Ok(Self {
@@ -147,6 +157,7 @@ impl GroupEvaluator {
             result: query.result_schema(),
             is_ordered: query.is_ordered(),
             order: order.transpose().map_err(schema_mismatch)?,
+            packed_keys: (0..query.order.len()).filter(|&key| needs_packing(&query.order[key])).collect(),
         })
     }
 
@@ -184,9 +195,9 @@ impl GroupEvaluator {
 
     fn finish(&self, (count, mut outputs): Slice) -> Result<ResultRows, Failure> {
         let mut sort_columns = outputs.split_off(self.result.fields().len());
-        // NULLS FIRST and NULLS LAST do not apply inside a value.
-        for column in sort_columns.iter_mut().filter(|column| column.data_type().is_nested()) {
-            *column = Arc::new(tidewater_nested::pack(column).map_err(schema_mismatch)?);
+        for &key in &self.packed_keys {
+            sort_columns[key] =
+                Arc::new(tidewater_nested::pack(&sort_columns[key]).map_err(schema_mismatch)?);
         }
         let sort_keys = match &self.order {
             Some(order) => Some(

@@ -57,6 +57,10 @@ median(day - DATE '2027-01-01'), GROUPING(depot) FROM scans GROUP BY GROUPING SE
 
 SELECT median(id), count(*) FROM scans WHERE id < 0
 
+SELECT min(id), median(km) FROM scans GROUP BY [route % 3, weight % 2], {{'depot': depot}}
+
+SELECT depot, s.w FROM (SELECT depot, quantile_disc({{'w': weight}}, 0.5) AS s FROM scans WHERE weight > 0 GROUP BY 1)
+
 SELECT region, quantile_cont(n, 0.3) AS typical FROM {TOTALS} JOIN depots USING (depot) GROUP BY 1 HAVING median(w) > 0 ORDER BY 2, 1 LIMIT 1
 
 SELECT depot, count(*) FROM scans WHERE id > (SELECT quantile_cont(id, 0.99) FROM scans) GROUP BY 1
