@@ -57,6 +57,8 @@ median(day - DATE '2027-01-01'), GROUPING(depot) FROM scans GROUP BY GROUPING SE
 
 SELECT median(id), count(*) FROM scans WHERE id < 0
 
+WITH t AS (SELECT id, [(km - 1) * -1] AS x FROM scans WHERE id < 9) SELECT id, (SELECT count(*) FROM t b WHERE b.x < a.x) FROM t a
+
 SELECT min(id), median(km) FROM scans GROUP BY [route % 3, weight % 2], {{'depot': depot}}
 
 SELECT depot, s.w FROM (SELECT depot, quantile_disc({{'w': weight}}, 0.5) AS s FROM scans WHERE weight > 0 GROUP BY 1)

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, Schema};
 use datafusion_common::Result;
-use tidewater_expr::{ColumnDef, ScalarExpr, SerializedType};
+use tidewater_expr::{ColumnDef, Operation, ScalarExpr, SerializedType};
 
 use super::{ColumnId, Columns, Definition, Rel, Term, failures, scalars};
 
@@ -103,7 +103,18 @@ impl Plan {
     /// A term that compares two columns by `symbol`.
     pub fn comparison(&self, left: ColumnId, symbol: &str, right: ColumnId) -> Term {
         let text = format!("{} {symbol} {}", self.name(left), self.name(right));
-        Term::total(scalars::binary(ScalarExpr::Column(left), symbol, ScalarExpr::Column(right)), text)
+        // A join takes -0 for 0 and all NaNs for one, but not inside a nested value.
+        let [left, right] =
+            [left, right].map(|it| match self.data_type(it).is_nested() && self.has_floats(it) {
+                true => ScalarExpr::Apply(Operation::Canonical, vec![ScalarExpr::Column(it)]),
+                false => ScalarExpr::Column(it),
+            });
+        Term::total(scalars::binary(left, symbol, right), text)
+    }
+
+    /// Whether a column is a float or has one at any depth, so that equal values can differ in their bits.
+    pub fn has_floats(&self, column: ColumnId) -> bool {
+        tidewater_nested::leaves(self.data_type(column)).iter().any(|leaf| leaf.is_floating())
     }
 
     /// Whether an expression fails for some rows. In doubt, it does.

@@ -37,7 +37,7 @@ fn take_dependent_keys(plan: &Plan, aggregate: &mut Aggregate) -> Vec<Definition
         let must_stay = plain.is_empty()
             || scalars::as_column(scalar).is_some()
             || scalars::nodes(scalar).any(|node| scalars::as_constant(node).is_some())
-            || plan.data_type(*column).is_floating()
+            || plan.has_floats(*column)
             || plan.can_fail(scalar);
         let Some(scalar) = scalar.map_columns(&key_of).filter(|_| !must_stay) else { return true };
         taken.push(Definition { column: *column, scalar });

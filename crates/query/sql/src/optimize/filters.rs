@@ -136,7 +136,7 @@ impl Pushdown<'_> {
 
     /// A term could tell -0 from 0, which are in one group.
     pub fn without_floats(&self, keys: impl Iterator<Item = ColumnId>) -> Columns {
-        keys.filter(|&key| !self.plan.data_type(key).is_floating()).collect()
+        keys.filter(|&key| !self.plan.has_floats(key)).collect()
     }
 }
 
