@@ -190,6 +190,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Steady losses](steady-losses.md) | Preempt the cheapest readers. Copying the map's runs lost, and so did splitting tasks to fit between two losses | |
 | [Clean and bad nights, against 0.2.1](nights-after-copies.md) | A bad night takes 0.47 of the time with the default options, and 0.78 with the same plan. Clean nights miss their target | `36714258`, `da14360d` |
 | [Ending a job under steady losses](ending-under-steady-losses.md) | Readers report stalls, a restarted process keeps its runs, and the result's replicas are restored before the commit. Pausing readers was not built | |
+| [The runs of a worker that keeps restarting](runs-of-a-restarting-worker.md) | They are recomputed. Adopting them at each return stalled a job for good | |
 | [One rule for excluding a worker](one-rule-for-blame.md) | One list of incidents, and a limit above twice the median in each role | |
 | [Placing work by speed and free disk](placing-by-speed.md) | A weak link holds fewer runs, and work leaves a weak owner. Letting it leave any owner gained nothing | |
 | [Retrying a link](retrying-links.md) | One timeout excludes nobody, and the excluded workers are a vertex cover of the links that keep failing | |

@@ -61,6 +61,7 @@ impl Machines {
             crash: None,
             unsynced: Vec::new(),
             left_runs: BTreeMap::new(),
+            transfer_time: Duration::ZERO,
             accepted: BTreeMap::new(),
         });
     }
@@ -126,6 +127,7 @@ pub struct Machine {
     pub marker: Marker,
     /// The runs that the last process has left.
     pub left_runs: BTreeMap<(JobId, AttemptId), Run>,
+    pub transfer_time: Duration,
     /// The version at which the job of each attempt or copy was accepted.
     pub accepted: BTreeMap<(JobId, AttemptId), CatalogVersion>,
     /// The last write that a process was told is durable.

@@ -299,6 +299,7 @@ impl World {
     pub fn kill(&mut self, at: usize) {
         self.resume(at);
         let Some(process) = self.machines[at].process.take() else { return };
+        self.machines[at].transfer_time = self.scenario.transfer_time_after_restart;
         if self.scenario.keeps_runs_through_restarts && !self.machines[at].member.id.is_elastic() {
             // The others were in its memory.
             self.machines[at].left_runs =

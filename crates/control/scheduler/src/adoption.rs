@@ -63,7 +63,7 @@ impl Adoption {
         let is_from_earlier_term = graph.age_of(output.attempt).is_some_and(|age| age > 0);
         let is_run = task.is_some_and(|task| !graph.writes_files(task));
         let is_usable =
-            (is_from_earlier_term || (is_held && is_run)) && execution.workers[holder].state().serves_runs();
+            (is_from_earlier_term || (is_held && is_run)) && execution.workers[holder].may_return_runs();
         let is_known = |&task: &TaskId| {
             task.is_fragment() || !graph.awaits_output(task) || graph[stage].reader_of(task.index).is_some()
         };

@@ -336,7 +336,7 @@ pub fn adopt(execution: &mut Execution, holder: WorkerIdx, wave: Wave, output: &
     }
     let mark = Arc::new(Mark { pieces: output.coverage.count(), coverage: output.coverage.clone() });
     let is_useful = (is_held || graph.age_of(output.attempt).is_some_and(|age| age > 0))
-        && workers[holder].state().serves_runs()
+        && workers[holder].may_return_runs()
         && graph.state(task) == TaskState::Blocked
         && current.is_none_or(|it| it.mark.pieces < mark.pieces);
     if !is_useful {

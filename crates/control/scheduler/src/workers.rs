@@ -71,6 +71,8 @@ pub struct WorkerInfo {
     /// The state that it returns to when it is no longer excluded or unreachable.
     normal_state: WorkerState,
     is_leaving: bool,
+    /// The leader's verdict on it, since it last returned.
+    keeps_being_lost: bool,
     availability: Availability,
     /// The locality groups that it belongs to, sorted by stage.
     memberships: Vec<GroupMembership>,
@@ -103,6 +105,7 @@ impl WorkerInfo {
             state: WorkerState::Dead,
             normal_state: WorkerState::Up,
             is_leaving: false,
+            keeps_being_lost: false,
             availability: Availability { seen_at: now, ..Availability::default() },
             memberships: Vec::new(),
             remote_group: None,
@@ -117,6 +120,7 @@ impl WorkerInfo {
         self.memory = tidewater_memory::memory_rank(member);
         self.normal_state = WorkerState::Up;
         self.is_leaving = false;
+        self.keeps_being_lost = false;
         self.failure_domain.replace(member.failure_domain.clone()).as_ref() != Some(&member.failure_domain)
     }
 
@@ -152,6 +156,16 @@ impl WorkerInfo {
 
     pub fn is_leaving(&self) -> bool {
         self.is_leaving
+    }
+
+    pub fn mark_lost_repeatedly(&mut self) {
+        self.keeps_being_lost = true;
+    }
+
+    /// Whether the job adopts the runs that it has returned with. That cancels their recomputation, and a worker that keeps
+    /// being lost may never stay for long enough to serve them.
+    pub fn may_return_runs(&self) -> bool {
+        self.state.serves_runs() && !self.keeps_being_lost
     }
 
     /// Returns its slots, or zero if it gets no tasks.

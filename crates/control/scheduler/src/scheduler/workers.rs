@@ -29,10 +29,11 @@ impl JobScheduler {
         }
     }
 
-    /// Excludes a worker that has returned after repeated losses, if it gets tasks and enough others do. It is safe to
-    /// repeat the call.
+    /// Excludes a worker that has returned after repeated losses, if it gets tasks and enough others do. The runs that
+    /// it has returned with are not adopted. It is safe to repeat the call.
     pub fn worker_keeps_being_lost(&mut self, worker: WorkerId, until: Duration, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
+        self.execution.workers[worker].mark_lost_repeatedly();
         self.faults.exclusions.exclude_for_restarts(&mut self.execution, worker, until, now);
     }
 

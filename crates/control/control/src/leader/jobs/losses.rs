@@ -32,8 +32,8 @@ struct LossRecord {
 
 impl LossRecord {
     /// Returns when the worker may be used again, unless it may be now.
-    fn excluded_until(&self, now: Duration) -> Option<Duration> {
-        let doublings = self.losses.checked_sub(MIN_LOSSES_FOR_EXCLUSION)?.min(MAX_DOUBLINGS);
+    fn excluded_until(&self, median_losses: u32, now: Duration) -> Option<Duration> {
+        let doublings = self.losses.checked_sub(median_losses + MIN_LOSSES_FOR_EXCLUSION)?.min(MAX_DOUBLINGS);
         let until = self.returned_at.unwrap_or(now) + MIN_EXCLUSION * (1 << doublings);
         (now < until.min(self.lost_at + LOSS_RETENTION)).then_some(until)
     }
@@ -42,9 +42,10 @@ impl LossRecord {
 impl LossHistory {
     /// Records a loss. One during an exclusion only makes that start again, so a worker that is repaired after many
     /// restarts is soon used. Any other counts only if a job `was_needed` there.
-    pub fn worker_lost(&mut self, worker: WorkerId, was_needed: bool, now: Duration) {
+    pub fn worker_lost(&mut self, worker: WorkerId, was_needed: bool, workers: usize, now: Duration) {
         self.0.retain(|_, record| now < record.lost_at + LOSS_RETENTION);
-        let is_excluded = self.0.get(&worker).is_some_and(|record| record.excluded_until(now).is_some());
+        let median = self.median_losses(workers);
+        let is_excluded = self.0.get(&worker).is_some_and(|it| it.excluded_until(median, now).is_some());
         if is_excluded || was_needed {
             let record = self.0.entry(worker).or_default();
             record.losses += u32::from(!is_excluded);
@@ -61,15 +62,28 @@ impl LossHistory {
 
     /// Makes a job exclude every worker that has not yet stayed up for long enough.
     pub fn apply(&self, schedule: &mut JobScheduler, workers: usize, now: Duration) {
-        let mut counts = Vec::from_iter(self.0.values().map(|record| record.losses));
-        counts.sort_unstable_by(|a, b| b.cmp(a));
-        let median = counts.get(workers / 2).copied().unwrap_or(0);
-        for (&worker, record) in
-            self.0.iter().filter(|(_, it)| it.losses >= median + MIN_LOSSES_FOR_EXCLUSION)
-        {
-            if let Some(until) = record.excluded_until(now) {
+        let median = self.median_losses(workers);
+        for (&worker, record) in &self.0 {
+            if let Some(until) = record.excluded_until(median, now) {
                 schedule.worker_keeps_being_lost(worker, until, now);
             }
         }
     }
+
+    fn median_losses(&self, workers: usize) -> u32 {
+        let mut counts = Vec::from_iter(self.0.values().map(|record| record.losses));
+        counts.sort_unstable_by(|a, b| b.cmp(a));
+        counts.get(workers / 2).copied().unwrap_or(0)
+    }
+}
+
+#[test]
+fn a_worker_that_keeps_restarting_stands_out_although_all_have_been_lost_before() {
+    let mut history = LossHistory::default();
+    let mut is_excluded_after_loss = |worker| {
+        history.worker_lost(WorkerId(worker), true, 5, Duration::ZERO);
+        history.0[&WorkerId(worker)].excluded_until(history.median_losses(5), Duration::ZERO).is_some()
+    };
+    assert_eq!([0, 1, 2, 3, 4, 0].map(&mut is_excluded_after_loss), [false; 6]);
+    assert!(is_excluded_after_loss(0));
 }

@@ -138,7 +138,7 @@ impl JobManager {
         self.exclusions.forget(worker);
         self.link_check.worker_lost(worker);
         let was_needed = self.running.values().any(|job| job.schedule.needs_worker(worker));
-        self.losses.worker_lost(worker, was_needed, cx.uptime);
+        self.losses.worker_lost(worker, was_needed, cx.worker_count(), cx.uptime);
         for (id, job) in &mut self.running {
             job.attempts =
                 job.attempts.saturating_sub(session.attempts.iter().filter(|(of, _)| of == id).count());
