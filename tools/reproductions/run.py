@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the cases in cases.txt, each in a process of its own, and compares their outcomes with that list.
+"""Runs the cases of the scripts in this folder, each in a process of its own, and compares their outcomes with their marks.
 
 Run it as root from the project's root, after building the command and the Spark jars. A case that cannot be set up
 always fails the run.
@@ -17,32 +17,24 @@ from pathlib import Path
 from typing import NamedTuple
 
 HERE = Path(__file__).resolve().parent
-ALLOWED_OUTCOMES = {"fixed": {"holds"}, "open": {"BUG"}, "racy": {"holds", "BUG"}}
+ALLOWED_OUTCOMES = {"case": {"holds"}, "open_bug": {"BUG"}, "racy_bug": {"holds", "BUG"}}
 CASE_TIMEOUT_S = 1200
 CORES_PER_CASE = 5
 
 
 class Case(NamedTuple):
-    bug: int
-    state: str
+    mark: str
     script: str
     name: str
 
 
 def listed_cases():
-    rows = [line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line and not line.startswith("#")]
-    return [Case(int(bug), *rest) for bug, *rest in rows]
-
-
-def check_lists(cases):
-    """Exits unless the list has every case."""
-    defined = {(path.stem, name) for path in HERE.glob("*.py") for name in re.findall(r"^@case\ndef (\w+)", path.read_text(), re.M)}
-    if difference := defined ^ {(case.script, case.name) for case in cases}:
-        sys.exit(f"cases.txt and the scripts disagree on {sorted(difference)}")
+    marked = re.compile(rf"^@({'|'.join(ALLOWED_OUTCOMES)})\ndef (\w+)", re.M)
+    return [Case(mark, path.stem, name) for path in sorted(HERE.glob("*.py")) for mark, name in marked.findall(path.read_text())]
 
 
 def run_case(case, script_arguments):
-    """Returns whether the outcome is one that the list allows."""
+    """Returns whether the outcome is one that the case's mark allows."""
     words = [sys.executable, "-B", HERE / f"{case.script}.py", case.name, *script_arguments]
     # A file, unlike a pipe, cannot be held open by a process that the case leaves behind.
     with tempfile.TemporaryFile("w+", errors="replace") as log:
@@ -56,10 +48,10 @@ def run_case(case, script_arguments):
         output = log.read()
     found = re.search(rf"^(holds|BUG|ERROR) +{case.name} (\(\d+ s\))", output, re.M)
     outcome, duration = found.groups() if found else ("ERROR", "(no outcome)")
-    is_allowed = outcome in ALLOWED_OUTCOMES[case.state]
-    verdict = "FAILED" if not is_allowed else "ok" if case.state == "fixed" else "known"
-    details = "" if is_allowed else f", but it is listed as {case.state}\n{output}"
-    print(f"{verdict:6} bug {case.bug} {case.script} {case.name} {duration}: {outcome}{details}\n", end="", flush=True)
+    is_allowed = outcome in ALLOWED_OUTCOMES[case.mark]
+    verdict = "FAILED" if not is_allowed else "ok" if case.mark == "case" else "known"
+    details = "" if is_allowed else f", but it is marked as @{case.mark}\n{output}"
+    print(f"{verdict:6} {case.script} {case.name} {duration}: {outcome}{details}\n", end="", flush=True)
     return is_allowed
 
 
@@ -70,26 +62,23 @@ def restore_ctrl_c():
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("bugs", nargs="*", type=int, metavar="BUG", help="run only the cases of these bugs")
+    parser.add_argument("words", nargs="*", metavar="WORD", help="run only the cases that have one of these in their subject or name")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE), help="cases at a time")
     parser.add_argument("--project", help="test the build in another checkout")
     parser.add_argument("--list", action="store_true", help="only print each case's script and name")
     parser.add_argument("--case", help="run only this case, named as --list prints it")
     asked = parser.parse_args()
-    cases = listed_cases()
-    if not asked.project:
-        check_lists(cases)
-    cases = [case for case in cases if case.bug in asked.bugs or not asked.bugs]
+    cases = [case for case in listed_cases() if any(word in f"{case.script} {case.name}" for word in asked.words or [""])]
     cases = [case for case in cases if asked.case in (None, f"{case.script} {case.name}")]
     if not cases:
-        parser.error("there is no such bug or case")
+        parser.error("there is no such case")
     if asked.list:
-        print(*dict.fromkeys(f"{case.script} {case.name}" for case in cases), sep="\n")
+        print(*(f"{case.script} {case.name}" for case in cases), sep="\n")
         return
     script_arguments = ["--project", asked.project] if asked.project else []
     with ThreadPoolExecutor(asked.jobs) as pool:
         results = list(pool.map(lambda case: run_case(case, script_arguments), cases))
-    print(f"{sum(case.state != 'fixed' for case in cases)} of these cases show open bugs, and are expected to fail.")
+    print(f"{sum(case.mark != 'fixed' for case in cases)} of these cases show open bugs, and are expected to fail.")
     print(f"reproductions: {results.count(True)} passed, {results.count(False)} failed")
     sys.exit(0 if all(results) else 1)
 

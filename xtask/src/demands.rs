@@ -34,7 +34,7 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("reproductions engine the_", Demand::Own(4)),
     ("reproductions engine a_job_of_many_tasks", Demand::Own(4)),
     ("reproductions engine a_sort_holds", Demand::Own(4)),
-    ("reproductions history_cases wide_queries", Demand::Own(4)),
+    ("reproductions load wide_queries", Demand::Own(4)),
     ("reproductions clients ", Demand::Shared(2)),
 ];
 

@@ -31,8 +31,8 @@ Usage: cargo xtask TASK
   spark         Build the jars of the Spark plug-in, in target/spark
   spark test [ARGS]
                 Build them, and test them with PySpark. ARGS go to pytest
-  reproductions [BUG]...
-                Run the reproductions of the bugs that were found in 0.2.0. Those of open bugs are expected to fail
+  reproductions [WORD]...
+                Run the reproductions, or those with a WORD in their subject or name. Those of open bugs are expected to fail
   next-release [--quick]
                 Build this release and a stand-in for the next, to try a rolling upgrade: target/release/tidewater
                 and target/release/tidewater-next. With --quick, build only the second, without optimising it

@@ -60,62 +60,34 @@ fn check(script: &str) {
     }
 }
 
-#[test]
-fn aggregates() {
-    check("aggregates.slt");
+/// Makes a test of each file.
+macro_rules! files {
+    ($($name:ident,)*) => {$(
+        #[test]
+        fn $name() {
+            check(concat!(stringify!($name), ".slt"));
+        }
+    )*};
 }
 
-#[test]
-fn changes() {
-    check("changes.slt");
-}
-
-#[test]
-fn clauses() {
-    check("clauses.slt");
-}
-
-#[test]
-fn errors() {
-    check("errors.slt");
-}
-
-#[test]
-fn grouping_sets() {
-    check("grouping_sets.slt");
-}
-
-#[test]
-fn guards() {
-    check("guards.slt");
-}
-
-#[test]
-fn tables() {
-    check("tables.slt");
-}
-
-#[test]
-fn numbers() {
-    check("numbers.slt");
-}
-
-#[test]
-fn dates() {
-    check("dates.slt");
-}
-
-#[test]
-fn windows() {
-    check("windows.slt");
-}
-
-#[test]
-fn subqueries() {
-    check("subqueries.slt");
-}
-
-#[test]
-fn literals() {
-    check("literals.slt");
+files! {
+    aggregates,
+    casts,
+    changes,
+    clauses,
+    dates,
+    errors,
+    frames,
+    grouping_sets,
+    guards,
+    join_guards,
+    literals,
+    nested_queries,
+    numbers,
+    patterns,
+    subqueries,
+    syntax,
+    tables,
+    time_zones,
+    windows,
 }
