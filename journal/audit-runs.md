@@ -5,7 +5,7 @@ These are the results of running [the audit](audit.md) for minutes at a time, ne
 
 ## The distributed audit on one machine, and the cause of its late calls
 
-[`one_machine.py`](../tools/audit/distributed/README.md#on-one-machine) ran `19ba9ed9` as 14 machines of four workers of 64 MiB, with TLS. Other work kept the load of the 32 cores
+`one_machine.py` ran `19ba9ed9` as 14 machines of four workers of 64 MiB, with TLS. Other work kept the load of the 32 cores
 near 200, so a worker had a fraction of a core. For lack of disk, the two large queries were cut to 8 million of their 128 million scans, and to a fifth of their string's length.
 The limit of 150 s was not changed. **Every answer was exact and no write was lost.**
 
@@ -82,7 +82,7 @@ of 300 s. Seed 2430350, with 193 workers and lasting broken links, still exceeds
 
 ## On 14 separate machines, before the release of 0.2.0
 
-The audit's episodes give a few faults a minute, so a thousand would have taken hours. In [the distributed audit](../tools/audit/distributed/README.md), each
+The audit's episodes give a few faults a minute, so a thousand would have taken hours. In the distributed audit, each
 machine follows a seeded schedule, and faults overlap. One cluster of 56 workers of 64 MiB and one of five workers of 256 MiB shared the machines for 25 minutes. They ran
 `305de452` for a rolling upgrade, `609f8eb4` for one storm, and `4164ffbe` for the rest, with overflow checks on.
 

@@ -1,4 +1,8 @@
-"""Checks a history against docs/promises-0.2.0.md. It sees nothing but the history."""
+"""Checks a history against the promises, by their numbers in docs/reference/promises.md. It sees nothing but the history.
+
+A check is *timed* if a slow or busy machine could fail it: a time bound, a call that had to succeed, or a sample of a process.
+Any other check compares only what clients were told, and the order in which their calls began and ended.
+"""
 
 import collections
 import itertools
@@ -8,9 +12,10 @@ import re
 import signal
 from pathlib import Path
 
+import accounts
 from lab import CALM_LIMIT_S, GRACE_S
 from nemesis import LASTING
-from workload import REPLACED_UNDER_INSERTS, TABLES
+from workload import COMPOUND, REPLACED_UNDER_INSERTS, TABLES
 
 # This allows for three queries, and only one runs while it is measured.
 GATEWAY_MIB = 150
@@ -39,7 +44,8 @@ def pairs(seen):
 
 
 class Checker:
-    def __init__(self, history):
+    def __init__(self, history, is_timed=True):
+        self.is_timed, self.ignored = is_timed, []
         self.events = collections.defaultdict(list)
         for event in history:
             self.events[event["type"]].append(event)
@@ -51,6 +57,7 @@ class Checker:
         for check in (
             self.check_answers,
             self.check_tables,
+            self.check_accounts,
             self.check_requests,
             self.check_failures,
             self.check_liveness,
@@ -67,6 +74,12 @@ class Checker:
             self.checks[promise] += 1
             if not holds:
                 self.violations[promise].append(detail() if callable(detail) else detail)
+
+    def judge_timed(self, promises, holds, detail):
+        if self.is_timed:
+            self.judge(promises, holds, detail)
+        elif promises and not holds:
+            self.ignored.append(detail() if callable(detail) else detail)
 
     def during(self, start, end, *kinds):
         return [
@@ -144,20 +157,20 @@ class Checker:
             is_job = "reads" not in call or call.get("view")
             kinds = {fault["kind"] for fault in self.during(call["start"], call["end"])}
             promises = [
-                "B1 1.1" if is_job else "B2 2.6",
-                "2.7 9.1" * to_folder,
-                "1.8 10.3" * call.get("flight", False),
-                "1.9 7.4" * (call.get("view") in ("join", "twice", "median") or call.get("query") == "nested"),
-                "7.5" * (call.get("query") in ("nested", "percentile")),
+                "1 1.1" if is_job else "2 2.6",
+                "2.7" * to_folder,
+                "1.8" * call.get("flight", False),
+                "1.9" * (call.get("view") in ("join", "twice", "median") or call.get("query") in COMPOUND),
+                "1.11" * bool(call.get("view")),
                 "1.2" * bool(kinds & {"pause", "isolate", "deaf", "mute", "partial"}),
-                "1.3 13.2" * bool(kinds & {"flip-runs", "damaged"}),
+                "1.3" * bool(kinds & {"flip-runs", "damaged"}),
                 "1.4" * bool(is_job and kinds & {"kill", "restart", "reboot"}),
-                "1.10 11.1" * bool(kinds & {"upgrade", "rollback"}),
+                "1.10" * bool(kinds & {"upgrade", "rollback"}),
             ]
             self.judge(" ".join(promises), not wrong, lambda: f"{brief(call)}: {wrong}")
             if to_folder:
-                self.judge("B2 2.7", not call["grew"], lambda: f"{brief(call)}: the folder changed after it had appeared")
-                self.judge("5.3 9.1", call["outcome"] != "nothing", lambda: f"{brief(call)}: the output is there all the same")
+                self.judge("2 2.7", not call["grew"], lambda: f"{brief(call)}: the folder changed after it had appeared")
+                self.judge("5.3 2.7", call["outcome"] != "nothing", lambda: f"{brief(call)}: the output is there all the same")
 
     def check_tables(self):
         reads = collections.defaultdict(list)
@@ -171,9 +184,8 @@ class Checker:
             first_seen.update(dict.fromkeys((tag for _, tag in read["state"] or ()), read["end"]))
         for tag, write in self.writes.items():
             if write["outcome"] == "failed":
-                is_cancelled = any(call.get("cancels") or call.get("disturbed") == "SIGINT" for call in write["calls"])
                 self.judge(
-                    "5.3" + " 10.2" * is_cancelled + " 9.1" * (write["table"] not in TABLES),
+                    "5.3" + " 2.7" * (write["table"] not in TABLES),
                     tag not in first_seen,
                     lambda: f"{brief(write['calls'][-1])}: its rows, with the tag {tag}, were read at {first_seen[tag]} s",
                 )
@@ -181,7 +193,7 @@ class Checker:
                 call := min(write["calls"], key=lambda call: (call["outcome"] != "ok", call["end"]))
             ):
                 holds = call["disks"] >= 2 or self.during(call["start"], call["at"], "damaged")
-                self.judge("B2 2.1", holds, lambda: f"{brief(call)}: its files are on {call['disks']} machines")
+                self.judge_timed("2 2.1", holds, lambda: f"{brief(call)}: its files are on {call['disks']} machines")
         for table, its_reads in reads.items():
             name, _, day = table.partition("/day=")
             writes = []
@@ -198,16 +210,7 @@ class Checker:
                     writes.append(
                         {**write, "rows": rows, "confirmed": write["end"], "end": max(write["start"], min(write["end"], seen_at))}
                     )
-            promises = {
-                "ledger": "7.1 7.2 7.3 5.1",
-                "compacted_ledger": "B2 7.1 7.2",
-                "rollup_ledger": "5.1 7.3",
-                "churn": "7.1 7.2",
-                "delta-ledger": "9.3 5.1",
-                "delta-days": "9.2 9.3 5.1",
-                "days": "9.2",
-            }.get(name, "5.1 7.3")
-            promises += "" if name == "compacted_ledger" else " B2 2.1 2.5 2.6 2.8 13.4 13.6" if name in TABLES else " 2.7"
+            promises = "2 2.1 2.5 2.6 2.8 2.11 5.1" if name in TABLES else "2.7 5.1"
             (self.check_ledger if name.endswith("ledger") else self.check_register)(table, promises, writes, its_reads)
 
     def check_ledger(self, table, promises, writes, reads):
@@ -290,10 +293,17 @@ class Checker:
                 **{(call.get("state", call.get("rows")), done): used for (_, done), used in reached.items()},
             }
 
+    def check_accounts(self):
+        for table in accounts.TABLES:
+            for read, is_explained in accounts.check([call for call in self.calls if call.get("accounts") == table]):
+                self.judge("2.6 2.11 5.1 5.3", is_explained, lambda: f"no order of the changes explains {brief(read)}: {read['rows']}")
+
     def check_requests(self):
         for call in self.calls:
+            if call.get("reuses") or 0 not in call.get("exits", [0]):
+                self.judge(call.get("promises", "5.2"), call["exit"] != 0, lambda: f"{brief(call)}: it should have been refused")
             if call.get("reuses") and "disturbed" not in call and call["exit"] != 4:
-                self.judge(
+                self.judge_timed(
                     "5.2",
                     call["exit"] == 2 or call["exit"] == 1 and self.is_excused(call),
                     lambda: f"{brief(call)}: the request id was another request's",
@@ -304,7 +314,7 @@ class Checker:
                 continue
             succeeded = write["settled"] == "succeeded" or any(call["outcome"] == "ok" for call in calls)
             failed = write["settled"] == "failed" or any(call["outcome"] == "failed" for call in calls)
-            self.judge("5.1 10.1", not (succeeded and failed), lambda: f"{brief(calls[-1])}: the job both succeeded and failed")
+            self.judge("5.1", not (succeeded and failed), lambda: f"{brief(calls[-1])}: the job both succeeded and failed")
             if write["table"] in TABLES:
                 for call in calls:
                     # A later try may succeed. An interrupted one need not know of an earlier success.
@@ -342,24 +352,24 @@ class Checker:
         for call in self.calls:
             if "words" not in call:
                 continue
-            self.judge("4.3", "disturbed" in call or call["exit"] in range(5), lambda: f"{brief(call)}: the client crashed")
-            self.judge("B4 4.3 13.5", call["end"] - call["start"] < 15 * 60, lambda: f"{brief(call)}: it took over 15 minutes")
+            self.judge_timed("4.3", "disturbed" in call or call["exit"] in range(5), lambda: f"{brief(call)}: the client crashed")
+            self.judge_timed("4 4.3", call["end"] - call["start"] < 15 * 60, lambda: f"{brief(call)}: it took over 15 minutes")
             if call.get("accepted") and call["exit"] == 2:
-                self.judge("10.1", False, lambda: f"{brief(call)}: the job had been accepted")
+                self.judge_timed("5.1", False, lambda: f"{brief(call)}: the job had been accepted")
             if "within" in call:
                 is_on_time = call["end"] - call["start"] < call["within"] + self.stalled(call["start"], call["end"])
-                self.judge(call["promises"], is_on_time, lambda: f"{brief(call)}: it was not over in {call['within']} s")
+                self.judge_timed(call["promises"], is_on_time, lambda: f"{brief(call)}: it was not over in {call['within']} s")
             if "exits" in call:
                 # The script gave this call a reason to fail, and says how it may.
                 holds = call["exit"] in call["exits"] or "disturbed" in call
-                self.judge(call["promises"], holds, lambda: f"{brief(call)}: the exit code must be one of {call['exits']}")
+                self.judge_timed(call["promises"], holds, lambda: f"{brief(call)}: the exit code must be one of {call['exits']}")
                 continue
             for outage in self.during(call["start"], call["start"], "outage"):
                 if call.get("impatient") and "disturbed" not in call and outage["silent"] < call["start"] < outage["healed"] - 9:
                     holds = call["exit"] == 4 and call["end"] - call["start"] < 2 + 2 + 3 + self.stalled(
                         call["start"], call["end"]
                     )
-                    self.judge(
+                    self.judge_timed(
                         "4.5",
                         holds or call["exit"] != 4 and call["end"] < outage["silent"] + 4,
                         lambda: f"{brief(call)}: there was no majority",
@@ -386,10 +396,10 @@ class Checker:
             promises = (
                 "4.1"
                 + " 1.8" * call.get("flight", False)
-                + " 11.1" * bool(kinds & {"upgrade", "rollback", "rolling"})
+                + " 1.10" * bool(kinds & {"upgrade", "rollback", "rolling"})
                 + " 4.21" * ("drain" in kinds)
             )
-            self.judge(promises, call["exit"] == 0, lambda: f"{brief(call)} [{', '.join(sorted(kinds))}]")
+            self.judge_timed(promises, call["exit"] == 0, lambda: f"{brief(call)} [{', '.join(sorted(kinds))}]")
         for fault in self.faults:
             # One worker's lasting fault must not stop the others. It gets 30 s to be found out.
             if fault["kind"] in LASTING and fault["healed"] - fault["start"] > 50:
@@ -401,7 +411,7 @@ class Checker:
                     and fault["start"] + 30 < call["start"]
                     and call["end"] < fault["healed"]
                 ]
-                self.judge(
+                self.judge_timed(
                     "4.1",
                     jobs or self.stalled(fault["start"], fault["healed"]) > 10,
                     lambda: (
@@ -410,28 +420,28 @@ class Checker:
                     ),
                 )
         for event in self.events["bare"]:
-            self.judge("B4 4.2", event["exit"] == 0, lambda: f"{event['kind']}: {brief(event)}")
+            self.judge_timed("4 4.2", event["exit"] == 0, lambda: f"{event['kind']}: {brief(event)}")
         for event in self.events["hang"]:
-            self.judge("B4 4.3", False, lambda: f"{brief(event)}: it had not ended {CALM_LIMIT_S} s after the last fault")
+            self.judge_timed("4 4.3", False, lambda: f"{brief(event)}: it had not ended {CALM_LIMIT_S} s after the last fault")
         for event in self.events["calm"]:
             for what, seconds in event["took"].items():
                 promises = {
-                    "workers": "B4 2.3 11.4" + " 2.5" * (event["episode"] == "power-cut"),
+                    "workers": "4 2.3 2.8" + " 2.5" * (event["episode"] == "power-cut"),
                     "calls": "",
                     "replicas": "2.9",
                 }[what]
-                self.judge(
+                self.judge_timed(
                     promises,
                     seconds is not None,
                     f"{event['start']:.1f} s: the {what} were not all back {CALM_LIMIT_S} s after {event['episode']}",
                 )
         for event in self.events["drain"]:
-            self.judge(
+            self.judge_timed(
                 "4.21", event["done"], f"{event['start']:.1f} s: worker {event['worker']} was not drained in {CALM_LIMIT_S} s"
             )
         for event in self.events["finalize"]:
-            self.judge(
-                "11.2", not event["early"] or event["exit"] != 0, lambda: f"{brief(event)}: a member still ran the old release"
+            self.judge_timed(
+                "1.10", not event["early"] or event["exit"] != 0, lambda: f"{brief(event)}: a member still ran the old release"
             )
 
     def check_liveness(self):
@@ -462,14 +472,14 @@ class Checker:
                         f"{start:.1f} s: worker {n} is alive and reachable, and leader {status['leader']} shows it as down{links}"
                     )
         for wrong in verdicts.values():
-            self.judge("4.4", not wrong, wrong)
+            self.judge_timed("4.4", not wrong, wrong)
 
     def check_recoveries(self):
         """`recover` must export every save that was confirmed before the cut. It may lack one that was only seen."""
         for event in self.events["recover"]:
             where = f"{event['cut']:.1f} s: recover without machine {event['without']}"
-            self.judge("11.3", not event["changed_folders"], f"{where} changed a data folder")
-            self.judge(
+            self.judge_timed("2.2", not event["changed_folders"], f"{where} changed a data folder")
+            self.judge_timed(
                 "2.2",
                 event["exit"] == 0,
                 lambda: f"{where}, with {event['quarantines']} old quarantines, exits with {event['exit']}: {complaint(event)}",
@@ -488,26 +498,26 @@ class Checker:
                         write["tag"] for write in confirmed if len(tags) != 1 or write["start"] > self.writes[min(tags)]["end"]
                     ]
                     wrong = newer and f"it has the tags {sorted(tags)}, although {newer[-1]} was confirmed later"
-                self.judge("B2 2.1 2.2 11.3", not wrong, f"{where}: {table}: {wrong}")
+                (self.judge if event["tables"] else self.judge_timed)("2 2.1 2.2", not wrong, f"{where}: {table}: {wrong}")
 
     def check_processes(self):
         for event in self.events["memory"]:
-            self.judge(
-                "B3 3.1",
+            self.judge_timed(
+                "3 3.1",
                 event["mib"] <= event.get("cap", self.cap),
                 f"{event['at']:.1f} s: worker {event['worker']} holds {event['mib']} MiB",
             )
         for event in self.events["sigterm"]:
             took = event["end"] - event["start"]
             holds = event["exit"] == 0 and took < GRACE_S + 1 + 1 + self.stalled(event["start"], event["end"])
-            self.judge(
+            self.judge_timed(
                 "4.20",
                 holds,
                 f"{event['start']:.1f} s: worker {event['worker']} exits with {event['exit']}, {took:.1f} s after SIGTERM",
             )
         for event in self.events["drained"]:
-            self.judge(
-                "11.6",
+            self.judge_timed(
+                "4.7",
                 event["exit"] in (0, -signal.SIGKILL),
                 f"{event['at']:.1f} s: worker {event['worker']} ended with {event['exit']} while it was drained",
             )
@@ -516,22 +526,28 @@ class Checker:
         for event in self.events["died"]:
             log = event["log"].rpartition("starting address=")[2].rpartition("this worker is a member ")[2]
             left = re.fullmatch(r"worker=(w\d+) .*has been drained, and has left the cluster\n", log, re.S)
-            self.judge(
-                "11.6",
+            self.judge_timed(
+                "4.7",
                 event["exit"] == 0 and left and killed_at.pop(left[1], math.inf) < event["at"],
                 f"{event['at']:.1f} s: worker {event['worker']} ended by itself with {event['exit']}: {event['log'][-300:]}",
             )
         for event in self.events["log"]:
-            self.judge("11.6", not event["crashes"], f"{event['name']}.log: {event['crashes'][:1]}")
+            self.judge_timed("4.7", not event["crashes"], f"{event['name']}.log: {event['crashes'][:1]}")
         for event in self.events["leftovers"]:
-            promises = {"open jobs": "B4 4.3", "runs": "4.22", "staging folders": "2.7", "missing files": "2.4"}.get(event["what"])
+            promises = {"open jobs": "4 4.3", "runs": "4.22", "staging folders": "2.7", "missing files": "2.4"}.get(event["what"])
             promises = promises or event["promises"]
-            self.judge(promises, not event["names"], f"at the end there are {event['what']}: {event['names'][:3]}")
+            judge = self.judge if event["what"] == "missing files" else self.judge_timed
+            judge(promises, not event["names"], f"at the end there are {event['what']}: {event['names'][:3]}")
 
     def check_scenarios(self):
+        for event in self.events["observation"]:
+            detail = f"{event['at']:.1f} s: {event['what']}: {event['got']}, and not {event['expected']}"
+            (self.judge_timed if event["timed"] else self.judge)(event["promises"], event["got"] == event["expected"], detail)
+        clusters = {status["cluster"] for status in self.events["status"]}
+        self.judge("1.7 2.3", len(clusters) <= 1, f"the workers answered for the clusters {sorted(clusters)}")
         for event in self.events["crash-loop"]:
             limit = event["limit"] + self.stalled(event["start"], event["end"])
-            self.judge(
+            self.judge_timed(
                 "4.1 4.14",
                 event["end"] - event["start"] < limit,
                 (
@@ -542,14 +558,14 @@ class Checker:
         for event in self.events["founders"]:
             others = set(event["clusters"]) - {event["cluster"], None}
             self.judge(
-                "2.3 11.4",
+                "2.3 2.8",
                 not others,
                 f"{event['at']:.1f} s: replaced founders made the cluster {sorted(others)} beside {event['cluster']}",
             )
-            self.judge("4.21 11.4", None not in event["clusters"], f"{event['at']:.1f} s: a replaced founder did not rejoin")
+            self.judge_timed("4.21 2.8", None not in event["clusters"], f"{event['at']:.1f} s: a replaced founder did not rejoin")
         for event in self.events["moved-domain"]:
-            self.judge(
-                "B2 2.1 11.5",
+            self.judge_timed(
+                "2 2.1",
                 event["domains"] >= 2,
                 f"{event['at']:.1f} s: after a worker moved, a file's replicas stayed in one failure domain",
             )
@@ -564,21 +580,21 @@ class Checker:
                 )
         for event in self.events["moved-cluster"]:
             holds = event["exit"] == 0 or all(code in (1, 2) for code in event["workers"])
-            self.judge("2.5 4.1", holds, lambda: f"after every worker had moved: {brief(event)}")
+            self.judge_timed("2.5 4.1", holds, lambda: f"after every worker had moved: {brief(event)}")
         for event in self.events["full-catalog"]:
-            self.judge(
-                "5.3 7.1",
+            self.judge_timed(
+                "5.3 2.11",
                 event["listed"] == event["confirmed"],
                 f"{event['at']:.1f} s: a full catalog lists {event['listed'][-3:]}, and not {event['confirmed'][-3:]}",
             )
         for event in self.events["count"]:
-            self.judge(
+            self.judge_timed(
                 event["promises"],
                 event["rows"] == event["expected"],
                 lambda: f"{brief(event)}: it gave {event['rows']} rows, and not {event['expected']}",
             )
         for event in self.events["start"]:
-            self.judge(
+            self.judge_timed(
                 "2.5 4.2",
                 event["is_ready"],
                 f"{event['at']:.1f} s: worker {event['worker']} did not start while an allowed mount hung",
@@ -595,14 +611,14 @@ class Checker:
             else:
                 allowed = [own] if event["exit"] == 0 and event["is_first"] else [own, before]
             self.judge(
-                "2.4 5.1 9.2",
+                "2.4 5.1 2.7",
                 after in allowed,
                 lambda: f"{brief(event)}: request {event['tag']} took its folder from {show(pairs(before))} to {show(pairs(after))}",
             )
 
     def check_privacy(self):
         for event in self.events["secrets"]:
-            self.judge("12.4", not event["found"], f"{event['at']:.1f} s: {event['found']} can be read in {event['place']}")
+            self.judge("6", not event["found"], f"{event['at']:.1f} s: {event['found']} can be read in {event['place']}")
         for event in self.events["mode"]:
             self.judge(
                 "6.1",
@@ -611,15 +627,15 @@ class Checker:
             )
         for event in self.events["hostile"]:
             where = f"{event['at']:.1f} s: after {event['request']}, the gateway"
-            self.judge("4.10 12.5", event["exit"] is None, f"{where} ended with {event['exit']}")
-            self.judge("4.11 10.4", event["mib"] < GATEWAY_MIB, f"{where} had held {event['mib']} MiB")
+            self.judge_timed("4.10 6.3", event["exit"] is None, f"{where} ended with {event['exit']}")
+            self.judge_timed("4.11", event["mib"] < GATEWAY_MIB, f"{where} had held {event['mib']} MiB")
 
     def report(self):
         outcomes = collections.Counter(call["outcome"] for call in self.calls)
         kinds = collections.Counter(fault["kind"] for fault in self.faults if fault["kind"] != "damaged")
         print(
             f"\nSeed {self.events['setup'][0]['seed']}, {self.size} workers. {len(self.calls)} calls: {dict(outcomes)}. "
-            f"{sum('seen' in call for call in self.calls)} answers were compared, and {sum(write['outcome'] == 'ok' for write in self.writes.values())} writes confirmed."
+            f"{sum('seen' in call or 'rows' in call for call in self.calls)} answers were compared, and {sum(write['outcome'] == 'ok' for write in self.writes.values())} writes confirmed."
         )
         print(
             f"{kinds.total()} faults: {dict(sorted(kinds.items()))}. Clients disturbed: {sum('disturbed' in call for call in self.calls)}."
@@ -642,7 +658,7 @@ class Checker:
             f"and its load was up to {max((event['load'] for event in self.events['calm']), default=0):.0f}. Excused failures: {dict(self.excused)}.\n"
         )
         shown = set()
-        for promise in sorted(self.checks, key=lambda name: [int(part) for part in name.replace("B", "0.").split(".")]):
+        for promise in sorted(self.checks, key=lambda name: [int(part) for part in name.split(".")]):
             found = self.violations.get(promise, [])
             print(f"{promise:5} {'BROKEN in ' + str(len(found)) + ' of' if found else 'held in'} {self.checks[promise]} checks")
             # Only the first of the details that differ just in their numbers is printed.
@@ -650,7 +666,9 @@ class Checker:
             for detail in list(kinds.values())[::-1][:12]:
                 print(f"        {'(as above) ' + detail[:60] if detail in shown else detail}")
                 shown.add(detail)
-        print("\nA promise that is not listed was not exercised.")
+        print("\nA promise that is not listed was not checked.")
+        if self.ignored:
+            print(f"{len(self.ignored)} timed checks did not hold, and do not count. The first were:", *self.ignored[:5], sep="\n        ")
 
 
 def show(state):

@@ -6,8 +6,9 @@ import shutil
 import signal
 import time
 
-from lab import listing
-from workload import DAILY, PLANS, QUERIES, REPLACED_UNDER_INSERTS, TABLES, VIEWS, sql_of
+import accounts
+from lab import READ_ONLY_TOKEN, listing
+from workload import COMPOUND, DAILY, PLANS, PRIORITIES, QUERIES, REPLACED_UNDER_INSERTS, ROLLUP_FILE, TABLES, VIEWS, sql_of
 
 
 class Client:
@@ -20,7 +21,7 @@ class Client:
     def __init__(self, lab, reference, name, is_rough=True):
         self.lab, self.reference, self.name, self.is_rough = lab, reference, name, is_rough
         self.random, self.earlier = random.Random(f"{lab.args.seed}/{name}"), []
-        self.unsettled_rollup = None
+        self.unsettled_rollup = self.unsettled_change = None
 
     def chance(self, probability):
         return self.is_rough and self.random.random() < probability
@@ -29,7 +30,7 @@ class Client:
         """Returns the words of a `run` that reads the scans either from files or from the cluster."""
         if "{scans}" not in text:
             return [sql_of(text, tag, **names)]
-        plan = self.random.choice(PLANS)
+        plan = self.random.choice(PLANS) + ([] if self.lab.args.old else self.random.choice(PRIORITIES))
         if self.random.random() < 0.5:
             return [sql_of(text, tag, **names), *plan]
         return [sql_of(text, tag, scans="files", **names), "--table", f"files={self.lab.folder / 'scans'}", *plan]
@@ -48,7 +49,7 @@ class Client:
                 listings.append(names)
 
         output = lab.scratch() if printed else None
-        result, _ = lab.call(
+        result, out = lab.call(
             *words,
             *(["--format", "arrow"] if printed else []),
             disturb=disturb,
@@ -62,6 +63,8 @@ class Client:
             if result["exit"] == 0:
                 result["seen"] = self.digest_stream(output)
             output.unlink()
+        if "accounts" in fields and "change" not in fields and result["exit"] == 0:
+            result["rows"] = [list(map(int, line.split(b","))) for line in out.splitlines()[1:]]
         if folder and (result["exit"] == 0 or listing(folder)):
             result["seen"] = self.reference.digest_folder(folder)
             result["grew"] = bool(listings) and listings[0] != listing(folder)
@@ -240,7 +243,7 @@ class Client:
 
     def rewrite_plain_folder(self):
         """Asks to replace partitions of a plain folder from that folder. Readers would find a tag that nobody wrote."""
-        if self.lab.args.old and self.lab.args.binary in self.lab.client_binaries:
+        if self.lab.has_old_clients():
             return  # Release 0.2 allows it.
         days = self.lab.folder / "out" / "days"
         sql = "SELECT -tag AS tag, day, k, max(n) AS n FROM days GROUP BY 1, day, k"
@@ -260,6 +263,55 @@ class Client:
             shutil.rmtree(folder, ignore_errors=True)
             seconds = seconds or result["end"] - result["start"]
             disturb = signal.SIGKILL, seconds * self.random.uniform(0.5, 1), 0
+
+    def on_accounts(self, text, table, **values):
+        place = [f"--table={table}={self.lab.folder}/out/{table}#format=delta"] * table.startswith("delta")
+        return [text.format(table=table, **values), *place]
+
+    def change(self):
+        """Sends an UPDATE, a DELETE, a MERGE or the like, and repeats it until a try that was left alone gives its outcome."""
+        table, change = self.random.choice(accounts.TABLES), self.random.choice([*accounts.CHANGES, "update", "merge"])
+        fields = {"accounts": table, "change": change, "tag": next(self.lab.tags), "key": self.random.randrange(1, accounts.KEYS)}
+        fields, words = self.unsettled_change or (fields, self.on_accounts(accounts.CHANGES[change], table, **fields))
+        result = self.request(fields, words)
+        self.unsettled_change = (fields, words) if result["outcome"] == "unknown" or "disturbed" in result else None
+
+    def read_accounts(self, table=None):
+        table = table or self.random.choice(accounts.TABLES)
+        self.call({"accounts": table}, "run", *self.on_accounts(accounts.READ, table), "--format", "csv")
+
+    def make_a_mistake(self):
+        """An operator's mistake must be refused with one of these codes, or find no leader. Other checks would show its effects."""
+        lab, scans = self.lab, f"--table=t={self.lab.folder / 'scans'}"
+        count = "run", "SELECT count(DISTINCT depot) FROM t"
+        leader = next((worker["id"] for worker in lab.status() if worker["leader"]), "w99999")
+        mistakes = [
+            ("1.7", [2], "table", "drop", "ledger", "--cluster-id=0123456789abcdef"),
+            ("6.1", [2], "table", "drop", "ledger", "--leader-timeout=3s", f"--credentials={lab.folder / 'other-keys'}"),
+            ("6.2", [1, 2, 3], "run", "SELECT DISTINCT * FROM t", f"--table=t={ROLLUP_FILE}#format=csv&header=false&delimiter=~"),
+            ("2.4", [2], *count, scans, "--output", lab.folder / "out"),
+            ("4.21", [2], "cluster", "drain", "w99999"),
+            ("2.11", [2], "run", "INSERT INTO ledger SELECT depot FROM t GROUP BY depot", scans),
+            ("2.11", [1, 2], "run", "CREATE TABLE ledger AS SELECT depot FROM t GROUP BY depot", scans),
+            ("5.3", [2], *count, f"--table=t={lab.folder / 'none'}", "--save=ledger"),
+            # This may succeed, but must found no second cluster.
+            ("2.3", [0, 3], "cluster", "init"),
+        ]
+        # Beside a fault, the leader may really be dead by the time that this arrives.
+        mistakes += [("4.21", [1, 2, 3], "cluster", "remove", leader)] * (not self.is_rough)
+        for promises, exits, *words in self.random.sample(mistakes, 1 if self.is_rough else len(mistakes)):
+            self.call({"exits": [*exits, 4], "promises": promises}, *words, gentle=True)
+
+    def overstep(self):
+        """A token tries what it may not."""
+        tag = next(self.lab.tags)
+        insert = f"INSERT INTO ledger {sql_of(QUERIES['entry-values'], tag)}"
+        token, priority, sql = self.random.choice([
+            (READ_ONLY_TOKEN, "normal", self.random.choice([insert, "DELETE FROM ledger", "DROP TABLE ledger"])),
+            (READ_ONLY_TOKEN, "high", "SELECT count(DISTINCT k) FROM ledger"),
+            ("a-token-that-nobody-was-given", "normal", "SELECT * FROM ledger"),
+        ])
+        self.send({"exits": [1, 2, 3, 4], "promises": "6.5"}, sql, token=token, priority=priority)
 
     def churn(self):
         if (effect := self.random.choice(["drop", "create", "create", "replace", "insert", "insert"])) != "drop":
@@ -323,10 +375,6 @@ class Client:
         return "grpc+tls://localhost:7441", settings
 
     def flight(self):
-        import adbc_driver_flightsql
-        import adbc_driver_manager as adbc
-        import pyarrow
-
         action, table = (
             self.random.choice(["query", "read", "read", "write"]),
             self.random.choice(["totals", "shipments", "depots", "ledger"]),
@@ -336,14 +384,27 @@ class Client:
             fields, sql = {"reads": table, "view": view}, sql_of(text, table=table)
         else:
             query = self.random.choice(
-                TABLES[table] if action == "write" else ["rollup", "shipments", "nested", "percentile", "window"]
+                TABLES[table] if action == "write" else ["rollup", "shipments", "percentile", *COMPOUND]
             )
             fields = {"tag": next(self.lab.tags), "query": query}
             sql = sql_of(QUERIES[query], fields["tag"])
         if action == "write":
             fields.update(table=table, effect="insert" if table == "ledger" else "replace")
             sql = f"INSERT INTO ledger {sql}" if table == "ledger" else f"CREATE OR REPLACE TABLE {table} AS {sql}"
+        is_reader = action != "write" and not self.lab.args.old and self.random.random() < 0.5
+        priority = self.random.choice(["low", "normal", "normal" if is_reader else "high"])
+        self.send(fields, sql, token=READ_ONLY_TOKEN if is_reader else None, priority=priority)
+
+    def send(self, fields, sql, token, priority):
+        """Sends a statement through the gateway, with a user's token or else the shared one."""
+        import adbc_driver_flightsql
+        import adbc_driver_manager as adbc
+        import pyarrow
+
         address, settings = self.gateway_settings()
+        settings["adbc.flight.sql.rpc.call_header.tidewater-priority"] = priority
+        if token:
+            settings["adbc.flight.sql.authorization_header"] = f"Bearer {token}"
         result, rows = {"words": [sql], "flight": True, "start": self.lab.now()}, None
         self.lab.running[self] = result
         handles = []
@@ -357,7 +418,7 @@ class Client:
             # The gateway refuses a prepared INSERT without parameters as an update.
             if is_prepared and fields.get("effect") == "insert":
                 pyarrow.RecordBatchReader.from_stream(statement.execute_query()[0]).read_all()
-            elif action == "write":
+            elif "effect" in fields:
                 statement.execute_update()
             else:
                 handles.append(reader := pyarrow.RecordBatchReader.from_stream(statement.execute_query()[0]))
@@ -376,7 +437,7 @@ class Client:
             with contextlib.suppress(adbc.Error, RuntimeError):
                 handle.close()
         self.lab.running.pop(self, None)
-        if result["exit"] == 0 and rows is not None:
+        if result["exit"] == 0 and rows is not None and "exits" not in fields:
             result["seen"] = self.reference.digest(pyarrow.Table.from_batches(rows) if rows else None)
         self.lab.record("call", client=self.name, **fields, **result)
         time.sleep(0.5 * (result["exit"] != 0))

@@ -22,8 +22,9 @@ JOIN_LIMIT_S = 60
 class Fleet:
     """The elastic workers of one episode, by their ports. Each new one has a new port and an empty folder."""
 
-    def __init__(self, nemesis: Any) -> None:
+    def __init__(self, nemesis: Any, size: int | None = None) -> None:
         self.lab, self.random = nemesis.lab, random.Random(nemesis.random.random())
+        self.size = size or WORKERS_PER_MEMBER * self.lab.size
         self.live: dict[int, subprocess.Popen[bytes]] = {}
         self.started: dict[int, subprocess.Popen[bytes]] = {}
 
@@ -42,12 +43,13 @@ class Fleet:
             process.wait()
             log = (self.lab.folder / f"e{port}.log").read_text(errors="replace")
             self.lab.record("log", name=f"e{port}", crashes=re.findall(r".*(?:panicked|\bcrashed\b).*", log)[:5])
-            files = listing(self.lab.folder / f"e{port}/files")
-            self.lab.record("leftovers", what="files on elastic workers", promises="B2", names=files)
+            # A task writes its result as a draft before it sends it to the members, and may have been killed meanwhile.
+            files = [name for name in listing(self.lab.folder / f"e{port}/files") if not name.endswith(".draft")]
+            self.lab.record("leftovers", what="files on elastic workers", promises="4.23", names=files)
 
     def fill(self) -> None:
         lab = self.lab
-        while len(self.live) < WORKERS_PER_MEMBER * lab.size:
+        while len(self.live) < self.size:
             port = FIRST_PORT + len(list(lab.folder.glob("e*.log")))
             self.live[port] = self.started[port] = lab.start_guest(f"e{port}", port, "--elastic")
 
@@ -58,7 +60,7 @@ class Fleet:
             return [port for port in self.live if f"{GUESTS_HOST}:{port}" not in up]
 
         ports = [] if until(lambda: not absent(), JOIN_LIMIT_S) else absent()
-        self.lab.record("leftovers", what="elastic workers that are not up", promises="B4", names=ports)
+        self.lab.record("leftovers", what="elastic workers that are not up", promises="4.23", names=ports)
 
     def sample_memory(self) -> None:
         for port, process in self.live.items():
@@ -94,8 +96,7 @@ def turnover(nemesis: Any, _client: Any) -> None:
             time.sleep(3)
         time.sleep(GRACE_S + 2)
         faults.join()
-        while nemesis.threads:
-            nemesis.threads.pop().join()
+        nemesis.await_faults()
 
 
 def mass_loss(nemesis: Any, _client: Any) -> None:
@@ -112,4 +113,20 @@ def mass_loss(nemesis: Any, _client: Any) -> None:
         fleet.fill()
 
 
-EPISODES = {"elastic-turnover": turnover, "elastic-mass-loss": mass_loss}
+def short_night(nemesis: Any, _client: Any) -> None:
+    """The episode of the short run. The leader is killed, paused and cut off in turn, while elastic workers come and go."""
+    lab, rng = nemesis.lab, nemesis.random
+    faults = [(nemesis.restart, "restart"), (nemesis.pause, 4), (nemesis.partition, "isolate", 4)]
+    with Fleet(nemesis, size=3) as fleet:
+        for fault, *how in rng.sample(faults, len(faults)):
+            time.sleep(3)
+            fleet.lose(0.4)
+            fleet.fill()
+            nemesis.inject(["flip-runs", "kill-executor"])
+            time.sleep(3)
+            fault(rng, [lab.leader], *how)
+        time.sleep(3)
+    nemesis.may_run.clear()
+
+
+EPISODES = {"short-night": short_night, "elastic-turnover": turnover, "elastic-mass-loss": mass_loss}

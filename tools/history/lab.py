@@ -17,14 +17,17 @@ import traceback
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "launcher"))
-from launcher import CLIENTS_HOST, Machines, sh, start_worker  # noqa: F401 (The episodes take them from here.)
+from launcher import CLIENTS_HOST, LocalCluster, Machines, sh, start_worker  # noqa: F401 (The episodes take them from here.)
 from resident import mapped_kib
 
 GRACE_S = 6
 CALM_LIMIT_S = 180
 GUESTS_HOST = "10.9.0.253"
+S3_PORT = 7444
+S3_KEY = "history"
 # Every token, key and password contains this, and nothing that Tidewater prints or logs may.
 SECRET = "must-stay-secret"
+READ_ONLY_TOKEN = f"reader-{SECRET}"
 
 
 class Lab:
@@ -36,7 +39,7 @@ class Lab:
         self.lock, self.tags, self.serials = threading.RLock(), itertools.count(1), itertools.count()
         self.binaries = [args.binary] * self.size
         self.client_binaries = [args.binary]
-        self.extra_flags = []
+        self.extra_flags, self.variables = [], {}
         # A worker's cap in MiB and its cores, if they are not the usual ones, and the cap of each running process.
         self.unusual_sizes, self.caps = {}, [args.memory_mib] * self.size
         self.machines = [list(range(first, self.size, args.machines)) for first in range(args.machines)]
@@ -50,6 +53,11 @@ class Lab:
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", self.folder / "markers"], check=True)
         (self.folder / "token").write_text(f"history-{args.seed}-{SECRET}")
         (self.folder / "token").chmod(0o600)
+        (self.folder / "users").write_text(f'[reader]\ntoken = "{READ_ONLY_TOKEN}"\n')
+        (self.folder / "users").chmod(0o600)
+
+    def has_old_clients(self):
+        return bool(self.args.old) and self.args.binary in self.client_binaries
 
     def now(self):
         return round(time.monotonic() - self.began, 3)
@@ -57,6 +65,10 @@ class Lab:
     def record(self, type, **fields):
         with self.lock:
             self.history.write(json.dumps({"type": type, "at": self.now(), **fields}, default=str) + "\n")
+
+    def observe(self, promises, what, got, expected, timed=False):
+        """Records two values that must be equal. `timed` says that a slow machine could make them differ."""
+        self.record("observation", promises=promises, what=what, got=got, expected=expected, timed=timed)
 
     def thread(self, function, *arguments):
         def guarded():
@@ -78,7 +90,7 @@ class Lab:
             if cap != self.caps[n]:
                 self.caps[n], self.peaks[n] = cap, 0
             flags = ["--memory", f"{cap}MiB", "--cores", cores, "--runtime-dir", markers, "--health", f"10.9.0.{n + 1}:9001"]
-            self.cluster.launch(n, flags + self.extra_flags, self.binaries[n])
+            self.cluster.launch(n, flags + self.extra_flags, self.binaries[n], self.variables.get(n))
             self.wanted.add(n)
 
     def start_guest(self, name, port, *flags):
@@ -123,6 +135,7 @@ class Lab:
             ",".join(self.cluster.addresses),
             "--token-file",
             self.folder / "token",
+            *([] if self.has_old_clients() else ["--users-file", self.folder / "users"]),
         ]
         with open(self.folder / "gateway.log", "a") as log:
             self.gateway = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
@@ -195,6 +208,7 @@ class Lab:
             end=result["end"],
             leader=leader,
             term=status["term"],
+            cluster=status["cluster_id"],
             states=[[worker["n"], worker["id"], worker["state"], bool(worker["slow"])] for worker in workers],
         )
         return workers

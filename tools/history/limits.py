@@ -1,11 +1,12 @@
 """Episodes that take the cluster to a limit: of its queue, its catalog, its kept results or a worker's slots."""
 
+import signal
 import time
 
 from client import Client
 from lab import CALM_LIMIT_S, until
 from scenarios import pause_clients, stopped
-from workload import ENTRY_BY_JOIN, WIDE, sql_of
+from workload import ENTRY_BY_JOIN, QUERIES, WIDE, sql_of
 
 ROLLUPS = 44
 INSERTS = 8
@@ -96,7 +97,7 @@ def many_results(nemesis, client):
     ended = lab.now()
     together(nemesis, client, [make_results] * 8)()
     time.sleep(max(3, ended + 20 - lab.now()))
-    client.call({**fields, "exits": [0], "promises": "4.22 9.7"}, "job", "wait", *named, printed=True)
+    client.call({**fields, "exits": [0], "promises": "4.22"}, "job", "wait", *named, printed=True)
 
 
 def unequal_cores(nemesis, client):
@@ -123,7 +124,26 @@ def unequal_cores(nemesis, client):
     resize(nemesis.everyone, (lab.args.memory_mib, lab.args.cores))
 
 
+def priorities(nemesis, client):
+    """Endless jobs of one priority take every place among the running jobs. A query of another priority must not wait for them."""
+    lab = nemesis.lab
+    endless = "SELECT sum(length(md5(CAST(i AS VARCHAR)))) FROM range(20000000000) AS numbers(i)"
+    crowded, *others = nemesis.random.sample(["low", "normal", "high"], 3)
+    pause_clients(nemesis)
+    jobs = [("--request-id", f"endless-{next(lab.serials)}") for _ in range(max(32, lab.size * lab.args.cores) + 2)]
+    for named in jobs:
+        client.call({}, "run", endless, "--priority", crowded, *named, "--detach")
+    for priority in others:
+        fields = {"tag": next(lab.tags), "query": "entry", "within": 60, "promises": "4.18 4.24"}
+        words = sql_of(QUERIES["entry"], fields["tag"]), "--priority", priority
+        client.call(fields, "run", *words, printed=True, disturb=(signal.SIGKILL, CALM_LIMIT_S, 0))
+    for named in jobs:
+        client.call({}, "job", "cancel", *named)
+
+
 EPISODES = {
+    "priorities": priorities,
+    "mistakes": lambda _, client: client.make_a_mistake(),
     "full-queue": full_queue,
     "full-catalog": full_catalog,
     "many-results": many_results,

@@ -71,7 +71,7 @@ def hung_input(nemesis, client):
     """An allowed mount hangs. A worker must still start, and a query of that mount must be refused in time."""
     lab, n = nemesis.lab, nemesis.random.choice(nemesis.everyone)
     with contextlib.closing(Mount(lab, lab.folder / "scans")) as mount, nemesis.fault("hung-input", [n]):
-        fields = {"exits": [3, 4], "within": PLANNING_LIMIT_S, "promises": "B4 4.10"}
+        fields = {"exits": [3, 4], "within": PLANNING_LIMIT_S, "promises": "4 4.10"}
         words = ["run", "SELECT count(*) FROM t", f"--table=t={mount.path}", "--planning-timeout", "3s"]
         mount.hang()
         calls = [lab.thread(client.call, fields, *words, *more) for more in ([], ["--request-id", client.name])]

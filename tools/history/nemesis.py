@@ -80,11 +80,11 @@ class Nemesis:
             for n in victims:
                 self.lab.start(n)
 
-    def pause(self, rng, victims):
+    def pause(self, rng, victims, seconds=None):
         with self.fault("pause", victims) as event:
             self.lab.cluster.signal(signal.SIGSTOP, *victims)
             event["silent"] = self.lab.now()
-            time.sleep(rng.choice([0.7, 1.3, 3.2, 7, 11, 17]))
+            time.sleep(seconds or rng.choice([0.7, 1.3, 3.2, 7, 11, 17]))
             event["healed"] = self.lab.now()
             self.lab.cluster.signal(signal.SIGCONT, *victims)
 
@@ -343,9 +343,12 @@ class Nemesis:
                     lab.start(n)
         else:
             self.bare_majority(name)
+        self.await_faults()
+        return self.calm(name)
+
+    def await_faults(self):
         while self.threads:
             self.threads.pop().join()
-        return self.calm(name)
 
     def upgrade(self, may_finalize=True):
         """Moves every worker to the other release, without waiting for the other faults to pass."""

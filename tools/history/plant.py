@@ -2,13 +2,14 @@
 
 import copy
 
+import accounts
 from checker import Checker
 from workload import TABLES
 
 
-def plant(history):
+def plant(history, is_timed):
     """Plants each error in a copy of the history, and returns whether the checker found them all."""
-    before = Checker(history)
+    before = Checker(history, is_timed)
 
     def last(events, condition):
         return [event for event in events if event["type"] == "call" and condition(event)][-1]
@@ -125,6 +126,37 @@ def plant(history):
     def gateway_ends(events):
         events.append({"type": "hostile", "at": 1, "request": "a planted request", "exit": -6, "mib": 0})
 
+    def last_accounts(events, table="accounts"):
+        return last(events, lambda call: call.get("accounts") == table and "rows" in call)
+
+    def late_change(events, table, change, times, exit=0, outcome="ok"):
+        """Adds a change after everything else, and then a read in which it has taken effect this many times."""
+        read = last_accounts(events, table)
+        at, state = read["end"], frozenset(map(tuple, read["rows"]))
+        key = min((k for k, _ in state if 0 < k < accounts.KEYS), default=1)
+        call = {"type": "call", "at": at, "accounts": table, "change": change, "tag": 10**6, "key": key, "exit": exit, "outcome": outcome}
+        for _ in range(times):
+            state = accounts.apply(state, call)
+        events += [{**call, "start": at + 1, "end": at + 2}, {**read, "start": at + 3, "end": at + 4, "rows": sorted(state)}]
+
+    def lost_update(events):
+        late_change(events, "accounts", "update", 0)
+
+    def merge_runs_twice(events):
+        late_change(events, "delta_accounts", "merge", 2)
+
+    def failed_delete_is_published(events):
+        late_change(events, "accounts", "delete", 1, exit=1, outcome="nothing")
+
+    def changes_are_rolled_back(events):
+        last_accounts(events)["rows"] = sorted(accounts.FIRST)
+
+    def read_only_token_writes(events):
+        last(events, lambda call: call.get("promises") == "6.5").update(exit=0, outcome="ok")
+
+    def init_founds_a_second_cluster(events):
+        next(event for event in events if event["type"] == "status")["cluster"] = "another"
+
     def drain(events, code):
         events.append({"type": "drained", "at": 1, "worker": 0, "member": "w999", "exit": code})
 
@@ -159,45 +191,54 @@ def plant(history):
         drain(events, -9)
         leave(events, words="stopping")
 
-    is_every_error_found = True
-    for error, promise in [
-        (wrong_answer, "B1"),
-        (insert_counted_twice, "B2"),
-        (lost_insert, "7.1"),
-        (lost_delta_commit, "9.3"),
+    errors = [
+        (wrong_answer, "1"),
+        (insert_counted_twice, "2"),
+        (lost_insert, "2.11"),
+        (lost_delta_commit, "2.7"),
         (stale_read, "2.6"),
-        (stale_delta_partitions, "9.2"),
-        (dropped_table_returns, "7.1"),
+        (stale_delta_partitions, "2.7"),
+        (dropped_table_returns, "2.11"),
         (mixed_versions, "2.6"),
         (refused_write_is_published, "5.3"),
         (outcome_changes, "5.1"),
         (partial_export, "2.7"),
         (recover_loses_an_insert, "2.2"),
-        (failure_without_a_fault, "4.1"),
-        (memory_over_the_cap, "B3"),
-        (call_that_hangs, "B4"),
         (conflict_is_published, "5.3"),
-        (compaction_loses_an_insert, "7.2"),
+        (compaction_loses_an_insert, "2.11"),
         (reused_id_is_accepted, "5.2"),
-        (crash_loop_stalls_a_job, "4.14"),
         (second_cluster, "2.3"),
-        (replicas_share_a_domain, "11.5"),
         (retry_brings_old_rows_back, "5.1"),
-        (refused_table_is_listed, "7.1"),
-        (hung_mount_holds_up_a_call, "4.19"),
         (undelivered_result_is_a_success, "5.4"),
-        (secret_is_shown, "12.4"),
+        (secret_is_shown, "6"),
+        (lost_update, "2.11"),
+        (merge_runs_twice, "5.1"),
+        (failed_delete_is_published, "5.3"),
+        (changes_are_rolled_back, "2.6"),
+        (read_only_token_writes, "6.5"),
+        (init_founds_a_second_cluster, "2.3"),
+    ]
+    timed_errors = [
+        (failure_without_a_fault, "4.1"),
+        (memory_over_the_cap, "3"),
+        (call_that_hangs, "4"),
+        (crash_loop_stalls_a_job, "4.14"),
+        (replicas_share_a_domain, "2.1"),
+        (refused_table_is_listed, "2.11"),
+        (hung_mount_holds_up_a_call, "4.19"),
         (gateway_ends, "4.10"),
-        (worker_leaves_unasked, "11.6"),
-        (draining_worker_aborts, "11.6"),
-        (worker_that_has_left_leaves_again, "11.6"),
-        (killed_drain_ends_twice, "11.6"),
-        (killed_drain_ends_a_new_member, "11.6"),
-        (killed_drain_ends_with_an_error, "11.6"),
-        (killed_drain_ends_for_another_reason, "11.6"),
-    ]:
+        (worker_leaves_unasked, "4.7"),
+        (draining_worker_aborts, "4.7"),
+        (worker_that_has_left_leaves_again, "4.7"),
+        (killed_drain_ends_twice, "4.7"),
+        (killed_drain_ends_a_new_member, "4.7"),
+        (killed_drain_ends_with_an_error, "4.7"),
+        (killed_drain_ends_for_another_reason, "4.7"),
+    ]
+    is_every_error_found = True
+    for error, promise in errors + timed_errors * is_timed:
         error(events := copy.deepcopy(history))
-        new = [detail for detail in Checker(events).violations[promise] if detail not in before.violations[promise]]
+        new = [detail for detail in Checker(events, is_timed).violations[promise] if detail not in before.violations[promise]]
         print(f"{'found ' if new else 'MISSED'} {error.__name__} ({promise}){': ' + new[0][:200] if new else ''}")
         is_every_error_found &= bool(new)
     return is_every_error_found

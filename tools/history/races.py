@@ -44,7 +44,7 @@ def first_loaders(nemesis, client):
         run_together(f"CREATE TABLE IF NOT EXISTS {table} (k BIGINT); INSERT INTO {table} VALUES (1)")
         result, out = lab.call("run", f"SELECT count(*) FROM {table}", "--format", "csv")
         confirmed = sum(it["exit"] == 0 for it in results)
-        lab.record("count", **result, promises="5.3 7.1", expected=confirmed, rows=int(out.split()[-1]) if out else None)
+        lab.record("count", **result, promises="5.3 2.11", expected=confirmed, rows=int(out.split()[-1]) if out else None)
         run_together(f"DROP TABLE IF EXISTS {table}")
 
 

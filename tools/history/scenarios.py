@@ -22,6 +22,7 @@ def run(nemesis, name, script):
     nemesis.limit = nemesis.minority
     client = Client(nemesis.lab, nemesis.reference, f"{name}-{next(nemesis.lab.serials)}", is_rough=False)
     script(nemesis, client)
+    nemesis.await_faults()
     return nemesis.calm(name)
 
 
@@ -375,8 +376,7 @@ def upgrade_from_old_release(nemesis):
         return (lab.ask("cluster", "status", timeout="30s")[1] or {}).get("format_version")
 
     nemesis.rage(nemesis.PASSING, 3, nemesis.after(15))
-    while nemesis.threads:
-        nemesis.threads.pop().join()
+    nemesis.await_faults()
     if not nemesis.calm("old-release"):
         return False
     pause_clients(nemesis)

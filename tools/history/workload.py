@@ -34,10 +34,22 @@ QUERIES = {
         FROM (SELECT depot, count(*) AS n FROM {scans} GROUP BY depot)""",
     "busiest": """WITH ranked AS (SELECT depot, count(*) AS n FROM {scans} GROUP BY depot ORDER BY n DESC, depot)
         SELECT {tag} AS tag, depot, n FROM ranked LIMIT 10""",
+    "legs": """SELECT {tag} AS tag, a.depot, count(*) AS n, count(b.shipment_id) AS later, sum(b.charge) AS charge FROM {scans} a
+        FULL JOIN {scans} b ON a.shipment_id = b.shipment_id AND a.depot = b.depot AND a.scanned_at < b.scanned_at GROUP BY a.depot""",
+    "moves": """SELECT {tag} AS tag, depot, count(*) FILTER (WHERE previous <> depot) AS n, sum(so_far) AS g FROM (
+        SELECT depot, lag(depot) OVER (PARTITION BY shipment_id ORDER BY scanned_at, depot) AS previous,
+            sum(weight_g) OVER (PARTITION BY depot ORDER BY scanned_at) AS so_far FROM {scans}) GROUP BY depot""",
+    "latest": """SELECT {tag} AS tag, shipment_id, depot FROM {scans}
+        QUALIFY row_number() OVER (PARTITION BY shipment_id ORDER BY scanned_at DESC, depot) = 1""",
+    "direct": """SELECT {tag} AS tag, shipment_id FROM (
+        SELECT shipment_id FROM {scans} EXCEPT SELECT shipment_id FROM {scans} WHERE depot = 'HUB-MEM') ORDER BY shipment_id LIMIT 5000""",
+    "rows": "SELECT {tag} AS tag, shipment_id, depot, charge FROM {scans} WHERE weight_g % 4 = 0",
     "days-all": DAYS.replace("{days}", "(0, 1, 2, 3)").replace("{keys}", "1000000007"),
     "days-012": DAYS.replace("{days}", "(0, 1, 2)").replace("{keys}", "1000"),
     "days-23": DAYS.replace("{days}", "(2, 3)").replace("{keys}", "1000"),
 }
+# These have joins, windows, set operations or aggregations of aggregations.
+COMPOUND = ["nested", "window", "running-min", "legs", "moves", "latest", "direct"]
 WIDE_SUMS = 900
 WIDE = f"""SELECT {{tag}} AS tag, depot, {", ".join(f"sum(CAST(weight_g AS DOUBLE) + {n}) AS s{n}" for n in range(WIDE_SUMS))}
     FROM {{scans}} WHERE weight_g % 8 = 0 GROUP BY depot"""
@@ -84,6 +96,7 @@ VIEWS = {
     "compacted_ledger": ENTRY_VIEWS,
     "rollup_ledger": ENTRY_VIEWS,
 }
+PRIORITIES = [[], [], ["--priority", "low"], ["--priority", "high"]]
 PLANS = [
     [],
     [],

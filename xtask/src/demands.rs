@@ -31,6 +31,8 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("cli input ", Demand::Shared(2)),
     ("python ", Demand::Shared(2)),
     ("spark-", Demand::Shared(3)),
+    // It watches no clock, but its many processes would delay the tests that do.
+    ("history ", Demand::Own(4)),
     ("reproductions engine the_", Demand::Own(4)),
     ("reproductions engine a_job_of_many_tasks", Demand::Own(4)),
     ("reproductions engine a_sort_holds", Demand::Own(4)),

@@ -1,4 +1,4 @@
-//! Runs the reproductions of bugs in `tools/reproductions`, which inject faults into real processes.
+//! Runs the reproductions of bugs in `tools/reproductions`, and the short run of `tools/history`. Both inject faults into real processes.
 
 use std::path::Path;
 
@@ -35,11 +35,20 @@ pub fn test(arguments: &[&str]) -> TaskResult {
     run(PYTHON, &[&["-B", RUNNER], arguments].concat())
 }
 
-/// Returns a job for each case. The command and the jars must have been built.
+/// Returns a job for each case, and one for the history checker. The command and the jars must have been built.
 pub fn jobs() -> Result<Vec<Job>, String> {
-    let cases = if is_skipped() { String::new() } else { output(PYTHON, &["-B", RUNNER, "--list"])? };
+    if is_skipped() {
+        return Ok(Vec::new());
+    }
+    let cases = output(PYTHON, &["-B", RUNNER, "--list"])?;
     let job_of = |case| job(format!("reproductions {case}"), ".", &[PYTHON, "-B", RUNNER, "--case", case]);
-    Ok(cases.lines().map(job_of).collect())
+    let mut jobs = Vec::from_iter(cases.lines().map(job_of));
+    if succeeds("unshare", &["--pid", "--fork", "--mount-proc", "true"]) {
+        jobs.push(job("history short".into(), ".", &[PYTHON, "-B", "tools/history/history.py", "--short"]));
+    } else {
+        eprintln!("SKIPPED tools/history: this host does not allow a process namespace");
+    }
+    Ok(jobs)
 }
 
 fn is_skipped() -> bool {

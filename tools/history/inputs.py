@@ -1,11 +1,20 @@
 """Inputs and queries that the planner's sample misjudges, with DuckDB's answers."""
 
 import shutil
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
 
 import duckdb
 
 # The sample reads only the first rows of some row groups.
 UNSAMPLED = "i % {rows} > {rows} // 4"
+
+# These are the columns of `outliers`.
+INTEGERS = ["c0", "c1", "c2", "c3", "c4"]
+NUMBERS = INTEGERS + ["c5", "c6"]
+STRINGS = ["c7", "c8"]
+COLUMNS = NUMBERS + STRINGS + ["c9"]
 
 # These queries read the table of `hot_values`.
 PIPELINES = [
@@ -25,26 +34,28 @@ PIPELINES = [
 ]
 
 
-def connect():
+def connect() -> duckdb.DuckDBPyConnection:
     return duckdb.connect(config={"threads": 2})
 
 
-def fingerprint(relation):
+def fingerprint(relation: str) -> object:
     """Hashes a relation, regardless of the order of its rows and the width of its integers."""
     texts = f"SELECT COLUMNS(*)::VARCHAR FROM ({relation})"
     return connect().sql(f"SELECT count(*), sum(hash(concat_ws('|', *COLUMNS(*))))::VARCHAR FROM "
                          f"(SELECT coalesce(COLUMNS(*), '<null>') FROM ({texts}))").fetchall()
 
 
-def fingerprint_of_folder(folder):
+def fingerprint_of_folder(folder: Path) -> object:
     return fingerprint(f"FROM '{folder}/*.parquet'")
 
 
 class Input:
-    def __init__(self, folder, columns, files, rows):
+    def __init__(self, folder: Path, columns: dict[str, str], files: int, rows: int) -> None:
         self.folder = folder
         self.columns = columns
-        self.answers = {}
+        self.answers: dict[str, object] = {}
+        # DuckDB is given these in place of some queries. None means that the answer is not known.
+        self.equivalents: dict[str, str | None] = {}
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir()
         select = ", ".join(f"{value} AS {name}" for name, value in columns.items())
@@ -53,17 +64,22 @@ class Input:
             query = f"SELECT {select} FROM range({file * rows}, {(file + 1) * rows}) t(i)"
             connect().execute(f"COPY ({query}) TO '{folder}/{file}.parquet' (ROW_GROUP_SIZE {rows})")
 
-    def answer(self, sql):
-        if sql not in self.answers:
-            self.answers[sql] = fingerprint(f"WITH t AS (FROM '{self.folder}/*.parquet') {sql}")
-        return self.answers[sql]
+    def answer(self, sql: str) -> object:
+        if sql not in self.answers and (equivalent := self.equivalents.get(sql, sql)):
+            self.answers[sql] = fingerprint(f"WITH t AS (FROM '{self.folder}/*.parquet') {equivalent}")
+        return self.answers.get(sql)
 
 
-def number(salt, limit):
+def number(salt: int, limit: int) -> str:
     return f"(hash(i, {salt}) % {limit})::BIGINT"
 
 
-def hot_values(folder, seed):
+def uniform(folder: Path, seed: int, files: int, rows: int) -> tuple[Input, str]:
+    columns = {"k": number(seed, 30_000), "v": number(seed + 1, 1 << 40), "i": "i"}
+    return Input(folder, columns, files, rows), "SELECT k, count(*), sum(i), count(DISTINCT v) FROM t GROUP BY k"
+
+
+def hot_values(folder: Path, seed: int) -> tuple[Input, list[str]]:
     """Two values have most of the rows, and the sample sees neither."""
     value = f"""CASE WHEN UNSAMPLED AND i % 5 > 1 THEN 42 WHEN UNSAMPLED AND i % 5 = 1 AND FILE > 7 THEN -7
                 WHEN i % 97 > 0 THEN (hash(i // 3, {seed}) >> 30)::BIGINT END"""
@@ -80,18 +96,18 @@ def hot_values(folder, seed):
     return Input(folder, columns, 12, 500_000), queries
 
 
-def large_runs(folder, seed, width):
+def large_runs(folder: Path, seed: int, width: int) -> tuple[Input, list[str]]:
     """The distinct values are strings of about `width` bytes, so few rows make runs that outgrow their memory."""
     columns = {"k": number(seed, 5000), "c": number(seed + 1, 100_000), "n": number(seed + 2, 99991),
                "v": f"(hash(i % 5000000, {seed}) >> 4)::BIGINT"}
     value = f"repeat(CAST(v AS VARCHAR) || '-', {width // 19})"
     sql = f"SELECT k, c, count(*), sum(n), max(n), count(DISTINCT {value}) FROM t GROUP BY GROUPING SETS ((k), (c))"
     table = Input(folder, columns, 24, 300_000)
-    table.answers[sql] = table.answer(sql.replace(value, "v"))
+    table.equivalents[sql] = sql.replace(value, "v")
     return table, [sql]
 
 
-def column_with_outliers(random, kind):
+def column_with_outliers(random: Random, kind: str) -> str:
     salt = random.randrange(1 << 30)
     base = random.choice([
         number(salt, random.choice([1, 2, 200, 70_000, 1 << 33])),
@@ -120,10 +136,10 @@ def column_with_outliers(random, kind):
     return f"CASE{cases} ELSE ({usual})::{kind} END"
 
 
-def outliers(folder, random):
+def outliers(folder: Path, random: Random) -> tuple[Input, list[str]]:
     """Random columns whose NULLs, extremes and long strings are all outside the sample, and random queries on them."""
-    kinds = ["BIGINT", "BIGINT", "BIGINT", "INTEGER", "INTEGER", "DECIMAL(30, 2)", "DOUBLE", "VARCHAR", "VARCHAR", "DATE"]
-    kinds = {f"c{at}": kind for at, kind in enumerate(kinds)}
+    types = ["BIGINT", "BIGINT", "BIGINT", "INTEGER", "INTEGER", "DECIMAL(30, 2)", "DOUBLE", "VARCHAR", "VARCHAR", "DATE"]
+    kinds = {f"c{at}": kind for at, kind in enumerate(types)}
     columns = {name: column_with_outliers(random, kind) for name, kind in kinds.items()}
     queries = []
     for _ in range(6):
@@ -138,3 +154,73 @@ def outliers(folder, random):
         named = ", ".join(f"{aggregate} AS a{at}" for at, aggregate in enumerate(aggregates))
         queries.append(f"SELECT {names}, {named} FROM t GROUP BY {sets}")
     return Input(folder, columns, 4, 250_000), queries
+
+
+def random_query(draw: Random) -> str:
+    """Returns an aggregation over filters, unions, joins or another aggregation."""
+    def integer() -> str:
+        return f"{draw.choice(INTEGERS)} % {draw.choice([2, 7, 100, 5000])}"
+
+    def condition() -> str:
+        return draw.choice([f"{integer()} <> 1", f"{draw.choice(COLUMNS)} IS NOT NULL", f"{draw.choice(STRINGS)} NOT LIKE '%3'",
+                            f"{draw.choice(NUMBERS)} >= {draw.choice([0, 5, 1000])}", f"({integer()} = 0 OR c9 > DATE '2020-06-01')"])
+
+    def aggregate() -> str:
+        column, number = draw.choice(COLUMNS), draw.choice(NUMBERS)
+        call = draw.choice([f"count(DISTINCT {column})", f"count(DISTINCT {column})", f"count({column})", f"min({column})",
+                            f"max({column})", f"sum({number})", f"sum(DISTINCT {number})", f"bool_or({condition()})"])
+        return call + (f" FILTER (WHERE {condition()})" if draw.random() < 0.25 else "")
+
+    names = ", ".join(COLUMNS)
+    dimension = f"(SELECT {integer()} AS dk, count(*) AS dn FROM t WHERE {condition()} GROUP BY 1) d ON {integer()} = dk"
+    source = draw.choice([
+        "t", f"t WHERE {condition()}", f"(SELECT DISTINCT {names} FROM t)", f"t JOIN {dimension}", f"t LEFT JOIN {dimension}",
+        f"(SELECT * FROM t WHERE {condition()} UNION ALL SELECT * FROM t WHERE {condition()})",
+        f"t WHERE {integer()} IN (SELECT {integer()} FROM t WHERE {condition()} GROUP BY 1)",
+    ])
+    choices = [draw.choice(COLUMNS), integer(), f"substr({draw.choice(STRINGS)}, 1, 3)", "dn" if "JOIN" in source else "year(c9)"]
+    keys = draw.sample(choices, draw.randint(1, 3))
+    listed = ", ".join(f"k{at}" for at in range(len(keys)))
+    sets = draw.choice([listed, f"ROLLUP ({listed})", f"CUBE ({listed})", f"GROUPING SETS ({listed})"])
+    aggregates = [aggregate() for _ in range(draw.randint(1, 4))]
+    if draw.random() < 0.15:
+        aggregates.append(f"quantile_disc({draw.choice(NUMBERS)}, {draw.choice([0.25, 0.5, 1])})")
+    rows = f"SELECT {names}, {', '.join(f'{key} AS k{at}' for at, key in enumerate(keys))} FROM {source}"
+    named = ", ".join(f"{call} AS a{at}" for at, call in enumerate(aggregates))
+    sql = f"SELECT {listed}, count(*) AS n, {named} FROM ({rows}) GROUP BY {sets}"
+    return draw.choice([sql, sql, f"{sql} HAVING count(*) > 1",
+                        f"SELECT n % 10 AS m, count(*) AS c, count(DISTINCT k0) AS d, max(a0) AS x FROM ({sql}) GROUP BY 1"])
+
+
+def hostile_queries() -> Iterator[tuple[str, str | None]]:
+    """Yields queries on `hot_values` that may be refused or fail, each with an equivalent for DuckDB, if it has one."""
+    def many(template: str, count: int) -> str:
+        return ", ".join(template.format(at) for at in range(count))
+
+    def same(sql: str) -> tuple[str, str]:
+        return sql, sql
+
+    few = "FROM t WHERE n < 300"
+    for width in [3_000, 100_000, 3_000_000, 2_000_000_000]:
+        yield (f"SELECT s, count(DISTINCT repeat('x', {width}) || v), max(length(lpad(s, {width}, 'y'))) FROM t WHERE n < 30 GROUP BY s",
+               f"SELECT s, count(DISTINCT v), {width} FROM t WHERE n < 30 GROUP BY s")
+        yield f"SELECT count(*) FROM (SELECT repeat(CAST(k % 10 AS VARCHAR), {width}) || n, max(s) FROM t WHERE n < 30 GROUP BY 1)", \
+            "SELECT count(DISTINCT (k % 10, n)) FROM t WHERE n < 30"
+    for count in [60, 900, 3000]:
+        yield same(f"SELECT k % 50 AS g, {many('sum(CAST(n AS DOUBLE) + {0}) AS a{0}', count)} {few} GROUP BY 1")
+        yield (f"SELECT s, {many('count(DISTINCT n + {0}) AS a{0}', count // 6)} {few} GROUP BY s",
+               f"SELECT s, {many('d AS a{0}', count // 6)} FROM (SELECT s, count(DISTINCT n) AS d {few} GROUP BY s)")
+    for count in [6, 12, 16]:
+        sql = f"SELECT count(*) AS c, count(DISTINCT v) AS d FROM t WHERE n < 30 GROUP BY CUBE ({many('mod(k + {0}, 2)', count)})"
+        yield sql, sql if count == 6 else None
+    yield same(f"SELECT s, count(*) FROM t WHERE n IN ({many('{0}1', 9000)}) GROUP BY s")
+    yield same("SELECT a.s, count(*) FROM t a JOIN (SELECT n FROM t WHERE n < 40) b ON a.n = b.n GROUP BY 1")
+    yield same("SELECT a.s, count(*) FROM t a JOIN (SELECT DISTINCT v FROM t) b ON a.v = b.v GROUP BY 1")
+    yield same(f"SELECT a.s, count(DISTINCT b.v) FROM (SELECT * {few}) a, (SELECT v FROM t WHERE n < 10) b GROUP BY 1")
+    yield same(f"SELECT {many('quantile_disc(n + {0}, 0.5) AS a{0}', 16)} {few}")
+    yield f"SELECT n, {many('approx_count_distinct(v + {0}) AS a{0}', 4)} FROM t WHERE n < 5000 GROUP BY n", None
+    yield f"SELECT count(*) {few} AND regexp_like(s, '(\\pL{{50}}){{' || k % 900 || '}}')", None
+    yield f"SELECT max(length({'replace(' * 9}s{', chr(97), repeat(chr(97), 40))' * 9})) {few}", None
+    yield f"SELECT sum({'(' * 5000}n{' + 1)' * 5000}) FROM t", "SELECT sum(n + 5000) FROM t"
+    yield "SELECT sum(v * v * v * v) FROM t", "SELECT 'an overflow'"
+    yield "SELECT k, sum(1 // (v - 42)) FROM t GROUP BY k", "SELECT 'a division by zero'"
