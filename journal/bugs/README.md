@@ -473,3 +473,4 @@ See also [format version 11](../format-version-11.md), [the checks of the promis
 | 474 | [The plug-in kept rows that Spark skips if its executors are in another time zone](spark-filter-across-time-zones.md) |
 | 480 | [The drain of one of two workers did not end under steady load](drain-under-steady-load.md) |
 | 481 | [A drain ended while the holder that stays was still replacing its damaged replica](drain-during-a-fetch.md) |
+|  | [A common code was written as its rank](rank-in-place-of-a-code.md) |

@@ -401,9 +401,11 @@ impl KeyCodec {
                 let Some(template) = &self.template else {
                     return ordinal::from_strings(data_type, (0..rows).map(|row| coded(first[row], row)));
                 };
-                let words = if template.is_short() { &vectors[..1] } else { &vectors[2..] };
-                let unpacked =
-                    template.unpack(&Vec::from_iter(words.iter().map(|vector| vector.words(rows))));
+                let words = match template.is_short() {
+                    true => vec![first.clone()],
+                    false => vectors[2..].iter().map(|vector| vector.words(rows)).collect(),
+                };
+                let unpacked = template.unpack(&words);
                 let strings = unpacked.chunks_exact(template.length()).enumerate();
                 let string = |(row, unpacked): (usize, _)| {
                     if first[row] < 0 { coded(!first[row], row) } else { Some(unpacked) }
@@ -467,6 +469,7 @@ pub fn valid_where(rows: usize, is_valid: impl Fn(usize) -> bool) -> Option<Null
 #[cfg(test)]
 mod tests {
     use arrow::array::{DictionaryArray, StringArray};
+    use arrow::compute::cast;
     use arrow::datatypes::DataType;
 
     use super::*;
@@ -477,6 +480,34 @@ mod tests {
         let sample = StringArray::from_iter_values((0..128 << 10).map(|row| string(random(row))));
         let dictionary = KeyDictionary::learn(&Field::new("s", DataType::Utf8, true), &[Arc::new(sample)]);
         (dictionary.entries(), dictionary.has_pattern())
+    }
+
+    #[test]
+    fn a_key_with_ranks_is_decoded_to_its_own_values() {
+        // Small numbers are far more common than large ones, and the sample lacks most of the rare ones.
+        let text = |row: u64| {
+            let random = xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes());
+            let number = (random >> 47 >> (random % 17)) * 982_451_653 % 1_000_000_000;
+            match row % 50 {
+                0 => None,
+                1 => Some("-1".into()),
+                2 => Some(format!("-{row}")),
+                _ => Some(format!("{number:09}")),
+            }
+        };
+        let strings = StringArray::from_iter((0..200_000).map(text));
+        for data_type in [DataType::Utf8, DataType::Int32, DataType::Int64, DataType::Decimal128(12, 2)] {
+            let values = cast(&strings, &data_type).unwrap();
+            let field = Field::new("key", data_type, true);
+            let sample = [values.slice(0, 100_000)];
+            let mut dictionary = KeyDictionary::learn(&field, &sample);
+            dictionary.learn_words(&field, &sample, 1000);
+            assert!(dictionary.has_words(), "{field} has no ranks");
+            let codec = KeyCodec::new(field, &dictionary);
+            let mut vectors = Vec::new();
+            codec.encode(&values, &mut DictionaryRemap::default(), &mut vectors).unwrap();
+            assert!(*codec.decode(&vectors, values.len()) == *values, "{} has changed", codec.field);
+        }
     }
 
     #[test]

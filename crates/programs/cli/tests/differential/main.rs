@@ -91,6 +91,11 @@ fn hot_build_keys_and_dense_ranks_agree_with_duckdb() {
 }
 
 #[test]
+fn distinct_counts_by_skewed_keys_of_every_type_agree_with_duckdb() {
+    check_chosen_seeds("skewed_keys.py", "1", &[]);
+}
+
+#[test]
 fn the_h2o_queries_agree_with_duckdb() {
     let scratch = common::scratch();
     let mut command = Command::new(common::python_path());
