@@ -13,14 +13,14 @@ use tidewater_rpc::{Dialer, PeerIdentity};
 use tidewater_storage::ReplicaStore;
 use tidewater_types::QuorumRisk;
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{Redirect, ResourceProbe, WorkerId};
+use tidewater_types::{MIN_WORKERS_FOR_DEDICATED_LEADER, Redirect, ResourceProbe, WorkerId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::coalescing;
 use crate::crash_note::CrashNoteWriter;
 use crate::outbox::Outbox;
-use crate::server::Inbound;
+use crate::server::{Inbound, Server};
 use crate::threads::{CleanupTask, EventSender, WorkerThreads, send_event};
 
 /// Messages are handled in batches, which lets the control plane batch its own messages. The limit keeps a flood of
@@ -101,10 +101,12 @@ impl Driver {
     pub async fn run(
         mut self,
         mut events: mpsc::UnboundedReceiver<Box<ControlEvent>>,
+        server: &'static Server,
         mut inbound: mpsc::Receiver<Box<Inbound>>,
     ) -> ExitReason {
         let mut timer = std::pin::pin!(sleep_until(self.started));
         let mut full_since = None;
+        let mut was_dedicated = false;
         loop {
             while let Ok(event) = events.try_recv() {
                 self.handle(*event);
@@ -126,6 +128,11 @@ impl Driver {
                     return exit_reason;
                 }
             }
+            let is_dedicated = self.control.workers_led() >= MIN_WORKERS_FOR_DEDICATED_LEADER;
+            if is_dedicated && !was_dedicated {
+                server.make_room_to_lead();
+            }
+            was_dedicated = is_dedicated;
             coalescing::set_worker_count(self.control.workers_led());
             let due = self.started + self.control.poll_timeout();
             if due <= Instant::now() {
@@ -151,7 +158,7 @@ impl Driver {
 
     fn take(&mut self, call: Inbound) {
         match call {
-            Inbound::Peer(message, _room) => self.handle(ControlEvent::Message(message)),
+            Inbound::Peer(frame) => frame.deliver(|message| self.handle(ControlEvent::Message(message))),
             Inbound::Probe(reply_to) => drop(reply_to.send(self.control.not_ready_reason())),
             Inbound::Client(request, reply_to) => {
                 self.call_ids += 1;

@@ -265,7 +265,7 @@ async fn serve(
         listener.serve_within_limits(dialer, limiter_for, move |incoming| server.admit(incoming)),
     );
     tokio::select! {
-        exit_reason = driver.run(received_events, inbound) => {
+        exit_reason = driver.run(received_events, server, inbound) => {
             tokio::time::sleep(SHUTDOWN_FLUSH_DELAY).await;
             Ok(exit_reason)
         }

@@ -8,7 +8,9 @@
 //! [`WorkerBudget::frames`]. A request that would not fit there once decoded borrows a slot's memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_consensus::MAX_CONSENSUS_MESSAGE_BYTES;
 use tidewater_control::ControlMessage;
 use tidewater_control::protocol::{ClientReply, ClientRequest, MAX_MESSAGE_BYTES};
@@ -23,7 +25,7 @@ use tidewater_sys::process;
 use tidewater_types::format::{self, FormatError, decode_untrusted};
 use tidewater_types::{ByteCount, Failure, Member, WorkerId};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, mpsc, oneshot};
 
 use crate::export::ExportService;
 
@@ -36,6 +38,9 @@ const REQUEST_GROWTH: usize = 8;
 /// A larger frame is rare, so a small worker can afford to unmap its code to make room for one.
 const HUGE_FRAME_BYTES: usize = 256 << 10;
 
+/// A cancelled task ends well within this time. An export is not cancelled, and must not hold up a new leader.
+const EXECUTOR_STOP_TIMEOUT: Duration = Duration::from_millis(200);
+
 // A snapshot holds the catalog's tables, the open jobs' plans, and under 1 MiB of other state.
 const _: () = assert!(
     WorkerBudget::MAX_CATALOG_SIZE.0 + WorkerBudget::CLIENT_FRAMES.0 + (1 << 20)
@@ -44,11 +49,28 @@ const _: () = assert!(
 
 #[allow(clippy::large_enum_variant, reason = "it is boxed in the queue")]
 pub(crate) enum Inbound {
-    /// A peer's message, and the memory reservation that lasts until the driver has handled it.
-    Peer(ControlMessage, SemaphorePermit<'static>),
+    Peer(PeerFrame),
     Client(ClientRequest, oneshot::Sender<ClientReply>),
     /// A health check. The reply is the reason why this worker is not ready, if there is one.
     Probe(oneshot::Sender<Option<&'static str>>),
+}
+
+/// A peer's message. It waits in its encoded form, because that is the size which it has reserved. Decoded, a report of
+/// runs takes four times as much, and every worker sends those to a new leader at once.
+pub(crate) struct PeerFrame {
+    bytes: Bytes,
+    malformed: Arc<Notify>,
+    _memory: SemaphorePermit<'static>,
+}
+
+impl PeerFrame {
+    /// Passes the message to `handle`, and then ends the reservation. A malformed one closes its connection.
+    pub fn deliver(self, handle: impl FnOnce(ControlMessage)) {
+        match ControlMessage::decode(self.bytes) {
+            Ok(message) => handle(message),
+            Err(_) => self.malformed.notify_one(),
+        }
+    }
 }
 
 pub(crate) struct Server {
@@ -112,6 +134,16 @@ impl Server {
         self.inbound.clone()
     }
 
+    /// Stops the executors of a worker that has begun to lead a large cluster, and so will get no tasks. The reports of all
+    /// the other workers need that memory, so large frames wait until it is free.
+    pub fn make_room_to_lead(&'static self) {
+        let held = self.frame_memory.try_acquire_many(self.frame_memory.available_permits() as u32);
+        tokio::spawn(async move {
+            drop(tokio::time::timeout(EXECUTOR_STOP_TIMEOUT, self.executors.stop_executors()).await);
+            drop(held);
+        });
+    }
+
     pub fn limiter_for(&self, service: Service, peer: WorkerId) -> &ConnectionLimiter {
         match service {
             Service::Control if peer.is_elastic() => &self.elastic_peer_limiter,
@@ -136,15 +168,27 @@ impl Server {
     }
 
     async fn serve_peer(&'static self, mut connection: Connection) -> Result<(), NetError> {
+        let malformed = Arc::new(Notify::new());
+        tokio::select! {
+            biased;
+            outcome = self.queue_frames(&mut connection, &malformed) => outcome,
+            () = malformed.notified() => Err(net_error(FormatError::Malformed.into())),
+        }
+    }
+
+    async fn queue_frames(
+        &'static self,
+        connection: &mut Connection,
+        malformed: &Arc<Notify>,
+    ) -> Result<(), NetError> {
         while let Some(size) =
             connection.next_length(MAX_CONSENSUS_MESSAGE_BYTES.min(self.frame_memory_bytes)).await?
         {
             let frame_memory = connection.reserve_memory(&self.frame_memory, size).await?;
             self.make_room_for(size);
-            let frame = connection.receive_reserved(size, &[&self.frame_memory]).await?;
-            let call =
-                ControlMessage::decode(frame).map(|message| Box::new(Inbound::Peer(message, frame_memory)));
-            let _ = self.inbound.send(call.map_err(|error| net_error(error.into()))?).await;
+            let bytes = connection.receive_reserved(size, &[&self.frame_memory]).await?;
+            let frame = PeerFrame { bytes, malformed: malformed.clone(), _memory: frame_memory };
+            let _ = self.inbound.send(Box::new(Inbound::Peer(frame))).await;
         }
         Ok(())
     }

@@ -127,6 +127,11 @@ impl ExecutorPool {
         self.shuffle.drop_job(job);
     }
 
+    /// Stops every executor as soon as it has no task, and waits until all have stopped.
+    pub async fn stop_executors(&self) {
+        drop(self.slot_memory.claim(self.memory.slots).await);
+    }
+
     pub fn shuffle(&self) -> &ShuffleService {
         &self.shuffle
     }
