@@ -6,6 +6,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +19,10 @@ use crate::Partitioning;
 /// present.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Coverage {
-    /// Sorted half-open intervals that never touch, so that equal sets compare as equal.
+    /// Sorted half-open intervals that never touch, so that equal sets compare as equal. They are shared, because
+    /// the leader gives each batch's coverage to a task of every worker.
     #[serde(with = "delta_coded")]
-    spans: Vec<(u32, u32)>,
+    spans: Arc<[(u32, u32)]>,
     /// Sorted parts of pieces. No two are adjacent, and none is a whole piece.
     partial: Box<[PartialPiece]>,
 }
@@ -36,6 +38,8 @@ struct PartialPiece {
 
 /// Serializes each span as its distance from the previous span and its length, which usually take one byte each.
 mod delta_coded {
+    use std::sync::Arc;
+
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serializer};
 
@@ -46,7 +50,7 @@ mod delta_coded {
         serializer.collect_seq(spans.iter().map(delta))
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(u32, u32)>, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[(u32, u32)]>, D::Error> {
         let mut spans = Vec::<(u32, u32)>::deserialize(deserializer)?;
         let mut previous_end = 0u32;
         for span in &mut spans {
@@ -57,7 +61,7 @@ mod delta_coded {
             *span = decoded.ok_or_else(|| D::Error::custom("a coverage has an invalid span"))?;
             previous_end = span.1;
         }
-        Ok(spans)
+        Ok(spans.into())
     }
 }
 
@@ -78,7 +82,7 @@ impl Coverage {
     }
 
     pub fn span(pieces: Range<u32>) -> Self {
-        let spans = if pieces.is_empty() { vec![] } else { vec![(pieces.start, pieces.end)] };
+        let spans = if pieces.is_empty() { Arc::default() } else { [(pieces.start, pieces.end)].into() };
         Self { spans, ..Self::default() }
     }
 
@@ -88,7 +92,7 @@ impl Coverage {
             return Self::one(piece);
         }
         let partial = PartialPiece { piece, partitioning, start: buckets.start, end: buckets.end };
-        Self { spans: Vec::new(), partial: [partial].into() }
+        Self { spans: Arc::default(), partial: [partial].into() }
     }
 
     /// Returns the union of sets that must be disjoint. Buckets from two different partitionings of a piece may
@@ -126,7 +130,7 @@ impl Coverage {
                 _ => spans.push((start, end)),
             }
         }
-        Ok(Self { spans, ..Self::default() })
+        Ok(Self { spans: spans.into(), ..Self::default() })
     }
 
     /// Returns the number of whole pieces. [`Coverage::contains`] and [`Coverage::iter`] also ignore partial
