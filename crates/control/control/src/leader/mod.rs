@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use tidewater_consensus::ReadId;
 
-use tidewater_types::{TaskError, WorkerId};
+use tidewater_types::{MIN_WORKERS_FOR_DEDICATED_LEADER, Resource, TaskError, WorkerId};
 
 use self::healing::Healing;
 use self::jobs::JobManager;
@@ -338,7 +338,12 @@ impl Leader {
         self.jobs.sync_slow_workers(cx, &self.sessions);
         let sessions = &self.sessions;
         let has_bad_link = sessions.congestion.is_giving_way() || sessions.is_own_link_unreliable(cx);
-        if sessions.slow.get(cx.me).is_some() || has_bad_link {
+        // A leader without tasks has a slow link only through the other workers of its machine, which its own messages slow
+        // down. Those messages would follow the leadership to any other machine.
+        let has_tasks = cx.worker_count() < MIN_WORKERS_FOR_DEDICATED_LEADER;
+        let is_slow =
+            sessions.slow.get(cx.me).is_some_and(|it| has_tasks || it.metric.resource() != Resource::Link);
+        if is_slow || has_bad_link {
             let is_eligible = |id| {
                 sessions.is_active_voter(id)
                     && sessions.slow.get(id).is_none()
