@@ -1,4 +1,4 @@
-//! Excluding the workers that the caller has detected as slow.
+//! Excluding the workers that the caller has detected as slow, and the owners that are [`Laggards`].
 //!
 //! A slow worker is [`WorkerState::Excluded`]. Its runs are recomputed only if that is expected to be faster than
 //! fetching what is still needed of them. The comparison is repeated, because a later loss can make more of them needed.
@@ -13,6 +13,7 @@ use crate::execution::Execution;
 use crate::graph::TaskState;
 use crate::ids::{TaskId, WorkerIdx};
 use crate::job::JobInfo;
+use crate::reduce_side::Laggards;
 use crate::workers::WorkerState;
 use crate::{lineage, speculation, transitions};
 
@@ -23,9 +24,12 @@ const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 /// Map tasks are recomputed by the workers that have replicas of their input, which are about this many.
 const MAX_RECOMPUTING_WORKERS: usize = 8;
 
-/// The excluded slow workers, each with the time of its next cost comparison.
 #[derive(Debug, Default)]
-pub struct SlowExclusions(BTreeMap<WorkerIdx, Duration>);
+pub struct SlowExclusions {
+    /// Each with the time of its next cost comparison.
+    excluded: BTreeMap<WorkerIdx, Duration>,
+    laggards: Laggards,
+}
 
 impl SlowExclusions {
     /// Excludes the workers that are slow now, and reinstates those that have recovered.
@@ -37,31 +41,36 @@ impl SlowExclusions {
         slow: &[(WorkerId, Slowdown)],
         now: Duration,
     ) {
-        if slow.is_empty() && self.0.is_empty() {
+        let workers = &execution.workers;
+        // Without its tasks, a laggard is taken to serve its runs fast enough.
+        let laggards = self.laggards.review(execution, now).map(|worker| (worker, u64::MAX));
+        let detected =
+            slow.iter().filter_map(|&(id, it)| Some((workers.find(id)?, it.serving_bytes_per_second)));
+        let mut slow = BTreeMap::from_iter(laggards);
+        slow.extend(detected);
+        if slow.is_empty() && self.excluded.is_empty() {
             return;
         }
-        let workers = &execution.workers;
-        let mut slow: BTreeMap<WorkerIdx, Slowdown> =
-            slow.iter().filter_map(|&(id, slowdown)| Some((workers.find(id)?, slowdown))).collect();
         slow.retain(|&worker, _| workers[worker].state().serves_runs());
         let is_healthy = |worker: &WorkerIdx| {
             let state = workers[*worker].state();
-            let has_recovered = state == WorkerState::Excluded && self.0.contains_key(worker);
+            let has_recovered = state == WorkerState::Excluded && self.excluded.contains_key(worker);
             (state.takes_tasks() || has_recovered) && !slow.contains_key(worker)
         };
         if workers.all().filter(is_healthy).count() < MIN_HEALTHY_WORKERS {
             slow.clear();
         }
-        let recovered: Vec<_> = self.0.extract_if(.., |worker, _| !slow.contains_key(worker)).collect();
+        let recovered: Vec<_> =
+            self.excluded.extract_if(.., |worker, _| !slow.contains_key(worker)).collect();
         for (worker, _) in recovered {
             if execution.workers[worker].state() == WorkerState::Excluded {
                 transitions::reinstate(execution, worker, exclusions.is_excluded(worker), now);
             }
         }
-        for (worker, slowdown) in slow {
-            self.0.entry(worker).or_insert(now);
+        for (worker, serving_bytes_per_second) in slow {
+            self.excluded.entry(worker).or_insert(now);
             transitions::restrict(execution, worker, WorkerState::Excluded, now);
-            self.recompute_runs_if_faster(job, execution, worker, slowdown.serving_bytes_per_second, now);
+            self.recompute_runs_if_faster(job, execution, worker, serving_bytes_per_second, now);
         }
     }
 
@@ -73,10 +82,10 @@ impl SlowExclusions {
         bytes_per_second: u64,
         now: Duration,
     ) {
-        if !execution.has_started || !execution.holds_runs(worker) || now < self.0[&worker] {
+        if !execution.has_started || !execution.holds_runs(worker) || now < self.excluded[&worker] {
             return;
         }
-        self.0.insert(worker, now + COMPARISON_INTERVAL);
+        self.excluded.insert(worker, now + COMPARISON_INTERVAL);
         let costs = RecomputeCosts::of(job, execution, worker);
         if costs.unread_bytes > costs.recomputing.as_secs_f64() * bytes_per_second as f64 {
             // The runs are not dropped, so that their readers keep their progress until they are redirected.

@@ -3,12 +3,14 @@
 //! Its merge level is a grid with a single row. Each worker *owns* one part: it runs that part's merges, so
 //! the part's reduce tasks find their input on its own disk. Work that leaves its owner crosses the network
 //! twice, so it cannot be evened out afterwards. The parts are instead sized by their owners' speeds, just before
-//! the first merge. The merged runs name their ranges, so a new leader learns the sizes from them.
+//! the first merge. The merged runs name their ranges, so a new leader learns the sizes from them. An owner that
+//! then falls far behind [loses its part](laggards).
 //!
 //! The workers are also divided into *source sets*, and a batch takes runs from one set only. A merge therefore
 //! asks few sources for much each, and a lost source holds up only its own set's batches.
 
 mod bounds;
+mod laggards;
 mod sizing;
 
 use std::cmp::Reverse;
@@ -16,6 +18,7 @@ use std::collections::BTreeMap;
 
 use tidewater_types::{Exchange, HashRanges};
 
+pub use self::laggards::Laggards;
 pub use self::sizing::PartSizer;
 use crate::containers::splitmix64;
 use crate::graph::{MemberQueue, QueueKind, StageShape, StageState, TaskGraph};

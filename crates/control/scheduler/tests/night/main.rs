@@ -223,3 +223,38 @@ fn a_few_machines_at_a_fifth_of_the_speed_do_not_hold_up_the_others() {
         assert!(slowdown < limit, "{slowdown} with {} source sets", night.source_sets);
     }
 }
+
+/// The plan of 800 workers on separate machines, which has one wave.
+fn one_wave(seed: u64) -> NightModel {
+    NightModel { source_sets: 22, ranges: [20.0, 0.6], batches: [22, 2], ..NightModel::as_planned(800, seed) }
+}
+
+/// If those machines kept their parts, the night would take more than twice as long.
+#[test]
+fn owners_that_slow_down_after_the_map_lose_their_parts() {
+    let night = NightModel { workers: 200, ..one_wave(0) };
+    let clean = night.run(None);
+    assert_eq!(clean.report.stages[2].received_bytes, ByteCount(0), "a clean night moves no part");
+    let slowed = NightModel { weak: (4, 0.3), weak_from_s: 7.0, ..night }.run(None);
+    assert!(slowed.seconds < 1.5 * clean.seconds, "{} s against {}", slowed.seconds, clean.seconds);
+}
+
+#[test]
+#[ignore = "prints a table, and checks nothing"]
+fn table_of_late_slowdowns() {
+    println!("(weak workers, their speed) from | seconds | the end of each stage");
+    let cases = [
+        ((0, 1.0), 0.0),
+        ((12, 0.35), 0.0),
+        ((12, 0.35), 7.0),
+        ((12, 0.35), 20.0),
+        ((12, 0.5), 7.0),
+        ((12, 0.25), 7.0),
+        ((60, 0.4), 7.0),
+    ];
+    for (weak, weak_from_s) in cases {
+        let night = NightModel { weak, weak_from_s, ..one_wave(0) }.run(None);
+        let ends = Vec::from_iter(night.report.stages.iter().map(|stage| stage.ended_s));
+        println!("{weak:4?} {weak_from_s:2} | {:5.1} | {ends:.1?}", night.seconds);
+    }
+}

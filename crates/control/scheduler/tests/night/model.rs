@@ -63,6 +63,8 @@ pub struct NightModel {
     pub spread: f64,
     /// How many machines are weak, and how fast their processors are.
     pub weak: (usize, f64),
+    /// When they become weak.
+    pub weak_from_s: f64,
     /// If above 0, the first exchange is a reduce-side merge with this many source sets.
     pub source_sets: u32,
     pub is_splittable: bool,
@@ -156,6 +158,7 @@ impl NightModel {
             batches: [16, 3],
             spread: 2.0,
             weak: (0, 1.0),
+            weak_from_s: 0.0,
             source_sets: 0,
             is_splittable: false,
             has_external_input: false,
@@ -198,6 +201,9 @@ impl NightModel {
             for (&victim, &loss) in victims.iter().cycle().zip(losses) {
                 cluster.advance_loss(victim, loss, step);
             }
+            if cluster.now.as_secs_f64() >= self.weak_from_s {
+                cluster.machines[..self.weak.0].iter_mut().for_each(|machine| machine.speed = self.weak.1);
+            }
             cluster.end_copies();
             // Reports arrive a step late, so a worker with nothing queued idles for a round trip.
             for (worker, SimAttempt { task, oversize, stats, .. }) in
@@ -211,6 +217,7 @@ impl NightModel {
                 cluster.request_tasks(worker);
             }
             if step % STEPS_PER_TICK == 0 {
+                cluster.scheduler.set_slow_workers(&[], cluster.now);
                 cluster.scheduler.tick(cluster.now);
                 progress.push(cluster.scheduler.progress());
             }
@@ -254,10 +261,8 @@ impl NightModel {
         });
         let plan = Arc::new(plan(input, exchanges.collect()));
         let slowest = 2.0 / (1.0 + self.spread);
-        let machine = |at| {
-            let speed = random.random_range(slowest..=2.0 - slowest);
-            Machine { speed: if at < self.weak.0 { self.weak.1 } else { speed }, ..Machine::default() }
-        };
+        let machine =
+            |_| Machine { speed: random.random_range(slowest..=2.0 - slowest), ..Machine::default() };
         Cluster {
             scheduler: JobScheduler::new(JobId(self.seed), 1, plan.clone(), &members, Duration::ZERO),
             machines: (0..members.len()).map(machine).collect(),
