@@ -43,8 +43,6 @@ const MAX_MOVES_TO_FAST_WORKER: usize = 256;
 /// A search for a target fails if the pass has already filled the workers that could take the file. It then visits
 /// every worker, so a pass stops after this many failures.
 const MAX_FAILED_SEARCHES: usize = 64;
-/// Replicas leave at least this much of a disk free for the log and for runs.
-pub(super) const DISK_RESERVE: ByteCount = ByteCount::mib(16);
 
 pub(super) struct Repair {
     has_changed: bool,

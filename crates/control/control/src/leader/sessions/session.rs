@@ -9,9 +9,11 @@ use tidewater_types::{AttemptId, ByteCount, FileId, JobId, WorkerId};
 
 use super::congestion::Lateness;
 use crate::channel::Channel;
-use crate::leader::repair::DISK_RESERVE;
 use crate::message::{SessionId, ShutdownUrgency, WorkerCommand, WorkerResources};
 use crate::repeated_sources::RepeatedSources;
+
+/// Replicas leave at least this much of a disk free for the log and for runs.
+const DISK_RESERVE: ByteCount = ByteCount::mib(16);
 
 pub(in crate::leader) struct Session {
     pub session_id: SessionId,
