@@ -1,7 +1,8 @@
 //! Tests of workers that die, pause, join and leave.
 
+use tidewater_control::ControlEvent;
 use tidewater_control::protocol::{ClientReply, ClientRequest, WorkerLiveness};
-use tidewater_types::{JobState, TaskDescription, WorkerId};
+use tidewater_types::{JobState, TaskDescription, Utilization, WorkerId, WorkerLoad};
 
 use crate::client::plan;
 use crate::cluster::{Disk, MS, SECOND, TestCluster};
@@ -662,4 +663,26 @@ fn expected_failure_no_live_worker_is_declared_dead_if_one_leader_after_another_
     }
     assert_eq!(changes, 3);
     assert!(!cluster.deaths.is_empty());
+}
+
+#[test]
+fn a_leader_without_tasks_gives_way_for_a_slow_disk_but_not_for_a_slow_link() {
+    let gives_way = |workers: usize, load: fn(Utilization) -> WorkerLoad| {
+        let mut cluster = TestCluster::with_containers(workers, Some(1));
+        let leader = cluster.leader().unwrap();
+        for _ in 0..16 {
+            for index in 0..workers {
+                let rate = if index == leader { 100 } else { 1000 };
+                let usage = Utilization { busy_percent: 100, rate: Some(rate), throughput: rate };
+                cluster.inject(index, ControlEvent::Load(load(usage)));
+                cluster.inject(index, ControlEvent::ProbeEnded { rate });
+            }
+            cluster.run_for(500 * MS);
+        }
+        cluster.leader() != Some(leader)
+    };
+    let link = |inbound| WorkerLoad { inbound, ..WorkerLoad::default() };
+    assert!(gives_way(9, link));
+    assert!(!gives_way(64, link));
+    assert!(gives_way(64, |disk| WorkerLoad { disk, ..WorkerLoad::default() }));
 }
