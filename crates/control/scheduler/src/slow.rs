@@ -28,7 +28,7 @@ const MAX_RECOMPUTING_WORKERS: usize = 8;
 pub struct SlowExclusions {
     /// Each with the time of its next cost comparison.
     excluded: BTreeMap<WorkerIdx, Duration>,
-    laggards: Laggards,
+    pub laggards: Laggards,
 }
 
 impl SlowExclusions {
@@ -41,9 +41,10 @@ impl SlowExclusions {
         slow: &[(WorkerId, Slowdown)],
         now: Duration,
     ) {
+        self.laggards.review(execution, now);
         let workers = &execution.workers;
         // Without its tasks, a laggard is taken to serve its runs fast enough.
-        let laggards = self.laggards.review(execution, now).map(|worker| (worker, u64::MAX));
+        let laggards = self.laggards.iter().map(|worker| (worker, u64::MAX));
         let detected =
             slow.iter().filter_map(|&(id, it)| Some((workers.find(id)?, it.serving_bytes_per_second)));
         let mut slow = BTreeMap::from_iter(laggards);

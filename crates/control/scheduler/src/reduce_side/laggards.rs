@@ -43,7 +43,11 @@ struct Progress {
 
 impl Laggards {
     /// Returns the owners that must get no tasks.
-    pub fn review(&mut self, execution: &Execution, now: Duration) -> impl Iterator<Item = WorkerIdx> {
+    pub fn iter(&self) -> impl Iterator<Item = WorkerIdx> {
+        self.excluded_until.keys().copied()
+    }
+
+    pub fn review(&mut self, execution: &Execution, now: Duration) {
         let graph = &execution.graph;
         if execution.has_started && now >= self.next_review {
             self.next_review = now + REVIEW_INTERVAL;
@@ -58,7 +62,6 @@ impl Laggards {
                 }
             }
         }
-        self.excluded_until.keys().copied()
     }
 
     fn compare_owners(&mut self, execution: &Execution, stage: usize, now: Duration) {

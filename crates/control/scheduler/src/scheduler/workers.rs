@@ -121,6 +121,11 @@ impl JobScheduler {
         }
     }
 
+    /// Returns the workers that get no tasks for now, because they fell far behind in a reduce-side merge.
+    pub fn laggards(&self) -> impl Iterator<Item = WorkerId> {
+        self.slow.laggards.iter().map(|worker| self.execution.workers[worker].id)
+    }
+
     /// Sets the complete list of the workers that are known to be slower than most.
     pub fn set_weak_workers(&mut self, weak: impl IntoIterator<Item = (WorkerId, Weakness)>) {
         let Execution { workers, speeds, .. } = &mut self.execution;

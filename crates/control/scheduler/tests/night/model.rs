@@ -97,6 +97,8 @@ pub struct NightResult {
     pub progress_error: f64,
     /// The mean time for which a worker had a task.
     pub busy_s: f64,
+    /// The owners that had lost their parts by the end.
+    pub laggards: usize,
 }
 
 /// A run's rows, which are spread evenly over so many ranges, and its hot rows, which are all in range 0.
@@ -234,6 +236,7 @@ impl NightModel {
             seconds: cluster.now.as_secs_f64(),
             report: cluster.scheduler.report(),
             progress_error,
+            laggards: cluster.scheduler.laggards().count(),
             busy_s: cluster.busy_s / f64::from(self.workers),
         }
     }

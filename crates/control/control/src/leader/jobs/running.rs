@@ -45,6 +45,7 @@ pub(super) struct RunningJob {
     pub earlier_timeline: Timeline,
     pub share: Share,
     pub slow_workers: Vec<SlowWorkerReport>,
+    laggards: Vec<WorkerId>,
     pub crowding: Crowding,
     /// The time that the job has lost because other jobs had slots that its tasks were ready for.
     pub time_behind_others: Duration,
@@ -75,6 +76,7 @@ impl RunningJob {
             earlier_counts: AttemptCounts::default(),
             earlier_timeline: Timeline::default(),
             slow_workers: Vec::new(),
+            laggards: Vec::new(),
             crowding: Crowding::default(),
             time_behind_others: Duration::ZERO,
         };
@@ -86,6 +88,10 @@ impl RunningJob {
     pub fn sync_slow_workers(&mut self, cx: &ControlContext, sessions: &Sessions, age_s: f64) {
         let slow: Vec<_> = sessions.slow.iter().collect();
         self.schedule.set_slow_workers(&slow, cx.uptime);
+        let earlier = std::mem::replace(&mut self.laggards, self.schedule.laggards().collect());
+        for worker in self.laggards.iter().filter(|worker| !earlier.contains(worker)) {
+            tracing::info!(%worker, "is far behind in a shuffle, so the others take its part");
+        }
         for (worker, slowness) in slow {
             let id = worker.to_string();
             let is_new = self.slow_workers.iter().all(|known| known.id != id);
