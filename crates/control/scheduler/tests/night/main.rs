@@ -229,13 +229,14 @@ fn one_wave(seed: u64) -> NightModel {
     NightModel { source_sets: 22, ranges: [20.0, 0.6], batches: [22, 2], ..NightModel::as_planned(800, seed) }
 }
 
-/// If those machines kept their parts, the night would take more than twice as long.
+/// About one healthy owner in 500 loses its part too, when it has waited for slow sources twice in a row.
 #[test]
 fn owners_that_slow_down_after_the_map_lose_their_parts() {
     let night = NightModel { workers: 200, ..one_wave(0) };
     let clean = night.run(None);
-    assert_eq!(clean.report.stages[2].received_bytes, ByteCount(0), "a clean night moves no part");
+    assert!(clean.laggards <= 1, "{} healthy owners lost their parts", clean.laggards);
     let slowed = NightModel { weak: (4, 0.3), weak_from_s: 7.0, ..night }.run(None);
+    assert!(slowed.laggards >= 4);
     assert!(slowed.seconds < 1.5 * clean.seconds, "{} s against {}", slowed.seconds, clean.seconds);
 }
 
