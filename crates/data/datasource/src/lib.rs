@@ -15,7 +15,6 @@
 mod allowed_paths;
 
 mod deletes;
-mod extremes;
 mod file_stamp;
 mod listing;
 mod merge;

@@ -17,7 +17,6 @@ use tidewater_types::{
 };
 
 use crate::deletes::DeleteFilter;
-use crate::extremes::Extremes;
 use crate::partition_columns;
 use crate::read_ahead::{DownloadMemory, ReadAhead, Slice, UpcomingObjects};
 use crate::stored_list::read_split;
@@ -149,13 +148,6 @@ impl SplitScan {
         self
     }
 
-    /// Says that it does not matter how often a row occurs, and that of these columns only the least and the greatest value
-    /// matter. If a file has no other wanted column, the scan may then return the bounds of its row groups as rows.
-    pub fn with_only_extremes_of(mut self, columns: Vec<bool>) -> Self {
-        self.slices.needs_only_extremes = Some(columns);
-        self
-    }
-
     /// The number of row groups that have been pruned so far.
     pub fn pruned_row_groups(&self) -> u64 {
         self.slices.pruned_row_groups
@@ -223,7 +215,6 @@ pub(crate) struct SliceSequence {
     partition_values: Vec<Option<ArrayRef>>,
     pruning: Option<Box<PruningFn<'static>>>,
     pruned_row_groups: u64,
-    needs_only_extremes: Option<Vec<bool>>,
     /// The physical types of the last batch.
     physical: SchemaRef,
     budget: ScanMemory,
@@ -253,7 +244,6 @@ impl SliceSequence {
             partition_values: Vec::new(),
             pruning: None,
             pruned_row_groups: 0,
-            needs_only_extremes: None,
             physical: Arc::new(Schema::empty()),
             logical: columns,
             budget,
@@ -329,15 +319,6 @@ impl SliceSequence {
         opened.footer_index = self.footer_index.take();
         self.apply_folder_defaults(file, &mut opened)?;
         let in_file = self.columns_in_file();
-        if deletes.is_none()
-            && extremes_suffice(self.needs_only_extremes.as_deref(), &self.partition_values)
-            && let Some(extremes) =
-                Extremes::read(opened.clone(), bytes, &in_file, &self.options, &self.budget)?
-        {
-            self.pruned_row_groups += extremes.row_groups;
-            self.next_footer = self.request_next_footer(open);
-            return Ok(Box::new(extremes));
-        }
         let pruning = self.pruning.as_ref().map(|pruning| {
             |bounds: Vec<Option<ArrayRef>>| {
                 pruning(&interleave(&self.partition_values, bounds, |value| Some(value.clone())))
@@ -438,11 +419,6 @@ impl SliceSequence {
                 }
             });
             let columns = without_partition_columns(&self.logical, &values);
-            if extremes_suffice(self.needs_only_extremes.as_deref(), &values)
-                && Extremes::read(opened.clone(), bytes, &columns, &self.options, &self.budget)?.is_some()
-            {
-                return Ok(Vec::new());
-            }
             let pruning = pruning.as_ref().map(|it| it as _);
             Ok(ParquetSlice::open(opened.clone(), bytes, &columns, &self.options, pruning, &self.budget)?
                 .first_ranges())
@@ -464,11 +440,6 @@ impl SliceSequence {
         RecordBatch::try_new_with_options(self.physical.clone(), arrays, &options)
             .map_err(|error| Failure::internal(format!("a scan made a bad batch: {error}")).into())
     }
-}
-
-fn extremes_suffice(needs_only_extremes: Option<&[bool]>, partition_values: &[Option<ArrayRef>]) -> bool {
-    needs_only_extremes
-        .is_some_and(|columns| columns.iter().zip(partition_values).all(|(&it, value)| it || value.is_some()))
 }
 
 fn without_partition_columns<T>(columns: &Schema, partition_values: &[Option<T>]) -> SchemaRef {

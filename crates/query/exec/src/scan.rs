@@ -33,9 +33,6 @@ impl TableScan<'_> {
         if attempt.job.budget_beside_broadcasts().is_exhausted_by(budget.input) {
             scan = scan.with_small_batches();
         }
-        if let Some(columns) = self.columns_for_extremes() {
-            scan = scan.with_only_extremes_of(columns);
-        }
         let Some(keys) = pipeline.key_conditions(&branch.operators) else {
             return scan.with_pruning(Box::new(|_| false));
         };
@@ -98,21 +95,6 @@ impl TableScan<'_> {
         stats.pruned_row_groups = scan.pruned_row_groups();
         read_ahead.replace(scan.into_read_ahead().map(|it| (self.attempt.task.stage, it)));
         Ok(())
-    }
-
-    /// If the rows go only to `min` and `max`, says for each column whether those are all that read it, and read it as it is.
-    fn columns_for_extremes(&self) -> Option<Vec<bool>> {
-        let (query, _) = self.aggregation.filter(|_| self.branch.operators.is_empty())?;
-        let computed = query.arguments.iter().filter(|it| !matches!(it.scalar, ScalarExpr::Column(_)));
-        let mut has_other_use = vec![false; self.branch.columns.len()];
-        query
-            .filter
-            .iter()
-            .chain(&query.keys)
-            .chain(computed)
-            .for_each(|it| it.scalar.mark_columns(&mut has_other_use));
-        let are_extremes = query.aggregates.iter().all(|it| matches!(it.function.name(), "min" | "max"));
-        are_extremes.then(|| has_other_use.iter().map(|it| !it).collect())
     }
 
     /// The filter may come after scalar subqueries, whose values are known by now.

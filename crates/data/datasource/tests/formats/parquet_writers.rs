@@ -144,30 +144,6 @@ fn bounds_that_cannot_be_relied_on_are_not_used() {
 }
 
 #[test]
-fn only_exact_and_reliable_bounds_stand_for_a_row_groups_extremes() {
-    let (_folder, path) = scratch();
-    let scanned = |column: usize| {
-        let source = resolve_table(path.to_str().unwrap()).unwrap();
-        let input = build_input(&source, ByteCount(WHOLE_FILE), &PathOpener).unwrap();
-        let columns = source.schema.project(&[column]).unwrap().into();
-        let scan =
-            scan(&input, InputSplits::new(&input).get(&input, 0), columns, MEMORY, Arc::new(PathOpener));
-        scan.with_only_extremes_of(vec![true]).next().unwrap().unwrap().column(0).clone()
-    };
-    write(&path, &two_columns(), plain());
-    assert_eq!(*scanned(0), Int64Array::from(vec![0, 399]));
-    assert_eq!(scanned(1).len(), 400);
-
-    let loose = ValueStatistics::new(Some(0), Some(1000), None, Some(0), false).with_max_is_exact(false);
-    edit_row_groups(&path, |groups| {
-        set_statistics(&mut groups[0].columns_mut()[0], Statistics::Int64(loose))
-    });
-    assert_eq!(scanned(0).len(), 400);
-    write(&path, &two_columns(), plain().set_created_by("Polars".into()));
-    assert_eq!(scanned(0).len(), 400);
-}
-
-#[test]
 fn later_splits_find_their_row_groups_among_thousands_in_any_order() {
     let (_folder, path) = scratch();
     let rows =

@@ -11,8 +11,8 @@
 //! - Bounds are not used for types with no defined sort order, nor for decimals of varying length, which
 //!   even current writers compare as unsigned bytes.
 //! - Bounds leave NaN out, and NaN is the greatest float here. It is assumed, unless it was counted.
-//! - A string's bound may have been truncated, so it is never taken for a value, unless the two are equal and
-//!   neither is marked as inexact. A number's bounds count only if neither is marked so.
+//! - A bound may have been truncated, so it is never taken for a value, unless the two are equal and
+//!   neither is marked as inexact.
 
 use std::sync::Arc;
 
@@ -86,9 +86,7 @@ impl Statistics {
             _ => return None,
         };
         // Equal bounds that were truncated cannot enclose the longer value that they came from.
-        if !leaf.has_sort_order
-            || (self.has_inexact_bound && (min_value == max_value || logical.is_primitive()))
-        {
+        if !leaf.has_sort_order || (min_value == max_value && self.has_inexact_bound) {
             return None;
         }
         let bounds = self.decode_bounds([min_value, max_value], leaf, &stored_type(logical))?;

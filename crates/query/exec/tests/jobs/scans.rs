@@ -81,19 +81,11 @@ fn a_bound_from_a_false_sample_fails_the_job() {
     assert!(error.to_string().contains("lacks rows that its sample had"), "{error}");
 }
 
+/// A true bound need not be a value of its row group.
 #[test]
-fn extremes_come_from_statistics_unless_anything_else_needs_the_rows() {
-    let table = write(&log());
-    let last = (ROWS - 1) / 7;
-    for (sql, expected, is_pruned) in [
-        ("SELECT min(k), max(k), max(v) FROM log", vec![0, last, 10_006], true),
-        ("SELECT max(k), count(*) FROM log", vec![last, ROWS], false),
-        ("SELECT max(k % 1000) FROM log", vec![999], false),
-        ("SELECT min(v) FROM log WHERE v > 5000", vec![5001], false),
-        ("SELECT count(*) FROM (SELECT v, max(v) FROM log GROUP BY v)", vec![10_007], false),
-    ] {
-        assert_eq!(query(sql, &table), (vec![expected.into_iter().map(Some).collect()], is_pruned), "{sql}");
-    }
+fn extremes_come_from_rows_and_not_from_statistics() {
+    let expected = vec![vec![Some(0), Some((ROWS - 1) / 7), Some(10_006)]];
+    assert_eq!(query("SELECT min(k), max(k), max(v) FROM log", &write(&log())), (expected, false));
 }
 
 #[test]
