@@ -87,6 +87,7 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
 
 fn summarize(kind: StatementKind, query: &Option<ast::Query>) -> Result<StatementSummary> {
     let mut finder = TableFinder::search(query)?;
+    let read_tables = finder.tables.len();
     if let StatementKind::Insert { name, .. } | StatementKind::Change { name, .. } = &kind {
         finder.add(name);
     }
@@ -94,6 +95,7 @@ fn summarize(kind: StatementKind, query: &Option<ast::Query>) -> Result<Statemen
         explain: ExplainMode::No,
         kind,
         paths: finder.references.iter().filter_map(|(name, _)| as_path(name).cloned()).collect(),
+        lists_unread_target: finder.tables.len() > read_tables,
         tables: finder.tables,
         calls: crate::expand::calls(query).into_iter().map(|(name, _)| name).collect(),
         is_temporary: false,

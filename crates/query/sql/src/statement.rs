@@ -14,6 +14,8 @@ pub struct StatementSummary {
     pub kind: StatementKind,
     /// The tables that it reads, each once and spelled as in the statement.
     pub tables: Vec<String>,
+    /// Whether the table that it changes is among those only for its columns, as in a plain INSERT.
+    pub lists_unread_target: bool,
     /// Those of the tables whose names are paths in single quotes.
     pub paths: Vec<String>,
     /// The functions that it calls and that can only be macros.

@@ -62,6 +62,11 @@ fn a_request_changes_a_table_once() {
 }
 
 #[test]
+fn concurrent_inserts_that_read_their_table_take_turns() {
+    check_case("inserts_that_read_their_table");
+}
+
+#[test]
 fn a_commit_counts_once_whatever_happens_on_its_way_to_the_catalog() {
     check_case("interrupted_commits");
 }

@@ -7,6 +7,7 @@ import http.server
 import json
 import os
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import deltalake
@@ -114,6 +115,23 @@ def request_ids():
         os.remove("late.parquet")
         table.run(merge, *flags(3), says="nothing new runs")
         assert table.rows() == [(1, 11), (2, 1)], table.kind
+
+
+def inserts_that_read_their_table():
+    catalog = start_catalog()
+    for table in [Table(kind, "t", catalog) for kind in KINDS]:
+        table.run("CREATE TABLE t (k BIGINT)")
+        for sql, count in [
+            ("INSERT INTO t SELECT i FROM range(3) g(i) WHERE i NOT IN (SELECT k FROM t)", 3),
+            ("INSERT INTO T SELECT count(*) FROM t", 7),
+            ("INSERT INTO t VALUES ((SELECT max(k) + 1 FROM t))", 11),
+        ]:
+            requests = [[sql, "--request-id", f"{table.kind} {count} {number}"] for number in range(4)]
+            for says in ["", "nothing new runs"]:
+                with ThreadPoolExecutor(len(requests)) as pool:
+                    for done in [pool.submit(table.run, *request, says=says) for request in requests]:
+                        done.result()
+                assert sorted(table.rows()) == [(k,) for k in range(count)], (table.kind, sql)
 
 
 def interrupted_commits():

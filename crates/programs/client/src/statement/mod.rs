@@ -185,6 +185,8 @@ impl CheckedQuery {
         {
             target.version = Some(version);
         }
+        // Only as jobs do swaps take turns.
+        self.needs_job |= self.swapped_snapshot().is_some();
         listing.sort();
         listing.dedup();
         self.bind_to(listing).await
@@ -196,6 +198,15 @@ impl CheckedQuery {
             return None;
         };
         self.tables[self.summary.tables.iter().position(|table| table == name)?].snapshot()
+    }
+
+    /// The cluster table that it both reads and writes. Its commit is then a swap, so that it cannot miss the rows of another such statement.
+    fn swapped_snapshot(&self) -> Option<&TableSnapshot> {
+        let table = self.changed_snapshot()?;
+        let spellings =
+            self.tables.iter().filter_map(QueryTable::snapshot).filter(|it| it.name == table.name);
+        let is_read = spellings.count() > usize::from(self.summary.lists_unread_target);
+        (is_read || matches!(self.kind(), StatementKind::Change { .. })).then_some(table)
     }
 
     async fn bind_to(&mut self, listing: Vec<String>) -> Result<()> {
@@ -234,7 +245,7 @@ impl CheckedQuery {
             destination.table = Some(target.name.clone());
             destination.mode = target.save_mode(self.kind());
         }
-        if let (StatementKind::Change { .. }, Some(table)) = (self.kind(), self.changed_snapshot()) {
+        if let Some(table) = self.swapped_snapshot() {
             destination.mode = SaveMode::Swap(table.state());
         }
         // Two spellings of a name open the table twice, and the earlier state is the one that must still hold.

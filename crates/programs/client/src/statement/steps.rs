@@ -15,8 +15,8 @@ use crate::{Client, JobOptions, PreparedJob, Result, TableSnapshot, small_query}
 
 /// How often a statement starts again because the holders of an intermediate result were lost.
 const MAX_RESTARTS: u32 = 2;
-/// How often a change starts again because another was faster.
-const MAX_CONFLICTS: u32 = 20;
+/// How often a change starts again because another was faster. The last of a crowd loses once to each of the others.
+const MAX_CONFLICTS: u32 = 200;
 
 pub enum QueryStep {
     /// The caller runs this job, and passes its id to [`CheckedQuery::add_result`].
