@@ -8,7 +8,7 @@ use datafusion_sql::sqlparser::parser::Parser;
 use datafusion_sql::sqlparser::tokenizer::Token;
 use tidewater_types::{Definition, NameAction, NameChange, ObjectKind, TEMPORARY_PREFIX};
 
-use crate::expand::{is_built_in, parameter_uses};
+use crate::expand::{is_callable_as_macro, parameter_uses};
 use crate::parse::{parse_query, refuse, schema_of, syntax_error, table_name};
 use crate::statement::StatementKind;
 use crate::text::Offsets;
@@ -94,9 +94,11 @@ impl Reader<'_> {
                 let check = parse_query(&text)?;
                 (Definition::View(text), Some(check))
             }
-            ObjectKind::Macro if is_built_in(&name) => return plan_err!("{name} is a built-in function"),
             ObjectKind::Macro => {
                 let parameters = Vec::from_iter(self.list()?.iter().map(|it| it.value.to_lowercase()));
+                if !is_callable_as_macro(&name, parameters.len()) {
+                    return plan_err!("{name} is a built-in function or a keyword");
+                }
                 let body = self.rest_after_as()?;
                 parameter_uses(&parameters, &body)?;
                 (Definition::Macro { parameters, body }, None)

@@ -7,6 +7,7 @@ use std::ops::{ControlFlow, Range};
 
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Spanned, Visit};
+use datafusion_sql::sqlparser::keywords::ALL_KEYWORDS;
 use datafusion_sql::sqlparser::tokenizer::{Span, Token};
 use tidewater_types::{Definition, Failure};
 
@@ -172,8 +173,20 @@ pub(crate) fn calls(syntax: &impl Visit) -> Vec<(String, ast::Function)> {
     calls
 }
 
-pub(crate) fn is_built_in(name: &str) -> bool {
+/// Whether a call would reach a macro of this name. The parser has rules of its own for many, such as `struct` and `not`.
+pub(crate) fn is_callable_as_macro(name: &str, parameters: usize) -> bool {
+    let name = name.to_lowercase();
+    if !ALL_KEYWORDS.contains(&name.to_uppercase().as_str()) {
+        return !is_built_in(&name);
+    }
+    let call = format!("{name}({})", vec!["x"; parameters].join(", "));
+    crate::parse::parse_query(&format!("SELECT {call} GROUP BY {call}"))
+        .is_ok_and(|query| calls(&query).len() == 2)
+}
+
+fn is_built_in(name: &str) -> bool {
     crate::ScalarFunction::named(name).is_some()
+        || matches!(name, "rollup" | "cube")
         || crate::context::is_aggregate_name(name)
         || crate::bind::is_generator_name(name)
         || datafusion_functions_window::all_default_window_functions().iter().any(|it| it.name() == name)
