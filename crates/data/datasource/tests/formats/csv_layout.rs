@@ -50,13 +50,14 @@ fn a_title_or_a_total_needs_an_option() {
 
 #[test]
 fn a_total_after_the_sample_needs_an_option_too() {
-    let rows = "Oslo,1\nTotal,1\nBergen,1\n".repeat(20);
+    let rows = "Oslo,1\ntotal,1\nBergen,1\n".repeat(20);
     let file = |last: &str, options: &str| {
         table(&[("a.csv", format!("depot,kg\n{rows}{last}").as_bytes())], &format!("#sample_rows=3{options}"))
     };
     check_refused(&file("Total,60\n\n", "").1, &["line 62", "totals=skip"]);
     for split_size in [1, 7, 1 << 20] {
         assert!(crate::batches(&file("Total,60", "").1, split_size).is_err());
+        assert!(crate::batches(&file("Total,60\nBodø,1", "").1, split_size).is_err());
         assert_eq!(read(&file("", "").1, split_size).num_rows(), 60);
         assert_eq!(read(&file("Total,60", "&totals=keep").1, split_size).num_rows(), 61);
         assert_eq!(read(&table(&[("a.csv", b"depot,kg\r\nTotal,1\r\n")], "").1, split_size).num_rows(), 1);
@@ -65,7 +66,7 @@ fn a_total_after_the_sample_needs_an_option_too() {
 
 #[test]
 fn the_totals_of_groups_are_not_taken_for_rows() {
-    for subtotal in ["Subtotal,9,1", "Subtotal Oslo,9,1", "Total,9,"] {
+    for subtotal in ["Subtotal,9,1", "Subtotal Oslo,9,1", "Total,9,", "total,9,", "Total,9,1", "SUMME:,9,1"] {
         check_needs(&format!("depot,kg,n\nOslo,9,1\n{subtotal}\nBergen,25,2\n"), "totals=skip");
     }
     let files = [("a.csv", &b"depot,kg\nOslo,9\nOslo Total,9\nBergen,25\nBergen Total,25\n"[..])];

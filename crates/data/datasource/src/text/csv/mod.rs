@@ -171,7 +171,8 @@ impl CsvRows {
             }
             (RowPolicy::Skip, Some(_)) => return Ok(false),
             (_, Some(Label::Subtotal)) => return Err(SEEMS_A_TOTAL.into()),
-            (_, Some(Label::Total)) if has_gaps() => return Err(SEEMS_A_TOTAL.into()),
+            (_, Some(Label::Total)) if self.has_rows => return Err(SEEMS_A_TOTAL.into()),
+            (_, Some(Label::Total | Label::Word)) if has_gaps() => return Err(SEEMS_A_TOTAL.into()),
             _ => {}
         }
         if fields != self.width {

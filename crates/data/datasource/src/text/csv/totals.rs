@@ -15,6 +15,8 @@ pub(super) enum Label {
     Subtotal,
     /// `Total`, which may also be a name or a category.
     Total,
+    /// `total` or `sum`, which any list of words has.
+    Word,
     /// `Oslo Total`, or the name `Total Logistics`.
     Qualified,
 }
@@ -28,7 +30,7 @@ impl Label {
         if ends.clone().any(|word| SUBTOTALS.iter().any(|it| it.as_bytes() == word)) {
             Some(Self::Subtotal)
         } else if is_total(label) {
-            Some(Self::Total)
+            Some(if label[0].is_ascii_lowercase() { Self::Word } else { Self::Total })
         } else {
             ends.into_iter().any(is_total).then_some(Self::Qualified)
         }
