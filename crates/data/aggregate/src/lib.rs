@@ -34,6 +34,7 @@ mod value_text;
 pub use combiner::{Combiner, TableSizeHints};
 pub use distinct::{DistinctCounter, SeenPairs};
 pub use function::ParameterType;
+pub use function::bitmap::bitmap_count;
 pub use function::moving::MovingAggregate;
 pub use function::registry::{AggregateExpr, AggregateFunctionRef, DistinctEffect};
 pub use grouping::{EncodedInput, Grouping, InputEncoder, RecordKind};

@@ -43,7 +43,7 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
         octet_length repeat replace rtrim starts_with to_hex upper;
     unicode: character_length find_in_set left lpad reverse right rpad strpos substr translate;
     spark_array: slice;
-    spark_bitmap: bitmap_bit_position bitmap_bucket_number bitmap_count;
+    spark_bitmap: bitmap_bit_position bitmap_bucket_number;
     spark_datetime: last_day;
     spark_hash: crc32 sha1 sha2;
     spark_map: map_from_arrays map_from_entries;

@@ -1,10 +1,10 @@
 //! Spark's bitmaps, each of which is an exact set of up to 32,768 neighbouring integers.
 //!
-//! Spark's take 4 KiB however few bits are set. Those of `sparse_bitmap_agg` are the entries of their words, in order.
-//! Users store both, so neither may change.
+//! Spark's take 4 KiB however few bits are set. `sparse_bitmap_agg` gives [`SPARSE_TAG`] and the positions in order, if that is
+//! shorter. Every function takes both forms. Users store them, so neither may change.
 //!
 //! A state is small while it can be, and its first byte gives its form. A *sparse* one lists
-//! the words that are not zero, and then unused entries. A *dense* one is a bitmap. See `journal/month-to-date.md`.
+//! its positions in order, and then unused entries. A *dense* one is a bitmap. See `journal/month-to-date.md`.
 
 use std::sync::Arc;
 
@@ -21,17 +21,18 @@ use crate::state::{Argument, CompleteGroups, Derived, Input, State};
 
 static OF_POSITIONS: Derived = Derived { data_type: DataType::Binary, compute: of_positions };
 static OF_BITMAPS: Derived = Derived { data_type: DataType::Binary, compute: of_bitmaps };
-static OF_SPARSE: Derived = Derived { data_type: DataType::Binary, compute: of_sparse_bitmaps };
 static UNION: Opaque = Opaque { merge, max_bytes: 1 + BITMAP_BYTES, is_idempotent: true };
 
 const BITMAP_BYTES: usize = 4096;
 const SPARSE: u8 = 0;
 const DENSE: u8 = 1;
-const MAX_ENTRIES: usize = 64;
-const ENTRY_BYTES: usize = 10;
+const MAX_ENTRIES: usize = 1024;
+const UNUSED: Entry = [u8::MAX; 2];
+/// It gives a sparse bitmap an odd length, which none of Spark's has. No text starts with it.
+const SPARSE_TAG: &[u8] = b"\xffTWB1";
 
-/// The index of 64 bits in a bitmap, and those bits. An unused entry has none set.
-type Word = (u16, u64);
+/// A position, with its low byte first.
+type Entry = [u8; 2];
 
 pub enum Bitmap {
     Construct,
@@ -44,8 +45,7 @@ impl Bitmap {
     fn input(&self) -> Input {
         Input::Derived(match self {
             Self::Construct | Self::ConstructSparse => &OF_POSITIONS,
-            Self::Or => &OF_BITMAPS,
-            Self::CountSparse => &OF_SPARSE,
+            Self::Or | Self::CountSparse => &OF_BITMAPS,
         })
     }
 }
@@ -82,16 +82,20 @@ impl AggregateFunction for Bitmap {
 
     fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
         let states = groups.opaque(self.input(), &UNION);
-        let count = |state| sorted_words(state).iter().map(|word| i64::from(word.1.count_ones())).sum();
-        let entries = |state| Vec::from_iter(sorted_words(state).into_iter().flat_map(entry_of));
         match self {
-            Self::CountSparse => return Ok(Arc::new(Int64Array::from_iter_values(states.map(count)))),
-            Self::ConstructSparse => return Ok(Arc::new(BinaryArray::from_iter_values(states.map(entries)))),
+            Self::CountSparse => {
+                return Ok(Arc::new(Int64Array::from_iter_values(states.map(|it| Set::of_state(it).count()))));
+            }
+            Self::ConstructSparse => {
+                return Ok(Arc::new(BinaryArray::from_iter_values(
+                    states.map(|it| Set::of_state(it).to_shortest()),
+                )));
+            }
             Self::Construct | Self::Or => {}
         }
         let mut bitmaps = vec![0; groups.groups * BITMAP_BYTES];
         for (bitmap, state) in bitmaps.chunks_mut(BITMAP_BYTES).zip(states) {
-            set_bits(bitmap, state);
+            Set::of_state(state).add_to(bitmap);
         }
         let offsets = OffsetBuffer::from_repeated_length(BITMAP_BYTES, groups.groups);
         Ok(Arc::new(BinaryArray::new(offsets, bitmaps.into(), None)))
@@ -102,7 +106,8 @@ fn of_positions(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
     // A number of any type that is out of range is still so as a DOUBLE.
     let positions =
         cast(arguments[0].array, &DataType::Float64).map_err(|error| Failure::internal(error.to_string()))?;
-    let mut states = BinaryBuilder::with_capacity(positions.len(), (1 + ENTRY_BYTES) * positions.len());
+    let mut states =
+        BinaryBuilder::with_capacity(positions.len(), (1 + size_of::<Entry>()) * positions.len());
     for position in positions.as_primitive::<Float64Type>() {
         if let Some(position) = position.filter(|it| !(0.0..8.0 * BITMAP_BYTES as f64).contains(it)) {
             return Err(Failure::data(format!(
@@ -110,9 +115,8 @@ fn of_positions(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
             )));
         }
         states.append_option(position.map(|position| {
-            let mut state = [SPARSE; 1 + ENTRY_BYTES];
-            state[1..].copy_from_slice(&entry_of((position as u16 / 64, 1 << (position as u16 % 64))));
-            state
+            let [low, high] = (position as u16).to_le_bytes();
+            [SPARSE, low, high]
         }));
     }
     Ok(Arc::new(states.finish()))
@@ -121,100 +125,170 @@ fn of_positions(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
 /// As in Spark, the bytes beyond a bitmap's size are ignored.
 fn of_bitmaps(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
     let (bitmaps, nulls) = (ordinal::strings(arguments[0].array), ordinal::nulls(arguments[0].array));
-    let state = |row| {
-        let bitmap = bitmaps.value(row);
-        let bitmap = &bitmap[..bitmap.len().min(BITMAP_BYTES)];
-        let mut sparse = vec![SPARSE];
-        sparse.extend(words_of_bitmap(bitmap).flat_map(entry_of));
-        if sparse.len() / ENTRY_BYTES <= MAX_ENTRIES { sparse } else { [&[DENSE], bitmap].concat() }
-    };
-    let states =
-        (0..bitmaps.len()).map(|row| nulls.as_ref().is_none_or(|it| it.is_valid(row)).then(|| state(row)));
-    Ok(Arc::new(BinaryArray::from_iter(states)))
-}
-
-fn of_sparse_bitmaps(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
-    let (bitmaps, nulls) = (ordinal::strings(arguments[0].array), ordinal::nulls(arguments[0].array));
-    let mut states = BinaryBuilder::new();
+    let mut states = BinaryBuilder::with_capacity(bitmaps.len(), 0);
+    let mut state = Vec::new();
     for row in 0..bitmaps.len() {
-        let is_valid = nulls.as_ref().is_none_or(|it| it.is_valid(row));
-        let mut state = [&[SPARSE][..], if is_valid { bitmaps.value(row) } else { &[] }].concat();
-        let entries = words(&state).filter(|word| usize::from(word.0) < BITMAP_BYTES / 8).count();
-        if state.len() != 1 + entries * ENTRY_BYTES || !words(&state).is_sorted_by(|one, next| one.0 < next.0)
-        {
-            return Err(Failure::data("sparse_bitmap_or_count takes only the results of sparse_bitmap_agg"));
+        if nulls.as_ref().is_some_and(|it| it.is_null(row)) {
+            states.append_null();
+            continue;
         }
-        if entries > MAX_ENTRIES {
-            let sparse = std::mem::replace(&mut state, [&[DENSE][..], &[0; BITMAP_BYTES]].concat());
-            set_bits(&mut state[1..], &sparse);
+        state.clear();
+        match Set::of_bitmap(bitmaps.value(row)) {
+            Set::Dense(bytes) if Set::Dense(bytes).count() > MAX_ENTRIES as i64 => {
+                state.push(DENSE);
+                state.extend_from_slice(&bytes[..bytes.len().min(BITMAP_BYTES)]);
+            }
+            set => {
+                state.push(SPARSE);
+                set.list_in(&mut state);
+            }
         }
-        states.append_option(is_valid.then_some(state));
+        states.append_value(&state);
     }
     Ok(Arc::new(states.finish()))
 }
 
-fn words_of_bitmap(bitmap: &[u8]) -> impl Iterator<Item = Word> {
+/// Returns the number of positions in a bitmap of either form.
+pub fn bitmap_count(bitmap: &[u8]) -> i64 {
+    Set::of_bitmap(bitmap).count()
+}
+
+/// The positions of a bitmap or of a state.
+#[derive(Clone, Copy)]
+enum Set<'a> {
+    Sparse(&'a [Entry]),
+    Dense(&'a [u8]),
+}
+
+impl<'a> Set<'a> {
+    /// As in Spark, any other bytes are a bitmap too.
+    fn of_bitmap(bitmap: &'a [u8]) -> Self {
+        let are_valid = |entries: &[Entry]| {
+            let pairs = entries.iter().zip(entries.iter().skip(1));
+            pairs.fold(true, |ascend, (one, next)| ascend & (position_of(one) < position_of(next)))
+                && entries.last().is_none_or(|last| usize::from(position_of(last)) < 8 * BITMAP_BYTES)
+        };
+        match bitmap.strip_prefix(SPARSE_TAG).map(<[u8]>::as_chunks) {
+            Some((entries, [])) if are_valid(entries) => Self::Sparse(entries),
+            _ => Self::Dense(bitmap),
+        }
+    }
+
+    fn of_state(state: &'a [u8]) -> Self {
+        match state {
+            [] => Self::Sparse(&[]),
+            [DENSE, bytes @ ..] => Self::Dense(bytes),
+            [_, bytes @ ..] => match bytes.as_chunks().0 {
+                entries @ [.., UNUSED] => {
+                    Self::Sparse(&entries[..entries.partition_point(|&it| it != UNUSED)])
+                }
+                entries => Self::Sparse(entries),
+            },
+        }
+    }
+
+    fn count(self) -> i64 {
+        match self {
+            Self::Sparse(entries) => entries.len() as i64,
+            Self::Dense(bytes) => words(bytes).map(|word| i64::from(word.count_ones())).sum(),
+        }
+    }
+
+    fn list_in(self, list: &mut Vec<u8>) {
+        match self {
+            Self::Sparse(entries) => list.extend_from_slice(entries.as_flattened()),
+            Self::Dense(bytes) => {
+                for (first, mut word) in (0..8 * BITMAP_BYTES as u16).step_by(64).zip(words(bytes)) {
+                    while word != 0 {
+                        list.extend((first + word.trailing_zeros() as u16).to_le_bytes());
+                        word &= word - 1;
+                    }
+                }
+            }
+        }
+    }
+
+    fn add_to(self, bitmap: &mut [u8]) {
+        match self {
+            Self::Sparse(entries) => {
+                entries.iter().map(position_of).for_each(|it| bitmap[usize::from(it / 8)] |= 1 << (it % 8))
+            }
+            Self::Dense(bytes) => bitmap.iter_mut().zip(bytes).for_each(|(held, byte)| *held |= byte),
+        }
+    }
+
+    fn to_shortest(self) -> Vec<u8> {
+        let sparse_bytes = SPARSE_TAG.len() + self.count() as usize * size_of::<Entry>();
+        let mut bitmap = Vec::with_capacity(sparse_bytes.min(BITMAP_BYTES));
+        if sparse_bytes < BITMAP_BYTES {
+            bitmap.extend_from_slice(SPARSE_TAG);
+            self.list_in(&mut bitmap);
+        } else {
+            bitmap.resize(BITMAP_BYTES, 0);
+            self.add_to(&mut bitmap);
+        }
+        bitmap
+    }
+}
+
+fn position_of(entry: &Entry) -> u16 {
+    u16::from_le_bytes(*entry)
+}
+
+fn words(bitmap: &[u8]) -> impl Iterator<Item = u64> {
     let (whole, rest) = bitmap.as_chunks();
     let last = rest.iter().rfold(0, |bits, &byte| bits << 8 | u64::from(byte));
-    (0..).zip(whole.iter().map(|&bits| u64::from_le_bytes(bits)).chain([last])).filter(|word| word.1 != 0)
-}
-
-fn sorted_words(state: &[u8]) -> Vec<Word> {
-    let mut words = match state {
-        [] => Vec::new(),
-        [DENSE, bitmap @ ..] => words_of_bitmap(bitmap).collect(),
-        _ => words(state).collect(),
-    };
-    words.sort_unstable();
-    words
-}
-
-fn entry_of((index, bits): Word) -> [u8; ENTRY_BYTES] {
-    *(u128::from(index) << 64 | u128::from(bits)).to_le_bytes().first_chunk().expect("an entry is shorter")
-}
-
-fn word_of(&[bits @ .., low, high]: &[u8; ENTRY_BYTES]) -> Word {
-    (u16::from_le_bytes([low, high]), u64::from_le_bytes(bits))
-}
-
-fn words(sparse: &[u8]) -> impl Iterator<Item = Word> {
-    sparse[1..].as_chunks().0.iter().map(word_of).take_while(|word| word.1 != 0)
-}
-
-/// Returns whether there was room.
-fn try_insert(sparse: &mut [u8], (index, bits): Word) -> bool {
-    let has_room = |(held, bits): Word| held == index || bits == 0;
-    let entry = sparse[1..].as_chunks_mut().0.iter_mut().find(|entry| has_room(word_of(entry)));
-    entry.map(|entry| *entry = entry_of((index, bits | word_of(entry).1))).is_some()
-}
-
-fn set_bits(bitmap: &mut [u8], state: &[u8]) {
-    let or =
-        |held: &mut [u8], bytes: &[u8]| held.iter_mut().zip(bytes).for_each(|(held, byte)| *held |= byte);
-    match state {
-        [] => {}
-        [DENSE, bytes @ ..] => or(bitmap, bytes),
-        _ => words(state)
-            .for_each(|(index, bits)| or(&mut bitmap[8 * usize::from(index)..][..8], &bits.to_le_bytes())),
-    }
+    whole.iter().map(|&bits| u64::from_le_bytes(bits)).chain([last])
 }
 
 fn merge(held: &mut [u8], other: &[u8], replacement: &mut Vec<u8>) {
+    let other = Set::of_state(other);
     if held.len() > BITMAP_BYTES {
-        return set_bits(&mut held[1..], other);
+        return other.add_to(&mut held[1..]);
     }
-    if [held[0], other[0]] == [SPARSE; 2] {
-        let left_over = words(other).filter(|&word| !try_insert(held, word)).count();
-        let entries = (held.len() / ENTRY_BYTES + left_over).next_power_of_two();
-        if left_over == 0 {
-            return;
-        } else if entries <= MAX_ENTRIES {
-            replacement.extend_from_slice(held);
-            replacement.resize(1 + entries * ENTRY_BYTES, 0);
-            return words(other).for_each(|word| _ = try_insert(replacement, word));
+    if let (SPARSE, Set::Sparse(&[entry])) = (held[0], other)
+        && try_insert(held[1..].as_chunks_mut().0, entry)
+    {
+        return;
+    }
+    if let (Set::Sparse(left), Set::Sparse(right)) = (Set::of_state(held), other) {
+        replacement.resize(1 + size_of_val(left) + size_of_val(right), SPARSE);
+        let entries = unite(left, right, replacement[1..].as_chunks_mut().0);
+        if entries <= MAX_ENTRIES {
+            // The heap does not reuse a state's old place, so each new one has room to grow.
+            replacement.truncate(1 + entries * size_of::<Entry>());
+            let grown = 1 + entries.next_power_of_two() * size_of::<Entry>();
+            return replacement
+                .resize(if replacement.len() <= held.len() { held.len() } else { grown }, UNUSED[0]);
         }
+        replacement.clear();
     }
     replacement.push(DENSE);
     replacement.resize(1 + BITMAP_BYTES, 0);
-    [held, other].iter().for_each(|state| set_bits(&mut replacement[1..], state));
+    [Set::of_state(held), other].iter().for_each(|set| set.add_to(&mut replacement[1..]));
+}
+
+/// Returns whether there was room.
+fn try_insert(entries: &mut [Entry], entry: Entry) -> bool {
+    let Err(at) = entries.binary_search_by_key(&position_of(&entry), position_of) else { return true };
+    let has_room = entries.last() == Some(&UNUSED);
+    if has_room {
+        entries.copy_within(at..entries.len() - 1, at + 1);
+        entries[at] = entry;
+    }
+    has_room
+}
+
+/// Returns how many entries of `union` it has filled.
+fn unite(mut left: &[Entry], mut right: &[Entry], union: &mut [Entry]) -> usize {
+    let mut filled = 0;
+    while let (Some(one), Some(other)) = (left.first().map(position_of), right.first().map(position_of)) {
+        union[filled] = one.min(other).to_le_bytes();
+        filled += 1;
+        left = &left[usize::from(one <= other)..];
+        right = &right[usize::from(other <= one)..];
+    }
+    let rest = if left.is_empty() { right } else { left };
+    union[filled..][..rest.len()].copy_from_slice(rest);
+    filled + rest.len()
 }

@@ -15,7 +15,7 @@
 
 mod approx_count_distinct;
 mod arg_extreme;
-mod bitmap;
+pub mod bitmap;
 mod boolean;
 pub mod collect;
 mod count;

@@ -97,6 +97,7 @@ pub const REGEXP_SPLIT: Kernel =
     Kernel::of_rows("regexp_split", 5, |_| list_of(DataType::Utf8), regex::kernels::split);
 pub const REGEXP_EXTRACT_ALL: Kernel =
     Kernel::of_rows("regexp_extract_all", 5, |_| list_of(DataType::Utf8), regex::kernels::extract_all);
+const BITMAP_COUNT: Kernel = Kernel::of_arrays("bitmap_count", 1, |_| DataType::Int64, numbers::bitmap_count);
 const HASH: Kernel = Kernel::of_arrays("hash", ANY_NUMBER, |_| DataType::Int32, hash::murmur3);
 pub const INTERVAL_OF: Kernel = Kernel::of_arrays(
     "interval_of",
@@ -156,6 +157,7 @@ const ALL: &[Kernel] = &[
     REGEXP_SPLIT,
     REGEXP_EXTRACT_ALL,
     HASH,
+    BITMAP_COUNT,
 ];
 
 /// In place of a number of operands: one or more.

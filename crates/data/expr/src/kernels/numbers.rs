@@ -163,3 +163,11 @@ pub fn in_calendar(operands: &[ArrayRef]) -> Result<ArrayRef> {
     }
     Ok(times.clone())
 }
+
+pub fn bitmap_count(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let bitmaps = convert(&operands[0], &DataType::Binary)?;
+    Ok(Arc::new(PrimitiveArray::<Int64Type>::from_unary(
+        bitmaps.as_binary::<i32>(),
+        tidewater_aggregate::bitmap_count,
+    )))
+}

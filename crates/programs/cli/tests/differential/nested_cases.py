@@ -101,8 +101,14 @@ SELECT s, mode(least(id, 9)), count(*) FROM t GROUP BY ROLLUP (s)
 SELECT * FROM (SELECT n, s, d FROM t) PIVOT (count(*) FOR n IN (0, 1, 2))
 """
 
+POSITIONS = "WITH p AS (SELECT size, i % 7 AS part, i * i % 32749 AS n FROM (VALUES (1), (70), (1025), (2045), (2046), (40000)) v(size), range(40000) g(i) WHERE i < size)"
 # Ours, and what it means in DuckDB.
 EQUIVALENTS = [
+    (
+        f"""{POSITIONS} SELECT size, sum(bitmap_count(sparse))::BIGINT, bitmap_count(bitmap_or_agg(sparse)), sparse_bitmap_or_count(if(part < 3, sparse, dense))
+        FROM (SELECT size, part, sparse_bitmap_agg(n) AS sparse, bitmap_construct_agg(n) AS dense FROM p GROUP BY size, ROLLUP (part)) GROUP BY size""",
+        f"{POSITIONS} SELECT size, count(DISTINCT n) + count(DISTINCT (part, n)), count(DISTINCT n), count(DISTINCT n) FROM p GROUP BY size",
+    ),
     (
         "SELECT s, sparse_bitmap_or_count(b) FROM (SELECT s, sparse_bitmap_agg(id * 99) b FROM t GROUP BY ROLLUP (s, n)) GROUP BY s",
         "SELECT s, if(s IS NULL, 300, count(*)) FROM t GROUP BY s",
@@ -132,7 +138,7 @@ FAILURES = [
     ("get_json_object(doc, '$.b[*]')", 2, "wildcard"),
     ("assert_true(id < 9, 'too many')", 1, "too many"),
     ("bitmap_construct_agg(n)", 1, "has no position -1"),
-    ("sparse_bitmap_or_count(CAST(s AS BINARY))", 1, "only the results of"),
+    ("bitmap_count(n)", 2, "bitmap_count"),
     ("element_at(a, 9)", 1, "has no element 9"),
     ("map(n, 1, n, 2)", 1, "key"),
     ("doc ->> 'a'", 1, "is not JSON"),

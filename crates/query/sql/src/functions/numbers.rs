@@ -228,3 +228,10 @@ pub(super) fn trunc(call: Call) -> Result<TypedExpr> {
     let midnight = argument(call.args[0].clone(), Date)?.cast(&crate::rules::TIMESTAMP)?;
     TypedExpr::call("date_trunc", vec![TypedExpr::constant(unit)?, midnight])?.cast(&DataType::Date32)
 }
+
+pub(super) fn bitmap_count(call: Call) -> Result<TypedExpr> {
+    match &call.types()[..] {
+        [bitmap] if bitmap.is_binary() || bitmap.is_null() => call.by_kernel(),
+        _ => call.mismatch(),
+    }
+}

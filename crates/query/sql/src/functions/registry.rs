@@ -119,7 +119,7 @@ const NUMBERS: &[ScalarFunction] = &[
     spark(&["width_bucket"]).taking(&[Double, Double, Double, Integer]).lowered(numbers::width_bucket),
     spark(&["bitmap_bucket_number"]).taking(&[Integer]),
     spark(&["bitmap_bit_position"]).taking(&[Integer]),
-    spark(&["bitmap_count"]),
+    spark(&["bitmap_count"]).lowered(numbers::bitmap_count),
     spark(&["hash"]).lowered(numbers::hash),
     unlisted(&["integer_divide"]).lowered(numbers::integer_divide),
     unlisted(&["long_literal"]).lowered(numbers::long_literal),
