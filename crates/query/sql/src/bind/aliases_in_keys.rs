@@ -7,9 +7,10 @@ use datafusion_common::{Result, plan_err};
 use datafusion_sql::sqlparser::ast;
 
 use super::constant_keys::WrittenKeys;
-use super::expr::{ExprBinder, find_node};
+use super::expr::ExprBinder;
 use super::hidden_aliases::{erase, has_subquery, larger_keys, occurrences, over_groups};
 use super::scope::is_same_name;
+use super::search::find_node;
 
 /// Checks the clauses that are evaluated after grouping, as they are written.
 pub fn refuse_in(

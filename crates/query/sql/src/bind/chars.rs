@@ -7,9 +7,10 @@ use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::Parser;
 use tidewater_types::CharColumn;
 
-use super::expr::{ExprBinder, find_node, is_aggregate};
+use super::expr::ExprBinder;
 use super::rewrite::{call_of, number};
 use super::scope::{OutputColumn, quoted};
+use super::search::{find_node, is_aggregate};
 use crate::context::PADDED;
 
 /// Replaces a bound table by a subquery that has the same columns, with these ones padded.

@@ -8,9 +8,10 @@ use std::ops::ControlFlow;
 use datafusion_common::{Result, plan_err};
 use datafusion_sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 
-use super::expr::{ExprBinder, find_node, is_aggregate, negation_of};
+use super::expr::{ExprBinder, negation_of};
 use super::grouping_sets;
 use super::scope::is_same_name;
+use super::search::{find_node, is_aggregate};
 use super::select::{distinct, without_parentheses};
 use crate::parse::bare_call;
 

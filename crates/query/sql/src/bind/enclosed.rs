@@ -7,9 +7,10 @@ use std::ops::ControlFlow;
 use datafusion_common::Result;
 use datafusion_sql::sqlparser::ast::{self, Visit, VisitMut, Visitor, VisitorMut};
 
-use super::expr::{ExprBinder, is_aggregate};
+use super::expr::ExprBinder;
 use super::rewrite::plain_arguments;
 use super::scope::Scope;
+use super::search::is_aggregate;
 
 /// Removes the enclosure of each operand that cannot be computed from the keys.
 pub fn open_ungrouped(binder: &ExprBinder, keys: &[ast::Expr], syntax: &mut impl VisitMut) -> Result<()> {

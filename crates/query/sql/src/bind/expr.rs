@@ -4,13 +4,14 @@
 
 use std::ops::ControlFlow;
 
-use datafusion_common::{DataFusionError, Result, not_impl_err, plan_err};
-use datafusion_sql::sqlparser::ast::{self, Ident, Visit, VisitMut, Visitor, VisitorMut};
+use datafusion_common::{DataFusionError, Result, plan_err};
+use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
 
 use super::chars::{self, AliasOfConstant};
 use super::rewrite::{self, call_of};
 use super::scope::{Scope, ScopeColumn, is_same_name, quoted};
-use crate::context::{Context, is_aggregate_name};
+use super::search::{find_node, is_aggregate, name_of, refuse_aggregates};
+use crate::context::Context;
 use crate::deferred::Role;
 use crate::parse::{bare_call, control_flow, count_nodes};
 use crate::typed::MAX_NODES;
@@ -284,14 +285,6 @@ impl<'a> ExprBinder<'a> {
     }
 }
 
-fn name_of(call: &ast::Function) -> String {
-    call.name.to_string().to_lowercase()
-}
-
-pub fn is_aggregate(call: &ast::Function) -> bool {
-    call.over.is_none() && is_aggregate_name(&name_of(call))
-}
-
 /// Whether a test with IN, BETWEEN or EXISTS has a NOT of its own, if this is such a test.
 pub fn negation_of(expr: &mut ast::Expr) -> Option<&mut bool> {
     use ast::Expr::{Between, Exists, InList, InSubquery};
@@ -302,44 +295,6 @@ pub fn negation_of(expr: &mut ast::Expr) -> Option<&mut bool> {
         | Exists { negated, .. } => Some(negated),
         _ => None,
     }
-}
-
-/// Finds the first node outside any subquery for which `pick` returns something.
-pub fn find_node<T>(syntax: &impl Visit, pick: impl Fn(&ast::Expr) -> Option<T>) -> Option<T> {
-    struct Finder<F>(F, usize);
-    impl<T, F: Fn(&ast::Expr) -> Option<T>> Visitor for Finder<F> {
-        type Break = T;
-
-        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<T> {
-            self.1 += 1;
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<T> {
-            self.1 -= 1;
-            ControlFlow::Continue(())
-        }
-
-        fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<T> {
-            (self.1 == 0)
-                .then(|| self.0(expr))
-                .flatten()
-                .map_or(ControlFlow::Continue(()), ControlFlow::Break)
-        }
-    }
-    syntax.visit(&mut Finder(pick, 0)).break_value()
-}
-
-/// Returns the name of an aggregate function that is called outside any subquery.
-pub fn find_aggregate(syntax: &impl Visit) -> Option<String> {
-    find_node(syntax, |expr| match expr {
-        ast::Expr::Function(call) if is_aggregate(call) => Some(name_of(call)),
-        _ => None,
-    })
-}
-
-pub fn refuse_aggregates<T: Visit>(syntax: T, clause: &str) -> Result<T> {
-    find_aggregate(&syntax).map_or(Ok(syntax), |name| not_impl_err!("the aggregate {name} inside {clause}"))
 }
 
 struct OperandTaker<'a> {

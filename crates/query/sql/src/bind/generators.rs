@@ -13,9 +13,9 @@ use datafusion_sql::sqlparser::ast::{
 };
 
 use super::Binder;
-use super::expr::find_node;
 use super::rewrite::{boolean, call_of, number};
 use super::scope::{Scope, ScopeColumn, quoted};
+use super::search::find_node;
 use crate::context::{GENERATED_ELEMENT, GENERATED_POSITION, GENERATOR};
 use crate::parse::{control_flow, parse_query};
 

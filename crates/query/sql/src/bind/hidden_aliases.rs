@@ -7,8 +7,9 @@ use std::ops::ControlFlow;
 use datafusion_common::{Result, plan_err};
 use datafusion_sql::sqlparser::ast;
 
-use super::expr::{ExprBinder, find_node, is_aggregate};
+use super::expr::ExprBinder;
 use super::rewrite::plain_arguments;
+use super::search::{find_node, is_aggregate};
 
 /// Checks a condition as it is written.
 pub fn refuse_in(binder: ExprBinder, having: &ast::Expr) -> Result<()> {

@@ -23,6 +23,7 @@ mod outer_aggregates;
 mod pivot;
 mod rewrite;
 mod scope;
+mod search;
 mod select;
 
 use std::cell::RefCell;
@@ -354,7 +355,7 @@ impl Binder<'_> {
             merged.push(ScopeColumn { relation: None, expr, ..left.columns[left_position].clone() });
         }
         if let JoinConstraint::On(condition) = constraint {
-            expr::find_node(&*condition, |node| earlier.hiding(crate::parse::bare_call(node)?))
+            search::find_node(&*condition, |node| earlier.hiding(crate::parse::bare_call(node)?))
                 .map_or(Ok(()), across_comma)?;
             // The tables before a comma hide those of an enclosing query, although the join cannot read them.
             let mut binder: Binder = self.clone();

@@ -10,8 +10,9 @@ use std::ops::ControlFlow;
 use datafusion_common::Result;
 use datafusion_sql::sqlparser::ast;
 
-use super::expr::{ExprBinder, find_node, is_aggregate};
+use super::expr::ExprBinder;
 use super::rewrite::{call_of, number};
+use super::search::{find_node, is_aggregate};
 use crate::names::position_or_push;
 
 pub const OUTER_AGGREGATE: &str = "outer_aggregate";

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use datafusion_common::{Result, not_impl_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Expr, PivotValueSource, SelectItem, SetExpr, TableFactor};
 
-use super::expr::{find_aggregate, find_node, is_aggregate};
 use super::scope::{Scope, is_same_name, quoted};
+use super::search::{find_aggregate, find_node, is_aggregate};
 use crate::parse::parse_query;
 
 pub fn as_subquery(pivot: &TableFactor, input: &Scope) -> Result<TableFactor> {

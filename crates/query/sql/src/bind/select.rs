@@ -12,10 +12,11 @@ use datafusion_sql::sqlparser::ast::{
 use super::chars::AliasOfConstant;
 use super::constant_keys::{WrittenItem, WrittenKeys};
 use super::enclosed::open_ungrouped;
-use super::expr::{ExprBinder, Item, find_aggregate, find_node, refuse_aggregates};
+use super::expr::{ExprBinder, Item};
 use super::grouping_sets;
 use super::rewrite::number;
 use super::scope::{OutputColumn, quoted};
+use super::search::{find_aggregate, find_node, refuse_aggregates};
 use crate::parse::{bare_call, refuse, unqualified_name};
 
 pub struct SelectBinder<'a> {
