@@ -49,6 +49,7 @@ impl fmt::Display for StringLength {
 pub(crate) fn declared_parts(
     name: &str,
     declared: &str,
+    schema: &Schema,
     depth: usize,
 ) -> Option<Vec<(String, Option<usize>)>> {
     const MAX_DEPTH: usize = 64;
@@ -63,10 +64,22 @@ pub(crate) fn declared_parts(
             i64::from(matches!(character, '<' | '(')) - i64::from(matches!(character, '>' | ')'));
         character == ',' && open_brackets == 0
     };
+    let fields = fields.strip_suffix('>').filter(|_| depth < MAX_DEPTH)?.split(ends_field);
+    let fields =
+        fields.map(|it| it.split_once(':').map(|(name, declared)| (name.trim_matches('`'), declared)));
+    let (mut names, types): (Vec<_>, Vec<_>) = fields.collect::<Option<_>>()?;
+    // A renamed field keeps its old name in the declared type, and Spark finds it by its position.
+    if let Ok(DataType::Struct(current)) = schema.field_with_name(name).map(Field::data_type) {
+        let current = Vec::from_iter(current.iter().map(|field| field.name().as_str()));
+        let has_moved =
+            |(old, new): (&&str, &&str)| old != new && (current.contains(old) || names.contains(new));
+        if current.len() == names.len() && !names.iter().zip(&current).any(has_moved) {
+            names = current;
+        }
+    }
     let mut parts = Vec::new();
-    for field in fields.strip_suffix('>').filter(|_| depth < MAX_DEPTH)?.split(ends_field) {
-        let (own_name, declared) = field.split_once(':')?;
-        parts.extend(declared_parts(&format!("{name}.{}", own_name.trim_matches('`')), declared, depth + 1)?);
+    for (own_name, declared) in names.into_iter().zip(types) {
+        parts.extend(declared_parts(&format!("{name}.{own_name}"), declared, schema, depth + 1)?);
     }
     (open_brackets == 0).then_some(parts)
 }

@@ -105,8 +105,8 @@ impl InputTable {
 
     /// Finds the `CHAR`s in the [type](crate::DECLARED_TYPE) that Spark has declared for a top-level column.
     pub fn declare_type(&mut self, column: &str, declared: &str) {
-        let parts = declared_parts(column, declared, 0);
-        // Spark does not update the declared type when a field is renamed or dropped.
+        let parts = declared_parts(column, declared, &self.schema, 0);
+        // Spark does not update the declared type when a field is added, moved or dropped either.
         let is_lost = |(name, length): &(String, Option<usize>)| {
             length.is_some() && self.schema.fields().find(name).is_none()
         };

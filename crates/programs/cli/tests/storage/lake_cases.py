@@ -707,6 +707,8 @@ def a_delta_char_is_padded_as_in_spark():
     check(aliased("c AS k", "GROUP BY c HAVING k = 'a' AND z = 'a'"), "t", [("a", "a  ")])
 
     declare("struct<y:string,renamed:char(3)>")
+    check(grouped.format("t"), "t", groups)
+    declare("struct<renamed:char(3),y:string>")
     refused("SELECT max(st.x) FROM t", "t", "may be a CHAR")
     check("SELECT count(DISTINCT c), max(st.y) FROM t", "t", [(3, "b")])
 
