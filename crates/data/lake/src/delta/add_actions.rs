@@ -14,7 +14,7 @@ use delta_kernel::expressions::ColumnName;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use super::DataFile;
-use super::write::find_column;
+use super::layout::find_column;
 use crate::LakeLayout;
 use crate::written_statistics::{ColumnStatistics, WrittenStatistics, has_bounds};
 

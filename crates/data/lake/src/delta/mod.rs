@@ -1,18 +1,20 @@
 //! Delta Lake tables, through `delta_kernel`. Every call blocks.
 
 mod add_actions;
+mod checkpoint;
 mod committer;
 mod engine;
 mod escaped_listing;
 mod features;
+mod layout;
 mod read;
 mod restricted_store;
 mod statistics;
 mod swap;
 mod write;
 
+pub(crate) use self::layout::delta_type;
 pub(crate) use self::read::open_table;
-pub(crate) use self::write::delta_type;
 pub use self::write::{CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaWriter};
 
 const COLUMN_MAPPING_SETTING: &str = "delta.columnMapping.mode";

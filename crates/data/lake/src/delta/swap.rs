@@ -33,7 +33,7 @@ impl DeltaWriter {
                     "has a DEFAULT for \"{name}\", which is not supported: give every column a value"
                 )));
             } else if intent.operation == AddColumns
-                && super::write::find_column(&intent.columns, name).is_some()
+                && super::layout::find_column(&intent.columns, name).is_some()
             {
                 return Err(self.refuse(&format!("has a column \"{name}\" already")));
             }

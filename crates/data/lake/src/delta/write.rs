@@ -12,13 +12,12 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
-use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
+use arrow::datatypes::{DataType, Schema};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
 use delta_kernel::expressions::Scalar;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
-use delta_kernel::schema::{PrimitiveType, StructField, StructType};
+use delta_kernel::schema::{PrimitiveType, StructField};
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::transaction::create_table::{CreateTableTransaction, create_table};
@@ -26,13 +25,14 @@ use delta_kernel::transaction::data_layout::DataLayout;
 use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation};
 use delta_kernel::{KernelError, KernelResult};
 use tidewater_datasource::AllowedPaths;
-use tidewater_datasource::{DECLARED_TYPE, StoredAs, StringLength};
+use tidewater_datasource::{DECLARED_TYPE, StringLength};
 use tidewater_types::{Failure, FailureKind};
 
 use super::add_actions::NewFiles;
 use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
 use super::features::without_unused_features;
+use super::layout::{find_column, kernel_schema};
 use super::read::{is_from_delta_rs, is_in_unknown_zone};
 use crate::{LakeLayout, WrittenStatistics};
 
@@ -124,7 +124,7 @@ pub(super) struct UpdateKind<'a> {
 }
 
 impl UpdateKind<'_> {
-    const WRITE: Self =
+    pub(super) const WRITE: Self =
         Self { operation: UpdateTableOperation::Write, is_blind_append: false, columns: None };
 }
 
@@ -205,108 +205,6 @@ impl DeltaWriter {
     pub fn transaction_version(&self, id: &str) -> Result<Option<i64>, Failure> {
         let Some(snapshot) = &self.snapshot else { return Ok(None) };
         snapshot.get_app_id_version(id, &*self.table.engine).map_err(|error| self.table.failure(error))
-    }
-
-    /// Matches a result with the table's columns by name. `partition_by` may be empty if the table exists.
-    pub fn layout(&self, result: &Schema, partition_by: &[String]) -> Result<LakeLayout, Failure> {
-        let Some(snapshot) = &self.snapshot else { return self.layout_of_new_table(result, partition_by) };
-        let table: Schema = snapshot
-            .schema()
-            .as_ref()
-            .try_into_arrow()
-            .map_err(|error| self.refuse(&format!("cannot be read: {error}")))?;
-        let mut fields = Vec::new();
-        for field in result.fields() {
-            let Some(column) = find_column(&table, field.name()) else {
-                if !self.adds_columns {
-                    return Err(self.refuse(&format!(
-                        "has no column \"{}\". To add it, give --add-columns",
-                        field.name()
-                    )));
-                }
-                let added = self.layout_of_new_table(&Schema::new([field.clone()]), &[])?;
-                fields.push(added.schema.field(0).clone());
-                continue;
-            };
-            if !is_convertible(field.data_type(), column.data_type()) {
-                let name = column.name();
-                let wanted = column.data_type();
-                let found = field.data_type();
-                return Err(
-                    self.refuse(&format!("has \"{name}\" as {wanted}, and the result has {found}. Cast it"))
-                );
-            }
-            let field = Field::new(column.name(), column.data_type().clone(), column.is_nullable());
-            fields.push(match column.metadata().get(DECLARED_TYPE) {
-                None => field,
-                Some(declared) => {
-                    StringLength::parse(declared).map(|length| length.apply_to(field)).ok_or_else(|| {
-                        self.refuse(&format!(
-                            "has \"{}\" as {declared}, which Tidewater cannot enforce",
-                            column.name()
-                        ))
-                    })?
-                }
-            });
-        }
-        let count = |column: &&FieldRef| fields.iter().filter(|field| field.name() == column.name()).count();
-        if let Some(column) = table.fields().iter().find(|column| count(column) != 1) {
-            return Err(self
-                .refuse(&format!("has the column \"{}\", which the result must have once", column.name())));
-        }
-        let existing = snapshot.table_configuration().logical_partition_columns().to_vec();
-        if !partition_by.is_empty()
-            && !partition_by
-                .iter()
-                .map(|it| it.to_lowercase())
-                .eq(existing.iter().map(|it| it.to_lowercase()))
-        {
-            return Err(self.refuse(&format!(
-                "is partitioned by ({}), so leave out --partition-by",
-                existing.join(", ")
-            )));
-        }
-        Ok(LakeLayout { schema: Schema::new(fields), partition_by: existing })
-    }
-
-    /// It also serves for the columns that an existing table gains.
-    pub(super) fn layout_of_new_table(
-        &self,
-        result: &Schema,
-        partition_by: &[String],
-    ) -> Result<LakeLayout, Failure> {
-        for field in result.fields() {
-            let (lacking, plain) = match StoredAs::of(field) {
-                Some(it @ (StoredAs::Uuid | StoredAs::Bson)) => (it.name(), "BINARY"),
-                Some(it @ StoredAs::Json) => (it.name(), "STRING"),
-                Some(it @ StoredAs::Duration(_)) => (it.name(), "BIGINT"),
-                _ => continue,
-            };
-            let name = field.name();
-            return Err(self.refuse(&format!("has no type for the {lacking} \"{name}\". Cast it to {plain}")));
-        }
-        let field = |field: &FieldRef| Field::new(field.name(), delta_type(field.data_type()), true);
-        let schema = Schema::new(result.fields().iter().map(field).collect::<Vec<_>>());
-        let spelled = |name: &String| find_column(&schema, name).map_or(name, |column| column.name()).clone();
-        let layout = LakeLayout { partition_by: partition_by.iter().map(spelled).collect(), schema };
-        // Without column mapping, other readers reject such names.
-        if let Some(field) = result
-            .fields()
-            .iter()
-            .find(|field| field.name().contains([' ', ',', ';', '{', '}', '(', ')', '\n', '\t', '=']))
-        {
-            return Err(
-                self.refuse(&format!("cannot have a column named \"{}\". Rename it with AS", field.name()))
-            );
-        }
-        kernel_schema(&layout.schema).map_err(|error| self.table.failure(error))?;
-        if let Some(snapshot) = &self.snapshot {
-            let kind = UpdateKind { columns: Some(&layout.schema), ..UpdateKind::WRITE };
-            self.begin_update(snapshot, kind, &CountingCommitter::dry_run())
-                .map(drop)
-                .map_err(|error| self.table.failure(error))?;
-        }
-        Ok(layout)
     }
 
     /// Commits on the table's latest version, and creates the table if it has none.
@@ -431,7 +329,11 @@ impl DeltaWriter {
             transaction.add_files(Box::new(ArrowEngineData::new(actions)));
         }
         match transaction.commit(&*self.table.engine).map_err(|error| self.table.failure(error))? {
-            CommitResult::Committed(_) => Ok(true),
+            CommitResult::Committed(commit) => {
+                // The commit stands without it, and the next one tries again.
+                _ = self.table.write_checkpoint_if_due(&commit);
+                Ok(true)
+            }
             CommitResult::Conflicted(_) => Ok(false),
             CommitResult::Retryable(retryable) => Err(self.table.failure(retryable.error)),
         }
@@ -574,47 +476,6 @@ impl DeltaWriter {
     pub(super) fn refuse(&self, why: &str) -> Failure {
         Failure::invalid(format!("the Delta table {} {why}", self.table.name))
     }
-}
-
-pub(super) fn find_column<'a>(schema: &'a Schema, name: &str) -> Option<&'a FieldRef> {
-    schema.fields().iter().find(|field| field.name().to_lowercase() == name.to_lowercase())
-}
-
-/// Returns the type in which a new table stores a column. Delta has no unsigned integers, and only microseconds.
-pub(crate) fn delta_type(result: &DataType) -> DataType {
-    match result {
-        DataType::UInt8 => DataType::Int16,
-        DataType::UInt16 => DataType::Int32,
-        DataType::UInt32 => DataType::Int64,
-        DataType::UInt64 => DataType::Decimal128(20, 0),
-        DataType::Float16 => DataType::Float32,
-        DataType::Date64 => DataType::Date32,
-        DataType::Timestamp(_, zone) => {
-            DataType::Timestamp(TimeUnit::Microsecond, zone.as_ref().map(|_| "UTC".into()))
-        }
-        DataType::FixedSizeBinary(_) => DataType::Binary,
-        DataType::Null => DataType::Utf8,
-        DataType::List(_) | DataType::Map(..) | DataType::Struct(_) => {
-            tidewater_nested::map_leaves(result, &delta_type)
-        }
-        other => other.clone(),
-    }
-}
-
-/// Whether the two types hold the same kind of value. Each value is checked when it is converted.
-fn is_convertible(from: &DataType, to: &DataType) -> bool {
-    if from.is_nested() {
-        return tidewater_nested::fits(from, to, &is_convertible);
-    }
-    let are_timestamps = matches!((from, to), (DataType::Timestamp(..), DataType::Timestamp(..)));
-    delta_type(from) == *to
-        || *from == DataType::Null
-        || are_timestamps
-        || from.is_numeric() && to.is_numeric()
-}
-
-fn kernel_schema(schema: &Schema) -> KernelResult<StructType> {
-    Ok(schema.try_into_kernel()?)
 }
 
 /// Parses the partition value of an instant, as if a missing offset were zero.

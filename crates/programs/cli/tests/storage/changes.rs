@@ -24,6 +24,21 @@ fn iceberg_partitions_and_bounds_are_those_of_spark() {
 }
 
 #[test]
+fn nested_columns_of_an_iceberg_table_are_those_of_spark() {
+    check_with_spark("nested_columns()");
+}
+
+#[test]
+fn a_renamed_char_field_is_read_as_in_spark() {
+    check_with_spark("renamed_chars()");
+}
+
+#[test]
+fn a_delta_checkpoint_stands_for_the_commits_before_it() {
+    check_with_spark("checkpoints()");
+}
+
+#[test]
 fn concurrent_and_killed_writers_of_a_cluster_table_each_count_once() {
     check_with_spark("concurrent_writers('cluster')");
 }

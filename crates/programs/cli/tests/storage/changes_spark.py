@@ -225,3 +225,63 @@ def concurrent_writers(kind, seed=3, count=20):
         if by_id[id] not in appends:
             run_in_spark(by_id[id])
     check([table], [by_id[id] for id in order])
+
+
+def renamed_chars():
+    table = Table("delta", "chars")
+    name = in_spark(table)
+    columns = "st STRUCT<y: STRING, x: CHAR(3)>, deep STRUCT<part: STRUCT<x: CHAR(4)>>"
+    sql(f"CREATE TABLE {name} ({columns}) USING delta TBLPROPERTIES ('delta.columnMapping.mode' = 'name')")
+    for changes, fields in [
+        (["RENAME COLUMN st.x TO z", "RENAME COLUMN deep.part TO piece"], "st.y, st.z, deep.piece.x"),
+        (["DROP COLUMN st.z", "ADD COLUMN st.added STRING"], "st.y, st.added"),
+    ]:
+        for change in changes:
+            sql(f"ALTER TABLE {name} {change}")
+        sql(f"INSERT INTO {name} SELECT struct('a', 'b'), struct(struct('c'))")
+        assert table.rows(f"SELECT {fields} FROM chars") == spark_rows(f"(SELECT {fields} FROM {name})"), changes
+
+
+def nested_columns():
+    columns = """(id INT, stops ARRAY<STRUCT<city: STRING, at: TIMESTAMP, prices: MAP<STRING, DECIMAL(9, 2)>>>, grid ARRAY<ARRAY<DOUBLE>>,
+        by_day MAP<DATE, STRUCT<tags: ARRAY<STRING>>>, box STRUCT<size: STRUCT<mm: BIGINT>, label: BINARY>)"""
+    stop = "named_struct('city', 'Tromsø', 'at', TIMESTAMP '2027-01-01 01:02:03.456789', 'prices', map('a', 1.5, 'b', NULL))"
+    row = f"""array({stop}, NULL), array(array(1.5, NULL), NULL), map(DATE '2027-01-01', named_struct('tags', array('x', NULL))),
+        named_struct('size', named_struct('mm', 7), 'label', X'FF00')"""
+    script = [
+        f"CREATE TABLE {{t}} {columns}",
+        f"INSERT INTO {{t}} VALUES (1, {row}), (2, {row}), (3, {row}), (4, NULL, NULL, NULL, NULL)",
+        "UPDATE {t} SET grid = array(), box = named_struct('size', named_struct('mm', 9), 'label', X'') WHERE id = 2",
+        "ALTER TABLE {t} ADD COLUMN later ARRAY<STRUCT<n: INT>>",
+        "UPDATE {t} SET later = array(named_struct('n', id)) WHERE box.size.mm = 7",
+        "DELETE FROM {t} WHERE id = 3",
+    ]
+    ours, theirs = Table("iceberg", "ours", CATALOG), Table("iceberg", "theirs", CATALOG)
+    for each in script:
+        ours.run(each)
+        run_in_spark(each, in_spark(theirs))
+    for where in ["", "WHERE box.size.mm = 9", "WHERE box.size.mm IS NULL", "WHERE stops IS NOT NULL"]:
+        assert spark_rows(f"{in_spark(ours)} {where}") == spark_rows(f"{in_spark(theirs)} {where}") != [], where
+    assert ours.rows() == theirs.rows()
+
+
+def checkpoints():
+    """The first table's protocol allows features that it does not use, and its checkpoint must keep them."""
+    for folder, setting in [("a%20b", "'delta.minWriterVersion' = 4"), ("plain", "'delta.checkpointPolicy' = 'v2'"), ("classic", "'a' = 'b'")]:
+        table = Table("delta", "t", folder=Path(folder).absolute())
+        settings = f"TBLPROPERTIES ('delta.checkpointInterval' = 4, {setting})"
+        sql(f"CREATE TABLE {in_spark(table)} (id BIGINT, day DATE) USING delta PARTITIONED BY (day) {settings}")
+        describe = f"DESCRIBE DETAIL {in_spark(table)}"
+        protocol = sql(describe).select("minWriterVersion", "tableFeatures").collect()
+        inserts = [f"INSERT INTO t VALUES ({id}, DATE '2027-01-0{id}')" for id in [1, 2, 3]]
+        requests = [(each, "--request-id", each) for each in [*inserts, "DELETE FROM t WHERE id = 2", "UPDATE t SET id = 9 WHERE id = 3"]]
+        for request in requests:
+            table.run(*request)
+        log = Path(table.path, "_delta_log")
+        assert json.loads((log / "_last_checkpoint").read_text())["version"] == 4, folder
+        for old in log.glob("*0[0-3].*"):
+            old.unlink()
+        for request in requests:
+            table.run(*request, says="nothing new runs")
+        assert table.rows("SELECT id FROM t") == [(1,), (9,)] and table.rows() == spark_rows(in_spark(table))
+        assert sql(describe).select("minWriterVersion", "tableFeatures").collect() == protocol
