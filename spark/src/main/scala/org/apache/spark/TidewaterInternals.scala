@@ -5,6 +5,7 @@ import java.nio.channels.Channels
 import java.nio.file.{Files, Path}
 import java.util.UUID
 
+import org.apache.spark.scheduler.{JobFailed, SparkListenerJobEnd}
 import org.apache.spark.util.{ThreadUtils, Utils}
 
 /** What the plug-in needs from Spark that only Spark's own package can reach. */
@@ -26,6 +27,8 @@ object TidewaterInternals {
 
   /** Opens a file below a URL that [[serve]] has returned. */
   def fetch(url: String): InputStream = Channels.newInputStream(SparkEnv.get.rpcEnv.openChannel(url))
+
+  def failureOf(job: SparkListenerJobEnd): Option[Exception] = Some(job.jobResult).collect { case JobFailed(it) => it }
 
   def mapInParallel[A, B](inputs: Seq[A], threads: Int)(work: A => B): Seq[B] =
     ThreadUtils.parmap(inputs, "tidewater", threads)(work)

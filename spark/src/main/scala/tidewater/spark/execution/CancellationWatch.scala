@@ -6,6 +6,8 @@ import scala.util.{Failure, Using}
 
 import org.apache.spark.{FutureAction, SparkContext, TaskContext, TidewaterInternals}
 
+import tidewater.spark.TidewaterException
+
 /**
  * A Spark job of idle tasks, which stands for a Tidewater job while that runs.
  *
@@ -18,13 +20,16 @@ private final class CancellationWatch(context: SparkContext, folder: JobFolder, 
   private val marker = Files.write(folder.local.resolve("state"), Array(Running))
   private var job = submit(context, folder.urlOf(marker), tasks)
 
-  /** Throws Spark's own exception if Spark has cancelled the query. */
+  /** Throws Spark's own exception if Spark has cancelled the query, and ours if the query has failed elsewhere. */
   def check(): Unit = job.value match {
     // The task has failed too often, as it does when its executors keep dying. That is no reason to stop.
     case Some(Failure(error)) if String.valueOf(error.getMessage).startsWith("Job aborted") =>
       job = submit(context, folder.urlOf(marker), tasks)
     case Some(Failure(error)) => throw error
+    // A fallback gives Spark a stage that it can cancel, and the right rows if the query goes on after all.
     case _ =>
+      for (error <- FailedQueries.of(context).current(context))
+        throw new TidewaterException(s"Another job of the query has failed: ${error.getMessage}", error)
   }
 
   /** The byte is overwritten in place, because a file that shrinks while it is served breaks the connection. */
@@ -32,6 +37,7 @@ private final class CancellationWatch(context: SparkContext, folder: JobFolder, 
 }
 
 private object CancellationWatch {
+  val Name = "Tidewater job"
   private val Running: Byte = 1
   private val Ended: Byte = 0
   private val MinPollMs = 20L
@@ -39,7 +45,7 @@ private object CancellationWatch {
 
   private def submit(context: SparkContext, marker: String, tasks: Int): FutureAction[Unit] = {
     val task = (_: Iterator[Int]) => awaitEnd(marker)
-    val placeholders = context.parallelize(0 until tasks, tasks).setName("Tidewater job")
+    val placeholders = context.parallelize(0 until tasks, tasks).setName(Name)
     context.submitJob(placeholders, task, 0 until tasks, (_, _: Unit) => (), ())
   }
 
