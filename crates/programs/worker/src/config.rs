@@ -66,6 +66,28 @@ pub enum WorkerError {
 }
 
 impl WorkerConfig {
+    /// Whether all its peers are names of its own socket. A sole member from release 0.2 takes any other peer for a sign that
+    /// its folder is a backup from before the cluster grew, and waits.
+    pub(crate) async fn has_only_itself_as_peer(&self, address: &str) -> bool {
+        const LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+        let is_local =
+            |it: &SocketAddr| it.ip().is_loopback() || std::net::UdpSocket::bind((it.ip(), 0)).is_ok();
+        let is_own = |it: &SocketAddr| {
+            *it == self.listen || self.listen.ip().is_unspecified() && it.port() == self.listen.port()
+        };
+        for peer in self.peers.iter().filter(|&peer| peer != address) {
+            let Ok(Ok(found)) = tokio::time::timeout(LOOKUP_TIMEOUT, tokio::net::lookup_host(peer)).await
+            else {
+                return false;
+            };
+            let found = Vec::from_iter(found);
+            if !(found.iter().any(is_own) && found.iter().all(is_local)) {
+                return false;
+            }
+        }
+        true
+    }
+
     pub(crate) fn is_encrypted(&self) -> bool {
         self.credentials.as_ref().is_some_and(Credentials::encrypts)
     }

@@ -209,6 +209,9 @@ async fn serve(
     let opened =
         (!config.is_elastic).then(|| open_log(&folder.layout, &config.runtime_dir, &mut raft_config));
     let (log, saved) = opened.transpose().map_err(unusable)?.unzip();
+    if saved.is_some() && config.has_only_itself_as_peer(&me.address).await {
+        raft_config.peers.iter_mut().take(config.peers.len()).for_each(|peer| peer.clone_from(&me.address));
+    }
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
     previous_note.into_iter().for_each(|found| send_event(&events, found));
 

@@ -56,3 +56,15 @@ fn the_golden_data_folders_are_read() {
         assert_eq!(machines.run(&["table", "list", "--json"]).json(), saved);
     }
 }
+
+#[test]
+fn a_sole_member_of_an_old_release_may_have_its_own_alias_as_a_peer() {
+    let machines = Machines::stopped(&["a"], "64MiB");
+    let _ = fs::remove_dir_all(machines.data(0));
+    copy_folder(&in_repository("tools/golden/v11/data-folder"), &machines.data(0));
+    // The resolver takes an address as one number too.
+    let address: std::net::SocketAddrV4 = machines.addresses[0].parse().unwrap();
+    let _worker = machines.spawn(0, &[format!("{}:{}", address.ip().to_bits(), address.port())]);
+    machines.await_ready(0);
+    assert_eq!(machines.run(&["table", "list", "--json"]).json().as_array().unwrap().len(), 2);
+}
