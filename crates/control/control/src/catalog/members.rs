@@ -125,6 +125,10 @@ impl Members {
 
     pub(super) fn set_membership(&mut self, membership: Arc<Membership>) {
         self.draining.retain(|&id, _| membership.member(id).is_some());
+        // Release 0.2 may have begun a drain that could now never end, since such a cluster neither shrinks nor grows.
+        if membership.cluster_version() > FormatVersion::V11 && membership.has_fixed_size() {
+            self.draining.clear();
+        }
         self.membership = Some(membership);
     }
 
@@ -163,4 +167,54 @@ fn only_domain<'a>(mut members: impl Iterator<Item = &'a Member>) -> Option<&'a 
     (second.failure_domain == first.failure_domain
         && members.all(|member| member.failure_domain == first.failure_domain))
     .then_some(&first.failure_domain)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::format::{Build, Release, VersionRange, decode, encode};
+
+    use super::*;
+
+    /// Only consensus can make a membership, so this decodes one.
+    fn membership(count: u64, version: FormatVersion) -> Arc<Membership> {
+        let build = Build { release: Release([0, 2, 1]), formats: VersionRange::READABLE };
+        let record = |&id: &WorkerId| {
+            let name = id.to_string();
+            (
+                id,
+                Member {
+                    id,
+                    address: name.clone(),
+                    failure_domain: name,
+                    memory: ByteCount::mib(64),
+                    cores: 1,
+                },
+                0_u64,
+                build,
+            )
+        };
+        let ids = Vec::from_iter((1..=count).map(WorkerId));
+        let fields = (
+            Vec::from_iter(ids.iter().map(record)),
+            &ids,
+            &ids[..0],
+            &ids[..0],
+            count,
+            0_u64,
+            version,
+            false,
+        );
+        Arc::new(decode(&encode(FormatVersion::NEWEST, &fields).unwrap()).unwrap())
+    }
+
+    #[test]
+    fn an_upgrade_calls_off_a_drain_only_if_the_cluster_keeps_its_size() {
+        for count in [2, 3] {
+            let mut members = Members::default();
+            members.set_membership(membership(count, FormatVersion::V11));
+            members.drain(WorkerId(2), CatalogVersion(1)).unwrap();
+            members.set_membership(membership(count, FormatVersion::NEWEST));
+            assert_eq!(members.is_draining(WorkerId(2)), count == 3);
+        }
+    }
 }
