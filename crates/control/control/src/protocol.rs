@@ -333,6 +333,9 @@ pub fn change_conflict(name: &str) -> Failure {
     Failure::data(format!("the table \"{name}\" was changed {CONFLICT}"))
 }
 
+pub const PLANNED_TABLE_IS_GONE: &str =
+    "the table was dropped or replaced while the job was planned: run it again";
+
 pub fn is_change_conflict(failure: &Failure) -> bool {
     failure.message.ends_with(CONFLICT)
 }

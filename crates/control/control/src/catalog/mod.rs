@@ -341,9 +341,7 @@ impl Catalog {
         job.plan = self.jobs.complete(job.id, plan).ok_or_else(expired)?;
         if job.reads.iter().any(Option::is_some) {
             if job.reads.iter().flatten().any(|&version| self.tables.get(version).is_none()) {
-                return Err(refusal(
-                    "the table was dropped or replaced while the job was planned: run it again",
-                ));
+                return Err(refusal(crate::protocol::PLANNED_TABLE_IS_GONE));
             }
             // Splits depend on the files' holders, which change over time, so every worker must list the files at the
             // same position in the log.

@@ -84,7 +84,9 @@ impl AggregateFunction for Bitmap {
         let states = groups.opaque(self.input(), &UNION);
         match self {
             Self::CountSparse => {
-                return Ok(Arc::new(Int64Array::from_iter_values(states.map(|it| Set::of_state(it).count()))));
+                return Ok(Arc::new(Int64Array::from_iter_values(
+                    states.map(|it| Set::of_state(it).count()),
+                )));
             }
             Self::ConstructSparse => {
                 return Ok(Arc::new(BinaryArray::from_iter_values(

@@ -1,6 +1,6 @@
 //! Takes a bound statement from one job to the next.
 
-use tidewater_control::protocol::{ReadTarget, is_change_conflict, is_lost_query};
+use tidewater_control::protocol::{PLANNED_TABLE_IS_GONE, ReadTarget, is_change_conflict, is_lost_query};
 use tidewater_datasource::decode_schema;
 use tidewater_sql::{ExplainMode, StatementKind};
 use tidewater_types::{Failure, JobId, JobInput, OutputDestination, QuorumRisk, TableManifest, TaskError};
@@ -169,7 +169,7 @@ impl CheckedQuery {
     /// Whether [`Self::restart`] may get past the failure: its job or an intermediate result was lost, or an input file was touched,
     /// as by `chmod`. A failure has no field for its file, but names it. It may also get past another change to the table.
     pub fn can_restart_after(&self, failure: &Failure) -> bool {
-        if is_change_conflict(failure) {
+        if self.has_lost_race(failure) {
             return self.conflicts < MAX_CONFLICTS;
         }
         let unreadable = |&file| TaskError::FileUnreadable { file, detail: String::new() }.to_string();
@@ -179,10 +179,16 @@ impl CheckedQuery {
                 || self.result_files.iter().map(unreadable).any(|text| failure.message.contains(&text)))
     }
 
+    /// Across a change of leader, the version that a rival has swapped may already be purged.
+    fn has_lost_race(&self, failure: &Failure) -> bool {
+        let writes_rows = matches!(self.kind(), StatementKind::Change { .. } | StatementKind::Insert { .. });
+        is_change_conflict(failure) || writes_rows && failure.message.ends_with(PLANNED_TABLE_IS_GONE)
+    }
+
     /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed. The caller
     /// must know that the statement has published nothing, and never will.
     pub async fn restart(&mut self, client: &Client, cause: &Failure) -> Result<()> {
-        match is_change_conflict(cause) {
+        match self.has_lost_race(cause) {
             true => self.wait_for_rivals(client).await.map(|()| self.conflicts += 1)?,
             false => self.restarts += 1,
         }
