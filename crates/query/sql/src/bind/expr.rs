@@ -189,7 +189,9 @@ impl<'a> ExprBinder<'a> {
     }
 
     pub fn row_condition(&self, expr: &ast::Expr, clause: &str) -> Result<ast::Expr> {
-        refuse_aggregates(self.condition(expr)?, clause)
+        let mut expr = expr.clone();
+        super::rewrite_row_subqueries(&mut expr)?;
+        refuse_aggregates(self.condition(&expr)?, clause)
     }
 
     /// Replaces an operation whose operands are bound by a call of its deferred function.

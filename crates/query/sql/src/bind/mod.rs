@@ -22,6 +22,7 @@ mod ordered;
 mod outer_aggregates;
 mod pivot;
 mod rewrite;
+mod row_subqueries;
 mod scope;
 mod search;
 mod select;
@@ -44,6 +45,7 @@ pub use self::generators::is_generator_name;
 pub use self::outer_aggregates::OUTER_AGGREGATE;
 pub use self::rewrite::plain_arguments;
 use self::rewrite::{call_of, number};
+pub use self::row_subqueries::rewrite_row_subqueries;
 use self::scope::{OutputColumn, Scope, ScopeColumn, is_same_name, quoted};
 use self::select::SelectBinder;
 use crate::context::Context;
@@ -460,7 +462,13 @@ fn rename_columns(
     let Some(alias) = alias else { return Ok(columns) };
     let has_types = alias.columns.iter().any(|column| column.data_type.is_some());
     refuse(&[(has_types, "types after an alias; use CAST"), (alias.at.is_some(), "AT after an alias")])?;
-    if alias.columns.len() > columns.len() {
+    if alias.name.value == row_subqueries::ROWS && alias.columns.len() != columns.len() {
+        return plan_err!(
+            "IN compares a row of {} values with a subquery of {} columns",
+            alias.columns.len(),
+            columns.len()
+        );
+    } else if alias.columns.len() > columns.len() {
         return plan_err!("{} has only {} columns to name", alias.name, columns.len());
     }
     for (column, new) in columns.iter_mut().zip(std::mem::take(&mut alias.columns)) {

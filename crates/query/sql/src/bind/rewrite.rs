@@ -3,7 +3,7 @@
 
 use std::borrow::Borrow;
 
-use datafusion_common::{Result, plan_err};
+use datafusion_common::{Result, not_impl_err, plan_err};
 use datafusion_sql::sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
 };
@@ -36,6 +36,9 @@ pub fn before_binding(expr: &mut ast::Expr, enclose: Enclose) -> Result<()> {
             *expr = if *negated { call_of("not", [is_in]) } else { is_in };
             Ok(())
         }
+        ast::Expr::InSubquery { expr: row, .. } if matches!(**row, ast::Expr::Tuple(_)) => not_impl_err!(
+            "a row IN a subquery, except in WHERE or ON and without NOT: write EXISTS or NOT EXISTS"
+        ),
         ast::Expr::Interval(interval) => {
             spell_out_interval(interval);
             Ok(())
@@ -83,7 +86,7 @@ pub fn quote_offsets(window: &mut ast::WindowSpec) {
 }
 
 /// Compares two rows field by field, as the SQL standard does.
-fn rows_are_equal(fields: &[ast::Expr], other: &ast::Expr) -> Result<ast::Expr> {
+pub fn rows_are_equal(fields: &[ast::Expr], other: &ast::Expr) -> Result<ast::Expr> {
     let others = match other {
         ast::Expr::Tuple(others) if others.len() == fields.len() && !fields.is_empty() => others,
         _ => return plan_err!("IN compares a row of {} values with {other}", fields.len()),

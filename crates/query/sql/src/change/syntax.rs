@@ -34,7 +34,7 @@ impl Change {
                     "ZORDER BY; to sort a table, use INSERT OVERWRITE with ORDER BY",
                 )])?;
                 let (name, mut change) = Self::of_table(name, None)?;
-                change.unmatched.push(Clause::new(predicate, Some(Values::Named(Vec::new()))));
+                change.unmatched.push(Clause::new(predicate, Some(Values::Named(Vec::new())))?);
                 (TableOperation::Optimize, (name, change))
             }
             _ => return Ok(None),
@@ -83,8 +83,10 @@ impl Change {
 }
 
 impl Clause {
-    fn new(condition: &Option<Expr>, values: Option<Values>) -> Self {
-        Self { condition: condition.clone().unwrap_or(truth(true)), values }
+    fn new(condition: &Option<Expr>, values: Option<Values>) -> Result<Self> {
+        let mut condition = condition.clone().unwrap_or(truth(true));
+        crate::bind::rewrite_row_subqueries(&mut condition)?;
+        Ok(Self { condition, values })
     }
 }
 
@@ -102,7 +104,7 @@ fn delete(delete: &ast::Delete) -> Result<(String, Change)> {
         (delete.returning.is_some() || delete.output.is_some(), "RETURNING"),
     ])?;
     let (name, mut change) = Change::of_target(&from[0].relation)?;
-    change.unmatched.push(Clause::new(&delete.selection, None));
+    change.unmatched.push(Clause::new(&delete.selection, None)?);
     Ok((name, change))
 }
 
@@ -115,7 +117,7 @@ fn update(update: &ast::Update) -> Result<(String, Change)> {
     ])?;
     let (name, mut change) = Change::of_target(&update.table.relation)?;
     let values = assigned(&update.assignments, &change.alias)?;
-    change.unmatched.push(Clause::new(&update.selection, Some(values)));
+    change.unmatched.push(Clause::new(&update.selection, Some(values))?);
     Ok((name, change))
 }
 
@@ -141,7 +143,7 @@ fn merge(merge: &ast::Merge) -> Result<(String, Change)> {
         if list.last().is_some_and(|last| last.condition == truth(true)) {
             return plan_err!("only the last WHEN {} may have no condition", clause.clause_kind);
         }
-        list.push(Clause::new(&clause.predicate, values));
+        list.push(Clause::new(&clause.predicate, values)?);
     }
     Ok((name, change))
 }
