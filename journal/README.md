@@ -121,7 +121,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | Subject | Decision | Commit |
 |---|---|---|
 | [Streaming Parquet pages](streaming-parquet-pages.md) | We wrote our own decoder, because one page can exceed the memory cap | `7a74232` |
-| [Reading less for short queries](reading-less.md) | Bound a sort by the sample, take extremes from statistics, index footers, and size splits by their columns | |
+| [Reading less for short queries](reading-less.md) | Bound a sort by the sample, index footers, and size splits by their columns. Extremes from statistics were removed | |
 | [Large compressed pages](large-compressed-pages.md) | Stream LZ4, and restart a row group when a window does not fit | `f228ba3` |
 | [How far to trust a Parquet file](trusting-parquet-files.md) | Use statistics only from listed writers, and never truncate a value | `6529ba9` |
 | [Decoding Spark's files](decoding-spark-files.md) | Make one zstd call for each page, specialise the common loops, and do less for each file | `8470aa4` |

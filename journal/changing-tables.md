@@ -38,6 +38,10 @@ the one that it took files from. Removing files in place would change what an op
 Files are referred to by position, and a swap renumbers them. Both the reconciler's queue and a plan of moves that was proposed before the swap could have named the wrong file.
 A second swap of a table is refused when it is submitted, and not at its commit, so that its request id is not spent on a failure.
 
+An INSERT that names its own table in its query is a swap that removes nothing, so two of them take turns. The syntax decides, since a plan may have no scan of an empty table.
+It is always a job, however small, because only a job is refused before it spends its request id. A plain INSERT still conflicts with nothing, and counts as having run after the swap.
+Twenty tries were too few, since the last of a crowd loses once to each of the others. There are now 200.
+
 ### In Iceberg
 
 The `iceberg` crate can only append, and its REST client cannot send a commit that was built elsewhere. So a small client of our own replaced that one.

@@ -21,7 +21,23 @@ committed. So it removes its files only if it has sent no put at all. Otherwise 
 does not exist while it builds a create, and reports a table that has just appeared as an error, not as a conflict.
 
 **Left out.** The log gets no minimum and maximum for each file, so other engines prune these files only by partition, and by their Parquet
-statistics once opened. No checkpoints are written.
+statistics once opened.
 
 **Checked** in CI by reading the tables with `deltalake` and with Tidewater. Once, by hand, Spark 4.1 in the time zone of Oslo read the right rows
 after partitions by timestamp and by string were replaced, both in a table that Tidewater had created and in one of Spark's with deletion vectors.
+
+## Checkpoints
+
+At first none were written. A statement replays the log about five times, so its cost grew with every commit. These are single runs on a busy machine, for a local table of 1,000 commits.
+In S3 each file that is opened would be a request.
+
+| Statement | Files of the log opened | With a checkpoint | Seconds | With a checkpoint |
+|---|---|---|---|---|
+| `SELECT` of one row | 5,005 | 41 | 2.8 | 0.24 |
+| `INSERT` | 5,011 | 28 | 2.2 | 0.21 |
+| `DELETE` | 6,020 | 87 | 3.5 | 0.50 |
+
+The machine was less busy for the second column of seconds, so trust the counts.
+
+A commit now writes one once 100 have passed without, and ignores a failure. The kernel's one call for this needs a multi-threaded executor and may use a multipart upload, which `--allow-path` does not permit,
+so we encode its rows and put the file. The snapshot is read again first. The commit's own has a protocol without the unused features, and a checkpoint of that would have changed the table's protocol for good.

@@ -31,3 +31,6 @@ So the key now has a constant guard: each filtered table of the other side has a
 
 **What remains.** A key is still computed if the other side is a join of tables that have rows but no match. A subquery that does not refer to the
 enclosing query is computed even if no row needs it. Arithmetic on times counts as unable to fail, although their range ends after 260,000 years.
+
+The first of those was looked at again, and stays. Five such statements fail in 0.2.1 too, with an error that names the bad value, and DuckDB answers them. One match makes every engine fail.
+A guard or a check would run the other side's join a second time in every statement with a cast in a key, to spare an error in one whose result is empty. Neither was timed.

@@ -60,7 +60,7 @@ A first fraction after the sample of a larger table still fails the job, with th
 
 | What it found | Tried or considered | Chosen |
 |---|---|---|
-| Subtotals in the middle of a file counted as rows | Refusing every row that starts with `Total` or `sum`. That would refuse a file of word counts, or one with the customer Total | A report with subtotals nearly always ends in one, so the check of the last row now knows `Oslo Total`. Earlier rows are refused only for `Subtotal`, or `Total` beside an empty field. A bare `Total` in a full row in the middle, with no total at the end, is still data |
+| Subtotals in the middle of a file counted as rows | Refusing every row that starts with `Total` or `sum`. That would refuse a file of word counts, or one with the customer Total | A report with subtotals nearly always ends in one, so the check of the last row now knows `Oslo Total`. Earlier rows were at first refused only for `Subtotal`, or `Total` beside an empty field. That left a bare `Total` in the middle as data, so it is now refused too if it has a capital. The customer Total needs `totals=keep`, and word counts do not |
 | `id = '0123'` matched the JSON string `"123"` | Reading quoted numbers as text, which would sort BigQuery's exports wrongly. Reading them as text only when compared with a string, which changes ORDER BY in the same query | The two readings differ only for a string that is not how its number prints, so only that comparison is refused |
 | `"101,102"` became 101102 | | Doubtful if every value is groups of three digits. One `1,200` shows that they are numbers |
 | `Jan-27`, `5.1.27` and `0012.50` stayed text | | Doubtful. `5.1.27` is a version if the column has another, such as `1.2.3`. `2027-01` stays text, since it sorts rightly |

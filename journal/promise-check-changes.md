@@ -45,5 +45,5 @@ Memory was sampled every 100 ms, and the logs were not examined to see how many 
 ## What was done about the findings
 
 - The overlapping retry is now recognized, whichever of the two planned first.
-- Promise 2.11 now exempts a plain INSERT into a cluster table, which has read one version and conflicted with nothing in every release. Making such an insert a swap that removes no file would serialize it. That is not built.
+- An INSERT that reads its own table is now [a swap that removes no file](changing-tables.md#in-the-clusters-catalog). At first promise 2.11 had exempted it.
 - Passes that fail after faults, and the request id that a full output disk spends, are open. The README and the changelog say so.

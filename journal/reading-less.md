@@ -57,3 +57,15 @@ Small files of a cluster table shared a task only if they were adjacent and had 
 - **Pruning files by the bound.** A scan may have other readers, so only the workers use it.
 
 Medians have [their own entry](exact-percentiles.md#selecting-within-small-groups).
+
+## Extremes from statistics were removed
+
+Pruning needs bounds to be true. Taking them for `min` and `max` also needs them to be values, which promise 1.1 had never assumed, and it turns any flipped bit of a bound into a wrong answer.
+
+| Option | Why not |
+|---|---|
+| Trust only a file that says that its bounds are exact | The flag is in the same footer, which has no checksum |
+| Trust only a cluster's tables | `table put` stores another writer's file byte for byte, and our own files name only the library that wrote them |
+| Read the row groups that the bounds point to | Exact, but a task has only a few row groups, so it would skip little. To gain, the planner would have to read every footer |
+
+None was built. Such a query now scans its column, as in 0.2.1.

@@ -278,7 +278,7 @@ See also [format version 11](../format-version-11.md), [the checks of the promis
 | 430 | [A file named like `_k=1.csv` was read with its folder](hidden-file-with-an-equals-sign.md) |
 | 431 | [A Delta partition of a year after 9999 could not be read](partition-with-a-remote-year.md) |
 | 432 | [The files of `table get` could have both JSON and plain strings](table-get-with-json.md) |
-| 433 | [A `CHAR` field of a Delta struct cannot be read once it is renamed](renamed-char-field.md), which is open |
+| 433 | [A `CHAR` field of a Delta struct cannot be read once it is renamed](renamed-char-field.md) |
 | 166 | [Damaged statistics in a Parquet footer lose rows through pruning](false-parquet-statistics.md), which is partly open |
 | 165 | [A file that is replaced by one of the same size and time is not noticed](file-replaced-with-the-same-time.md) |
 | 434 | [The alias of a constant was padded beside a `CHAR`](char-beside-an-alias.md) |
@@ -469,7 +469,7 @@ See also [format version 11](../format-version-11.md), [the checks of the promis
 | 470 | [The plug-in kept rows that Spark skips under NOT IN in a file with narrower integers](spark-list-on-a-narrow-integer.md) |
 | 471 | [The plug-in read a column that Spark fills with the rows' positions](spark-row-index-column.md) |
 | 472 | [The plug-in counted across buckets if two functions had the same distinct values](spark-two-distincts-by-bucket.md) |
-| 473 | [A Spark query that has failed waits for its job](spark-failed-query-waits.md), which is open |
+| 473 | [A Spark query that has failed waits for its job](spark-failed-query-waits.md) |
 | 474 | [The plug-in kept rows that Spark skips if its executors are in another time zone](spark-filter-across-time-zones.md) |
 | 480 | [The drain of one of two workers did not end under steady load](drain-under-steady-load.md) |
 | 481 | [A drain ended while the holder that stays was still replacing its damaged replica](drain-during-a-fetch.md) |

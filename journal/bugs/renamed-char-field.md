@@ -6,8 +6,8 @@ Bug 433, found while checking the fixes for 0.2.1. It is what remains of [bug 42
 
 **Cause.** Delta 4.4 leaves the struct's declared type as it was, so the log no longer says which field is the `CHAR`. Spark goes by position, and so fails itself once a field is added before the others.
 
-**Fix.** None. A rename cannot be told from a dropped and an added field by the schema's names or positions, and a wrong guess would change values. Reading the history of the schema could tell, as long as the log keeps it.
+**Fix.** If the struct has as many fields as its declared type, and no name has moved, a field has the declared type of its position. Any other struct is still refused.
 
-**Test.** `a_renamed_char_field_of_a_delta_table_is_read` in `tools/reproductions/input.py` is expected to fail.
+**Wrong guess.** We held this back because a rename cannot be told from a dropped and an added field. It need not be: Spark cannot tell either, and Spark's answer is the reference.
 
-**Cost.** Release 0.2.0 read such a field as it is stored.
+**Test.** `a_renamed_char_field_is_read_as_in_spark` in `crates/programs/cli/tests/storage/changes.rs` compares both histories with Spark.
