@@ -41,4 +41,5 @@ The machine was less busy for the second column of seconds, so trust the counts.
 
 A commit now writes one once 100 have passed without, and ignores a failure. The kernel's one call for this needs a multi-threaded executor and may use a multipart upload, which `--allow-path` does not permit,
 so we encode its rows and put the file. The snapshot is read again first. The commit's own has a protocol without the unused features, and a checkpoint of that would have changed the table's protocol for good.
+Spark 4.1 read our classic and V2 checkpoints once the commits before them had been deleted.
 The kernel refuses the true protocol of such a table, as for writer versions 3 to 6, so those tables get their checkpoints only from the engine that made them.

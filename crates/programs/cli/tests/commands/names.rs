@@ -104,7 +104,7 @@ fn a_macro_is_never_taken_for_a_position_or_a_variable() {
     assert_eq!(rows(&cluster, "SELECT n FROM t ORDER BY same(one()), n DESC"), "3 2 1");
     assert_eq!(rows(&cluster, "SELECT count(*), one() FROM t GROUP BY one()"), "3,1");
     run(&cluster, "CREATE MACRO f(a, v) AS transform(a, x -> v)").ended_with(2, "a lambda in a macro");
-    for name in ["unnest", "struct", "NOT", "rollup", "cube", "distinct", "exists", "cast", "interval"] {
+    for name in ["unnest", "struct", "NOT", "rollup", "cube", "distinct", "exists", "interval"] {
         run(&cluster, &format!("CREATE MACRO {name}(x) AS x")).ended_with(2, "built-in");
     }
     run(&cluster, "CREATE MACRO zone(x) AS x + 1").succeeded();

@@ -35,7 +35,7 @@ fn a_renamed_char_field_is_read_as_in_spark() {
 
 #[test]
 fn a_delta_checkpoint_stands_for_the_commits_before_it() {
-    check_with_spark("checkpoints()");
+    check_case("checkpoints");
 }
 
 #[test]

@@ -229,3 +229,25 @@ def statistics_and_columns():
     assert rows_of(deltalake.DeltaTable("t").to_pyarrow_table(columns=["n", "note"], filters=[("n", ">", 1)])) == [(2, None), (5, "new"), (6, "new")]
     harness.tidewater("run", "SELECT count(*) FROM t WHERE word > 'x4'", "--table", "t=t", "--report", "report.json")
     assert json.loads(Path("report.json").read_text())["input"]["pruned"]["files"] == 1
+
+
+def checkpoints():
+    """A change data feed makes the protocol allow features that the table does not use, and no checkpoint may drop those."""
+    for name, has_feed in [("plain", "false"), ("feed", "true")]:
+        table = Table("delta", name)
+        settings = {"delta.checkpointInterval": "4", "delta.enableChangeDataFeed": has_feed}
+        schema = pa.schema({"id": pa.int64(), "day": pa.date32()})
+        protocol = deltalake.DeltaTable.create(table.path, schema, partition_by=["day"], configuration=settings).protocol()
+        script = [f"INSERT INTO {name} VALUES ({id}, DATE '2027-01-0{id}')" for id in range(1, 6)]
+        if name == "plain":
+            script[2:2] = ["INSERT INTO plain VALUES (9, NULL)", "DELETE FROM plain WHERE id = 9"]
+        for sql in script:
+            table.run(sql, "--request-id", sql)
+        if name == "plain":
+            assert json.loads(Path("plain/_delta_log/_last_checkpoint").read_text())["version"] == 4
+            for old in Path("plain/_delta_log").glob("*0[0-3].json"):
+                old.unlink()
+        for sql in script:
+            table.run(sql, "--request-id", sql, says="nothing new runs")
+        assert table.rows() == rows_of(read_back(table, None)[0]) == [(id, datetime.date(2027, 1, id)) for id in range(1, 6)]
+        assert deltalake.DeltaTable(table.path).protocol() == protocol

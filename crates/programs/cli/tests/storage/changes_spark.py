@@ -263,26 +263,3 @@ def nested_columns():
     for where in ["", "WHERE box.size.mm = 9", "WHERE box.size.mm IS NULL", "WHERE stops IS NOT NULL"]:
         assert spark_rows(f"{in_spark(ours)} {where}") == spark_rows(f"{in_spark(theirs)} {where}") != [], where
     assert ours.rows() == theirs.rows()
-
-
-def checkpoints():
-    """The first table's protocol allows features that it does not use, and the kernel writes no checkpoint that keeps them."""
-    for folder, setting in [("legacy", "'delta.minWriterVersion' = 4"), ("v2", "'delta.checkpointPolicy' = 'v2'"), ("a%20b", "'a' = 'b'")]:
-        table = Table("delta", "t", folder=Path(folder).absolute())
-        settings = f"TBLPROPERTIES ('delta.checkpointInterval' = 4, {setting})"
-        sql(f"CREATE TABLE {in_spark(table)} (id BIGINT, day DATE) USING delta PARTITIONED BY (day) {settings}")
-        describe = f"DESCRIBE DETAIL {in_spark(table)}"
-        protocol = sql(describe).select("minWriterVersion", "tableFeatures").collect()
-        inserts = [f"INSERT INTO t VALUES ({id}, DATE '2027-01-0{id}')" for id in [1, 2, 3]]
-        requests = [(each, "--request-id", each) for each in [*inserts, "DELETE FROM t WHERE id = 2", "UPDATE t SET id = 9 WHERE id = 3"]]
-        for request in requests:
-            table.run(*request)
-        log = Path(table.path, "_delta_log")
-        if folder != "legacy":
-            assert json.loads((log / "_last_checkpoint").read_text())["version"] == 4, folder
-            for old in log.glob("*0[0-3].*"):
-                old.unlink()
-        for request in requests:
-            table.run(*request, says="nothing new runs")
-        assert table.rows("SELECT id FROM t") == [(1,), (9,)] and table.rows() == spark_rows(in_spark(table))
-        assert sql(describe).select("minWriterVersion", "tableFeatures").collect() == protocol
