@@ -5,7 +5,7 @@ import uuid
 
 import deltalake
 import pyarrow as pa
-from reading import case, control, expect, expect_none, main, open_bug, problem, run, write
+from reading import case, control, expect, expect_none, main, problem, run, write
 
 
 def delta_log(root, fields, files, partition_by=(), **settings):
@@ -107,7 +107,7 @@ def a_char_of_a_delta_table_is_one_group_with_and_without_padding(folder):
     expect_none(problem("SELECT count(*) FROM t GROUP BY code", root, [(2,)]))
 
 
-@open_bug
+@case
 def a_renamed_char_field_of_a_delta_table_is_read(folder):
     """A field that was declared as `x CHAR(3)`, and has been renamed to `z`, is still padded, as it is in Spark.
 
@@ -115,7 +115,7 @@ def a_renamed_char_field_of_a_delta_table_is_read(folder):
 
     Cause: the struct's declared type keeps the old name, so the field is refused.
 
-    Fix: none is known. See journal/bugs/renamed-char-field.md.
+    Fix: see journal/bugs/renamed-char-field.md.
     """
     declared = {"__CHAR_VARCHAR_TYPE_STRING": "struct<x:char(3)>"}
     schema = pa.schema([pa.field("st", pa.struct({"z": pa.string()}), metadata=declared)])
