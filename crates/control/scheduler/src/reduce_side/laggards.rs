@@ -1,14 +1,17 @@
-//! Finding the owners that merge their parts far more slowly than the others.
+//! Relieving the owners that get through their parts far more slowly than the others.
 //!
 //! Parts are sized by the pace of the map. That says little about a machine's network, and nothing about a machine that slows
-//! down later. Help at the end comes too late, because serving a merged row costs its owner as much as reducing it. So such
-//! an owner must lose its whole part while it has merged little of it.
+//! down later. Taking some of its tasks gains nothing, because serving a merged row costs its owner as much as reducing it. So
+//! such an owner loses its whole part, and the others merge that again from the runs of the map.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::execution::Execution;
+use crate::graph::StageState;
 use crate::ids::{TaskId, WorkerIdx};
+use crate::lineage;
+use crate::workers::WorkerState;
 
 /// The owners are compared each time that the median one has merged this share of its part.
 const STEP: f32 = 1.0 / 8.0;
@@ -17,11 +20,17 @@ const MIN_TIME_COMPARED: Duration = Duration::from_secs(3);
 /// An owner lags if it has advanced by less than this share of the median one's advance, and is a step behind it.
 const MAX_LAGGING_SPEED: f32 = 0.4;
 /// A laggard is excluded for this many times the time compared, which outlasts the exchange.
-const EXCLUSION_FACTOR: u32 = 8;
-/// A part without an owner crosses the network twice, so at most one in this many loses its owner.
+const EXCLUSION_FACTOR: u32 = 16;
+/// If more than one owner in this many lags, they are probably waiting for the same sources, and none is excluded.
 const PARTS_PER_LAGGARD: usize = 10;
+/// That is more likely once the median owner is reducing, and so waits for no source.
+const PARTS_PER_LATE_LAGGARD: usize = 20;
 /// A worker is excluded only from among this many of its kind. Fewer members may all be needed for the result's replicas.
 const MIN_OWNERS: usize = 32;
+/// Reducing a part takes about this share of the time of merging it.
+const REDUCE_OVER_MERGE: f32 = 0.5;
+/// A part is merged again only if more than this share of it has yet to be reduced.
+const MIN_UNREDUCED_SHARE: f32 = 0.4;
 /// A review reads the record of every merge.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -35,8 +44,8 @@ pub struct Laggards {
 
 #[derive(Debug)]
 struct Progress {
-    /// The share of its part that each usable owner has merged.
-    merged: BTreeMap<WorkerIdx, f32>,
+    /// The share of its part that each usable owner has merged, plus the weighted share that it has reduced.
+    done: BTreeMap<WorkerIdx, f32>,
     median: f32,
     at: Duration,
 }
@@ -47,18 +56,23 @@ impl Laggards {
         self.excluded_until.keys().copied()
     }
 
-    pub fn review(&mut self, execution: &Execution, now: Duration) {
-        let graph = &execution.graph;
+    pub fn review(&mut self, execution: &mut Execution, now: Duration) {
         if execution.has_started && now >= self.next_review {
             self.next_review = now + REVIEW_INTERVAL;
             self.excluded_until.retain(|_, until| now < *until);
-            for stage in (0..graph.stage_count()).filter(|&stage| graph[stage].shape().is_reduce_side) {
+            for stage in 0..execution.graph.stage_count() {
+                let graph = &execution.graph;
+                if !graph[stage].shape().is_reduce_side || (graph[stage].shape().width as usize) < MIN_OWNERS
+                {
+                    continue;
+                }
                 let reduce = &graph[graph.consumer(stage)];
                 // A pass merges only some of the parts.
                 if reduce.is_complete() || reduce.pass.is_some() {
                     self.steps.remove(&stage);
                 } else if graph[stage].done() > 0 {
                     self.compare_owners(execution, stage, now);
+                    merge_again_elsewhere(execution, stage, now);
                 }
             }
         }
@@ -67,15 +81,23 @@ impl Laggards {
     fn compare_owners(&mut self, execution: &Execution, stage: usize, now: Duration) {
         let latest = Progress::of(execution, stage, now);
         let steps = self.steps.entry(stage).or_default();
+        // After a loss, some owners wait for a source, and some merge the lost parts before they reduce their own.
+        let lacks_input = execution.graph[stage].batches().iter().any(|it| it.missing > 0 && it.wanted > 0);
+        if lacks_input || (execution.workers.has_lost_any() && latest.median >= 1.0) {
+            return steps.clear();
+        }
         if steps.last().is_some_and(|last| latest.median < last.median + STEP) {
             return;
         }
         if let Some(start) = steps.iter().rev().skip(1).find(|step| now >= step.at + MIN_TIME_COMPARED) {
-            let max_excluded = execution.graph[stage].shape().width as usize / PARTS_PER_LAGGARD;
+            let parts_each = if latest.median < 1.0 { PARTS_PER_LAGGARD } else { PARTS_PER_LATE_LAGGARD };
+            let max_excluded = execution.graph[stage].shape().width as usize / parts_each;
             let is_elastic = |owner: WorkerIdx| execution.workers[owner].id.is_elastic();
-            for owner in latest.lagging_since(start) {
-                let alike = latest.merged.keys().filter(|&&other| is_elastic(other) == is_elastic(owner));
-                if self.excluded_until.len() < max_excluded && alike.count() >= MIN_OWNERS {
+            let lagging = latest.lagging_since(start);
+            let are_few = self.excluded_until.len() + lagging.len() <= max_excluded;
+            for owner in lagging {
+                let alike = latest.done.keys().filter(|&&other| is_elastic(other) == is_elastic(owner));
+                if are_few && alike.count() >= MIN_OWNERS {
                     self.excluded_until.insert(owner, now + (now - start.at) * EXCLUSION_FACTOR);
                 }
             }
@@ -84,31 +106,56 @@ impl Laggards {
     }
 }
 
+/// Has the others merge again what excluded workers have merged, unless most of it has been reduced. The map's runs come from
+/// the whole cluster at once, whereas the merged ones would all come from one machine.
+fn merge_again_elsewhere(execution: &mut Execution, stage: usize, now: Duration) {
+    let Execution { graph, workers, .. } = &*execution;
+    let (merges, reduce) = (&graph[stage], &graph[graph.consumer(stage)]);
+    let is_worthwhile = |&task: &TaskId| {
+        graph.accepted(task).is_some_and(|(holder, _)| workers[holder].state() == WorkerState::Excluded)
+            && merges.batch_of(task.index).is_some_and(|batch| batch.missing == 0)
+            && merges
+                .reader_of(task.index)
+                .is_some_and(|part| unreduced_share(reduce, part) > MIN_UNREDUCED_SHARE)
+    };
+    let tasks = merges.tasks().map(|index| TaskId::whole(stage, index));
+    for task in Vec::from_iter(tasks.filter(is_worthwhile)) {
+        lineage::retire(execution, task, now);
+    }
+}
+
+/// Returns each part that has a usable owner, with that owner.
+fn owners(execution: &Execution, stage: usize) -> impl Iterator<Item = (u32, WorkerIdx)> {
+    let parts = 0..execution.graph[stage].shape().width;
+    parts.filter_map(move |part| Some((part, execution.owner_of(TaskId::whole(stage, part))?.1)))
+}
+
+fn unreduced_share(reduce: &StageState, part: u32) -> f32 {
+    reduce.batch(part).wanted as f32 / reduce.shape().tasks_of(part).len().max(1) as f32
+}
+
 impl Progress {
     fn of(execution: &Execution, stage: usize, at: Duration) -> Self {
         let merges = &execution.graph[stage];
         let parts = merges.shape().width;
-        let merged = BTreeMap::from_iter((0..parts).filter_map(|part| {
-            let (_, owner) = execution.owner_of(TaskId::whole(stage, part))?;
+        let done = BTreeMap::from_iter(owners(execution, stage).map(|(part, owner)| {
             let tasks = (part..merges.tasks().end).step_by(parts as usize);
             let done = tasks.filter(|&task| merges.metrics.was_accepted(task));
             let pieces: u32 = done.map(|task| merges.pieces_of(task)).sum();
-            Some((owner, pieces as f32 / merges.node().pieces as f32))
+            let reduced = 1.0 - unreduced_share(&execution.graph[execution.graph.consumer(stage)], part);
+            (owner, pieces as f32 / merges.node().pieces as f32 + reduced * REDUCE_OVER_MERGE)
         }));
-        let mut shares = Vec::from_iter(merged.values().copied());
+        let mut shares = Vec::from_iter(done.values().copied());
         shares.sort_by(f32::total_cmp);
-        Self { median: shares.get(shares.len() / 2).copied().unwrap_or(0.0), merged, at }
+        Self { median: shares.get(shares.len() / 2).copied().unwrap_or(0.0), done, at }
     }
 
-    /// Returns the owners that lag, the furthest behind first.
     fn lagging_since(&self, start: &Self) -> Vec<WorkerIdx> {
         let min_advance = (self.median - start.median) * MAX_LAGGING_SPEED;
         let lags = |owner: &WorkerIdx| {
-            start.merged.get(owner).is_some_and(|before| self.merged[owner] - before < min_advance)
-                && self.merged[owner] < self.median - STEP
+            start.done.get(owner).is_some_and(|before| self.done[owner] - before < min_advance)
+                && self.done[owner] < self.median - STEP
         };
-        let mut lagging = Vec::from_iter(self.merged.keys().copied().filter(lags));
-        lagging.sort_by(|a, b| self.merged[a].total_cmp(&self.merged[b]));
-        lagging
+        self.done.keys().copied().filter(lags).collect()
     }
 }

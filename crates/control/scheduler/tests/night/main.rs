@@ -235,9 +235,11 @@ fn owners_that_slow_down_after_the_map_lose_their_parts() {
     let night = NightModel { workers: 200, ..one_wave(0) };
     let clean = night.run(None);
     assert!(clean.laggards <= 1, "{} healthy owners lost their parts", clean.laggards);
-    let slowed = NightModel { weak: (4, 0.3), weak_from_s: 7.0, ..night }.run(None);
-    assert!(slowed.laggards >= 4);
-    assert!(slowed.seconds < 1.5 * clean.seconds, "{} s against {}", slowed.seconds, clean.seconds);
+    for weak_from_s in [7.0, 20.0] {
+        let slowed = NightModel { weak: (4, 0.3), weak_from_s, ..night }.run(None);
+        assert!(slowed.laggards >= 4);
+        assert!(slowed.seconds < 1.3 * clean.seconds, "{} s against {}", slowed.seconds, clean.seconds);
+    }
 }
 
 #[test]
