@@ -152,7 +152,7 @@ class Client:
         self.write("ledger", "insert")
 
     def compact(self):
-        """Inserts into a ledger that is also compacted, in the way that docs/sql.md recommends."""
+        """Inserts into a ledger that is also compacted."""
         if self.random.random() < 0.85:
             return self.write("compacted_ledger", "insert")
         self.call(

@@ -322,7 +322,7 @@ class Nemesis:
             kind = rng.choice(lab.args.lasting)
             self.launch(self.partition, 1, [lab.leader] if rng.random() < 0.5 else None, kind, 60)
         elif name == "rolling":
-            # This is the rolling restart of docs/deploying.md, again and again.
+            # This is the rolling restart of docs/operations/failures.md, again and again.
             is_over, order = self.after(25), itertools.cycle(self.everyone)
             while not is_over():
                 self.launch(self.restart, 1, [next(order)], "rolling").join()

@@ -149,7 +149,7 @@ def a_drain_does_not_trust_an_old_replica_that_its_target_cannot_open(folder):
 
 @case
 def a_drained_folder_that_had_a_surplus_replica_joins_another_cluster(folder):
-    """A drained worker's folder can join a cluster again, as docs/using.md says.
+    """A drained worker's folder can join a cluster again, as docs/operations/deploying.md says.
 
     A replica that is left ties the folder to its cluster, so the drain must wait until the worker has read its surplus
     replicas from their holders, and deleted them.

@@ -315,7 +315,7 @@ def an_old_copy_of_the_first_worker_does_not_lead_a_cluster_of_its_own(folder):
 def a_cluster_whose_workers_have_all_moved_comes_back(folder):
     """A cluster comes back when its data folders are started at new addresses, with those addresses as `--peers`.
 
-    docs/deploying.md says that a data folder may be copied to another machine. If a majority gets new addresses, as
+    docs/operations/failures.md says that a data folder may be copied to another machine. If a majority gets new addresses, as
     after a renumbering or a move to new machines, the workers call only the old ones for ever. Nothing is logged, and
     clients are advised to use `--trust-disk`, which does not help. Only the journal states this limit. It breaks
     promises 2.5 and 4.1.

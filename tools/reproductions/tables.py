@@ -175,7 +175,7 @@ def a_cluster_whose_tables_fill_its_disks_still_answers_a_query(folder):
 
 @case
 def a_worker_stays_within_its_cap_with_as_many_table_files_as_are_allowed(folder):
-    """A worker of 64 MiB stays within its cap when it holds 66,000 table files, which docs/sizing.md allows.
+    """A worker of 64 MiB stays within its cap when it holds 66,000 table files, which docs/operations/sizing.md allows.
 
     See journal/bugs/start-with-many-replicas-exceeded-the-cap.md.
     """
