@@ -77,7 +77,7 @@ def wait_for(peer, process):
             return process.communicate(timeout=MEMORY_POLL_S)
         if (machine.peak_mib(process.pid) or 0) > MAX_PEER_MIB:
             raise RunFailed("out-of-memory", f"{peer} took over {MAX_PEER_MIB} MiB")
-    raise RunFailed("timed-out", f"{peer} had not ended after {machine.RUN_LIMIT_S} s")
+    raise RunFailed("timed-out", f"{peer} had not ended after {machine.RUN_TIMEOUT_S} s")
 
 
 def measure(pid, work):
