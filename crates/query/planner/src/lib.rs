@@ -21,6 +21,7 @@ mod resources;
 mod sample;
 mod sample_cache;
 mod shape;
+mod split_size;
 mod strategy;
 mod text;
 

@@ -21,6 +21,7 @@ use tidewater_types::{ByteCount, Exchange, MergeLevel};
 pub use self::waves::CheckpointFlow;
 use crate::cost::{ClusterModel, CostEstimate, Load};
 use crate::overrides::{MAX_LEVELS, PlanOverrides};
+use crate::split_size::{MIN_TASK_BYTES, SPLITS_PER_SLOT};
 use crate::strategy::ExchangeFlow;
 
 /// The planner considers no more levels than this, unless the user asks for them.
@@ -28,18 +29,12 @@ const MAX_AUTOMATIC_LEVELS: u32 = 3;
 /// Each peer costs a worker two connections, so it has at most one peer for this much of its cap.
 const MEMORY_PER_PEER: u64 = 48 << 10;
 
-/// Each slot gets many tasks, so that fast workers can take more of them, and so that many workers share the
-/// recomputation of a lost worker's output.
-const SPLITS_PER_SLOT: u64 = 24;
+/// A slot gets many ranges for the same reasons as [`SPLITS_PER_SLOT`].
 const RANGES_PER_SLOT: f64 = 20.0;
 /// Each range of the result is a file to fsync and to record in the log, so a large cluster has few ranges per
 /// slot.
 const RESULT_RANGES_PER_SLOT: f64 = 3.0;
 const FEW_RESULT_RANGES: f64 = 128.0;
-/// A task reads at least this many bytes, to pay for its fixed costs.
-const MIN_TASK_BYTES: u64 = 8 << 20;
-/// A task may read fewer bytes if they are so well compressed that they hold this many rows.
-const MIN_TASK_ROWS: f64 = 1e6;
 /// Finishing this many groups pays for a task, however small their partials are.
 const GROUPS_PER_TASK: f64 = 100_000.0;
 /// A request costs about as much as fetching and reducing this many bytes.
@@ -101,38 +96,6 @@ impl Phase {
 }
 
 impl ClusterModel {
-    pub fn split_size(self, input: ByteCount, rows: f64, task_memory: ByteCount) -> ByteCount {
-        const MAX_SPLITS_PER_SLOT: u64 = 400;
-        let per_slot = input.0 / u64::from(self.slots);
-        // Short tasks let small jobs run between them.
-        let largest = task_memory.0.max(128 << 20).max(per_slot / MAX_SPLITS_PER_SLOT);
-        let smallest = MIN_TASK_BYTES.min((input.0 as f64 / rows.max(1.0) * MIN_TASK_ROWS) as u64);
-        ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(PlanOverrides::MIN_SPLIT_SIZE.0), largest))
-    }
-
-    /// Enlarges the `usual` splits of a scan that reads only `read_bytes` of its input. Short tasks combine few rows, and spend
-    /// much of their time starting.
-    pub fn split_size_for_columns(
-        self,
-        usual: ByteCount,
-        input: ByteCount,
-        read_bytes: f64,
-        rows: f64,
-    ) -> ByteCount {
-        const MIN_SPLITS_PER_SLOT: f64 = 3.0;
-        const ENOUGH_BYTES: f64 = (24 << 20) as f64;
-        const ENOUGH_ROWS: f64 = 5e6;
-        let splits = (read_bytes / ENOUGH_BYTES.min(usual.0 as f64)).max(rows / ENOUGH_ROWS);
-        let per_slot = (splits / f64::from(self.slots)).ceil().max(MIN_SPLITS_PER_SLOT);
-        usual.max(ByteCount(input.0 / (per_slot as u64 * u64::from(self.slots))))
-    }
-
-    /// A task that its slot did not know of in advance waits for S3 twice, which takes as long as mapping 40 MB.
-    pub fn min_object_split_size(self, input: ByteCount) -> ByteCount {
-        const MIN_SPLITS_PER_SLOT: u64 = 4;
-        ByteCount((input.0 / u64::from(self.slots) / MIN_SPLITS_PER_SLOT).min(128 << 20))
-    }
-
     /// The smallest fan-in with which this many levels reach every worker.
     fn min_fan_in(self, levels: u32) -> u32 {
         (2..)
