@@ -410,12 +410,32 @@ impl<'a> InputEncoder<'a> {
         }
         let mut encoded =
             EncodedInput { grouping, rows, keys: Vec::new(), measures: Vec::new(), values: Vec::new() };
-        let (key_remaps, value_remaps) = self.remaps.split_at_mut(keys.len());
-        for ((codec, array), remap) in grouping.keys.iter().zip(keys).zip(key_remaps) {
+        for ((codec, array), remap) in grouping.keys.iter().zip(keys).zip(&mut self.remaps) {
             codec.encode(array, remap, &mut encoded.keys)?;
         }
         grouping.states.encode(arguments, &mut self.argument_remaps, &mut encoded.measures)?;
-        for (column, remap) in grouping.distinct.iter().zip(value_remaps) {
+        self.add_values(encoded, arguments)
+    }
+
+    /// Encodes only the DISTINCT values, which are enough to route the rows. Every key is zero, and there is no measure.
+    pub fn encode_values(
+        &mut self,
+        rows: usize,
+        arguments: &[ArrayRef],
+    ) -> Result<EncodedInput<'a>, Failure> {
+        let grouping = self.grouping;
+        let keys = vec![ColumnVector::ZERO; grouping.key_vectors()];
+        let encoded = EncodedInput { grouping, rows, keys, measures: Vec::new(), values: Vec::new() };
+        self.add_values(encoded, &grouping.states.with_derived(arguments, self.max_value_bytes)?)
+    }
+
+    fn add_values(
+        &mut self,
+        mut encoded: EncodedInput<'a>,
+        arguments: &[ArrayRef],
+    ) -> Result<EncodedInput<'a>, Failure> {
+        let grouping = self.grouping;
+        for (column, remap) in grouping.distinct.iter().zip(&mut self.remaps[grouping.keys.len()..]) {
             let (field, array, mut vectors) = (&column.codec.field, &arguments[column.argument], Vec::new());
             column.codec.encode(array, remap, &mut vectors)?;
             if column.states.len() > 1 {

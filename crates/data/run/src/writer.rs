@@ -85,11 +85,16 @@ impl<S: SpillSink> RunWriter<S> {
         Self { pass, ..self }
     }
 
+    /// Returns whether each hash belongs to the run's pass, if it has one.
+    pub fn are_in_pass(&self, hashes: &[u64]) -> Option<Vec<bool>> {
+        let pass = self.pass.as_deref()?;
+        let ranges = Buckets::all(pass.all_ranges);
+        Some(hashes.iter().map(|&hash| pass.keeps(ranges.bucket_of(hash))).collect())
+    }
+
     /// Returns the records that belong to the run's pass, and removes the others' hashes.
     pub fn select<'a>(&self, batch: &'a ColumnarBatch, hashes: &mut Vec<u64>) -> Cow<'a, ColumnarBatch> {
-        let Some(pass) = &self.pass else { return Cow::Borrowed(batch) };
-        let ranges = Buckets::all(pass.all_ranges);
-        let is_kept = Vec::from_iter(hashes.iter().map(|&hash| pass.keeps(ranges.bucket_of(hash))));
+        let Some(is_kept) = self.are_in_pass(hashes) else { return Cow::Borrowed(batch) };
         let rows = all_rows_where(&is_kept, |is_kept| is_kept);
         *hashes = rows.iter().map(|&row| hashes[row as usize]).collect();
         Cow::Owned(batch.take(&rows))

@@ -1,6 +1,7 @@
 //! Feeds rows into an aggregation: evaluates their keys and arguments, encodes them, and routes the records.
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::take;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_expr::{EvaluatedRows, RowEvaluator};
 use tidewater_memory::OperatorBudgets;
@@ -94,13 +95,46 @@ impl<'a> Mapper<'a> {
         self.rows += rows.count as u64;
         let step = self.encoder.step_rows();
         for start in (0..rows.count).step_by(step) {
-            let count = step.min(rows.count - start);
-            let [keys, arguments] = [&rows.keys, &rows.arguments]
+            let mut count = step.min(rows.count - start);
+            let [mut keys, mut arguments] = [&rows.keys, &rows.arguments]
                 .map(|arrays| arrays.iter().map(|array| array.slice(start, count)).collect::<Vec<_>>());
+            if let Some(needed) = self.rows_needed_in_pass(count, &arguments)? {
+                count = needed.len();
+                for array in keys.iter_mut().chain(&mut arguments) {
+                    *array = take(array, &needed, None).expect("a subset of the array's rows");
+                }
+            }
+            if count == 0 {
+                continue;
+            }
             let encoded = self.encoder.encode(count, &keys, &arguments)?;
             self.route(&encoded)?;
         }
         Ok(())
+    }
+
+    /// The writer drops the records of other passes. If a row's only record is routed by its value, it can be dropped before its
+    /// keys and measures are encoded. Returns `None` if all rows are to be encoded.
+    fn rows_needed_in_pass(
+        &mut self,
+        count: usize,
+        arguments: &[ArrayRef],
+    ) -> Result<Option<UInt32Array>, TaskError> {
+        let AggregationContext { physical, grouping, .. } = self.attempt.aggregation;
+        let (Some(_), [route @ DistinctRoute::ByValue { .. }], Some(column)) =
+            (&self.attempt.task.output_pass, &physical.routes[..], physical.measure_carrier)
+        else {
+            return Ok(None);
+        };
+        let values = self.encoder.encode_values(count, arguments)?;
+        let rows = values.rows(column, false);
+        let kind = grouping.id(RecordKind::Rows { column });
+        Ok(self.output.partition_writer.are_in_pass(kind, &rows).map(|mut is_needed| {
+            for row in self.classify(column, route, &values, &rows).concat() {
+                is_needed[row as usize] = true;
+            }
+            all_rows_where(&is_needed, |is_needed| is_needed).into()
+        }))
     }
 
     fn route(&mut self, encoded: &EncodedInput) -> Result<(), TaskError> {

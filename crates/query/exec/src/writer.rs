@@ -135,6 +135,12 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
     }
 
+    /// Returns whether [`Self::push`] would keep each record, if the run has a pass and the kind has a preset.
+    pub fn are_in_pass(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Option<Vec<bool>> {
+        self.partitioner.codebook().preset(kind)?.hash(batch, &mut self.hashes);
+        self.writer.are_in_pass(&self.hashes)
+    }
+
     /// A task that partitions its range again must be able to divide one group's values.
     fn routing_vectors<'b>(&self, kind: RecordKindId, batch: &'b ColumnarBatch) -> &'b [ColumnVector] {
         let AggregationContext { physical, grouping, .. } = self.attempt.aggregation;

@@ -16,6 +16,12 @@ fn every_kind_of_exchange_runs_in_passes_on_disks_that_cannot_hold_it() {
         (distinct, "--levels=2"),
         (distinct, "--merge-on-reducers=true"),
         (distinct, "--waves=true"),
+        // One DISTINCT column carries the sums, and has NULLs and a hot value.
+        (
+            "SELECT count(*), sum(d * g), sum(s * g) FROM (SELECT v % 50000 AS g, sum(k) AS s, \
+             count(DISTINCT CASE WHEN n % 20 = 0 THEN 7 WHEN n % 20 > 1 THEN v END) AS d FROM t GROUP BY g)",
+            "--levels=1",
+        ),
         ("SELECT count(*), sum(m % 1000) FROM (SELECT v, max(n) AS m FROM t GROUP BY v)", "--levels=1"),
         ("SELECT count(*), sum((a.n % 7) * b.k) FROM t a JOIN t b ON a.v = b.n", "--levels=1"),
         (
