@@ -275,17 +275,17 @@ impl TaskBudget {
     /// partials.
     pub fn distinct(self, has_rows: bool) -> OperatorBudgets {
         let reduce = self.reduce();
-        let input = self.percent(15).min(MAX_FETCH_BYTES);
+        let input = self.percent(13).min(MAX_FETCH_BYTES);
         match has_rows {
             // The sum is below 100%, because repartitioning a range stages a second spill in addition to the run's.
             true => OperatorBudgets {
                 // A large task needs a smaller share for fetching. Giving the rest to rows means fewer, larger requests.
                 input,
-                rows: self.buffer(self.percent(61) - input),
+                rows: self.buffer(self.percent(53) - input),
                 table: self.percent(5),
                 overflow: self.buffer_percent(5),
-                combiner: self.percent(17),
-                buffer: self.buffer_percent(7),
+                combiner: self.percent(24),
+                buffer: self.buffer_percent(9),
                 ..reduce
             },
             false => OperatorBudgets {
