@@ -9,7 +9,7 @@ use tidewater_types::{ByteCount, FailureKind, JobId, JobState, StageId};
 use crate::client::{READER, plan};
 use crate::cluster::{FREE_DISK, MS, SECOND, TestCluster};
 
-fn maps_started(cluster: &TestCluster, job: JobId) -> usize {
+pub fn maps_started(cluster: &TestCluster, job: JobId) -> usize {
     cluster.started.iter().filter(|task| (task.job, task.stage) == (job, StageId(0))).count()
 }
 

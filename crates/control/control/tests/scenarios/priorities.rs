@@ -5,6 +5,7 @@ use tidewater_types::{JobId, JobMetadata, JobPlan, JobState, Priority};
 
 use crate::client::plan;
 use crate::cluster::{SECOND, TestCluster};
+use crate::jobs::maps_started;
 
 fn cluster_of(workers: usize) -> TestCluster {
     let mut cluster = TestCluster::new(workers);
@@ -84,6 +85,17 @@ fn a_job_goes_first_only_if_it_would_miss_its_deadline() {
     assert!(seconds_if_due_in(30) < 30.0);
     assert!(seconds_if_due_in(60) < 60.0);
     assert!(seconds_if_due_in(3600) > 90.0);
+}
+
+#[test]
+fn a_long_job_takes_no_other_jobs_only_task_to_meet_its_deadline() {
+    let mut cluster = cluster_of(1);
+    let metadata = JobMetadata { due_ms: Some(10_000), ..JobMetadata::default() };
+    submit_with(&mut cluster, plan(100, 300, None), metadata);
+    cluster.run_for(5 * SECOND);
+    let other = cluster.submit(plan(1, 20_000, None));
+    cluster.finish(other);
+    assert_eq!(maps_started(&cluster, other), 1);
 }
 
 #[test]

@@ -227,6 +227,8 @@ fn preempt_in_other_pool(
     let is_victim = |other: PoolId| other != pool && pools.may_preempt(pool, other);
     let mut others = Vec::from_iter((0..jobs.len()).filter(|&at| is_victim(jobs[at].share.pool)));
     let victim = preempt_above_share(jobs, others.clone(), workers, now).or_else(|| {
+        let is_small = jobs[starved].share.slot_time < MAX_SHORT_SLOT_TIME;
+        others.retain(|&at| is_small || jobs[at].share.pool.priority < pool.priority);
         // The attempt that started last has the least work to lose.
         others.sort_by_key(|&at| Reverse(jobs[at].share.served_at));
         others.into_iter().find(|&at| yield_only_slot(jobs[at], workers, now))
