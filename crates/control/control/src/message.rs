@@ -253,7 +253,7 @@ pub(crate) enum WorkerCommand {
     Job(Arc<JobBrief>),
     JobUpdate(Arc<JobUpdate>),
     JobEnded(JobId),
-    /// Lists all the files that are being moved to the worker from their last holders, which are stopping.
+    /// Lists all the endangered files that are being moved to the worker. It may come before the log has their moves.
     Hurry(Vec<FileId>),
     /// Fetch a replica of a file of this open job's result, or verify the one that is here.
     FetchFile(JobId, Box<StoredFile>),

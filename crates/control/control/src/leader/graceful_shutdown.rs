@@ -6,7 +6,7 @@
 //!
 //! Workers that stop together may be all the holders of a file, and may never return. They then wait for repair to copy it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewater_types::WorkerId;
 
@@ -14,7 +14,7 @@ use super::jobs::JobManager;
 use super::sessions::Sessions;
 use crate::catalog::TableFile;
 use crate::context::ControlContext;
-use crate::message::{ShutdownUrgency, WorkerCommand};
+use crate::message::ShutdownUrgency;
 
 /// Returns the stopping workers that may be released now. If the leader itself is stopping, it starts a transfer of
 /// leadership instead.
@@ -75,34 +75,6 @@ fn awaits_answer(sessions: &Sessions, file: &TableFile) -> bool {
     let stays = |holder| sessions.get(holder).is_some_and(|it| it.is_active());
     check
         .is_some_and(|check| !confirmed().any(|holder| stays(holder) && sessions.has_answered(holder, check)))
-}
-
-/// Tells the targets of the files that are about to vanish to fetch them at full speed. Returns whether there is such a file.
-pub(super) fn hurry_repair(cx: &ControlContext, sessions: &mut Sessions) -> bool {
-    if sessions.stopping().all(|(worker, _)| worker.is_elastic()) {
-        return false;
-    }
-    let tables = &cx.catalog.tables;
-    let is_at_risk =
-        |file| is_about_to_vanish(sessions, file) || has_several_stopping_holders(sessions, file);
-    let mut files = tables.files().filter(|(_, _, file)| is_at_risk(file)).peekable();
-    let has_any = files.peek().is_some();
-    let mut by_target = BTreeMap::<WorkerId, Vec<_>>::new();
-    for (file, planned) in files.filter_map(|(_, _, file)| Some((file.id, tables.move_of(file.id)?))) {
-        by_target.entry(planned.to).or_default().push(file);
-    }
-    by_target.into_iter().for_each(|(target, files)| sessions.send(target, WorkerCommand::Hurry(files)));
-    has_any
-}
-
-/// A rolling restart stops one holder at a time. Several are probably machines that have been given notice, and others may
-/// be about to go without any.
-pub(super) fn has_several_stopping_holders(sessions: &Sessions, file: &TableFile) -> bool {
-    file.holders().filter(|&holder| is_stopping(sessions, holder)).count() > 1
-}
-
-pub(super) fn is_stopping(sessions: &Sessions, worker: WorkerId) -> bool {
-    sessions.get(worker).is_some_and(|it| it.is_ready() && !it.is_active())
 }
 
 /// Whether a stopping worker has a replica of the file, and no holder is known to stay. One that is silent, or has not

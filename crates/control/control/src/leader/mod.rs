@@ -8,6 +8,7 @@
 //! An event costs the leader work only for the workers that it concerns. Only a tick, the start of a job and
 //! a membership change visit every worker.
 
+mod absences;
 mod chunked_proposal;
 mod confirm_save;
 mod drain;
@@ -268,19 +269,17 @@ impl Leader {
         self.jobs.check_links(cx, &mut self.sessions);
         self.review_slow_workers(cx);
         self.jobs.tick(cx, &self.sessions);
-        if cx.uptime >= self.next_maintenance {
+        let has_new_absence = self.repair.review_absences(cx, &self.sessions);
+        if has_new_absence || cx.uptime >= self.next_maintenance {
             self.next_maintenance = cx.uptime + MAINTENANCE_INTERVAL;
             upgrade::follow_most_workers(cx, &self.sessions);
             self.sessions.announce_silences(cx, &self.expected);
             self.sessions.announce_elastic_workers(cx);
             self.leases.expire(cx);
             let placement = self.placement.get(cx);
-            if graceful_shutdown::hurry_repair(cx, &mut self.sessions) {
-                self.repair.mark_dirty();
-            }
             self.healing.run_pass(cx, &self.sessions);
             self.repair.set_given_up(&self.healing.given_up);
-            self.repair.run_pass(cx, &self.sessions, placement);
+            self.repair.run_pass(cx, &mut self.sessions, placement);
             drain::finish(cx, &self.sessions, &self.jobs);
         }
     }

@@ -6,6 +6,9 @@
 //! targets copy the data, throttled while jobs run. A holder is removed only by the log entry that adds its
 //! replacement.
 //!
+//! A file that [absences](super::absences) have left two replicas short is *endangered*. It is copied at once and at full
+//! speed, without waiting to see whether those holders are dead.
+//!
 //! A worker may hold a replica that the catalog does not list, as when it returns under a new id. If no listed holder can
 //! be read, the leader plans a move to that worker, which copies nothing because the data is already there. In the same
 //! way, a draining holder whose replica is one too many is taken off the list by a move to a holder that stays.
@@ -18,11 +21,13 @@ use std::time::Duration;
 use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{ByteCount, FileId, WorkerId};
 
-use super::graceful_shutdown::{has_several_stopping_holders, is_about_to_vanish, is_stopping};
+use super::absences::Absences;
+use super::graceful_shutdown::is_about_to_vanish;
 use super::rebalance::Rebalancer;
 use super::sessions::Sessions;
 use crate::catalog::{CatalogCommand, ReplicaMove, TableFile, TableVersion};
 use crate::context::ControlContext;
+use crate::message::WorkerCommand;
 use crate::protocol::CatalogVersion;
 
 /// While a file has two other replicas, repair waits this long for a dead holder to return.
@@ -40,6 +45,8 @@ const MAX_MOVES_TO_WORKER: usize = 32;
 /// The limit while a target finishes half that many between two passes, and so waits for the leader most of the time. A few
 /// members that hold the results of thousands of elastic workers have very many small files.
 const MAX_MOVES_TO_FAST_WORKER: usize = 256;
+/// Urgent moves may exceed either limit by this many, so that they never wait for throttled ones.
+const EXTRA_URGENT_MOVES: usize = 16;
 /// A search for a target fails if the pass has already filled the workers that could take the file. It then visits
 /// every worker, so a pass stops after this many failures.
 const MAX_FAILED_SEARCHES: usize = 64;
@@ -58,17 +65,21 @@ pub(super) struct Repair {
     unlisted: BTreeMap<WorkerId, Vec<FileId>>,
     /// The dead members for which no file waits any longer.
     given_up: BTreeSet<WorkerId>,
+    absences: Absences,
+    /// The endangered files of the current pass, by the targets of their moves.
+    hurried: BTreeMap<WorkerId, Vec<FileId>>,
     rebalancer: Rebalancer,
 }
 
 /// What the leader knows about one file's replicas.
 struct ReplicaHealth {
-    /// One holder in each failure domain that has its replica and is not draining. Holders come to share a domain
+    /// One holder in each failure domain that has its replica and is expected to stay. Holders come to share a domain
     /// when a worker restarts in another one.
     intact: Vec<WorkerId>,
     /// The number of failure domains with a readable replica, including those on draining holders.
     readable: usize,
     wanted: usize,
+    is_endangered: bool,
 }
 
 /// The workers that can take a move, by failure domain. The domains and their workers have the most free disk first.
@@ -85,6 +96,8 @@ impl Repair {
             lost_at: BTreeMap::new(),
             unlisted: BTreeMap::new(),
             given_up: BTreeSet::new(),
+            absences: Absences::default(),
+            hurried: BTreeMap::new(),
             rebalancer: Rebalancer::default(),
         }
     }
@@ -106,6 +119,15 @@ impl Repair {
         self.given_up.clone_from(workers);
     }
 
+    /// Call this at every tick. Returns whether a further member is absent, so that a pass is due now.
+    pub fn review_absences(&mut self, cx: &ControlContext, sessions: &Sessions) -> bool {
+        let earlier = mem::replace(&mut self.absences, Absences::of(cx, sessions, &self.given_up));
+        // Whether a stopping member's files are about to vanish depends on every heartbeat.
+        self.has_changed |=
+            self.absences != earlier || sessions.stopping().any(|(worker, _)| !worker.is_elastic());
+        self.absences.has_more_than(&earlier)
+    }
+
     fn unlisted_holder(&self, file: FileId) -> Option<WorkerId> {
         self.unlisted.iter().find(|(_, files)| files.binary_search(&file).is_ok()).map(|(&worker, _)| worker)
     }
@@ -118,7 +140,12 @@ impl Repair {
         self.received.push((file, planned));
     }
 
-    pub fn run_pass(&mut self, cx: &mut ControlContext, sessions: &Sessions, placement: &ReplicaPlacement) {
+    pub fn run_pass(
+        &mut self,
+        cx: &mut ControlContext,
+        sessions: &mut Sessions,
+        placement: &ReplicaPlacement,
+    ) {
         if cx.catalog.version < self.proposed {
             return;
         }
@@ -137,6 +164,9 @@ impl Repair {
         }
         if mem::take(&mut self.has_changed) {
             self.propose_moves(cx, sessions, placement);
+        }
+        for (target, files) in mem::take(&mut self.hurried) {
+            sessions.send(target, WorkerCommand::Hurry(files));
         }
         // Moves are finished after planning. Otherwise a move planned from a file's old holders could put two
         // replicas in one failure domain.
@@ -180,12 +210,13 @@ impl Repair {
             self.planned_at
                 .insert(planned.planned, earlier.get(&planned.planned).copied().unwrap_or(cx.uptime));
         }
-        let targets = Targets::of(cx, sessions, &load, self.max_moves_to_worker);
+        let targets = [false, true]
+            .map(|is_urgent| Targets::of(cx, sessions, |worker| self.has_time(&load, worker, is_urgent)));
         let mut urgent = Vec::new();
         let mut others = Vec::new();
         let mut moves = Vec::new();
         for (at, table, file) in tables.files() {
-            let health = ReplicaHealth::of(cx, sessions, placement, table, file);
+            let health = ReplicaHealth::of(cx, sessions, &self.absences, placement, table, file);
             if health.intact.len() >= health.wanted {
                 let is_leaving =
                     |holder| cx.catalog.members.is_draining(holder) || self.given_up.contains(&holder);
@@ -199,8 +230,11 @@ impl Repair {
                 continue;
             }
             self.has_changed = true;
-            let under_replicated =
-                if health.readable < 2 || health.intact.is_empty() { &mut urgent } else { &mut others };
+            if let Some(planned) = tables.move_of(file.id).filter(|_| health.is_endangered) {
+                self.hurried.entry(planned.to).or_default().push(file.id);
+            }
+            let under_replicated = if health.is_urgent() { &mut urgent } else { &mut others };
+            let targets = &targets[usize::from(health.is_urgent())];
             if under_replicated.len() < MAX_MOVES_IN_ENTRY
                 && self.is_due(cx, sessions, file, &health)
                 && !self.is_moving(cx, sessions, file, &health)
@@ -212,8 +246,7 @@ impl Repair {
         for under_replicated in [urgent, others] {
             let mut failures = 0;
             for (at, file, health) in under_replicated {
-                let has_time =
-                    |worker| load.get(&worker).is_none_or(|&count| count < self.max_moves_to_worker);
+                let has_time = |worker| self.has_time(&load, worker, health.is_urgent());
                 let target = match health.readable {
                     0 => self.unlisted_holder(file.id),
                     _ => health.choose_target(sessions, placement, file, has_time),
@@ -221,6 +254,9 @@ impl Repair {
                 match target {
                     Some(to) => {
                         *load.entry(to).or_default() += 1;
+                        if health.is_endangered {
+                            self.hurried.entry(to).or_default().push(file.id);
+                        }
                         let from = health.replaced_holder(cx, sessions, file, to);
                         moves.push(ReplicaMove { file: at, from, to, planned: CatalogVersion::default() });
                     }
@@ -230,6 +266,11 @@ impl Repair {
             }
         }
         moves
+    }
+
+    fn has_time(&self, load: &BTreeMap<WorkerId, usize>, worker: WorkerId, is_urgent: bool) -> bool {
+        let limit = self.max_moves_to_worker + if is_urgent { EXTRA_URGENT_MOVES } else { 0 };
+        !self.absences.contains(worker) && load.get(&worker).is_none_or(|&count| count < limit)
     }
 
     fn is_due(
@@ -254,6 +295,7 @@ impl Repair {
         match health.readable {
             0 => self.unlisted_holder(file.id).is_some(),
             1 => true,
+            _ if health.is_endangered || self.absences.are_widespread => true,
             _ => health.intact.len() + may_return < health.wanted,
         }
     }
@@ -270,22 +312,19 @@ impl Repair {
             |planned: &&ReplicaMove| planned.from.is_none_or(|from| !health.intact.contains(&from));
         cx.catalog.tables.move_of(file.id).filter(adds_a_replica).is_some_and(|planned| {
             let age = self.planned_at.get(&planned.planned).map_or(Duration::ZERO, |&at| cx.uptime - at);
-            age < if sessions.has_replica(planned.to, file.id) { MOVE_TIMEOUT } else { MOVE_RETRY_DELAY }
+            let timeout =
+                if sessions.has_replica(planned.to, file.id) { MOVE_TIMEOUT } else { MOVE_RETRY_DELAY };
+            let needs_copy = health.readable > 0 && health.intact.len() < health.wanted;
+            age < timeout && !(needs_copy && self.absences.contains(planned.to))
         })
     }
 }
 
 impl<'a> Targets<'a> {
-    fn of(
-        cx: &'a ControlContext,
-        sessions: &Sessions,
-        load: &BTreeMap<WorkerId, usize>,
-        max_load: usize,
-    ) -> Self {
+    fn of(cx: &'a ControlContext, sessions: &Sessions, has_time: impl Fn(WorkerId) -> bool) -> Self {
         let mut by_domain = BTreeMap::<_, Vec<_>>::new();
-        for member in cx.catalog.members.active() {
-            let has_time = load.get(&member.id).is_none_or(|&count| count < max_load);
-            if let Some(session) = sessions.get(member.id).filter(|session| has_time && session.is_active()) {
+        for member in cx.catalog.members.active().filter(|member| has_time(member.id)) {
+            if let Some(session) = sessions.get(member.id).filter(|session| session.is_active()) {
                 by_domain
                     .entry(&member.failure_domain)
                     .or_default()
@@ -332,6 +371,7 @@ impl ReplicaHealth {
     fn of(
         cx: &ControlContext,
         sessions: &Sessions,
+        absences: &Absences,
         placement: &ReplicaPlacement,
         table: &TableVersion,
         file: &TableFile,
@@ -340,15 +380,25 @@ impl ReplicaHealth {
         let readable: Vec<_> =
             file.holders().filter(|&holder| sessions.has_replica(holder, file.id)).collect();
         let vanishes = is_about_to_vanish(sessions, file);
-        let several_stop = has_several_stopping_holders(sessions, file);
-        let leaves =
-            |holder| vanishes || members.is_draining(holder) || several_stop && is_stopping(sessions, holder);
+        let wanted = table.wanted_replicas(placement.failure_domain_count());
+        let present = readable.iter().filter(|&&holder| !absences.contains(holder)).count();
+        let is_endangered =
+            vanishes || present + 2 <= wanted && file.holders().any(|holder| absences.contains(holder));
+        let expects_no_return = is_endangered || absences.are_widespread;
+        let leaves = |holder| {
+            vanishes || members.is_draining(holder) || expects_no_return && absences.contains(holder)
+        };
         let staying = readable.iter().copied().filter(|&holder| !leaves(holder));
         Self {
             intact: members.one_per_domain(staying).collect(),
             readable: members.one_per_domain(readable.into_iter()).count(),
-            wanted: table.wanted_replicas(placement.failure_domain_count()),
+            wanted,
+            is_endangered,
         }
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.is_endangered || self.readable < 2 || self.intact.is_empty()
     }
 
     /// Returns a holder that is leaving, if the file is as safe without its replica. Otherwise it waits for a target.

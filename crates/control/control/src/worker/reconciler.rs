@@ -43,7 +43,7 @@ pub(crate) struct ReplicaReconciler {
     /// The running fetches of [`crate::message::WorkerCommand::FetchFile`].
     fetches_for_jobs: BTreeMap<FileId, JobId>,
     /// See [`crate::message::WorkerCommand::Hurry`].
-    vanishing: BTreeSet<FileId>,
+    endangered: BTreeSet<FileId>,
     /// The files that are being moved here, and whose fetch has succeeded.
     fetched: BTreeSet<FileId>,
     /// The files that came here in place of a dead holder, with that holder, until the others have verified theirs.
@@ -155,7 +155,7 @@ impl ReplicaReconciler {
     }
 
     pub(super) fn hurry(&mut self, files: Vec<FileId>) {
-        self.vanishing = BTreeSet::from_iter(files);
+        self.endangered = BTreeSet::from_iter(files);
         self.has_changed = true;
     }
 
@@ -196,7 +196,11 @@ impl ReplicaReconciler {
             self.has_changed = true;
         }
         let has_retries = self.fetches.has_failures() || self.verifications.has_failures();
-        if cx.now < self.next_sweep || !(mem::take(&mut self.has_changed) || has_retries) {
+        let is_hurried = self.fetches.is_idle()
+            && self.endangered.iter().any(|&file| {
+                is_target(cx, file) && self.needs_fetch(cx, file) && !self.fetches.has_failed(file)
+            });
+        if cx.now < self.next_sweep && !is_hurried || !(mem::take(&mut self.has_changed) || has_retries) {
             return;
         }
         self.next_sweep = cx.now + SWEEP_INTERVAL;
@@ -300,7 +304,7 @@ impl ReplicaReconciler {
             let is_here = self.has(file.id);
             let can_try = sources > 0 || is_here;
             if can_try {
-                let is_urgent = sources < 2 || is_here || self.vanishing.contains(&file.id);
+                let is_urgent = sources < 2 || is_here || self.endangered.contains(&file.id);
                 self.fetches.push(QueuedFile { id: file.id, at, is_urgent }, cx.now);
             }
             if !can_try || self.fetches.has_failed(file.id) {

@@ -135,6 +135,60 @@ fn a_file_is_copied_while_two_of_its_holders_serve_their_notice() {
 }
 
 #[test]
+fn a_file_is_copied_before_two_silent_holders_are_declared_dead() {
+    let mut cluster = TestCluster::new(30);
+    cluster.submit(plan(10_000, 100, None));
+    let (table, holders) = save_on(&mut cluster, [1, 2, 3], 12);
+    for (index, pause) in holders.into_iter().zip([200 * MS, 1500 * MS, Duration::ZERO]) {
+        cluster.crash(index);
+        cluster.run_for(pause);
+    }
+    assert!(is_on_running_workers(&cluster, &table));
+}
+
+#[test]
+fn one_silent_holder_is_replaced_at_once_while_other_machines_are_going_too() {
+    let mut cluster = TestCluster::new(9);
+    cluster.submit(plan(10_000, 100, None));
+    let (table, holders) = save_on(&mut cluster, [1, 2, 3], 1);
+    stop(&mut cluster, &[(holders[2] + 1) % 9]);
+    cluster.crash(holders[0]);
+    cluster.run_for(1500 * MS);
+    holders[1..].iter().for_each(|&index| cluster.crash(index));
+    assert!(is_on_running_workers(&cluster, &table));
+}
+
+#[test]
+fn a_rescue_does_not_wait_for_a_target_that_has_fallen_silent() {
+    for target in 1..6 {
+        let mut cluster = TestCluster::new(9);
+        cluster.submit(plan(10_000, 100, None));
+        let (table, holders) = save_on(&mut cluster, [1, 2, 3], 1);
+        holders[..2].iter().for_each(|&index| cluster.crash(index));
+        cluster.run_for(400 * MS);
+        cluster.crash((holders[2] + target) % 9);
+        cluster.run_for(1500 * MS);
+        cluster.crash(holders[2]);
+        assert!(is_on_running_workers(&cluster, &table), "{target}");
+    }
+}
+
+#[test]
+fn a_rolling_restart_during_a_job_copies_nothing() {
+    let mut cluster = TestCluster::new(7);
+    let table = cluster.put("scans", 20);
+    cluster.submit(plan(100_000, 100, None));
+    for index in 0..7 {
+        stop(&mut cluster, &[index]);
+        cluster.run_for(15 * SECOND);
+        let copies = |file| cluster.machines.iter().filter(|it| it.disk.files.contains_key(&file)).count();
+        assert!(table.files.iter().all(|file| copies(file.id) == 3));
+        cluster.restart(index);
+        cluster.wait_until_up(7);
+    }
+}
+
+#[test]
 fn a_new_leader_does_not_count_on_holders_that_left_before_it_led() {
     let mut cluster = TestCluster::new(7);
     let (table, holders) = save_on(&mut cluster, [1, 2, 0], 1);

@@ -77,6 +77,12 @@ impl Liveness {
         self.down.keys().copied()
     }
 
+    /// Returns the dead members, and those that fell silent under the previous leader and have not reported to this one.
+    pub fn probably_dead(&self) -> impl Iterator<Item = WorkerId> {
+        let silent = self.silent.iter().chain(&self.predecessor).copied();
+        self.reported_dead().chain(silent.filter(|&worker| self.awaits(worker)))
+    }
+
     pub fn has_stopped(&self, worker: WorkerId) -> bool {
         self.stopped.contains(&worker)
     }
