@@ -134,7 +134,8 @@ impl Stager {
                 let file = create_new(folder, &StagedData::file_name(attempt)).map_err(write_error)?;
                 // Not every file system has owners and modes.
                 let _ = share_like(&file, folder);
-                Sink::File { folder: folder.clone(), file, attempt, hasher: Box::default() }
+                let name = StagedName { folder: folder.clone(), attempt, is_finished: false };
+                Sink::File { name, file, hasher: Box::default() }
             }
             Place::S3(folder) => {
                 let upload = folder.join_path(&path)?.start_upload()?.expecting(expected.0);
@@ -155,9 +156,8 @@ pub(crate) struct StagedWriter {
 
 enum Sink {
     File {
-        folder: Arc<File>,
+        name: StagedName,
         file: File,
-        attempt: u64,
         hasher: Box<Xxh3>,
     },
     /// The spool has the bytes that follow the upload's, up to its current position.
@@ -165,6 +165,21 @@ enum Sink {
         upload: MultipartWriter,
         spool: Option<File>,
     },
+}
+
+/// Dropping this removes an unfinished file, which may have filled the disk.
+struct StagedName {
+    folder: Arc<File>,
+    attempt: u64,
+    is_finished: bool,
+}
+
+impl Drop for StagedName {
+    fn drop(&mut self) {
+        if !self.is_finished {
+            _ = rustix::fs::unlinkat(&self.folder, StagedData::file_name(self.attempt), AtFlags::empty());
+        }
+    }
 }
 
 impl StagedWriter {
@@ -209,11 +224,12 @@ impl StagedWriter {
 
     pub fn finish(self, partition: PartitionValues, rows: u64) -> Result<StagedFile, TaskError> {
         let data = match self.sink {
-            Sink::File { folder, file, attempt, hasher } => {
+            Sink::File { mut name, file, hasher } => {
                 file.sync_all().map_err(write_error)?;
-                create_new(&folder, &StagedData::checksum_name(attempt, hasher.digest()))
+                create_new(&name.folder, &StagedData::checksum_name(name.attempt, hasher.digest()))
                     .map_err(write_error)?;
-                StagedData::File { attempt }
+                name.is_finished = true;
+                StagedData::File { attempt: name.attempt }
             }
             Sink::Upload { mut upload, spool } => {
                 spool.map_or(Ok(()), |mut spool| drain(&mut spool, &mut upload))?;

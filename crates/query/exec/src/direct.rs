@@ -36,9 +36,4 @@ impl OutputAccess {
         let output = known.get_or_insert_with(open).as_ref();
         Ok(output.map(|output| output.writer(attempt.task_number(), fragment, memory, attempt.temp_dir)))
     }
-
-    /// Makes later tasks store their rows, so that a fault of the output's storage need not fail the job.
-    pub fn give_up(&self) {
-        self.0.replace(Some(None));
-    }
 }

@@ -73,7 +73,7 @@ impl<'a> FileWriter<'a> {
 
     fn write_piece(&mut self, rows: &RecordBatch, bytes: usize) -> Result<(), TaskError> {
         if let Some(direct) = &mut self.direct
-            && direct.try_write(rows).inspect_err(|_| self.attempt.job.output_access.give_up())?
+            && direct.try_write(rows).inspect_err(|_| self.attempt.services.output_failed())?
         {
             return Ok(());
         }
@@ -83,7 +83,7 @@ impl<'a> FileWriter<'a> {
 
     fn save_listing(&mut self) -> Result<(), TaskError> {
         let finished = self.direct.take().map(DirectWriter::finish).transpose();
-        let listing = finished.inspect_err(|_| self.attempt.job.output_access.give_up())?;
+        let listing = finished.inspect_err(|_| self.attempt.services.output_failed())?;
         let Some(listing) = listing.filter(|listing| !listing.files.is_empty()) else { return Ok(()) };
         let bytes = listing.encode()?;
         let mut file = self.attempt.services.create_result_file(LISTING_BUFFER_BYTES)?;

@@ -32,6 +32,9 @@ pub trait WorkerServices {
         None
     }
 
+    /// Says that the attempt is about to fail because it could not write to the job's output.
+    fn output_failed(&self) {}
+
     /// Starts a file of the result, with `memory` bytes of buffers for writing it and its replicas.
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError>;
 

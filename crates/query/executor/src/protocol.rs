@@ -79,6 +79,10 @@ pub enum ExecutorCall {
     FindReplica(FileId),
     /// `Range<usize>`: where in [`SharedLayout::staging`] the bytes are.
     ReadTableFile { file: InputFile, bytes: Range<u64> },
+    /// `bool`: whether the job's result may be written straight to its output.
+    MayWriteOutput,
+    /// `()`. Such a write has failed.
+    OutputFailed,
     /// `()`.
     CreateResultFile { memory: usize },
     /// `()`. This many bytes are in [`SharedLayout::staging`].

@@ -27,6 +27,11 @@ fn stored_bytes(cluster: &Cluster, arguments: &[&[&str]]) -> u64 {
     output["bytes"].as_u64().unwrap()
 }
 
+fn latest_job(cluster: &Cluster) -> String {
+    let jobs = cluster.run_json(&["job", "list"]);
+    jobs.as_array().unwrap().last().unwrap()["id"].as_str().unwrap().into()
+}
+
 #[test]
 fn rows_reach_a_folder_or_a_delta_table_without_being_stored() {
     let cluster = Cluster::start(3);
@@ -108,24 +113,14 @@ fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost(
     let input = cluster.path("in.parquet");
     let table = write_input(&input, 4_000_000);
     let output = cluster.path("out/rows");
-    let run = [
-        "run",
-        ROWS,
-        SPLITS,
-        "--table",
-        &table,
-        "--output",
-        &output,
-        "--partition-by=day",
-        "--request-id=night",
-    ];
+    let run = ["run", ROWS, SPLITS, "--table", &table, "--output", &output, "--partition-by=day"];
     let mut client = cluster.spawn(&run);
     await_staged_file(&cluster.path("out"), &mut client);
     drop(client);
     let worker = cluster.leader().pid.unwrap();
     let paused = [descendants(worker), vec![worker]].concat();
     paused.iter().for_each(|&pid| signal(pid, Signal::STOP));
-    let job = cluster.run_json(&["job", "list"])[0]["id"].as_str().unwrap().to_owned();
+    let job = latest_job(&cluster);
     cluster.run(&["job", "wait", &job]).succeeded();
     paused.iter().for_each(|&pid| signal(pid, Signal::CONT));
 
@@ -133,7 +128,9 @@ fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost(
         cluster.run(&[&["job", "wait", &job], other_use].concat()).ended_with(1, "the cluster has no copy");
     }
     assert!(!names_in(cluster.path("out")).contains(&"rows".into()));
-    for retry in [(); 3].map(|()| cluster.spawn(&run)) {
+    // This option leaves a receipt, by which the slower clients recognize the output as their job's.
+    let wait = ["job", "wait", &job, "--output", &output, "--partition-by=day", "--replace-partitions"];
+    for retry in [(); 3].map(|()| cluster.spawn(&wait)) {
         retry.wait().succeeded();
     }
     check_rows(&output, &format!("FROM '{input}'"));
@@ -149,8 +146,8 @@ fn retries_complete_the_uploads_that_a_job_made() {
     let table = write_input(&input, INPUT_ROWS);
     for name in ["parquet", "delta"] {
         let output = format!("s3://lake/{name}");
-        let run = ["run", ROWS, SPLITS, "--table", &table, "--output", &output, "--partition-by=day"];
-        let run = [&run[..], &["--output-format", name, "--request-id", name]].concat();
+        let delivery = ["--output", &output, "--partition-by=day", "--output-format", name];
+        let run = [&["run", ROWS, SPLITS, "--table", &table], &delivery[..]].concat();
         let completions = Arc::new(AtomicUsize::new(0));
         server.proxy.set(move |head| {
             let is_completion = head.starts_with("POST") && head.contains("uploadId=");
@@ -163,13 +160,54 @@ fn retries_complete_the_uploads_that_a_job_made() {
         assert!(!server.names(name).iter().any(|it| it == "_SUCCESS" || it == "_delta_log"));
 
         server.proxy.set(|_| Fault::None);
-        let other = cluster.spawn(&run);
-        assert!(stored_bytes(&cluster, &[&run]) < MAX_LISTING_BYTES);
+        let job = latest_job(&cluster);
+        let wait = [&["job", "wait", &job], &delivery[..]].concat();
+        let other = cluster.spawn(&wait);
+        assert!(stored_bytes(&cluster, &[&wait]) < MAX_LISTING_BYTES);
         other.wait().succeeded();
     }
     check_workers(&cluster);
     check_rows(&server.path("buckets/lake/parquet"), &format!("FROM '{input}'"));
     assert_eq!(compare(&server.path("buckets/lake/delta"), &format!("FROM '{input}'")), "version 0, 0 wrong");
+}
+
+#[test]
+fn an_output_that_takes_no_more_bytes_fails_the_export_and_not_the_job() {
+    let server = Server::start();
+    let cluster = server.cluster(2);
+    let input = server.path("in.parquet");
+    let table = write_input(&input, INPUT_ROWS);
+    // The workers probe the output with an upload outside any partition, which still succeeds.
+    server.proxy.set(|head| match head.contains("partNumber=") && !head.contains("/out/part-") {
+        true => Fault::error("403 Forbidden", "QuotaExceeded"),
+        false => Fault::None,
+    });
+    let delivery = ["--output", "s3://lake/out", "--partition-by=day"];
+    cluster
+        .run(&[&["run", ROWS, SPLITS, "--table", &table], &delivery[..]].concat())
+        .ended_with(1, "succeeded, but its result was not delivered");
+
+    server.proxy.set(|_| Fault::None);
+    assert!(
+        stored_bytes(&cluster, &[&["job", "wait", &latest_job(&cluster)], &delivery]) > MAX_LISTING_BYTES
+    );
+    check_rows(&server.path("buckets/lake/out"), &format!("FROM '{input}'"));
+}
+
+#[test]
+fn a_request_id_writes_its_rows_again_after_they_have_been_removed() {
+    let cluster = Cluster::start(2);
+    let input = cluster.path("in.parquet");
+    let table = write_input(&input, INPUT_ROWS);
+    let output = cluster.path("out");
+    for _ in 0..2 {
+        cluster
+            .run(&["run", ROWS, SPLITS, "--table", &table, "--output", &output, "--request-id=night"])
+            .succeeded();
+        check_rows(&output, &format!("FROM '{input}'"));
+        std::fs::remove_dir_all(&output).unwrap();
+    }
+    assert_eq!(cluster.run_json(&["job", "list"]).as_array().unwrap().len(), 1);
 }
 
 #[test]

@@ -165,7 +165,7 @@ pub(super) fn link_files(source: &Path, own: &Path, files: &[StagedFile]) -> Res
     let lost = |error| {
         Failure::data(format!(
             "the job wrote its rows to {}, and they cannot be taken from there ({error}). They are removed once they \
-             have been published: run the statement again, with a new request id if it has one",
+             have been published: run the statement again",
             source.display()
         ))
     };
@@ -195,6 +195,6 @@ pub(super) fn link_files(source: &Path, own: &Path, files: &[StagedFile]) -> Res
 pub(crate) fn not_stored() -> Failure {
     Failure::invalid(
         "the job wrote its rows straight to its output, and the cluster has no copy. They can only be published there, with \
-         the same columns and partitions. Otherwise run the statement again, with a new request id if it has one",
+         the same columns and partitions. Otherwise run the statement again",
     )
 }

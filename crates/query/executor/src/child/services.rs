@@ -79,8 +79,13 @@ impl WorkerServices for RemoteServices {
     }
 
     fn output_paths(&self, uses_s3: bool) -> Option<&AllowedPaths> {
+        self.channel.call(&ExecutorCall::MayWriteOutput).ok().filter(|&may_write| may_write)?;
         self.files.uses_s3.fetch_or(uses_s3, Relaxed);
         Some(&self.allowed)
+    }
+
+    fn output_failed(&self) {
+        _ = self.channel.call::<()>(&ExecutorCall::OutputFailed);
     }
 
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError> {

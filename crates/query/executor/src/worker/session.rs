@@ -43,6 +43,8 @@ pub struct AttemptSession<'a> {
     run: Option<RunBuilder>,
     open_file: Option<ReplicatedWriter>,
     saved_files: Vec<StoredFile>,
+    /// Whether this attempt or an earlier one could not write to the job's output.
+    pub has_output_failed: bool,
 }
 
 fn invalid_call() -> TaskError {
@@ -81,6 +83,7 @@ impl<'a> AttemptSession<'a> {
             run: None,
             open_file: None,
             saved_files: Vec::new(),
+            has_output_failed: false,
         }
     }
 
@@ -99,6 +102,11 @@ impl<'a> AttemptSession<'a> {
                 encode(self.files.staged(bytes).and_then(|blocks| self.run()?.append(&blocks, &bucket_ends)))
             }
             ExecutorCall::FinishSpill(spill) => encode(self.run().and_then(|run| run.finish_spill(spill))),
+            ExecutorCall::MayWriteOutput => encode(Ok(!self.has_output_failed)),
+            ExecutorCall::OutputFailed => {
+                self.has_output_failed = true;
+                encode(Ok(()))
+            }
             ExecutorCall::CreateResultFile { memory } => encode(self.create_result_file(memory)),
             ExecutorCall::WriteResultFile(bytes) => encode(self.write_result_file(bytes)),
             ExecutorCall::SaveResultFile { rows } => encode(self.save_result_file(rows)),

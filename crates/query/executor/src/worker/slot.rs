@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewater_memory::WorkerBudget;
 use tidewater_shuffle::{AttemptHandle, StoredRun};
 use tidewater_sys::{CancellationToken, PagePoolReservation};
-use tidewater_types::{ByteCount, Failure, JobPlan, TaskDescription, TaskError, TaskOutput, format};
+use tidewater_types::{ByteCount, Failure, JobId, JobPlan, TaskDescription, TaskError, TaskOutput, format};
 
 use super::permits::MemoryPermit;
 use super::pool::ExecutorPool;
@@ -32,11 +32,13 @@ pub struct TaskSlot {
     /// This permit is held whenever there is an executor, and is dropped after it.
     permit: Option<MemoryPermit>,
     idle_since: Instant,
+    /// The latest job whose output could not be written. Its tasks store their rows instead.
+    failed_output: Option<JobId>,
 }
 
 impl TaskSlot {
     pub fn new(worker: Arc<ExecutorPool>, number: u32) -> Self {
-        Self { worker, number, executor: None, permit: None, idle_since: Instant::now() }
+        Self { worker, number, executor: None, permit: None, idle_since: Instant::now(), failed_output: None }
     }
 
     /// Call this while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has
@@ -65,7 +67,15 @@ impl TaskSlot {
     ) -> Result<TaskOutput, TaskError> {
         *self.worker.plans.lock() = plans;
         let started = Instant::now();
-        let output = self.compute(plan, self.budget_beside(plans), tables, task, handle);
+        let failed_before = self.failed_output;
+        let mut output = self.compute(plan, self.budget_beside(plans), tables, task, handle);
+        if let Err(error) = &output
+            && self.failed_output != failed_before
+        {
+            // A full or broken output must fail only the export, which can be repeated.
+            tracing::warn!(job = %task.job, %error, "a task could not write its output, and stores its rows instead");
+            output = self.compute(plan, self.budget_beside(plans), tables, task, handle);
+        }
         self.idle_since = Instant::now();
         let mut output = output?;
         output.stats.milliseconds = started.elapsed().as_millis() as u32;
@@ -156,7 +166,12 @@ impl TaskSlot {
         let mut executor = self.take_executor(Some(plan))?;
         let worker = &*self.worker;
         let mut session = AttemptSession::new(worker, plan, task, handle, executor.shared_memory().clone());
-        match executor.run(plan, task, budget, limit, cancel, |call| session.answer(call)) {
+        session.has_output_failed = self.failed_output == Some(task.job);
+        let outcome = executor.run(plan, task, budget, limit, cancel, |call| session.answer(call));
+        if session.has_output_failed {
+            self.failed_output = Some(task.job);
+        }
+        match outcome {
             Ok(finished) => {
                 let output = session.finish(finished);
                 // After a failure, one of the task's threads may still be making calls.

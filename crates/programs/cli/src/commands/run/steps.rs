@@ -238,7 +238,10 @@ impl QueryRun<'_> {
             return Ok(print(self.name.id)?);
         }
         let is_private = self.temporary.is_some();
-        let staging = match prepared.as_mut().filter(|_| self.save.is_none() && !self.args.temporary_output) {
+        // The result of a request id can be fetched again after it has been published, so the cluster must store it.
+        let is_stored =
+            self.save.is_some() || self.args.temporary_output || self.name.repeatable && !is_private;
+        let staging = match prepared.as_mut().filter(|_| !is_stored) {
             Some(job) => interrupts.guard(self.monitor.stage_directly(job, is_private)).await?,
             None => None,
         };
