@@ -270,6 +270,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [The rollup on separate machines](separate-machines.md) | Runs on 47 to 800 workers, with each target met or missed | `ce4eda1b` |
 | [The nights before 0.2.0](release-nights.md) | The latest runs, against 0.1.0 and the baseline. A late loss still costs too much. Blocks are sorted only where a stated limit is low | `37f4777a` |
 | [A second, realistic kind of scans](realistic-scans.md) | Compute bursts, duplicates and late rows from each row's position | |
+| [Holders that vanish within seconds](vanishing-holders.md) | Stopping, suspected and dead members count alike. Several at once end every wait of repair | |
 | [The spot night as one command](spot-night.md) | Every machine derives the same events from a seed. Traces of its nights show what notice and a slow worker cost | |
 | [Views, macros, schemas and temporary tables](names.md) | Each is text or an ordinary table, so nothing has a second way to run | |
 | [Losses on 47 and on 200 machines](losses-on-47-machines.md) | The gains of one machine mostly did not carry over. Waves lose, and on 800 workers the leader passed its cap | |

@@ -52,3 +52,21 @@ The price is smaller files: 180 of 4.6 MB where there were 95, since a task's in
 In CI, one of two concurrent retries got 403 for an upload of the job. A refused completion already looked for the object, but only once. s3s-fs forgets an upload first and
 joins its parts afterwards, so for a moment there is neither. An export never met this, as each client has its own uploads. A client now waits up to 10 s for the object of a job's upload.
 The price is that a real refusal is reported 10 s later. Probing with a new upload, as for aborts, cannot tell the two apart without publishing an object.
+
+## Giving back what one copy had cost
+
+[A check of the promises](promise-check-changes.md) found two things that 0.2.1 could do and a direct output could not.
+
+**A full output disk failed the job,** and so spent its request id. We had believed that "every task may still store its rows" covered this. But the executor remembered the failure, and an
+executor ends after any error, so each retry tried the output again. No test had filled an output. The slot now remembers it, and starts the attempt again at once. The scheduler hears of no failure, and so
+no longer takes the output's full disk for the worker's. An unfinished file is removed.
+
+**A request id could not write its rows a second time,** although promise 4.22 keeps its result for ten minutes. The promise had been narrowed to fit.
+
+| Option | Against |
+|---|---|
+| Keep hard links in the staging folder for ten minutes | Nobody is left to remove them, S3 has no links, and the rows still cannot be printed |
+| Tasks write both the output and the replicas | Two encodings and four copies, as with an export, and a third path to test |
+| **A statement with a request id stores its rows** | Chosen. By the table above it takes 7.4 s in place of 3.4, where 0.2.1's way took 12.6, and it needs room for the replicas |
+
+A temporary cluster keeps nothing for a retry anyway, so it still writes directly.

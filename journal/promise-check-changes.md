@@ -46,4 +46,4 @@ Memory was sampled every 100 ms, and the logs were not examined to see how many 
 
 - The overlapping retry is now recognized, whichever of the two planned first.
 - An INSERT that reads its own table is now [a swap that removes no file](changing-tables.md#in-the-clusters-catalog). At first promise 2.11 had exempted it.
-- Passes that fail after faults, and the request id that a full output disk spends, are open. The README and the changelog say so.
+- Passes that fail after faults, and the request id that a full output disk spends, were open at first. The second [has been fixed](direct-output.md#giving-back-what-one-copy-had-cost).

@@ -168,3 +168,9 @@ One new test is lenient from the start. `faults_during_passes_never_change_the_a
 
 **After that reading,** `executors_that_are_killed_from_outside…` also runs with a deadline, and `check_recovery` looks at the planners again after its next query. It still has no limit on an idle planner's memory.
 The simulator's seeds with small runs are not also run with the old disks, where seed 211 misses its deadline in nested passes.
+
+## Direct output without a request id
+
+A statement with a request id [no longer has a direct output](direct-output.md#giving-back-what-one-copy-had-cost). So `retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost` and
+`retries_complete_the_uploads_that_a_job_made` dropped theirs, and their concurrent retries are now `job wait --output`. Their faults and assertions are the same. The first one's retries also got `--replace-partitions`.
+Without that or a request id, an output has no receipt, and the slower clients exit with 1 because the folder is not empty.

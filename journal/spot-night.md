@@ -51,4 +51,4 @@ less than the noise: the machine's load was over 200.
 
 **One night lost a saved table.** In that row's third seed, a small statement had saved a file on three of the six workers that then vanished, so the check ended
 the run, and the ratio is from the job's own time. Two of them had had 6 s of notice. Repair waited because the third holder was healthy. It now copies a file
-as soon as two of its holders are stopping, which a rolling restart never causes. Three holders that vanish together without notice still lose a file, so members should not be spot machines.
+as soon as two of its holders are stopping, which a rolling restart never causes. Three holders that vanish together without notice still lose a file, so members should not be spot machines. [A later change](vanishing-holders.md) shortened that window.
