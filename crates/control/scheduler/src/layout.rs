@@ -204,6 +204,9 @@ pub fn count_map_groups(plan: &JobPlan, members: usize) -> usize {
 }
 
 /// Puts a worker into the smallest row and column of each exchange in which it has none yet.
+///
+/// The rows of an inner level are for the workers that hold its input. So a later worker joins one only if it has fewer
+/// slots than half of a batch's tasks, as when the job began while most of the fleet was away.
 pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
     for stage in 0..execution.graph.stage_count() {
         if let Some(external) = execution.graph[stage].split_groups.external {
@@ -211,12 +214,13 @@ pub fn add_worker(execution: &mut Execution, worker: WorkerIdx) {
         }
         let graph = &execution.graph;
         let is_inner_level = graph[stage].is_merge() && graph.level_before(stage).is_some();
-        if !graph[stage].is_map()
-            && !is_inner_level
-            && execution.workers[worker].memberships_in(stage).next().is_none()
-        {
-            let groups = &execution.graph[stage].groups;
+        if !graph[stage].is_map() && execution.workers[worker].memberships_in(stage).next().is_none() {
+            let groups = &graph[stage].groups;
+            let is_short = |group: usize| {
+                execution.has_started && 2 * groups[group].slots() < graph[stage].shape().width
+            };
             let smallest = (0..groups.len()).min_by_key(|&group| groups[group].slots());
+            let smallest = smallest.filter(|&group| !is_inner_level || is_short(group));
             smallest.into_iter().for_each(|group| join_group(execution, worker, stage, group));
         }
     }

@@ -371,3 +371,23 @@ fn a_job_fails_soon_when_every_disk_is_full() {
     assert!(cluster.run().unwrap_err().message.contains("the disk is full"));
     assert!(cluster.now_ms < 40_000, "{} ms", cluster.now_ms);
 }
+
+#[test]
+fn workers_that_join_a_job_on_a_tiny_fleet_share_its_inner_merge_level() {
+    let [alone_ms, grown_ms] = [0, 60].map(|joining| {
+        let members = Vec::from_iter((0..3).map(|id| member(id, id, 1)));
+        let file =
+            InputFile::new(FileLocation::Path { path: "in".into(), modified_ns: 0 }, ByteCount::mib(1260));
+        let input = JobInput::new(
+            tidewater_types::InputFormat::Parquet,
+            [file].into_iter().collect(),
+            ByteCount::mib(1),
+        );
+        let exchanges = vec![exchange(126, &[(2, 63, 126), (126, 63, 126)])];
+        let mut cluster = SimCluster::new(1, &members, plan(input, exchanges));
+        (3..3 + joining).for_each(|id| cluster.plan_fault(100, Fault::Join(member(id, id, 1))));
+        cluster.run().unwrap();
+        cluster.now_ms
+    });
+    assert!(6 * grown_ms < alone_ms, "{grown_ms} ms against {alone_ms}");
+}
