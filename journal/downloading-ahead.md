@@ -77,6 +77,13 @@ The processor time alone is 1.21 times the local run, so the target of 1.25 need
   Requesting each segment by when it is due cut the map from 4.1 and 4.4 s to 3.8 and 4.3, and a window that simply asks for four times its memory gave 3.7 and 3.8.
   That is under 5% of the command, and both must spill more. The first was committed and reverted.
 
+## A third look, which changed nothing
+
+With 144 million rows in 576 files, the command took 11.1 to 12.4 s against 7.0 to 7.3 locally. Planning and the export each added 0.9 s, nearly all of it idle, and the map 2 to 3 s.
+
+We tried other windows on a lightly optimized build, whose map took 6.0 and 6.3 s from S3, and 4.0 and 4.6 locally. Counting on twice the turnover gave 6.3 and 6.5, four urgent requests in place of two gave 6.2 twice, half as much again ahead gave 6.4 and 6.8, and
+requests of 1 MiB gave 6.4. None gained. That build is slower at mapping and so stalls less, which leaves the question open for a release build.
+
 ## What is left
 
 - Receiving costs 1.3 ns a byte, which is a seventh of the job's processor time. A small worker also sorts its output in half

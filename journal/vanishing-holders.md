@@ -29,3 +29,10 @@ Suspicion already backs off when it has been wrong, or when over a third of the 
 
 **Tests.** In the simulator, 100 seeds destroy two holders of a saved file without notice, and the third 2.5 s later, or 4.5 s after the leader if that was one of the two. The file always survives.
 The scenarios of `stops.rs` need only 1.5 s during a job, and check that a rolling restart copies nothing. We did not measure the changes one by one.
+
+**The spot night** was exact on seeds 1 to 5, and took 1.52, 1.53, 1.56, 1.30 and **1.70** times the shared night's 74.3 s. So it still misses its target of 1.5. That build was only lightly optimized, each worker had
+0.16 of a core to make up for it, and the machine's load was about 200. In seed 3, one file was rescued twice, each time within 0.3 s of the leader's decision.
+
+**It exposed a fault of the scheduler.** Earlier copies shifted the random numbers of the simulator's 4,000 workers, and a job then missed its deadline. We first suspected repair, and then the reduce-side merge. The trace
+showed one member running 5,372 merges of an inner level while the fleet was idle. Such a level's rows were fixed when the job began, and took no later worker. They now do, while they are short of slots.
+A row that loses most of its workers with no replacement still gets only as many helpers as it has survivors.
