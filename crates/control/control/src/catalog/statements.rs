@@ -45,6 +45,19 @@ impl Statements {
         self.records.iter().rfind(|record| record.id == id || record.jobs.contains(&id))
     }
 
+    /// Whether an older statement on the same table has had to start again. Quicker changes would beat it every time, so they give way.
+    pub fn has_older_rival(&self, own: &Statement) -> bool {
+        const MAX_JOBS_BEFORE_A_SWAP: usize = 3;
+        self.records.iter().any(|it| {
+            it.state == StatementState::InClient
+                && it.jobs.len() > MAX_JOBS_BEFORE_A_SWAP
+                && !it.is_saved
+                && it.table == own.table
+                && it.id != own.id
+                && it.started_ms < own.started_ms
+        })
+    }
+
     /// Whether [`Self::record`] would have an effect. Most renewals of a lease have none, and so need no log entry.
     pub fn is_news(&self, told: &Statement, jobs: &Jobs) -> bool {
         let has_alert = |output: &String| {

@@ -528,12 +528,19 @@ pub(super) fn new_job(submission: &JobSubmission) -> NewJob {
 /// Returns the plan as the catalog would hold it, with the files of the tables that it names.
 pub(super) fn check_submission(
     cx: &ControlContext,
-    JobSubmission { plan, reads, .. }: &JobSubmission,
+    JobSubmission { plan, reads, metadata, .. }: &JobSubmission,
 ) -> Result<JobPlan, Failure> {
     let catalog = &cx.catalog;
     plan.destination.table.as_deref().map(|name| check_save(catalog, name)).transpose()?;
     check_replicas(plan.destination.replicas)?;
     let swapped_files = match plan.destination.mode {
+        SaveMode::Swap(_)
+            if metadata.statement.as_ref().is_some_and(|it| catalog.statements.has_older_rival(it)) =>
+        {
+            return Err(crate::protocol::change_conflict(
+                plan.destination.table.as_deref().unwrap_or_default(),
+            ));
+        }
         SaveMode::Swap(read) => catalog.tables.files_of(CatalogVersion(read.version)).len() as u32,
         _ => 0,
     };

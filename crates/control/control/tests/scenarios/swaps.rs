@@ -3,7 +3,7 @@
 use tidewater_control::protocol::{
     ClientReply, ClientRequest, JobSubmission, LEASE_DURATION, is_change_conflict,
 };
-use tidewater_types::{FileId, SaveMode, TableManifest, TableState};
+use tidewater_types::{FileId, JobId, SaveMode, Statement, StatementState, TableManifest, TableState};
 
 use crate::client::{READER, plan};
 use crate::cluster::{SECOND, TestCluster};
@@ -101,4 +101,27 @@ fn files_are_repaired_while_swaps_move_them() {
         matches!(cluster.request(ClientRequest::Tables), ClientReply::Tables(tables) if tables[0].copies == 3)
     });
     assert!(ids(&cluster.open("t").unwrap().1).starts_with(&ids(&first)[100..]));
+}
+
+#[test]
+fn a_swap_gives_way_to_an_older_change_that_has_started_again_until_its_client_is_gone() {
+    let mut cluster = TestCluster::new(3);
+    cluster.put("t", 2);
+    let of_statement = |started_ms: u64, mut job: JobSubmission| {
+        let statement = Statement::new(JobId(1 << 60 | started_ms), StatementState::InClient);
+        job.metadata.statement = Some(Statement { table: Some("t".into()), started_ms, ..statement }.into());
+        job
+    };
+    for newer in 10..14 {
+        let [change, search] = [swap(&mut cluster, 1, &[]), cluster.submission(plan(1, 1, None))];
+        run(&mut cluster, of_statement(newer, change));
+        run(&mut cluster, of_statement(2, search));
+    }
+    let older = of_statement(1, swap(&mut cluster, 1, &[]));
+    run(&mut cluster, older);
+    let newer = of_statement(3, swap(&mut cluster, 1, &[]));
+    let reply = cluster.request(ClientRequest::Submit(newer.clone()));
+    assert!(matches!(&reply, ClientReply::Refused(it) if is_change_conflict(it)), "{reply:?}");
+    cluster.run_for(2 * LEASE_DURATION);
+    run(&mut cluster, newer);
 }

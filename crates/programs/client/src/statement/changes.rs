@@ -23,7 +23,7 @@ use crate::{Client, Error, JobIdentity, Result, TableSnapshot, run_blocking};
 
 /// A request's digest has this many bits for its SQL, for the files of its other tables, and for those of them that it reads.
 const DIGEST_PART_BITS: u32 = 20;
-const MAX_CONFLICT_PAUSE: Duration = Duration::from_millis(200);
+const CONFLICT_PAUSE: Duration = Duration::from_millis(200);
 
 /// How far a statement has come with its lake table.
 #[derive(Default)]
@@ -236,16 +236,16 @@ impl CheckedQuery {
     /// After a conflict, waits for the jobs that are changing the cluster's table, and then a little so that rivals fall out of step.
     pub(super) async fn wait_for_rivals(&self, client: &Client) -> Result<()> {
         if let Some(target) = &self.target {
-            let rivals = client
-                .jobs()
-                .await?
-                .into_iter()
-                .filter(|job| !job.state.has_ended() && job.table.as_ref() == Some(&target.name));
+            let rivals = client.jobs().await?.into_iter().filter(|job| {
+                let table = job.table.as_ref().or_else(|| job.metadata.statement.as_ref()?.table.as_ref());
+                !job.state.has_ended() && table == Some(&target.name)
+            });
             for job in rivals {
                 while client.watch(job.id).await?.is_some_and(|report| !report.state.has_ended()) {}
             }
         }
-        tokio::time::sleep(MAX_CONFLICT_PAUSE.mul_f64(rand::random())).await;
+        // The pauses grow, so that the tries outlast the lease of a rival whose client has died.
+        tokio::time::sleep(CONFLICT_PAUSE.mul_f64(rand::random()) * (1 + self.conflicts / 20)).await;
         Ok(())
     }
 }
