@@ -6,8 +6,6 @@ import scala.util.{Failure, Using}
 
 import org.apache.spark.{FutureAction, SparkContext, TaskContext, TidewaterInternals}
 
-import tidewater.spark.TidewaterException
-
 /**
  * A Spark job of idle tasks, which stands for a Tidewater job while that runs.
  *
@@ -20,16 +18,13 @@ private final class CancellationWatch(context: SparkContext, folder: JobFolder, 
   private val marker = Files.write(folder.local.resolve("state"), Array(Running))
   private var job = submit(context, folder.urlOf(marker), tasks)
 
-  /** Throws Spark's own exception if Spark has cancelled the query, and ours if the query has failed elsewhere. */
+  /** Throws Spark's own exception if Spark has cancelled the query, or another of its jobs has failed. */
   def check(): Unit = job.value match {
     // The task has failed too often, as it does when its executors keep dying. That is no reason to stop.
     case Some(Failure(error)) if String.valueOf(error.getMessage).startsWith("Job aborted") =>
       job = submit(context, folder.urlOf(marker), tasks)
     case Some(Failure(error)) => throw error
-    // A fallback gives Spark a stage that it can cancel, and the right rows if the query goes on after all.
-    case _ =>
-      for (error <- FailedQueries.of(context).current(context))
-        throw new TidewaterException(s"Another job of the query has failed: ${error.getMessage}", error)
+    case _ => FailedQueries.of(context).current(context).foreach(throw _)
   }
 
   /** The byte is overwritten in place, because a file that shrinks while it is served breaks the connection. */
