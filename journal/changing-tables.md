@@ -42,6 +42,10 @@ An INSERT that names its own table in its query is a swap that removes nothing, 
 It is always a job, however small, because only a job is refused before it spends its request id. A plain INSERT still conflicts with nothing, and counts as having run after the swap.
 Twenty tries were too few, since the last of a crowd loses once to each of the others. There are now 200.
 
+More tries do not make turns fair. A MERGE runs up to three jobs before its swap, and a check saw one lose for 165 s to 30 quicker changes. So the leader refuses a swap while an older statement on that table is open
+and has run more than three jobs, which means that it has started again. The statements' records already say all that, and a dead client's record ends with its lease. A lock would have needed a new kind of log entry,
+and a look at the records by each client would have slowed every change. The order is by the clients' clocks, on which no answer depends. Lake tables have no such order.
+
 ### In Iceberg
 
 The `iceberg` crate can only append, and its REST client cannot send a commit that was built elsewhere. So a small client of our own replaced that one.
@@ -72,5 +76,7 @@ Spark ran at another time, on the same cores of a busy machine, and its first st
 
 The target of twice DuckDB's time is missed by far wherever few rows change. Of the large Delta merge, the search takes 0.16 s, the count 0.17 s and the rewrite 0.33 s.
 A rewrite is limited by the Parquet writer, at about 0.9 million rows a second on a core. The next gains are to count within the search, and to copy untouched row groups as they are.
+
+Those would not reach the target. On 200,000 rows, a DELETE's search takes 0.02 s and its rewrite 0.24 s, and DuckDB's whole statement 0.01 s. Only deletion vectors would spare the rewrite.
 
 Comparing with Spark also found [an older bug that lost data](bugs/vacuum-deleted-escaped-paths.md).

@@ -20,4 +20,21 @@ The bitmaps count by 2,000 depots, and so does the query that they are compared 
 
 - Spark's bitmaps looked small enough. A day has 173,000 of them, so the month has 20 GB before compression. Sparse ones take 295 MB.
 - A day seemed to touch only a few buckets. Selecting them saved nothing, probably because late and repeated scans reach far back.
-- The merge takes 5 µs for each bitmap, far more than its bytes explain. It has not been profiled. The table reserves 4 KiB of growth for each row, which is the first suspect.
+- The merge took 5 µs for each bitmap, and we blamed the 4 KiB of growth that the table reserves for each row. That is still there, and the change below made the merge four times as fast.
+
+## Lists of positions
+
+A sparse bitmap was a list of 64-bit words with their indexes, in 10 bytes each. But with 2,000 groups nearly every word has one bit. Merging searched the unsorted list for each word, and beyond 64 words a state took 4 KiB.
+Nothing marked the form either, so `bitmap_count` counted the bits of the indexes too.
+
+It is now a tag and the sorted positions, in 2 bytes each, or else Spark's bitmap if that is shorter. Every function takes both. A state stays a list up to 1,024 positions, and two lists merge in one pass.
+
+These are three runs each, on 48 million generated rows with sequential ids, 2,000 depots and 546,000 bitmaps. The new build was less optimized than the old, and had debug assertions. All counts agree.
+
+| | States on disk | Making a day's | Merging 30 | `count(DISTINCT)` of the month |
+|---|---|---|---|---|
+| Words | 160 MiB | 0.27 to 0.33 s | 1.7 to 2.0 s | 0.65 to 0.75 s |
+| Positions | 69 MiB | 0.25 to 0.37 s | 0.39 to 0.45 s | |
+
+So adding a day still costs about as much as that count. The states hold 40 million pairs of a depot and an id for 48 million rows, and a merge of all of them cannot be five times as cheap as a scan.
+A fifth needs a running total, of which a night merges only the buckets that its day touches.
