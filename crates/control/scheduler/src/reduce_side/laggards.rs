@@ -15,6 +15,8 @@ use crate::workers::WorkerState;
 
 /// The owners are compared each time that the median one has merged this share of its part.
 const STEP: f32 = 1.0 / 8.0;
+/// An owner advances by whole merges, so over only a few, chance would decide who lags.
+const MIN_MERGES_PER_STEP: f32 = 2.5;
 /// A comparison covers two steps, and at least this much time, so that a pause or one slow source decides nothing.
 const MIN_TIME_COMPARED: Duration = Duration::from_secs(3);
 /// An owner lags if it has advanced by less than this share of the median one's advance, and is a step behind it.
@@ -86,7 +88,9 @@ impl Laggards {
         if lacks_input || (execution.workers.has_lost_any() && latest.median >= 1.0) {
             return steps.clear();
         }
-        if steps.last().is_some_and(|last| latest.median < last.median + STEP) {
+        let shape = execution.graph[stage].shape();
+        let step = STEP.max(MIN_MERGES_PER_STEP * shape.batch_pieces as f32 / shape.node.pieces as f32);
+        if steps.last().is_some_and(|last| latest.median < last.median + step) {
             return;
         }
         if let Some(start) = steps.iter().rev().skip(1).find(|step| now >= step.at + MIN_TIME_COMPARED) {
