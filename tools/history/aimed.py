@@ -12,12 +12,14 @@ import inputs
 from damage import ON_RUNS, files_under, full_disk, own_disk, spoil_runs
 from lab import CALM_LIMIT_S, children, until
 from scenarios import pause_clients, stopped
+from services import in_a_storm
 
 PLANS = [["--levels=1", "--merge-on-reducers=false"], ["--levels=2"], ["--merge-on-reducers=true"]]
 LOSSES = ["kill", "kill-leader", "restart", "restart-leader", "pause", "pause-leader", "kill-executor"]
 DISK_FAULTS = [*ON_RUNS, "full-disk"]
 ROUNDS = 4
 CALL_LIMIT_S = 300
+SMALL_CALL_LIMIT_S = 150
 
 Report = dict[str, Any]
 
@@ -139,9 +141,11 @@ def outliers(nemesis: Any, client: Any) -> None:
     rng, (table, queries) = nemesis.random, inputs.outliers(nemesis.lab.folder / "input", nemesis.random)
     nemesis.lab.record("input", columns=table.columns)
     pause_clients(nemesis)
-    for sql in queries + [inputs.random_query(rng) for _ in range(2 * ROUNDS)]:
+    for sql in queries:
         faults = [rng.choice(["restart", "restart-leader", "kill-executor"])] * (rng.random() < 0.3)
         check_with_faults(nemesis, faults, after(rng.random() * 0.7), client, table, sql)
+    nemesis.may_run.set()
+    in_a_storm(nemesis, lambda: check(client, table, inputs.random_query(client.random), within=SMALL_CALL_LIMIT_S))
 
 
 def pipelines(nemesis: Any, client: Any) -> None:
@@ -160,7 +164,7 @@ def hostile_queries(nemesis: Any, client: Any) -> None:
     table, _ = inputs.hot_values(nemesis.lab.folder / "hot", nemesis.lab.args.seed)
     for sql, equivalent in nemesis.random.sample(list(inputs.hostile_queries()), 2 * ROUNDS):
         table.equivalents[sql] = equivalent
-        check(client, table, sql, exits=[0, 1, 2, 3])
+        check(client, table, sql, exits=[0, 1, 2, 3], within=SMALL_CALL_LIMIT_S)
 
 
 def restart_with(nemesis: Any, flags: list[str]) -> None:

@@ -354,13 +354,11 @@ class Client:
         table = table or self.random.choice(["delta-ledger", "delta-days", f"days/day={self.random.randrange(4)}"])
         folder, start = self.lab.folder / "out" / table, self.lab.now()
         for _ in range(20):
-            # A reader that listed a partition just before it was replaced may find its files gone.
+            # A read that overlaps the replacement of its partition may find its files gone, or list only some of them.
             with contextlib.suppress(FileNotFoundError):
-                if (
-                    seen := self.reference.digest_delta(folder)
-                    if table.startswith("delta")
-                    else self.reference.digest_folder(folder)
-                ):
+                inode = folder.stat().st_ino
+                seen = self.reference.digest_delta(folder) if table.startswith("delta") else self.reference.digest_folder(folder)
+                if seen and inode == folder.stat().st_ino:
                     break
         else:
             seen = []

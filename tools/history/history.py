@@ -206,6 +206,7 @@ def finish(lab, nemesis, client, bystanders):
     nemesis.episode("power-cut")
     for table in TABLES:
         client.read(table, "get")
+        client.read(table, "job")
 
 
 def main():

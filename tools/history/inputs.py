@@ -100,7 +100,7 @@ def large_runs(folder: Path, seed: int, width: int) -> tuple[Input, list[str]]:
     """The distinct values are strings of about `width` bytes, so few rows make runs that outgrow their memory."""
     columns = {"k": number(seed, 5000), "c": number(seed + 1, 100_000), "n": number(seed + 2, 99991),
                "v": f"(hash(i % 5000000, {seed}) >> 4)::BIGINT"}
-    value = f"repeat(CAST(v AS VARCHAR) || '-', {width // 19})"
+    value = f"repeat(CAST(v AS VARCHAR) || '-', {max(1, width // 19)})"
     sql = f"SELECT k, c, count(*), sum(n), max(n), count(DISTINCT {value}) FROM t GROUP BY GROUPING SETS ((k), (c))"
     table = Input(folder, columns, 24, 300_000)
     table.equivalents[sql] = sql.replace(value, "v")

@@ -12,7 +12,7 @@ from lab import CALM_LIMIT_S, CLIENTS_HOST, S3_KEY, S3_PORT, LocalCluster, read_
 from scenarios import pause_clients
 
 
-def in_a_storm(nemesis: Any, step: Callable[[], None]) -> None:
+def in_a_storm(nemesis: Any, step: Callable[[], object]) -> None:
     is_over = nemesis.after(40)
     faults = nemesis.lab.thread(nemesis.rage, nemesis.PASSING, 2, is_over)
     while not is_over():
