@@ -37,6 +37,16 @@ const DEMANDS: &[(&str, Demand)] = &[
     ("reproductions engine a_job_of_many_tasks", Demand::Own(4)),
     ("reproductions engine a_sort_holds", Demand::Own(4)),
     ("reproductions load wide_queries", Demand::Own(4)),
+    ("reproductions load ", Demand::Own(3)),
+    ("reproductions jobs a_job_finishes_", Demand::Own(3)),
+    ("reproductions jobs a_percentile_", Demand::Own(3)),
+    ("reproductions upgrades ", Demand::Own(3)),
+    ("reproductions membership a_death_", Demand::Own(3)),
+    ("reproductions membership a_silent_", Demand::Own(3)),
+    ("reproductions membership a_leader_", Demand::Own(3)),
+    ("reproductions membership a_replaced_", Demand::Own(3)),
+    ("reproductions retries ctrl_c_", Demand::Own(3)),
+    ("reproductions retries a_paused_", Demand::Own(3)),
     ("reproductions clients ", Demand::Shared(2)),
 ];
 
