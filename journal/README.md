@@ -284,6 +284,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Checking the promises from outside](audit.md) | Inject real faults, and check a history in which every write is unique | `dc27a19` |
 | [Long runs of the audit](audit-runs.md) | The seeds, faults and results of each run | |
 | [Running the tests side by side](parallel-tests.md) | One pool for all languages, with spare, shared and own cores | |
+| [Fewer test systems](fewer-test-systems.md) | One checker in Python, with a short run that no clock can fail. Reproductions by subject, with the new home of each | |
 | [Format version 12](format-version-12.md) | Old logs are replayed and continued, and old programs are refused | |
 | [Is the growth dead code?](dead-code.md) | No: a search found under a hundred lines. The entry also covers the quick tier of tests | |
 | [Fuzzing](fuzzing.md) | One set of targets serves both the tests and libFuzzer | `0abbeeb` |
