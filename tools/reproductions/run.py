@@ -78,7 +78,7 @@ def main():
     script_arguments = ["--project", asked.project] if asked.project else []
     with ThreadPoolExecutor(asked.jobs) as pool:
         results = list(pool.map(lambda case: run_case(case, script_arguments), cases))
-    print(f"{sum(case.mark != 'fixed' for case in cases)} of these cases show open bugs, and are expected to fail.")
+    print(f"{sum(case.mark != 'case' for case in cases)} of these cases show open bugs, and are expected to fail.")
     print(f"reproductions: {results.count(True)} passed, {results.count(False)} failed")
     sys.exit(0 if all(results) else 1)
 
