@@ -62,7 +62,7 @@ or an exception during the set-up, still fails it.
 |---|---|
 | On four quiet cores | 65 s, 706 calls, 201 answers compared, 213 writes confirmed |
 | Ten in a row on 24 cores, at a load of 180 to 300 | All passed with a verdict, in 94 to 174 s. In one a MERGE exited with 4, which a timed check would have counted |
-| 25 errors planted in its history (`--plant`) | All found |
+| 25 errors planted in its history (`--plant`) | All found. With the timed checks, all 40 were found |
 | A client that drops the request id of UPDATE and MERGE | Found: no order explains a read |
 | A client that confirms a tenth of its inserts without sending them | Found |
 | A client whose join loses some rows | Missed at first, because no client happened to send that join. Every run now ends by reading each table through a job, which found it |
@@ -71,7 +71,7 @@ or an exception during the set-up, still fails it.
 
 - The checker demanded that an elastic worker have no file at all under `files/`. One that is killed while a task writes its result leaves a draft there. Drafts are now
   exempt, and any replica still fails the check.
-- A MERGE took 165 s while about 25 quicker changes overtook it.
+- A MERGE took 165 s while about 25 quicker changes overtook it. In 3 short runs of 18, a MERGE exited with 4 after a change of leader, although its retry had only met a conflict.
 - 900 sums over 18,000 rows took 467 s beside the other clients, which is over the limit of `hostile-queries`. Alone they take 81 s of processor time, and 72 s with 0.2.1.
 
 ## The reproductions
