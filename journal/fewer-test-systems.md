@@ -71,7 +71,7 @@ or an exception during the set-up, still fails it.
 
 - The checker demanded that an elastic worker have no file at all under `files/`. One that is killed while a task writes its result leaves a draft there. Drafts are now
   exempt, and any replica still fails the check.
-- A MERGE took 165 s while about 25 quicker changes overtook it. In 3 short runs of 18, a MERGE exited with 4 after a change of leader, although its retry had only met a conflict.
+- A MERGE took 165 s while about 25 quicker changes overtook it. In 4 short runs of 23, a MERGE exited with 4 after a change of leader, although its retry had only met a conflict.
 - 900 sums over 18,000 rows took 467 s beside the other clients, which is over the limit of `hostile-queries`. Alone they take 81 s of processor time, and 72 s with 0.2.1.
 
 ## The reproductions
