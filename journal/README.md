@@ -57,6 +57,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Counting and updating groups](updating-groups.md) | Keep vectors of sums and maxima in an exact hash table. Sorting and stamps were prototyped and dropped. **Partly superseded** by [counting-by-rank.md](counting-by-rank.md) | `4d219b2` |
 | [Counting rows by the ranks of their keys](counting-by-rank.md) | A common key stays a rank for the whole job, and a group is found by position. What the realistic scans cost, and why | |
 | [What is left in a clean night](clean-night-time-line.md) | A time line against the roofline. No remaining lead is worth over 8%, and the target is missed | |
+| [The rollup's targets](rollup-targets.md) | Each target's figure and limit, and the other workloads against DuckDB. No other division of a task's memory gained safely | |
 | [Narrow decimals in 64 bits](decimals-in-words.md) | Prove from a batch's magnitudes that nothing overflows, or else use the general kernels | |
 | [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class. **Partly superseded** by [updating-groups.md](updating-groups.md) | `c240844` |
 | [One file for each aggregate function](aggregate-functions.md) | A function declares its states, and computes only its final value itself | `e566a4d` |

@@ -20,6 +20,25 @@ We ran 144 million rows on eight workers of 64 MiB, with 800 MB of disk for 2.95
 core-ns a row, against the usual 208 to 230. It took 46.3 s on a machine with a load of 80, with no baseline beside it. So the target, at most three
 times the usual time on a quarter of the disk, is **supported only by the CPU time of one run.**
 
+## Dropping rows early
+
+On an idle machine, that job later took 11.1, 11.1 and 11.5 s on eight disks of 105 MiB, and 3.5 to 3.7 s on large ones, which is 3.1 times as long. Its input and the disks were in memory.
+Each of the six passes cost as much as a whole map, because only the writer dropped rows, after their keys had been ranked.
+
+If a query has one DISTINCT column, which carries the measures, that value alone says which pass a row belongs to. So the map now encodes and hashes it first, and encodes the rest only for
+the rows that it needs. Rows with a NULL or hot value are always encoded, since their records are routed by their keys.
+
+| User ns a row | Large disks | Small, before | Small, now |
+|---|---|---|---|
+| The idle machine | 120 to 127 | 319 to 329 | |
+| Another, which ran a second benchmark on other cores | 142 | | 311, 297 |
+| A busy machine, taking turns | 149, 145 | 416, 366 | 355, 352 |
+
+On the second machine the small disks took 11.0 and 11.1 s, against 4.2 in the one run on large disks whose figure we kept, which is 2.6 times as long.
+
+Those disks hold 30% of the runs, or about a quarter after the log's reserve. With 88 MiB, a quarter in all, the job made seven passes and used 2.6 times the usual processor time. It was exact, but was not
+timed on an idle machine. The seventh pass would bring it to about 3 times the usual time, so **the target is not shown to be met.**
+
 ## What went wrong first
 
 - Sibling exchanges of a graph hoarded the space that each other needed.
