@@ -34,5 +34,8 @@ The scenarios of `stops.rs` need only 1.5 s during a job, and check that a rolli
 0.16 of a core to make up for it, and the machine's load was about 200. In seed 3, one file was rescued twice, each time within 0.3 s of the leader's decision.
 
 **It exposed a fault of the scheduler.** Earlier copies shifted the random numbers of the simulator's 4,000 workers, and a job then missed its deadline. We first suspected repair, and then the reduce-side merge. The trace
-showed one member running 5,372 merges of an inner level while the fleet was idle. Such a level's rows were fixed when the job began, and took no later worker. They now do, while they are short of slots.
-A row that loses most of its workers with no replacement still gets only as many helpers as it has survivors.
+showed one member running 5,372 merges of an inner level while the fleet was idle. Such a level's rows were fixed when the job began, and took no later worker. A row that was formed with too few workers now does.
+A row that loses most of its workers still gets only as many helpers as it has survivors.
+
+Our first fix refilled those rows too, and seed 1023 of the elastic workers then missed its deadline. Its random numbers had shifted, so that all 103 elastic workers left for good, and three members shared 3,150 tasks evenly
+and repeated one. The narrower fix passes only because that seed no longer takes this path. The test's deadline does not allow for it, and a later change may meet it again.
