@@ -42,6 +42,9 @@ An INSERT that names its own table in its query is a swap that removes nothing, 
 It is always a job, however small, because only a job is refused before it spends its request id. A plain INSERT still conflicts with nothing, and counts as having run after the swap.
 Twenty tries were too few, since the last of a crowd loses once to each of the others. There are now 200.
 
+The test of this failed once on Iceberg, for `INSERT INTO T SELECT count(*) FROM t`. Each spelling opened the lake table by itself, so the statement could read an older version than the one that its commit checked.
+All names of a path now share one listing.
+
 More tries do not make turns fair. A MERGE runs up to three jobs before its swap, and a check saw one lose for 165 s to 30 quicker changes. So the leader refuses a swap while an older statement on that table is open
 and has run more than three jobs, which means that it has started again. The statements' records already say all that, and a dead client's record ends with its lease. A lock would have needed a new kind of log entry,
 and a look at the records by each client would have slowed every change. The order is by the clients' clocks, on which no answer depends. Lake tables have no such order.

@@ -75,10 +75,19 @@ impl PlannerSession {
         let own_tables = tables.len();
         let listed = tidewater_sql::listed_partitions(&sql);
         let may_join = tables.len() > 1;
+        // All names of a path share one listing. Otherwise a change could read an older version than the one that its commit checks.
+        let paths = Vec::from_iter(tables.iter().map(|(_, source)| match source {
+            TableSource::Path(path) => Some(path.clone()),
+            TableSource::Stored(_) => None,
+        }));
         for (name, source) in tables {
             let mut input = match source {
                 TableSource::Path(path) => {
-                    let input = open_path(&path, allowed.clone())?;
+                    let first = paths.iter().position(|it| it.as_ref() == Some(&path));
+                    let input = match first.and_then(|at| inputs.get(at)) {
+                        Some(opened) => BoundTable::clone(opened),
+                        None => open_path(&path, allowed.clone())?,
+                    };
                     path_inputs.push(PathInput::new(&path, &input.table.files));
                     input
                 }
