@@ -1,0 +1,70 @@
+# The check of release 0.3.0
+
+The checker had written none of the code, but then fixed findings 1 to 4. Workers of mostly 64 MiB were processes on one machine of 32 cores, with a load of 130 to 680, so times were not judged.
+Every seed was new. The runs used seven builds, from `01bba26e` to `5bda54ac`, and **no one build got the whole check.** It must be repeated after the last fixes.
+
+## Findings
+
+| | What happened | Cause | State |
+|---|---|---|---|
+| 1 | **Wrong answer, in 0.2.1 too.** A `GROUP BY` returned 37,112 groups for 5,639. It regrouped an aggregation of a join, by a key from the join's grouped side | DataFusion inferred that this key determined the other columns, and added them as keys | Fixed. The binder now always writes grouping sets, from which it infers nothing. A query that selected such a column without grouping by it is now refused |
+| 2 | The planner overflowed its stack on `WITH t AS (… GROUP BY …) SELECT * FROM t WHERE m > (SELECT max(m) FROM t WHERE …)` | The readers' filters were pushed into the shared CTE, which then needed its own result | Fixed |
+| 3 | A percentile grouped by an array or a struct panicked | It decodes rows from sort keys, in which nested columns were packed | Fixed |
+| 4 | **Wrong answer.** A correlated subquery found nothing for an outer array or struct that held -0 or a negative NaN | Grouping made those canonical, and the join back compared bits | Fixed |
+| 5 | A MERGE beside two other changing clients lost 20 times and failed, although changes were said to take turns | Quicker changes committed during its earlier jobs | Fixed by its owner. The same seed no longer shows it |
+| 6 | A MERGE that spanned a change of leader exited with 3, and did not start again | The version that it read had been purged | Fixed by its owner |
+| 7 | A change whose submission got no answer, and whose table changed meanwhile, exits with 4 and does not start again. Seen twice | | Open. The code is true, and repeating the command settled it |
+| 8 | `INSERT INTO t SELECT * FROM file` is refused if 0.2 made `t` from a file with a struct | 0.2 flattened it | The changelog now has the step |
+| 9 | A table that 0.2 saved as `information_schema.tables` is hidden from SQL by the new view | | Open. `table get` and `recover` export it |
+
+Findings 1 to 3 came from chaining two to four random joins, windows, subqueries and aggregations as CTEs. The first two showed within 39 statements.
+The five older fuzzers and 100 hand-written statements found none of them. Finding 4 came from giving every operator every type as its key.
+
+## Promises under faults
+
+Most clusters had five members and two or three elastic workers. The faults were kills, pauses, SIGTERM, restarts of all members, replaced members, the loss of all elastic workers with and without notice,
+and partitions: of one worker, of a minority, one-way, and of single links. Most were aimed at the leader. Clients could still reach a leader that was cut off, and some asked only it.
+Proxies made S3 and the Iceberg catalog refuse requests, cut or lose answers, and apply writes after reporting a failure.
+
+| Promises | Load | Faults | Result |
+|---|---|---|---|
+| 2.2, 2.6, 2.11, 5.1, 5.3 | Four writers on each of a cluster table, a Delta table in S3 and an Iceberg table in a REST catalog, with a model of the rows. Clients were killed, paused and doubled. Seeds 41102 (three runs) and 41108 | 75, and 1,514 of HTTP | 1,316 confirmed changes, 168 late retries and 367 reads. No row was lost or doubled. `recover`, `deltalake` and PyIceberg agreed. Findings 5 to 7. Three changes failed because S3 did not answer, and changed nothing |
+| 1.8, 1.11, 2.6, 6.5 | ADBC clients of two gateways. Seeds 41101 and 41110 | 32, and 17 stopped gateways | 1,404 calls, with 251 confirmed changes. None of 482 reads was stale, and 19 slow downloads were whole. All 446 forbidden calls of a read-only token were refused |
+| 1.9, 2.7, 4.23, 5.1 | Joins, windows and nested data from S3 to plain and Delta outputs in S3. Seeds 41103 and 41109 | 38, 124 of HTTP, and 13 killed clients | 51 of 51 exact. None was partial, or changed later |
+| 1.1, 1.9 | Random chains over up to 900,000 rows. Seed 41107 | 26 | 58 of 58 exact |
+| 1.1, through Spark | The plug-in without fallback, beside executors and on a standing cluster. Seeds 41104, 41105 and 41111 | 39 | 164 of 164 pushed down and exact |
+| 4.18, 4.24 | Equal jobs of three priorities, started lowest first, beside small queries | 2 lost leaders | 12 of 12 exact, and ended highest first. All 27 small queries succeeded |
+| 2.11 | Four clients race with one statement, also through a view | None | 48 of 48 serial |
+| 3.1 | Memory was sampled about every 300 ms | | The peak in these runs was 42 MiB |
+
+The first run of seed 41102 had eight reads that outlasted 240 s, a change that could read no replica, and two workers that stayed down for a minute after a partition.
+Its proxy searched `/proc` for the caller of each connection, and held the bytes meanwhile. With callers told apart by their addresses, the same seed and build showed none of this, so the proxy is the likely cause.
+
+## Answers
+
+| Source | Compared | Differences |
+|---|---|---|
+| The fuzzers of statements, the engine, lake tables and the plug-in | 1,539, 58, 116 and 108 | None |
+| The fuzzer of pruning | 1,168 | 176 more were the documented refusal of an Iceberg folder. The fuzzer's catalog had to be moved into the warehouse and named `catalog.db` |
+| Random chains, after findings 1 to 3 were fixed | 1,563 | None |
+| Random changes to cluster and Delta tables | 224 | None |
+| A night's and analysts' SQL, by hand | 112 | A percentile differed in its last bit. Seven were refused or met a stated limit, and two could not be compared |
+| 21 uses of 18 types | 378 | Finding 4. 36 more vanished without NULLs inside values, which sort as in Spark. Delta refused three types |
+| One table, as pandas, Polars, pyarrow, DuckDB and Python save it | 31 | None. Five were refused with a reason |
+| Rollups over skewed codes and ids with rare misspellings | 92 | None |
+| Delta checkpoints, read by Spark and Tidewater after the earlier log was removed | 3 tables | None, and old request ids were still known |
+
+The rollups were written after [a benchmark had found a wrong key](bugs/rank-in-place-of-a-code.md) that everything above had missed. At first they missed it too, in 16 queries. With more skewed codes, 5 of 20 were wrong on the old build.
+
+## The upgrade
+
+- Ten clusters of one, two, three and five workers were written by 0.2.0, by 0.2.1 or by both, and then stopped or killed. They had 43 columns of all types, appended tables, open jobs and drains.
+  Three had plain, partitioned and Delta outputs, on disk and in S3. In 1,999 commands and comparisons, no row was lost and no repeated request ran again. Open jobs failed as documented. Findings 8 and 9.
+- Eight local clusters, with and without keys, opened whole.
+- The examples of 0.2.1's documents ran, with `cluster init` added. `recover` from one folder of three now exits with 1, as the changelog says. No flag is gone.
+  All 446 expressions from 0.2.1's SQL page and scalar tests gave the same names, types and values.
+
+## Not covered
+
+Power cuts, full or old disks, flipped bits, and encryption under faults. Amazon's own S3, Iceberg data in S3, JDBC, dbt, the plug-in on Spark 4.1, and a read-only token's cancelling on the web page.
+0.2.1's examples for systemd, Kubernetes, Airflow, `spark-submit`, Iceberg and explicit lists. The upgraded logs were not examined to see which held a snapshot.
