@@ -15,8 +15,8 @@ use crate::workers::WorkerState;
 
 /// The owners are compared each time that the median one has merged this share of its part.
 const STEP: f32 = 1.0 / 8.0;
-/// An owner advances by whole merges, so over only a few, chance would decide who lags.
-const MIN_MERGES_PER_STEP: f32 = 2.5;
+/// With fewer merges in a part, chance decides who lags, and each merge that is repeated adds much to the job.
+const MIN_MERGES_PER_PART: u32 = 20;
 /// A comparison covers two steps, and at least this much time, so that a pause or one slow source decides nothing.
 const MIN_TIME_COMPARED: Duration = Duration::from_secs(3);
 /// An owner lags if it has advanced by less than this share of the median one's advance, and is a step behind it.
@@ -81,6 +81,10 @@ impl Laggards {
     }
 
     fn compare_owners(&mut self, execution: &Execution, stage: usize, now: Duration) {
+        let shape = execution.graph[stage].shape();
+        if shape.node.pieces.div_ceil(shape.batch_pieces.max(1)) < MIN_MERGES_PER_PART {
+            return;
+        }
         let latest = Progress::of(execution, stage, now);
         let steps = self.steps.entry(stage).or_default();
         // After a loss, some owners wait for a source, and some merge the lost parts before they reduce their own.
@@ -88,9 +92,7 @@ impl Laggards {
         if lacks_input || (execution.workers.has_lost_any() && latest.median >= 1.0) {
             return steps.clear();
         }
-        let shape = execution.graph[stage].shape();
-        let step = STEP.max(MIN_MERGES_PER_STEP * shape.batch_pieces as f32 / shape.node.pieces as f32);
-        if steps.last().is_some_and(|last| latest.median < last.median + step) {
+        if steps.last().is_some_and(|last| latest.median < last.median + STEP) {
             return;
         }
         if let Some(start) = steps.iter().rev().skip(1).find(|step| now >= step.at + MIN_TIME_COMPARED) {
