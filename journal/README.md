@@ -175,7 +175,8 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them while they wait. **Partly superseded** by [worker-states.md](worker-states.md) | `55cfb5b` |
 | [Recovering before a death is certain](suspicion.md) | Recompute after 1 s of silence, and take the runs back if the worker returns | `08c4e78` |
 | [The cost of losing the leader](losing-the-leader.md) | Elect after 1 s while jobs are open, wait for no dead worker, and keep the result's files | |
-| [A new leader of 800 workers went over its cap, and mapped again](leader-memory-on-800.md) | Count adopted runs as part of the space. Reports take four times their reservation, which is open | |
+| [A new leader of 800 workers went over its cap, and mapped again](leader-memory-on-800.md) | Count adopted runs as part of the space. Keep reports encoded until they are handled | |
+| [Owners that fall behind](owners-that-fall-behind.md) | An owner that advances at under 0.4 of the median loses its part, and the others merge it again | |
 | [One worker state](worker-states.md) | There are five ordered states and one rule of preemption, and jobs take turns | `84c3d19` |
 | [Distinguishing a fault from overload](overload.md) | Ping a silent peer, and probe a suspect together with two healthy workers | `761a0d8` |
 | [Slow machines](slow-machines.md) | Compare work per busy second, exclude the outlier, and probe it until it recovers. **Partly superseded** by [overload.md](overload.md) | `c6f5016` |

@@ -32,12 +32,19 @@ are 24.5 MiB encoded and 99.3 MiB decoded, which is 4.05 times as much.
 of 800 connections can be held decoded. At 10 KiB each, they fill the 7.7 MiB that frames may take, and then really take **31 MiB**. The two real leaders
 differed by 28 MiB. The reservation is the same at `7183a4f0`.
 
-**This is open.** Two remedies have not been tried:
+**It was then reproduced with real processes.** The reports grow with the workers times the splits, and only if a batch's splits are scattered, as those of a stored table are. With 160 workers and 30,000
+splits of a folder, the new leader peaked at only 22 MiB. So 200 workers rolled up a table of 24,000 tiny files, with a planner that was patched to give the large job's shape. The leader was paused after 80% of the merges.
 
-- Reserve about five times the size of a peer's frame, as is done for clients' requests. A snapshot must still fit, and must not starve.
-- Report a batch's coverage once, and not with each of its 800 runs.
+| One run each | The new leader's peak | The old leader when idle |
+|---|---|---|
+| Before | 38 MiB | 17 MiB |
+| With the three changes below | 20 MiB | 17 MiB |
 
-The scheduler explains only 7 to 11 MiB of a leader of 52 to 59 MiB. The sessions, the connections and the leader's own tasks were not measured.
+- A frame waits in its encoded form, and the driver decodes one at a time. So the reservation is exact, whatever the fleet and the message. Reserving five times the size would have been a guess, and would not have fitted a snapshot.
+- A worker that begins to lead a large cluster stops its executors before it reads any large frame. An idle executor kept its pages for 2 s, and the real sync took 0.44 s. Our tasks were too small to show this gain.
+- The clones of a coverage share its spans. The leader had copied a batch's coverage into a task of every worker, and its limit on unacknowledged commands did not count those copies.
+
+The changes were not timed separately. A new leader of 800 idle local members peaked at 12 MiB, so sessions and connections are not the problem.
 
 ## The second and third maps
 
@@ -51,5 +58,7 @@ The third map is the second pass. The model runs it with no loss at all, so the 
 
 **The remedy** is to add what the job already holds to a leader's first offer, as in the table's last row. Runs that are in memory then count twice, because
 the offer includes all the memory for runs. If the disks fill for that reason, passes start as before. Runs that are reported after the first tick are not added.
+
+With real processes and ample space, new leaders of 160 and of 200 workers read under 0.2% of the input again, and the answers were exact. On eight workers whose runs filled 50 and 64% of their disk, a new leader started no pass, and read 0 and 2.9% again. We had no build without the remedy to compare with.
 
 From the code, a new leader still recomputes more than it must in two cases: it drops the runs of an earlier leader's pass, and all fragments.

@@ -107,3 +107,5 @@ There were 38.4 billion rows in two replicas, on 200 machines. The planner chose
 - With every link busy, the detector found healthy workers' links at 10 to 20% of their peers'. One was the leader's own, so it handed its leadership over.
 - The new leader then mapped the whole input again, and the loss made it do so once more.
 - During the merge each machine received only 140 to 190 MB/s, and the nights with losses each had about 20 s in which nearly all cores were idle.
+
+[A closer look](owners-that-fall-behind.md) explains the idle time, and shows that two of the three machines which were called slow really were.
