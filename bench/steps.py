@@ -3,7 +3,8 @@
     python bench/steps.py target/release/tidewater --rows 48000000 --folder /data/steps
 
 It also shows the memory of the client with its planner, and how many times longer a step takes than on a tenth of the
-rows. The exit code is 1 if a step failed or gave another result.
+rows. The exit code is 1 if a step failed or gave another result. With --spark, a second table compares Tidewater with
+Spark, whose results are checked too but do not change the exit code.
 """
 
 import argparse
@@ -17,11 +18,12 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import duckdb
 
 from machine import LocalCluster
+from peers import SPARK_SETTINGS
 
 TABLES = ["scans", "shipments", "depots"]
 PARTITIONED_BY = {"backfill": "day", "etl": "event"}
@@ -31,6 +33,15 @@ class Run(NamedTuple):
     seconds: float
     client_mib: int
     error: str
+
+
+class Passed(NamedTuple):
+    """A step for which Tidewater gave DuckDB's result."""
+
+    step: str
+    sql: str
+    seconds: float
+    digest: object
 
 
 def generate(options: argparse.Namespace, rows: int) -> Path:
@@ -75,6 +86,18 @@ def run_duckdb(database: duckdb.DuckDBPyConnection, output: Path, step: str, sql
     return time.monotonic() - started
 
 
+def run_spark(spark: Any, output: Path, step: str, sql: str) -> float:
+    """Rewrites the three things in steps.sql that Spark spells differently."""
+    shutil.rmtree(output, ignore_errors=True)
+    sql = re.sub(r"(string_agg\([^()]*) (ORDER BY)", r"\1) WITHIN GROUP (\2", sql)
+    sql = re.sub(r"epoch(\((?:[^()]|\([^()]*\))*\))", r"(unix_micros(timestamp\1) / 1e6)", sql)
+    sql = sql.replace("depot ORDER BY weight_g)", "depot ORDER BY weight_g NULLS LAST)")
+    spark._jvm.System.gc()  # Spark deletes the earlier steps' shuffle files only after a collection.
+    started = time.monotonic()
+    spark.sql(sql).write.parquet(str(output), partitionBy=PARTITIONED_BY.get(step))
+    return time.monotonic() - started
+
+
 def digest(database: duckdb.DuckDBPyConnection, output: Path) -> object:
     """It depends on neither the order of the rows nor the types of their numbers."""
     rows = database.sql(f"FROM '{output}/**/*.parquet'")
@@ -83,6 +106,26 @@ def digest(database: duckdb.DuckDBPyConnection, output: Path) -> object:
         for name, kind in sorted(zip(rows.columns, map(str, rows.types), strict=True))
     ]
     return rows.aggregate(f"count(*), sum(hash({', '.join(values)}))").fetchall()
+
+
+def compare_with_spark(
+    database: duckdb.DuckDBPyConnection, cores: int, scratch: Path, data: Path, passed: list[Passed]
+) -> None:
+    """All steps share one session, whose start is not timed."""
+    from pyspark.sql import SparkSession  # Only --spark needs it installed.
+
+    settings: dict[str, Any] = {**SPARK_SETTINGS, "spark.local.dir": str(scratch / "spark")}
+    print("\n| Step | Tidewater, s | Spark, s | Ratio | Spark's result |\n" + "|---" * 5 + "|")
+    ratios = []
+    with SparkSession.builder.master(f"local[{cores}]").config(map=settings).getOrCreate() as spark:
+        for table in TABLES:
+            spark.read.parquet(str(data / table)).createTempView(table)
+        for step, sql, ours_s, expected in passed:
+            theirs_s = run_spark(spark, scratch / "output", step, sql)
+            verdict = "same" if digest(database, scratch / "output") == expected else "DIFFERENT"
+            ratios.append(ours_s / theirs_s)
+            print(f"| {step} | {ours_s:.2f} | {theirs_s:.2f} | {ratios[-1]:.2f} | {verdict} |", flush=True)
+    print(f"| Geometric mean | | | {statistics.geometric_mean(ratios):.2f} | |")
 
 
 def run_steps(options: argparse.Namespace, scratch: Path) -> bool:
@@ -96,7 +139,7 @@ def run_steps(options: argparse.Namespace, scratch: Path) -> bool:
     for table in TABLES:
         database.execute(f"CREATE VIEW {table} AS FROM '{data / table}/*.parquet'")
     print("| Step | Tidewater, s | DuckDB, s | Ratio | Client, MiB | Over a tenth | Result |\n" + "|---" * 7 + "|")
-    ratios = []
+    ratios, passed = [], []
     for step, sql in steps:
         small = run_tidewater(options, scratch, tenth, step, sql)
         ours = run_tidewater(options, scratch, data, step, sql)
@@ -105,11 +148,15 @@ def run_steps(options: argparse.Namespace, scratch: Path) -> bool:
         verdict = (
             ours.error or small.error or ("same" if found == digest(database, scratch / "output") else "DIFFERENT")
         )
-        ratios += [ours.seconds / theirs_s] if verdict == "same" else []
+        if verdict == "same":
+            ratios.append(ours.seconds / theirs_s)
+            passed.append(Passed(step, sql, ours.seconds, found))
         times = f"{ours.seconds:.2f} | {theirs_s:.2f} | {ours.seconds / theirs_s:.2f}"
         print(f"| {step} | {times} | {ours.client_mib} | {ours.seconds / small.seconds:.1f} | {verdict} |", flush=True)
     mean = statistics.geometric_mean(ratios) if ratios else math.nan
     print(f"| Geometric mean | | | {mean:.2f} | | | {len(ratios)} of {len(steps)} the same |")
+    if options.spark and passed:
+        compare_with_spark(database, options.workers, scratch, data, passed)
     return len(ratios) == len(steps)
 
 
@@ -120,6 +167,7 @@ def main() -> bool:
     parser.add_argument("--workers", type=int, default=6, help="of one core each, and DuckDB's threads (%(default)s)")
     parser.add_argument("--memory", default="256MiB", help="the cap of each worker (%(default)s)")
     parser.add_argument("--only", default=".*", metavar="REGEX", help="the steps to run, such as 'dedupe|sort'")
+    parser.add_argument("--spark", action="store_true", help="then time Spark, with as many threads (needs Java 17)")
     parser.add_argument("--folder", type=Path, required=True, help="for the cluster, and to keep the generated rows in")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder.resolve()) as name:
