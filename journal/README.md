@@ -290,6 +290,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Format version 12](format-version-12.md) | Old logs are replayed and continued, and old programs are refused | |
 | [Is the growth dead code?](dead-code.md) | No: a search found under a hundred lines. The entry also covers the quick tier of tests | |
 | [Fuzzing](fuzzing.md) | One set of targets serves both the tests and libFuzzer | `0abbeeb` |
+| [Following the manual](following-the-manual.md) | A model that did not know the project typed the manual's commands. Its stumbles, and what each changed | |
 
 ## Checks of the promises
 
