@@ -32,6 +32,7 @@ The scenarios of `stops.rs` need only 1.5 s during a job, and check that a rolli
 
 **The spot night** was exact on seeds 1 to 5, and took 1.52, 1.53, 1.56, 1.30 and **1.70** times the shared night's 74.3 s. So it still misses its target of 1.5. That build was only lightly optimized, each worker had
 0.16 of a core to make up for it, and the machine's load was about 200. In seed 3, one file was rescued twice, each time within 0.3 s of the leader's decision.
+A release build was exact too, and took 1.63, **2.21**, 1.77, 1.65 and 1.63 times 55.4 s. Those five ran at once, beside builds, and after the night that they are compared with. We did not run the old build in the same way.
 
 **It exposed a fault of the scheduler.** Earlier copies shifted the random numbers of the simulator's 4,000 workers, and a job then missed its deadline. We first suspected repair, and then the reduce-side merge. The trace
 showed one member running 5,372 merges of an inner level while the fleet was idle. Such a level's rows were fixed when the job began, and took no later worker. A row that was formed with too few workers now does.
