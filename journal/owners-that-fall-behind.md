@@ -61,6 +61,7 @@ With all the steps, the five nights on 800 workers take 45.1, 52.2, 46.3, 45.4 a
 | With steps of at least 2.5 merges | 83.2, and four again | 64.4, slowed later in the job |
 
 The rule never named the slowed workers there. The leader's detector did. So **owners are compared only if a part has 20 merges,** as on the 800 workers. For that shape, the gain has been seen only in the model.
+Two clean nights of 33 real workers with that many merges took 83.4 s with nobody excluded, and 92.6 s with one healthy owner excluded. So a mistake costs more than the model says.
 
 **The price.** Up to 2% of healthy owners lose their parts on some clean modelled nights, after waiting for slow sources twice in a row. With a loss, such nights took from 2.2 s less to 1.4 s more.
 A worker that slows down after the map must still serve its runs, and every reader waits for those.
