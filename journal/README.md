@@ -48,6 +48,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Prefetching during the map stage](prefetching.md) | **Removed.** It lost every comparison on separate machines | `4052cca` |
 | [Counting distinct values while the map runs](counting-in-waves.md) | A wave is an early attempt at a reduce task, and leaves a checkpoint that is only a cache. It gains 8% where the disk is the limit, loses on 47 machines, and is off by default | `16f53130` |
 | [A shuffle larger than the disks](passes.md) | The leader frees reduced runs, and then has the producers keep some hash ranges in each pass | `2928b726` |
+| [Passes through faults](passes-through-faults.md) | Faults make the disks uneven, so replicas go where there is room. An exchange that fits is not thrown away for a later one | |
 
 ## Aggregation
 
@@ -193,6 +194,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Clean and bad nights, against 0.2.1](nights-after-copies.md) | A bad night takes 0.47 of the time with the default options, and 0.78 with the same plan. Clean nights miss their target | `36714258`, `da14360d` |
 | [Ending a job under steady losses](ending-under-steady-losses.md) | Readers report stalls, a restarted process keeps its runs, and the result's replicas are restored before the commit. Pausing readers was not built | |
 | [The runs of a worker that keeps restarting](runs-of-a-restarting-worker.md) | They are recomputed. Adopting them at each return stalled a job for good | |
+| [One loss in eight workers, and stored input](one-loss-in-eight.md) | That loss cannot cost under 1.55 s. Workers that mapped remotely were wrongly taken for weak | |
 | [One rule for excluding a worker](one-rule-for-blame.md) | One list of incidents, and a limit above twice the median in each role | |
 | [Placing work by speed and free disk](placing-by-speed.md) | A weak link holds fewer runs, and work leaves a weak owner. Letting it leave any owner gained nothing | |
 | [Retrying a link](retrying-links.md) | One timeout excludes nobody, and the excluded workers are a vertex cover of the links that keep failing | |

@@ -51,3 +51,5 @@ timed on an idle machine. The seventh pass would bring it to about 3 times the u
 
 **Nested passes multiply.** If an exchange and the one that feeds it both run in passes, each pass of the later repeats those of the earlier. With three or
 more exchanges in passes a simulated job can reach its time limit, and the test of graphs allows that in 2% of its cases.
+
+[A later entry](passes-through-faults.md) has passes under faults, and the rounding of nested ones.

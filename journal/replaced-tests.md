@@ -167,7 +167,7 @@ One new test is lenient from the start. `faults_during_passes_never_change_the_a
 | `a_malformed_plan_is_refused`, and refusals of nested columns, `DELETE`, `mode`, temporary tables, outer aggregates and defaults of `lag` | The limit was raised, or the feature exists now |
 
 **After that reading,** `executors_that_are_killed_from_outside…` also runs with a deadline, and `check_recovery` looks at the planners again after its next query. It still has no limit on an idle planner's memory.
-The simulator's seeds with small runs are not also run with the old disks, where seed 211 misses its deadline in nested passes.
+The simulator's seeds with small runs were not also run with the old disks, where seed 211 missed its deadline in nested passes. They [have those disks again](passes-through-faults.md).
 
 ## Direct output without a request id
 

@@ -387,9 +387,7 @@ impl World {
     }
 
     pub fn report_resources(&mut self, at: usize) {
-        // The map's runs are then 64 times as large.
-        let disk = if self.scenario.has_small_runs { 640_000 } else { 10_000 };
-        let free_disk = ByteCount::mib(if self.machines[at].full > 0 { 0 } else { disk });
+        let free_disk = ByteCount::mib(if self.machines[at].full > 0 { 0 } else { 10_000 });
         self.deliver(
             at,
             ControlEvent::Resources(WorkerResources {

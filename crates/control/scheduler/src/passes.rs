@@ -22,6 +22,8 @@ use crate::{lineage, waves};
 /// A pass is sized to fill this share of the space. The rest is for the tasks' own spills, and for errors.
 const TARGET_FILL: f64 = 0.85;
 const MAX_FILL: f64 = 0.94;
+/// The passes may together exceed their target by this share of the space, so that each has one more range.
+const MAX_ROUNDING: f64 = (MAX_FILL - TARGET_FILL) / 2.0;
 /// The first tasks may be unlike the others, so nothing is done until the job holds this share of its space.
 const MIN_FILL_TO_PROJECT: f64 = 0.1;
 /// The exchanges that are not in passes may together take this share of the space.
@@ -90,12 +92,13 @@ impl DiskSpace {
             *offered += ByteCount(held as u64);
         }
         let offered = offered.0.max(1) as f64;
+        // If the job holds little, something else has filled the disks, and deleting its runs would not help.
+        let has_filled_one = !self.full.is_empty() && held >= MIN_FILL_TO_PROJECT * offered;
         let are_disks_full = self.is_full(execution);
         if are_disks_full {
             self.full.clear();
         }
-        // If the job holds little, something else has filled the disks, and passes would not help.
-        let is_full = are_disks_full && held >= MIN_FILL_TO_PROJECT * offered;
+        let is_full = are_disks_full && has_filled_one;
         if is_full {
             self.trust = self.trust.min(held / offered);
         }
@@ -108,7 +111,9 @@ impl DiskSpace {
                     .any(|level| is_wanted(graph, level))
                 && (graph[it.reducer].pass.is_some() || !is_read_again(graph, it.reducer))
         };
-        if let Some(spent) = sizes.iter().find(is_spent).filter(|_| is_short || ended.is_some()) {
+        if let Some(spent) =
+            sizes.iter().find(is_spent).filter(|_| is_short || has_filled_one || ended.is_some())
+        {
             self.full.clear();
             return delete_input(execution, spent.reducer, now);
         }
@@ -120,7 +125,11 @@ impl DiskSpace {
             let stage = &graph[it.reducer];
             let is_growing =
                 stage.batches().iter().any(|batch| batch.wanted > 0 && (!batch.closed || batch.missing > 0));
-            (is_growing || (is_full && is_wanted(graph, it.reducer)))
+            // If only later exchanges would overflow, this one is reduced for as long as there is room, which saves a pass.
+            let overflows =
+                held + it.expected - it.held > TARGET_FILL * space && (is_growing || expected > space);
+            (overflows || is_full)
+                && is_wanted(graph, it.reducer)
                 && it.expected > allotment
                 && (stage.pass_share() * f64::from(stage.shape().ranges)).round() as u32
                     > min_ranges(graph, it.reducer)
@@ -143,6 +152,11 @@ impl DiskSpace {
             .any(|it| it.whole > 0.0 && later_reducers(graph, it.reducer).any(|later| later == size.reducer));
         let unused = if is_first { TARGET_FILL * space - (expected - size.expected) } else { 0.0 };
         let mut count = (allotment / size.whole * ranges).max(unused / (size.whole / ranges + output_bytes));
+        // With few ranges, rounding down can halve a pass, and so double the work of all the stages before it.
+        let rounding = (count.ceil() - count) * (size.whole / ranges + output_bytes);
+        if rounding * divided.len() as f64 <= MAX_ROUNDING * space {
+            count = count.ceil();
+        }
         match ended {
             Some(_) => self.trust = (self.trust / MAX_FILL).min(1.0),
             None => count = count.min(MAX_NARROWED_SHARE * stage.pass_share() * ranges),

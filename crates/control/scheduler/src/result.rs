@@ -156,14 +156,15 @@ impl ResultTracker {
         has_enough
     }
 
-    /// Chooses the workers that get a replica besides the writer. It prefers usable workers whose links are not weak. If they are in too few
-    /// failure domains, workers that were excluded for restarting make up the number, and any live worker takes the second
-    /// replica.
+    /// Chooses the workers that get a replica besides the writer. It prefers usable workers whose links are not weak, and whose
+    /// disks have room for `bytes`. If they are in too few failure domains, workers that were excluded for restarting make up the
+    /// number. Any live worker takes the second replica, even one whose disk is known to be full.
     pub fn choose_replicas(
         &mut self,
         execution: &Execution,
         exclusions: &ExclusionTracker,
         writer: WorkerIdx,
+        bytes: ByteCount,
     ) -> Vec<WorkerId> {
         let workers = &execution.workers;
         // A worker takes its copysets in turn, so they hold equal shares and a retry gets another one.
@@ -177,11 +178,12 @@ impl ResultTracker {
             let usable = |id| workers.find(id).is_some_and(admits);
             holders.extend(placement.choose(&holders, replicas, serial, usable));
         };
-        add(self.replicas_wanted, &|worker| {
-            workers[worker].is_usable() && !execution.speed(worker).has_weak_link()
-        });
-        add(self.replicas_wanted, &|worker| workers[worker].is_usable());
+        let has_room = |it: &WorkerInfo| it.is_usable() && it.free_disk.is_none_or(|free| free > bytes);
+        add(self.replicas_wanted, &|it| has_room(&workers[it]) && !execution.speed(it).has_weak_link());
+        add(self.replicas_wanted, &|it| has_room(&workers[it]));
+        add(self.replicas_wanted, &|it| workers[it].is_usable() && !workers[it].has_filled_disk);
         add(self.replicas_wanted, &|worker| exclusions.may_have_recovered(workers, worker));
+        add(self.replicas_wanted.min(2), &|worker| workers[worker].is_usable());
         add(self.replicas_wanted.min(2), &|worker| is_live_member(&workers[worker]));
         holders.split_off(local_replicas)
     }

@@ -68,6 +68,8 @@ pub struct RetryTracker {
     /// For each task, how often each worker that ran it has found an input lost or corrupt.
     lost_inputs: BTreeMap<TaskId, BTreeMap<WorkerIdx, usize>>,
     lost_before: BTreeSet<WorkerIdx>,
+    /// The tasks that have met a full disk since runs were last deleted.
+    short_of_disk: BTreeSet<TaskId>,
 }
 
 impl RetryTracker {
@@ -105,6 +107,19 @@ impl RetryTracker {
         let failures = self.failures.entry(task).or_default();
         failures.push(failure);
         failures.len()
+    }
+
+    pub fn record_full_disk(&mut self, task: TaskId) {
+        self.short_of_disk.insert(task);
+    }
+
+    /// Forgets the failures of the tasks that were short of disk, now that the job has made room. A job that can make no
+    /// more still runs out of retries.
+    pub fn forget_full_disks(&mut self) {
+        for task in std::mem::take(&mut self.short_of_disk) {
+            self.failures.remove(&task);
+            self.window = None;
+        }
     }
 
     pub fn record_lost_input(&mut self, task: TaskId, reader: WorkerIdx) {

@@ -62,6 +62,8 @@ pub struct WorkerInfo {
     pub pinned: VecDeque<PinnedTask>,
     /// As of its latest request for a task.
     pub free_disk: Option<ByteCount>,
+    /// Whether its disk has refused one of the job's writes.
+    pub has_filled_disk: bool,
     /// This is `None` for a worker that the job knows only as a holder of input, and not as a member.
     failure_domain: Option<String>,
     /// The memory of one task, and then the whole cap.
@@ -99,6 +101,7 @@ impl WorkerInfo {
             id,
             pinned: VecDeque::new(),
             free_disk: None,
+            has_filled_disk: false,
             failure_domain: None,
             memory: Default::default(),
             slots: 1,

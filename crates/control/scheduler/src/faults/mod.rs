@@ -59,9 +59,17 @@ impl FaultTracker {
         }
     }
 
-    /// Records that runs have been deleted from disks that were full, which may have been all that was wrong with their workers.
-    pub fn disks_freed(&mut self, now: Duration) {
-        self.exclusions.pardon(now);
+    /// Records that an attempt at this task has met a full disk.
+    pub fn disk_filled(&mut self, task: TaskId) {
+        self.retries.record_full_disk(task);
+    }
+
+    /// Records that runs have been deleted. If they `had_filled` most disks, that may have been all that was wrong with their workers.
+    pub fn disks_freed(&mut self, had_filled: bool, now: Duration) {
+        self.retries.forget_full_disks();
+        if had_filled {
+            self.exclusions.pardon(now);
+        }
     }
 
     pub fn retries(&self) -> &RetryTracker {

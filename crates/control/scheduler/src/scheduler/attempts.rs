@@ -84,6 +84,8 @@ impl JobScheduler {
             error.full_disk(self.execution.workers[worker].id).and_then(|id| self.execution.workers.find(id))
         {
             self.space.disk_filled(full);
+            self.execution.workers[full].has_filled_disk = true;
+            self.faults.disk_filled(task);
         }
         let failed = FailedAttempt { task, worker, started };
         if let Err(failure) = self.faults.attempt_failed(&mut self.execution, attempt, &failed, error, now) {
@@ -158,7 +160,8 @@ impl JobScheduler {
         let execution = &mut self.execution;
         let mut replicas = Vec::new();
         if execution.graph.writes_files(task) {
-            replicas = self.result.choose_replicas(execution, &self.faults.exclusions, worker);
+            let bytes = ByteCount(execution.graph.input_bytes(task));
+            replicas = self.result.choose_replicas(execution, &self.faults.exclusions, worker, bytes);
         }
         let inputs = execution.inputs_of(task);
         self.metrics.connections.add(worker, &inputs.holders);
@@ -213,7 +216,11 @@ impl JobScheduler {
             true => metrics.record_fragment_end(now),
             false => metrics.record_task_time(task.index, worker, elapsed, now),
         }
-        execution.speeds.record_run(&execution.graph, task, worker, output.stats.run_bytes.0, elapsed);
+        // A remote read says nothing about its worker's speed.
+        let group = execution.graph.group_of(task);
+        if execution.workers[worker].is_in(task.stage, group) {
+            execution.speeds.record_run(&execution.graph, task, worker, output.stats.run_bytes.0, elapsed);
+        }
         let stalled = speculation::stalled_attempts(execution, task, elapsed, now);
         self.faults.attempt_succeeded(execution, task, worker, &attempt);
         if is_partial {
@@ -239,8 +246,7 @@ impl JobScheduler {
             }
         }
         for (other, started) in stalled {
-            // A remote read says nothing about its worker.
-            if self.execution.workers[other].is_in(task.stage, self.execution.graph.group_of(task)) {
+            if self.execution.workers[other].is_in(task.stage, group) {
                 self.execution.speeds.record_overtaken(&self.execution.graph, task, other, now - started);
             }
             self.faults.count_worker_failure(

@@ -319,9 +319,7 @@ impl JobScheduler {
         let deleted = self.space.review(&mut self.execution, &self.result, now);
         if !deleted.is_empty() {
             self.copier.runs_deleted(&deleted);
-            if was_full {
-                self.faults.disks_freed(now);
-            }
+            self.faults.disks_freed(was_full, now);
         }
     }
 

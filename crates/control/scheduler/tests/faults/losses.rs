@@ -8,7 +8,7 @@ use tidewater_types::{
     TaskStats, WorkerId,
 };
 
-use crate::common::{exchange, member, plan};
+use crate::common::{exchange, member, plan, table};
 use crate::external_table;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -237,4 +237,76 @@ fn crashes_of_an_executor_and_of_a_worker_count_together() {
     let (second, task) = script.next_task();
     script.scheduler.task_crashed(task.key(), crash(second.0, 1, false), script.now);
     assert!(script.scheduler.outcome().is_some_and(Result::is_err));
+}
+
+#[test]
+fn replicas_go_to_disks_with_room_and_a_third_is_not_forced_onto_a_full_one() {
+    for (workers, expected) in [(5, vec![3, 4]), (4, vec![3])] {
+        let mut script = Script::new(workers);
+        let (holder, map) = script.next_task();
+        script.succeed(holder, &map);
+        let full = [1, 2].map(WorkerId);
+        full.iter().for_each(|&worker| script.scheduler.set_free_disk(worker, ByteCount(0)));
+        script.members.truncate(1);
+        let mut targets = loop {
+            let (writer, task) = script.next_task();
+            let Some(&peer) = task.replica_targets.iter().find(|target| full.contains(target)) else {
+                break Vec::from_iter(task.replica_targets.iter().map(|target| target.0));
+            };
+            let error = TaskError::Peer { peer, detail: "its disk is full".into() };
+            script.scheduler.attempt_failed(writer, task.attempt, error, script.now);
+        };
+        targets.sort_unstable();
+        assert_eq!(targets, expected);
+        assert!(script.scheduler.attempts_started() <= 4, "each full disk fails at most one attempt");
+    }
+}
+
+#[test]
+fn one_full_disk_frees_the_runs_that_have_been_reduced() {
+    let mut script = Script::new(5);
+    let plan = plan(external_table(&script.members, 1), vec![exchange(1, &[]), exchange(1, &[])]);
+    script.scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &script.members, script.now);
+    script.scheduler.offer_space(ByteCount::mib(10));
+    script.scheduler.tick(script.now);
+    let (holder, map) = script.next_task();
+    let stats = TaskStats { run_bytes: ByteCount::mib(2), ..TaskStats::default() };
+    let output = TaskOutput::new(&map, map.coverage.clone(), Vec::new(), stats);
+    script.scheduler.attempt_succeeded(holder, output, script.now);
+    let (worker, first) = script.next_task();
+    script.succeed(worker, &first);
+    let (worker, last) = script.next_task();
+    let error = TaskError::Local("the disk is full".into());
+    script.scheduler.attempt_failed(worker, last.attempt, error, script.now);
+    script.scheduler.tick(script.now);
+    let mut actions = std::iter::from_fn(|| script.scheduler.poll_action());
+    assert!(actions.any(|it| matches!(it, SchedulerAction::DropRun(_, run) if run == map.attempt)));
+}
+
+#[test]
+fn a_worker_that_maps_the_files_of_others_is_not_taken_for_weak() {
+    let mut script = Script::new(4);
+    let plan = plan(table(&script.members[..3], 200, 1, ByteCount::mib(8)), vec![exchange(1, &[])]);
+    script.scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &script.members, script.now);
+    let mut running: [Option<(TaskDescription, Duration)>; 4] = Default::default();
+    let mut remote_maps = 0;
+    while remote_maps < 4 {
+        assert!(script.scheduler.has_ready_tasks() || script.now.is_zero());
+        script.now += TICK;
+        script.scheduler.tick(script.now);
+        for (worker, slot) in (0..).map(WorkerId).zip(&mut running) {
+            let is_remote = worker.0 == 3;
+            if let Some((task, _)) = slot.take_if(|(_, end)| *end <= script.now) {
+                let stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
+                let output = TaskOutput::new(&task, task.coverage.clone(), Vec::new(), stats);
+                script.scheduler.attempt_succeeded(worker, output, script.now);
+                remote_maps += u32::from(is_remote);
+            }
+            if slot.is_none() {
+                let end = script.now + TICK * if is_remote { 10 } else { 2 };
+                *slot = script.scheduler.next_task(worker, false, script.now).zip(Some(end));
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(script.scheduler.weak_paces()), []);
 }

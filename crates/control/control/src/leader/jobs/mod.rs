@@ -510,7 +510,7 @@ impl JobManager {
             jobs.sort_by_cached_key(|job| Reverse(sharing::rank(&self.pools, job)));
             let (job, mut task) = loop {
                 let Some(job) = jobs.last_mut() else { return };
-                job.schedule.set_free_disk(worker, session.resources.free_disk);
+                job.schedule.set_free_disk(worker, session.disk_for_queries());
                 match job.schedule.next_task(worker, busy >= slots, cx.uptime) {
                     Some(task) => break (job, task),
                     None => jobs.pop(),

@@ -176,13 +176,11 @@ impl Sessions {
         let mut free: u64 = 0;
         for member in cx.catalog.members.active().chain(cx.roster.values()) {
             let Some(session) = self.get(member.id).filter(|session| session.is_up()) else { continue };
-            let WorkerResources { device, free_disk, disk_size, .. } = session.resources;
+            let WorkerResources { device, .. } = session.resources;
             let is_new_on_host = by_host.insert((member.host(), device));
             let is_new_in_domain = by_domain.insert((&member.failure_domain, device));
             if is_new_on_host && is_new_in_domain {
-                free = free.saturating_add(
-                    free_disk.0.saturating_sub(session.disk_reserve.left_by_queries(disk_size).0),
-                );
+                free = free.saturating_add(session.disk_for_queries().0);
             }
         }
         ByteCount(free)

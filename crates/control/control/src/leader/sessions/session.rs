@@ -65,6 +65,12 @@ pub(super) enum SessionPhase {
 }
 
 impl Session {
+    /// The free disk, less what is kept for the log.
+    pub fn disk_for_queries(&self) -> ByteCount {
+        let reserve = self.disk_reserve.left_by_queries(self.resources.disk_size);
+        ByteCount(self.resources.free_disk.0.saturating_sub(reserve.0))
+    }
+
     pub fn is_up(&self) -> bool {
         self.phase > SessionPhase::Opening
     }
