@@ -17,6 +17,8 @@ use crate::workers::WorkerState;
 const STEP: f32 = 1.0 / 8.0;
 /// With fewer merges in a part, chance decides who lags, and each merge that is repeated adds much to the job.
 const MIN_MERGES_PER_PART: u32 = 20;
+/// With fewer parts, excluding one healthy owner by mistake costs too much: 12% of a job on 33 workers.
+const MIN_PARTS_COMPARED: u32 = 128;
 /// A comparison covers two steps, and at least this much time, so that a pause or one slow source decides nothing.
 const MIN_TIME_COMPARED: Duration = Duration::from_secs(3);
 /// An owner lags if it has advanced by less than this share of the median one's advance, and is a step behind it.
@@ -82,7 +84,8 @@ impl Laggards {
 
     fn compare_owners(&mut self, execution: &Execution, stage: usize, now: Duration) {
         let shape = execution.graph[stage].shape();
-        if shape.node.pieces.div_ceil(shape.batch_pieces.max(1)) < MIN_MERGES_PER_PART {
+        let merges_per_part = shape.node.pieces.div_ceil(shape.batch_pieces.max(1));
+        if shape.width < MIN_PARTS_COMPARED || merges_per_part < MIN_MERGES_PER_PART {
             return;
         }
         let latest = Progress::of(execution, stage, now);
