@@ -44,6 +44,7 @@ Twenty tries were too few, since the last of a crowd loses once to each of the o
 
 The test of this failed once on Iceberg, for `INSERT INTO T SELECT count(*) FROM t`. Each spelling opened the lake table by itself, so the statement could read an older version than the one that its commit checked.
 All names of a path now share one listing.
+A review found that the syntax was judged before views were expanded, so four inserts through a view of a cluster table added 12 rows in place of 3. It is now judged afterwards.
 
 More tries do not make turns fair. A MERGE runs up to three jobs before its swap, and a check saw one lose for 165 s to 30 quicker changes. So the leader refuses a swap while an older statement on that table is open
 and has run more than three jobs, which means that it has started again. The statements' records already say all that, and a dead client's record ends with its lease. A lock would have needed a new kind of log entry,

@@ -47,6 +47,7 @@ impl CheckedQuery {
             let next = self.planner.summarize(&self.expanded).await?;
             let own = &mut self.summary;
             (own.tables, own.paths, own.calls) = (next.tables, next.paths, next.calls);
+            own.lists_unread_target = next.lists_unread_target;
             self.locate_tables()?;
         }
         let message =
