@@ -11,11 +11,11 @@ use datafusion_common::config::ConfigOptions;
 use datafusion_common::{
     DFSchema, Result, ScalarValue, TableReference, internal_err, not_impl_err, plan_datafusion_err,
 };
-use datafusion_expr::function::AccumulatorArgs;
+use datafusion_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
 use datafusion_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, HigherOrderUDF, LogicalPlan, LogicalTableSource, ScalarUDF,
-    Signature, TableSource, Volatility, WindowUDF, create_udf,
+    Accumulator, AggregateUDF, AggregateUDFImpl, HigherOrderUDF, LogicalPlan, LogicalTableSource,
+    PartitionEvaluator, ScalarUDF, Signature, TableSource, Volatility, WindowUDF, WindowUDFImpl, create_udf,
 };
 use datafusion_functions::core::planner::CoreFunctionPlanner;
 use datafusion_functions::datetime::planner::DatetimeFunctionPlanner;
@@ -250,7 +250,8 @@ impl ContextProvider for Context {
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
-        all_default_window_functions().into_iter().find(|function| function.name() == name)
+        let function = all_default_window_functions().into_iter().find(|function| function.name() == name)?;
+        Some(if name == "row_number" { Arc::new(RowNumber(function).into()) } else { function })
     }
 
     fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
@@ -281,6 +282,29 @@ impl ContextProvider for Context {
 
     fn udwf_names(&self) -> Vec<String> {
         all_default_window_functions().iter().map(|function| function.name().into()).collect()
+    }
+}
+
+/// `row_number`, under a name that DataFusion does not recognize. It would take the numbers for unique even after a generator
+/// has repeated them, and so leave a row's peers out of the default frame of a later window.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct RowNumber(Arc<WindowUDF>);
+
+impl WindowUDFImpl for RowNumber {
+    fn name(&self) -> &'static str {
+        "ROW_NUMBER"
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn field(&self, arguments: WindowUDFFieldArgs) -> Result<FieldRef> {
+        self.0.field(arguments)
+    }
+
+    fn partition_evaluator(&self, _: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
+        internal_err!("DataFusion does not compute row_number")
     }
 }
 

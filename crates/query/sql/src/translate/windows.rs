@@ -60,7 +60,7 @@ impl Translator<'_> {
             let rel = &mut rows.rel;
             let (function, result) = match &written.fun {
                 WindowFunctionDefinition::WindowUDF(it) => {
-                    self.window_call(rel, &scope, it.name(), params)?
+                    self.window_call(rel, &scope, &it.name().to_ascii_lowercase(), params)?
                 }
                 WindowFunctionDefinition::AggregateUDF(it) => {
                     self.framed_aggregate(rel, &scope, it.name(), params)?
