@@ -21,7 +21,7 @@ was only reasoned about: the testbed puts disks on loop devices and workers in p
 ## One checker
 
 The other two became episodes of `tools/history`, so their faults now also meet its clients and its checks. Their inputs and limits are kept. An episode makes
-four rounds where a scenario ran for 300 s, so give `--episodes NAME --seconds 300` for the old length, and `--workers` for the old size.
+four rounds where a scenario ran for 300 s, but `--episodes NAME` repeats it for 480 s, on its old number of workers.
 
 | Was | Is |
 |---|---|
@@ -55,8 +55,8 @@ may record no request id, so its concurrent twin may take effect after it has re
 | **Mark each check as timed or not, and count only the others** | Chosen |
 
 The checks that count use only what clients were told, and the order in which calls began and ended. A slow machine widens those intervals, which allows more orders and never fewer.
-If the recorder cannot finish, its history may lack a write whose rows were seen, so the run proves nothing and passes. That can hide a broken recorder. A request that is invalid,
-or an exception during the set-up, still fails it.
+If the recorder runs out of time, its history may lack a write whose rows were seen, so the run proves nothing and passes. At first a crash after the set-up passed too, which could hide a broken recorder.
+Any exception now fails it.
 
 | Run | Result |
 |---|---|

@@ -174,3 +174,35 @@ The simulator's seeds with small runs were not also run with the old disks, wher
 A statement with a request id [no longer has a direct output](direct-output.md#giving-back-what-one-copy-had-cost). So `retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost` and
 `retries_complete_the_uploads_that_a_job_made` dropped theirs, and their concurrent retries are now `job wait --output`. Their faults and assertions are the same. The first one's retries also got `--replace-partitions`.
 Without that or a request id, an output has no receipt, and the slower clients exit with 1 because the folder is not empty.
+
+## The last day of 0.3.0
+
+A second reader judged the tests that changed between `01bba26e` and `e39ad5f8` from the code, and ran none of them. Of `tools/audit/distributed`, it read only [the account of the merge](fewer-test-systems.md).
+
+**These are weaker.**
+
+| Test | What changed | What restores it |
+|---|---|---|
+| `history short` | It passed if its recorder crashed after the set-up | **Restored:** only a lack of time is excused. That still includes workers that do not start, a first write that fails and a call that hangs, so it catches no hang |
+| The folded scenarios' defaults | All had 5 workers, so `overload` lost 35, and `unsuitable` had one unfit worker in place of two | **Restored:** an episode that runs alone has its old size, and repeats for 480 s where it had 300. The inputs and the limit of a call are the same. Those sizes were not run again |
+| `rebalancing` | A query and a read ran throughout. Now there is one read for each move, and no job | A job on the moving table |
+| `recover`, `commits` and the recovery after any folded scenario | `lagging-cut` has one layout of machines in place of seven, `deltalake` reads nothing, and workers have 180 s to return in place of 120 | The suites `durability` and `storage` have such layouts and that reader, without these faults |
+| The distributed audit | Nothing injects faults on separate machines any more | Its agent, from `01bba26e` |
+| An elastic worker's `.draft` | The old check was wrong for a killed worker. But the exemption also covers one that was never disturbed, so a leak of drafts would pass | Exempt only the drafts of tasks that were running at the end |
+| `a_job_reads_from_holders_that_only_the_leader_cannot_reach` | Unchanged. But a file is now copied once two holders are suspected, before the three deaths that the test awaits, and the target can reach them. So it probably passes without the fix of bug 231 | Cut the holders off from everyone until they are dead. Meanwhile `a_task_reads_from_the_holders_that_are_marked_dead_and_from_no_other_such_worker` guards the fix |
+| `retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost` | Its faults and assertions are the same, but `--replace-partitions` publishes in another way. No test now races retries of a staged output into a plain new folder | A second round without the option, in which exactly one client succeeds |
+| `owners_that_slow_down_after_the_map_lose_their_parts` | It is new, and was at once loosened from no part moved on a clean night to one. Its limit for the slowed night was tightened | A rule that spares every healthy owner |
+
+**These are as strict, or stricter.**
+
+| Test | Why |
+|---|---|
+| The moved reproductions | The syntax trees of 214 cases are identical. The others differ in a launcher or a lambda, and no mark was relaxed. The 34 that became `.slt` records are all listed, but were not compared |
+| `crowding` | The old one was wrong: at the default cap it repeated its value zero times, so all values were equal. It now repeats it once, with the same three clients, faults and pauses |
+| A partition's read, in `tools/history` | It is repeated only if the folder was exchanged meanwhile. A folder that is changed in place, or published in part, is still seen |
+| `Own(3)` | No limit or step changed. The cases meet less accidental load, which none of them required |
+| `retries_complete_the_uploads_that_a_job_made` | The same refusals, race and assertions, through `job wait` |
+| `spark_query_that_fails_elsewhere_cancels_its_job` (bug 473) | Stricter: it must pass, and Spark may not scan. Ten times the input favours a prompt cancellation, but the bug would still run the job to its end. It relies on a cube of 300 million rows outlasting one failing task |
+| The two tests of `min` and `max` from statistics | The feature was withdrawn. The successor requires the same values, and no pruning |
+| The simulator's disks | They report 10,000 MiB again, with the same seeds and limits. Nothing requires that passes occur |
+| `a_total_after_the_sample_needs_an_option_too` | A bare `Total` in the middle is now refused, and the test requires that |

@@ -15,7 +15,7 @@ and the range is read only from one that has. Such a file never changes and has 
 Unlike a client, a task asks only the file's listed holders, so other workers that are down cost nothing. A worker's tasks share their connections to these holders, because
 two new ones for each range could use up its ports. They are dropped every 10 s. Shuffle runs, uploads, repair, liveness and consensus are unchanged.
 
-**Test.** `a_job_reads_from_holders_that_only_the_leader_cannot_reach` in `tools/reproductions/history_cases.py`, and
+**Test.** `a_job_reads_from_holders_that_only_the_leader_cannot_reach` in `tools/reproductions/replicas.py`, and
 `a_task_reads_from_the_holders_that_are_marked_dead_and_from_no_other_such_worker` in `crates/data/storage/tests/replicas.rs`.
 
 **Cost.** A job whose file nobody can serve still fails after 24 tries. But if a holder hangs or drops packets, each try takes 2.3 s longer, and has its slot meanwhile:

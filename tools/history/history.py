@@ -55,6 +55,8 @@ SCRIPTS |= removal.EPISODES | aimed.EPISODES | damage.EPISODES | durability.EPIS
 EPISODES += SCRIPTS
 SHORT = {"rows": 100_000, "episodes": ["short-night"], "once": True}
 SHORT_LIMIT_S = 400
+# These episodes were made for a cluster of this size, which they get if they run alone.
+OWN_WORKERS = {"splits": 6, "evictions": 3, "crowding": 3, "outliers": 4, "overload": 40, "unsuitable": 7, "rebalancing": 7}
 
 
 def record(args):
@@ -222,7 +224,7 @@ def main():
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=480, help="no episode starts after this time")
-    parser.add_argument("--workers", type=int, default=5, help="at least 3")
+    parser.add_argument("--workers", type=int, default=5, help="at least 3. Default: 5, unless the only episode has a size of its own")
     parser.add_argument("--machines", type=int, help="the number of failure domains, at least 3. Default: one for each worker")
     parser.add_argument("--memory-mib", type=int, default=64, help="each worker's cap")
     parser.add_argument("--cores", type=int, default=1, help="each worker's cores")
@@ -251,6 +253,8 @@ def main():
     parser.add_argument("--short", action="store_true", help="CI's run of about a minute, which no slow machine can fail")
     if parser.parse_args().short:
         parser.set_defaults(**SHORT)
+    if workers := OWN_WORKERS.get(",".join(parser.parse_args().episodes)):
+        parser.set_defaults(workers=workers)
     args = parser.parse_args()
     args.binary = (args.binary or args.project / "target/release/tidewater").resolve()
     args.next = (args.next or args.project / "target/release/tidewater-next").resolve()
@@ -311,8 +315,9 @@ def main():
     errors = [event["trace"] for event in history if event["type"] in ("error", "gave-up")]
     if not any(event["type"] == "end" for event in history) or errors:
         print(f"The recorder failed, so this run proves nothing. See {args.check.parent}.", *errors[:3], sep="\n")
-        # A short run fails here only if it could not have been set up at any speed.
-        sys.exit(0 if args.short and (is_late or any(event["type"] in ("begun", "gave-up") for event in history)) else 2)
+        # A short run is excused only for lack of time, and not for a crash of the recorder or of one of its threads.
+        kinds = {event["type"] for event in history}
+        sys.exit(0 if args.short and "error" not in kinds and (is_late or "gave-up" in kinds) else 2)
     checker = Checker(history, is_timed=not args.short)
     checker.report()
     if args.plant:
