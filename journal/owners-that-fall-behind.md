@@ -84,5 +84,5 @@ became as slow. A leader that runs no tasks now keeps its place when only its li
 
 ## On 800 workers
 
-The rule acted in three of [four nights](release-nights-0.3.md), on five to ten owners each. We looked up the machines of 19 of those 22. Thirteen shared their machine with another of them or were flagged again in a later night, so the rule
+The rule acted in at least three of [four nights](release-nights-0.3.md), on five to ten owners each. We looked up the machines of 19 of those 22. Thirteen shared their machine with another of them or were flagged again in a later night, so the rule
 mostly finds something real about a machine. We had no build without it there, so **its gain is still shown only in the model.** A mistake costs 12% on 33 workers, and its cost falls with the number of owners. So the comparison now needs 128 parts.

@@ -4,3 +4,27 @@
 And do the fixes for a new leader and for slow owners work there? Only 200 machines can hold the 38.4 billion rows.
 
 **The prediction, made beforehand.** The cost model gives 30.5 s for this night. On 188 workers of these VMs it gave 26.4 s, and we measured 31.4 to 35.2. So we expect 36 to 41 s for a clean night.
+
+## 800 workers
+
+The build was `800c3468`. There were four workers of 64 MiB on each of 200 four-core VMs, and the input had two replicas. 0.2.1 made the table and ran first. We then killed every worker and started 0.3.0 on the same folders, and all 800 were
+up 6 s later. A lost machine was paused for the rest of its night. Each figure is one run from submit to saved output, and all six had the reference digest.
+
+| Seconds | 0.2.1 | 0.3.0 | The leader's peak in 0.3.0, MiB |
+|---|---|---|---|
+| Clean | 54.7 | 54.7 | 27 |
+| Two machines lost after 34 s | 65.6 | 54.2 | 30 |
+| The same two lost after 44 s | Not run | 55.4 | |
+| The leader's machine lost after 33 s | Not run | 68.2 | 50.5 |
+
+- **A loss now costs under a second, where it cost 10.9.** That is 17% off the bad night, and not the 40% that we wanted. The clean night has gained nothing, and the target of 30 s is missed.
+- **There was no regression from 0.2.1.** We had suspected one because `120d17b` once took 40.7 s. We did not run that commit here, so either the machines or an earlier release explain the difference.
+- **The new leader keeps its cap,** and read only 0.8% of the input again. Its night had taken 125 s, with another loss. It still costs 13.5 s. It was elected about a second after the loss, but every running task starts again.
+  The old leader peaked at 62.3 MiB when it woke up, which is close to the cap.
+- **The prediction was 25 to 34% too low,** so by our own rule of 20% the projections below do not count as good. The merge ends after 42 s in both releases, at about 115 MB/s for each machine.
+- One machine's disk filled in the two nights whose logs we read, and its workers were excluded. 0.2.1 also excluded four workers in each night.
+
+## Two more questions
+
+1. What does a loss cost on the scale model, which has Larkspur's proportions? Only waves have been tried there with a loss since 0.2.0. That takes 47 machines, to compare with the earlier runs.
+2. Does the spot night still stay within 1.5 clean nights, now that repair starts sooner? On our busy machine it took 1.6 to 2.2. That takes 16 small machines.
