@@ -28,3 +28,28 @@ up 6 s later. A lost machine was paused for the rest of its night. Each figure i
 
 1. What does a loss cost on the scale model, which has Larkspur's proportions? Only waves have been tried there with a loss since 0.2.0. That takes 47 machines, to compare with the earlier runs.
 2. Does the spot night still stay within 1.5 clean nights, now that repair starts sooner? On our busy machine it took 1.6 to 2.2. That takes 16 small machines.
+
+### The scale model
+
+There were 47 workers of 1,800 MiB, 9.024 billion rows in three replicas, and disks limited to 125 MiB/s. The build and the order were as above, and all four nights had the reference digest.
+
+| Seconds | 0.2.1 | 0.3.0 |
+|---|---|---|
+| Clean | 66.8 | 68.8 |
+| One machine lost after 57 s | 75.6 | 72.9 |
+
+**A late loss costs 4.1 s in place of 8.9, but the clean night costs 3% more, so the bad night gains only 4%.** The lost machine's input has been read again 6 s after the loss, by the few machines that have its other replicas.
+Scattering the input would shorten that, and we did not build it. The rest of the night is the disks: 46 s to read the input and 20 to read the runs back.
+
+## The projections
+
+The cost model gave 65.3 s for the scale model, 25.6 for 188 workers and 30.5 for 800. The measured times are 1.05, 1.38 and 1.79 times those. The model assumes links of 1.25 GB/s, and these VMs have about a quarter of that, which
+they pay for with their own cores. That is probably most of the error on small workers, but we did not refit the model to show it.
+
+| The rollup | The model | Times 1.05 to 1.79 | A bad night |
+|---|---|---|---|
+| 40 TB on 800 machines | 258 s. That of 0.2.1 gives 272 | 272 to 463 s | 6% more, as on the scale model: 288 to 491 s |
+| 100 TB on 200 machines, from their disks | 2,177 s | 38 to 65 minutes | |
+
+The model cannot be asked about S3 without a sample there. By hand, each machine would write and read 313 GiB of runs, which takes 22.4 minutes. Its link needs 11 minutes and its cores 15. With the model's errors that is 24 to 40 minutes,
+against a target of 25.
