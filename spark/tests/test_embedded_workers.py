@@ -6,6 +6,7 @@ import select
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pyspark
@@ -29,6 +30,20 @@ def workers():
     """Returns the options of each worker that this test's Spark has started, by its process id."""
     found = {pid: command for pid, command in descendants(os.getpid()).items() if command[1:2] == ["node"]}
     return {pid: dict(option.partition("=")[::2] for option in command[2:]) for pid, command in found.items()}
+
+
+def signal_clients(number):
+    """Signals each `tidewater run` that this test's Spark has started."""
+    for pid, command in descendants(os.getpid()).items():
+        if command[1:2] == ["run"]:
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+
+def has_more_workers_while_the_query_runs():
+    """Pauses the query. It could otherwise end, and its executor be removed, before a new one has started a worker."""
+    signal_clients(signal.SIGSTOP)
+    return len(workers()) > 1
 
 
 def executor_of(worker):
@@ -129,7 +144,10 @@ def test_a_query_gets_executors_from_dynamic_allocation_and_gives_them_back(star
             eventually("a majority of the workers to be removed", lambda: len(workers()) == 1)
             with ThreadPoolExecutor() as threads:
                 rows = threads.submit(lambda: rows_of(spark.sql(query)))
-                eventually("more executors to be started for the query", lambda: len(workers()) > 1)
+                try:
+                    eventually("more executors to be started for the query", has_more_workers_while_the_query_runs)
+                finally:
+                    eventually("the query to end", lambda: signal_clients(signal.SIGCONT) or rows.done())
                 assert rows.result() == expected
     finally:
         spark.stop()
