@@ -36,7 +36,7 @@ const OPTION_NAMES: [&str; 20] = [
 ];
 
 /// Whoever applies an option takes it out, and [`TableSpec::finish`] refuses those that are left.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct TableSpec {
     pub path: String,
     options: BTreeMap<String, String>,

@@ -122,11 +122,13 @@ def inserts_that_read_their_table():
     for table in [Table(kind, "t", catalog) for kind in KINDS]:
         table.run("CREATE TABLE t (k BIGINT)")
         table.run("CREATE OR REPLACE VIEW keys_of_t AS SELECT k FROM t")
+        alias = f"'{table.path}/'" if table.kind == "delta" else "t"
         for sql, count in [
             ("INSERT INTO t SELECT i FROM range(3) g(i) WHERE i NOT IN (SELECT k FROM t)", 3),
             ("INSERT INTO T SELECT count(*) FROM t", 7),
             ("INSERT INTO t VALUES ((SELECT max(k) + 1 FROM t))", 11),
             ("INSERT INTO t SELECT count(*) FROM keys_of_t", 15),
+            (f"INSERT INTO t SELECT count(*) FROM {alias}", 19),
         ]:
             requests = [[sql, "--request-id", f"{table.kind} {count} {number}"] for number in range(4)]
             for says in ["", "nothing new runs"]:

@@ -18,7 +18,7 @@ use tidewater_types::{
     ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
 };
 
-use super::change::{ChangeEffect, PendingChange};
+use super::change::{ChangeEffect, PendingChange, spell_like_target};
 use super::protocol::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
     encode_batch, should_be_split,
@@ -63,9 +63,10 @@ pub struct PlannerSession {
 impl PlannerSession {
     /// Opens a statement's tables and plans it. `stored_files` reads the files of cluster tables.
     pub fn bind(
-        request: BindRequest,
+        mut request: BindRequest,
         stored_files: Arc<dyn FileOpener>,
     ) -> Result<(Self, BoundStatement), Failure> {
+        spell_like_target(&mut request);
         let change = PendingChange::of(&request);
         let BindRequest { sql, tables, allowed, listing, time_zone, .. } = request;
         let mut inputs = Vec::new();
