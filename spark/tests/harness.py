@@ -1,5 +1,6 @@
 """Helpers for the plug-in's tests."""
 
+import glob
 import os
 import subprocess
 import sys
@@ -100,7 +101,8 @@ def eventually(what, condition):
 def descendants(pid):
     """Returns the command line of each living descendant of a process, by its id."""
     found = {}
-    for children in Path(f"/proc/{pid}/task").glob("*/children"):
+    # Unlike `Path.glob`, this does not fail when a thread ends meanwhile.
+    for children in map(Path, glob.glob(f"/proc/{pid}/task/*/children")):
         with suppress(FileNotFoundError, ProcessLookupError):
             for child in map(int, children.read_text().split()):
                 found |= {child: Path(f"/proc/{child}/cmdline").read_text().split("\0")} | descendants(child)

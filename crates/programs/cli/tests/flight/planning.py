@@ -17,9 +17,9 @@ SELECTED = "SELECT misbehave(how) FROM outside"
 def planners():
     """Returns the processor time of each of the gateway's children, in clock ticks."""
     ticks = []
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            fields = stat.read_text().rpartition(")")[2].split()
+            fields = (process / "stat").read_text().rpartition(")")[2].split()
             if int(fields[1]) == GATEWAY_PID:
                 ticks.append(int(fields[11]) + int(fields[12]))
     return ticks

@@ -5,6 +5,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import duckdb
@@ -85,11 +86,11 @@ def overtaking():
 
 
 def planner_ids():
-    return {
-        pid
-        for file in Path(f"/proc/{GATEWAY_PID}/task").glob("*/children")
-        for pid in file.read_text().split()
-    }
+    found = set()
+    for thread in Path(f"/proc/{GATEWAY_PID}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            found.update((thread / "children").read_text().split())
+    return found
 
 
 def freshness():
