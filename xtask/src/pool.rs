@@ -102,7 +102,9 @@ fn next(waiting: &[Job], running: &[Running], cores: &[usize]) -> Option<(usize,
             let free: Vec<_> = reserved.iter().copied().filter(is_free).take(wanted).collect();
             return (free.len() == wanted.min(reserved.len())).then_some(free);
         }
-        (!common.is_empty() && (used == 0 || used + wanted <= cores.len())).then(|| common.to_vec())
+        // The slack keeps tests in real time well within their timeouts.
+        let capacity = cores.len() - if let Demand::Shared(_) = demand { cores.len() / 4 } else { 0 };
+        (!common.is_empty() && (used == 0 || used + wanted <= capacity)).then(|| common.to_vec())
     };
     [Demand::Own(0), Demand::Spare(0), Demand::Shared(0)].iter().find_map(|kind| {
         let position = waiting.iter().position(|job| is_like(&job.demand, kind))?;
