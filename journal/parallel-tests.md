@@ -41,3 +41,16 @@ Both tests passed four full runs and failed the fifth.
   `running` after the script has succeeded, although its output is there. That is still to be fixed.
 - The late request test held the first request that contained the SQL text. The statement's record contains that text
   too, and can be sent first. The test now holds the request that names the input file.
+
+## Four tests that failed by chance
+
+CI once refused a commit that had passed the same run here. Two more tests then failed in our next two runs. We reran none of them until we had its cause.
+
+| Test | Cause | Fix |
+|---|---|---|
+| A job beside a worker that keeps restarting | A real livelock, which load hid. Each return of the worker cancelled the recomputation of its runs | In the scheduler. Such tests now have cores of their own |
+| The page's sign-out | A poll was refused between the sign-out and its redirect, and reloaded the page | In the page |
+| Spark's dynamic allocation | Judging by Spark's log, the query ended and its executor was removed before a new one had started a worker | The test pauses the query until a second worker exists. Its assertions are the same |
+| The gateway's planners | `Path.glob` under `/proc` raises an error if any process on the machine ends meanwhile | In all three tests that did this |
+
+Tests in real time now get three quarters as many places as the machine has cores. We did not add automatic retries, since they would have hidden the first two.

@@ -53,3 +53,15 @@ they pay for with their own cores. That is probably most of the error on small w
 
 The model cannot be asked about S3 without a sample there. By hand, each machine would write and read 313 GiB of runs, which takes 22.4 minutes. Its link needs 11 minutes and its cores 15. With the model's errors that is 24 to 40 minutes,
 against a target of 25.
+
+## The spot night
+
+16 machines of two cores ran `bench/spot.py` with 160 million rows, at `800c3468`. The shared night took 84.9 s. We took the time of the night alone, which only places the other statements, from the earlier run.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Seconds | 112.9 | 115.3 | 120.9 | 102.7 | 113.9 |
+| Times the shared night | 1.33 | 1.36 | 1.42 | 1.21 | 1.34 |
+
+**All five were exact and within the target of 1.5, and no table was lost.** No worker passed 45 MiB, and the client used 16. Between 46% and 77% of the input was read again. The first start of seed 4 never ran a job, because our
+loop began it before seed 3's cluster had stopped.

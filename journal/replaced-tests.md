@@ -206,3 +206,5 @@ A second reader judged the tests that changed between `01bba26e` and `e39ad5f8` 
 | The two tests of `min` and `max` from statistics | The feature was withdrawn. The successor requires the same values, and no pruning |
 | The simulator's disks | They report 10,000 MiB again, with the same seeds and limits. Nothing requires that passes occur |
 | `a_total_after_the_sample_needs_an_option_too` | A bare `Total` in the middle is now refused, and the test requires that |
+
+The test of Spark's dynamic allocation now pauses its query until a second worker has started, [because it had a race](parallel-tests.md#four-tests-that-failed-by-chance). It injects no fault, and had no second reader.
