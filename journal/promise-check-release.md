@@ -1,7 +1,7 @@
 # The check of release 0.3.0
 
 The checker had written none of the code, but then fixed findings 1 to 4. Workers of mostly 64 MiB were processes on one machine of 32 cores, with a load of 130 to 680, so times were not judged.
-Every seed was new. The runs used seven builds, from `01bba26e` to `5bda54ac`, and **no one build got the whole check.** It must be repeated after the last fixes.
+Every seed was new. The runs used seven builds, from `01bba26e` to `5bda54ac`, and **no one build got the whole check.** It was [repeated after the last fixes](#the-repeat-after-the-last-fixes).
 
 ## Findings
 
@@ -68,3 +68,42 @@ The rollups were written after [a benchmark had found a wrong key](bugs/rank-in-
 
 Power cuts, full or old disks, flipped bits, and encryption under faults. Amazon's own S3, Iceberg data in S3, JDBC, dbt, the plug-in on Spark 4.1, and a read-only token's cancelling on the web page.
 0.2.1's examples for systemd, Kubernetes, Airflow, `spark-submit`, Iceberg and explicit lists. The upgraded logs were not examined to see which held a snapshot.
+
+## The repeat after the last fixes
+
+Another checker, who wrote and fixed none of the code, used new seeds on two release candidates. Their `--version` gives the sources `12ba6078935812f7` and `272ddb9268594959`.
+The second has the fixes of findings 10 and 11. Runs took one to five minutes each, on four cores of a machine whose load was over 100. Each history had 100,000 scans.
+
+| Check | First candidate | Second candidate |
+|---|---|---|
+| The history checker, three runs on each. Seeds 51901, 51902 and 51906, then 51912, 51913 (with TLS) and 51918 | 3,827 calls, 1,175 answers compared, 1,056 confirmed writes, 28 faults | 7,065 calls, 2,278 answers, 1,893 writes, 93 faults |
+| Changes to cluster, Delta and Iceberg tables, with most faults aimed at the leader. Seeds 51903 and 51905, then 51911 | 212 changes, 129 reads, 18 faults and 154 of HTTP | 348 changes, 90 reads, 15 faults and 473 of HTTP |
+| Changes to a cluster table, during rolling restarts beside a member just killed. Seeds 51909, then 51916 | 112 changes, 113 reads, 5 kills, 20 restarts | 176 changes, 229 reads, 4 kills, 16 restarts |
+| ADBC clients of two gateways. Seeds 51908, then 51914 | 644 calls, 259 reads, 12 faults | 1,139 calls, 546 reads, 9 faults |
+| Random SQL, against DuckDB. Seeds 51904, then 51910 and 51915 | 313 chains | 486 chains, 200 changes, and 120 queries that repeat a unique key |
+| Rollups over skewed codes. Seeds 51907, then 51919 | 60 | 32 |
+| The cases of unsafe defaults and of input | 24 and 34 | 24 and 34 |
+| Four racing inserts that read their table through views, macros, CTEs and paths | **12 of 33 wrong** | 33 |
+| Racing increments that read their Delta table by its path | **13 of 80 lost** | 80 |
+| Failed or undelivered statements, in `job list`, `job show`, the metrics and the page's API | 21 | 21 |
+
+Only the two cells in bold had a wrong answer, a lost write or a false success. The histories had the short night, removal, both elastic episodes, `stale-voter`, `lagging-cut` and power cuts on both candidates,
+`rebalancing` on the first, and `storm` and `rolling` on the second. Together they checked 1.1 to 1.4, 1.7 to 1.11, 2.1 to 2.9, 2.11, 3.1, 4.1 to 4.4, 4.7, 4.20 to 4.23, 5.1 to 5.4, 6.1, 6.2 and 6.5.
+Workers of 64 MiB peaked at 42.
+
+Inserts of 1.8 million rows filled an output disk of 24 MiB, under a Delta table with partitions and one without. Each exited with 1, changed nothing and freed the space. With more space, the same request id committed once.
+
+| | What happened | Cause | State |
+|---|---|---|---|
+| 10 | **Lost writes.** Racing INSERT, INSERT OVERWRITE and UPDATE missed each other's rows if they read their Delta table by another spelling of its path | Paths were compared as text, with their options | Fixed by `a539a405`. It also holds for relative paths, links and S3, and keeps `#version=0` and similar names apart |
+| 11 | **Wrong answer.** So did inserts that read their cluster table through a view | The syntax was judged before views were expanded | A review had found it, and `51dda711` fixed it |
+| 12 | One UPDATE of a Delta table exited with 1 when S3's answer for its own `_SUCCESS` was cut short | Not examined | Open. Nothing changed |
+| 13 | A local disk that fills during a Delta commit gives exit code 4, although nothing was committed | Not examined | Open. The code is true |
+| 14 | `WITH … INSERT INTO` is refused as "not supported … as a query" | | Open. `INSERT INTO … WITH` works |
+
+Finding 7 showed once more, through a gateway of the first candidate. Three of the 36 rolling restarts took 9 s to become ready, each just after a replacement had been started. The others took at most 1.1 s.
+A statement whose reader closes the pipe exits with 0 by design, and is shown as succeeded.
+
+Finding 10 came from reading the fix of 11, and asking what else could name the same table. No run under faults found it, because their writers all spell a table in one way.
+
+This repeat left out upgrades, Spark, separate machines, and an Iceberg table that is read by its metadata file or by another address of its catalog.
