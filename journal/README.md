@@ -280,6 +280,7 @@ Older entries use some words that the [glossary](../ARCHITECTURE.md#glossary) ha
 | [Losses on 47 and on 200 machines](losses-on-47-machines.md) | The gains of one machine mostly did not carry over. Waves lose, and on 800 workers the leader passed its cap | |
 | [Each query of h2o and ClickBench](standard-queries.md) | The times behind the published summary | |
 | [The nights before 0.3.0](release-nights-0.3.md) | On 800 workers a loss costs under a second in place of eleven. Clean nights gained nothing, and the cost model is up to 44% too low | `800c3468` |
+| [Version 0.3.0 on one machine](release-timings-0.3.md) | Every run against 0.2.1, the baseline, DuckDB and Spark. A bad night takes about half of 0.2.1's time on slow links, and no less on 8 workers | `a04dd277` |
 | [Version 0.2.0 on one machine](release-benchmark.md) | Every run against 0.1.0, the baseline and DuckDB. Two targets were met, and four were missed | `7149c409` |
 | [Earlier benchmark results](earlier-benchmarks.md) | The published runs from before the present row format. **Superseded** by [docs/reference/benchmarks.md](../docs/reference/benchmarks.md) | `74383c9` |
 | [Realistic wide workloads](wide-workloads.md) | Add seven queries over 40 columns that Spark writes, and two more engines | `0ce3dde` |
