@@ -10,7 +10,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Field, Int64Type};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_datasource::{AllowedPaths, InputTable, TableSpec};
+use tidewater_datasource::{AllowedPaths, InputTable};
 use tidewater_expr::TableRead;
 use tidewater_expr::relation::Relation;
 use tidewater_sql::change::{
@@ -22,7 +22,7 @@ use tidewater_types::{ByteCount, Failure, FileLocation, FilePositions, InputFile
 use super::protocol::{BindRequest, JobRequest, TableSource};
 use super::session::{BoundTable, prune};
 use super::tiny::Batches;
-use crate::fingerprint::resolved;
+use crate::fingerprint::is_same_lake_table;
 
 /// OPTIMIZE makes files of about this size, from those that have less than half of it.
 const COMPACTED_FILE_SIZE: ByteCount = ByteCount::mib(64);
@@ -328,24 +328,12 @@ impl PendingChange {
 
 /// Gives every path that leads to a statement's target the target's own spelling, so that the commit checks what was read there.
 pub fn spell_like_target(BindRequest { kind, tables, .. }: &mut BindRequest) {
-    let identity = |path: &str| {
-        let mut spec = TableSpec::parse(path).ok()?;
-        let has_catalog = spec.get("catalog").is_some();
-        if has_catalog || spec.get("format") == Some("delta") {
-            spec.take("format");
-        }
-        if !has_catalog {
-            spec.path = resolved(&spec.path).to_str()?.into();
-        }
-        Some(spec)
-    };
     let target = tables.iter().find(|(name, _)| Some(name.as_str()) == kind.target());
     let Some((_, TableSource::Path(target))) = target else { return };
-    let Some(wanted) = identity(target) else { return };
     let target = target.clone();
     for (_, source) in tables {
         if let TableSource::Path(path) = source
-            && identity(path).as_ref() == Some(&wanted)
+            && is_same_lake_table(path, &target)
         {
             path.clone_from(&target);
         }
