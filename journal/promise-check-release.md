@@ -107,3 +107,5 @@ A statement whose reader closes the pipe exits with 0 by design, and is shown as
 Finding 10 came from reading the fix of 11, and asking what else could name the same table. No run under faults found it, because their writers all spell a table in one way.
 
 This repeat left out upgrades, Spark, separate machines, and an Iceberg table that is read by its metadata file or by another address of its catalog.
+
+One change came after this check. The test of the fix for other spellings of a path showed that such a statement's retry was refused as a different request. The request's digest now leaves out every spelling of the target. Only the project's tests cover that.
