@@ -1,18 +1,23 @@
 //! Replaces the views and macros in a statement by their definitions.
 //!
 //! It edits the text, so that the planner, the job's report and a request id all see one ordinary statement. One call
-//! expands one level, and the caller repeats it for the names that this brings in.
+//! expands one level, and the caller repeats it for the names that this brings in. A view's query is marked, so that the
+//! binder gives it a scope of its own.
 
 use std::ops::{ControlFlow, Range};
 
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Spanned, Visit};
 use datafusion_sql::sqlparser::keywords::ALL_KEYWORDS;
-use datafusion_sql::sqlparser::tokenizer::{Span, Token};
+use datafusion_sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use tidewater_types::{Definition, Failure};
 
+use crate::bind::RelationName;
 use crate::parse::{MAX_SQL_BYTES, SCHEMA, TableFinder, as_path, parse_one, parse_query, table_name};
 use crate::text::{Offsets, tokenize};
+
+/// A view becomes `((query) SETTINGS tidewater_view = 'schema')`. The schema is NULL if the view has an alias.
+const VIEW_MARKER: &str = "tidewater_view";
 
 type Edit = (Range<usize>, String);
 
@@ -61,10 +66,46 @@ fn view_edits(
         }
         for (name, has_alias) in references.iter().filter(|(name, _)| is_view(name)) {
             let alias = name.0.last().filter(|_| !has_alias).map_or(String::new(), |it| format!(" AS {it} "));
-            edits.push((offsets.range(name.span())?, format!("({query}){alias}")));
+            let schema = RelationName::of_table(name)?.schema.filter(|_| !has_alias);
+            let schema = schema.map_or("NULL".into(), |it| format!("'{}'", it.replace('\'', "''")));
+            edits.push((
+                offsets.range(name.span())?,
+                format!("(({query}) SETTINGS {VIEW_MARKER} = {schema}){alias}"),
+            ));
         }
     }
     Ok(edits)
+}
+
+fn view_marker(query: &ast::Query) -> Option<&ast::Value> {
+    match query.settings.as_deref()? {
+        [ast::Setting { key, value: ast::Expr::Value(schema) }] if key.value == VIEW_MARKER => {
+            Some(&schema.value)
+        }
+        _ => None,
+    }
+}
+
+/// The schema of the view that a query stands for, unless that view has an alias.
+pub(crate) fn schema_of_view(query: &ast::Query) -> Option<String> {
+    view_marker(query)?.clone().into_string()
+}
+
+/// Returns whether a query stands for a view, and leaves only the view's own query.
+pub(crate) fn take_view_marker(query: &mut ast::Query) -> bool {
+    let (Some(_), ast::SetExpr::Query(own)) = (view_marker(query), &*query.body) else { return false };
+    *query = *own.clone();
+    true
+}
+
+/// How deep the parser may recurse. Each view adds to that, so that a chain of views does not use up its user's share.
+pub(crate) fn recursion_limit(tokens: &[TokenWithSpan]) -> usize {
+    const OF_STATEMENT: usize = 50;
+    const OF_VIEW: usize = 10;
+    const MAX_NESTED_VIEWS: usize = 64;
+    let views =
+        tokens.iter().filter(|it| matches!(&it.token, Token::Word(word) if word.value == VIEW_MARKER));
+    OF_STATEMENT + OF_VIEW * views.take(MAX_NESTED_VIEWS).count()
 }
 
 /// Gives each table its schema, so that a CTE of the enclosing statement cannot take its place.

@@ -149,7 +149,9 @@ pub fn parse_one(sql: &str) -> Result<ast::Statement> {
         let mut tokens = tokens::tokenize(sql)?;
         change::respell(&mut tokens);
         tokens::check_literals(&tokens)?;
-        let mut parser = Parser::new(&crate::dialect::SqlDialect).with_tokens_with_locations(tokens);
+        let mut parser = Parser::new(&crate::dialect::SqlDialect)
+            .with_recursion_limit(crate::expand::recursion_limit(&tokens))
+            .with_tokens_with_locations(tokens);
         let statements = parser.parse_statements()?;
         // The parser stops at a stray END, and would drop the rest.
         match parser.peek_token() {

@@ -85,6 +85,7 @@ files! {
     nested_queries,
     numbers,
     patterns,
+    scopes,
     subqueries,
     syntax,
     tables,

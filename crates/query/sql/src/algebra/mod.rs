@@ -130,7 +130,7 @@ pub struct Window {
     pub spec: WindowSpec,
     /// One for each call.
     pub columns: Vec<ColumnId>,
-    /// The columns that must take part in breaking ties, even if nothing else reads them.
+    /// The columns that break ties, in this order, even if nothing else reads them.
     pub ties: Vec<ColumnId>,
 }
 

@@ -66,7 +66,7 @@ fn check(binder: ExprBinder, keys: &WrittenKeys, reader: ExprBinder, written: &a
         erase(&mut without_alias, |node| {
             let ast::Expr::Identifier(name) = node else { return false };
             binder.alias(&name.value).is_some_and(|(found, _)| found == position)
-                && match binder.scope.find(std::slice::from_ref(name)) {
+                && match binder.scope.named(name) {
                     Ok(Some(column)) => {
                         column.expr != item.expr
                             && reader.keys.is_some_and(|keys| !keys.contains(&column.expr))

@@ -45,7 +45,7 @@ impl<'a> WrittenKeys<'a> {
         constants.retain(|key| is_constant(&binder, key) && !sets.iter().all(|set| set.contains(key)));
         let named = || items.iter().flatten().filter_map(|(expr, alias)| Some((&(*alias)?.value, *expr)));
         let is_unique = |name: &str| {
-            matches!(binder.scope.position(None, name), Ok(None))
+            matches!(binder.scope.position(&[], name), Ok(None))
                 && named().filter(|(other, _)| is_same_name(other, name)).count() == 1
         };
         let aliases = named().filter(|(name, expr)| constants.contains(expr) && is_unique(name));
@@ -186,7 +186,7 @@ fn written_key(binder: &ExprBinder, entry: &ast::Expr, items: &[WrittenItem]) ->
         (key, earlier) = (without_parentheses(expr), &items[..index]);
     }
     while let ast::Expr::Identifier(name) = key
-        && matches!(binder.scope.position(None, &name.value), Ok(None))
+        && matches!(binder.scope.position(&[], &name.value), Ok(None))
         && let Some(index) = position_of_alias(earlier, &name.value)
         && let Some((expr, _)) = earlier[index]
     {

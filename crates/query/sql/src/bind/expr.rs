@@ -4,6 +4,7 @@
 
 use std::ops::ControlFlow;
 
+use arrow::datatypes::DataType;
 use datafusion_common::{DataFusionError, Result, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
 
@@ -25,8 +26,9 @@ pub struct Item {
     pub name: String,
     /// The bound expression. A constant has not been deferred yet, unless its SELECT has grouping sets.
     pub expr: ast::Expr,
-    /// As in [`OutputColumn`](super::scope::OutputColumn).
+    /// This and the type are as in [`OutputColumn`](super::scope::OutputColumn).
     pub is_named_by_call: bool,
+    pub data_type: Option<DataType>,
 }
 
 impl Item {
@@ -35,6 +37,7 @@ impl Item {
             name: column.name.clone(),
             expr: column.expr.clone(),
             is_named_by_call: column.is_named_by_call,
+            data_type: column.data_type.clone(),
         }
     }
 }
@@ -43,7 +46,8 @@ impl Item {
 pub struct ExprBinder<'a> {
     pub context: &'a Context,
     pub scope: &'a Scope,
-    outer: &'a [&'a Scope],
+    /// The scopes of the enclosing queries, with the innermost last.
+    pub outer: &'a [&'a Scope],
     subqueries: &'a dyn BindSubquery,
     pub aliases: &'a [Item],
     /// After grouping, these are the keys. An alias then wins over a column that is not grouped by, as in
@@ -231,7 +235,7 @@ impl<'a> ExprBinder<'a> {
         let is_own_column = |item: &Item| {
             self.scope.columns.iter().any(|it| it.expr == item.expr && is_same_name(&it.name, name))
         };
-        match self.scope.position(None, name) {
+        match self.scope.position(&[], name) {
             Ok(Some(position)) if rivals().all(is_own_column) => {
                 Ok(self.scope.columns[position].expr.clone())
             }
@@ -255,11 +259,6 @@ impl<'a> ExprBinder<'a> {
     /// Whether a column hides the function of this name. An ambiguous name counts too, but no column of an enclosing query does.
     pub fn has_column(&self, name: &Ident) -> bool {
         self.scope.hiding(name).is_some()
-    }
-
-    fn outer_column(&self, parts: &[Ident]) -> Result<Option<&'a ast::Expr>> {
-        let innermost = self.outer.iter().rev().find_map(|scope| scope.find(parts).transpose());
-        Ok(innermost.transpose()?.map(|column| &column.expr))
     }
 
     fn deferred_call(&self, template: ast::Expr, operands: Vec<ast::Expr>) -> Result<ast::Expr> {
@@ -519,43 +518,19 @@ impl BindingVisitor<'_> {
             ast::Expr::CompoundIdentifier(parts) => parts,
             _ => return false,
         };
-        let mut trial =
-            BindingVisitor { earlier_constant_aliases: Vec::new(), quantified: Vec::new(), ..*self };
-        trial.resolve(parts).is_ok_and(|bound| self.binder.context.char_length(&bound).is_some())
+        let resolved = self.binder.resolve(parts, self.aggregate_depth > 0);
+        resolved.is_ok_and(|it| self.binder.context.char_length(&it.expr).is_some())
     }
 
     fn resolve(&mut self, parts: &[Ident]) -> Result<ast::Expr> {
-        let binder = self.binder;
-        let column = binder.scope.find(parts)?.filter(|_| !parts.is_empty()).map(|column| &column.expr);
-        let is_ungrouped = |column: &ast::Expr| {
-            let reads_it = |key| find_node(key, |node| (node == column).then_some(())).is_some();
-            self.aggregate_depth == 0 && binder.keys.is_some_and(|keys| !keys.iter().any(reads_it))
-        };
-        if let [name] = parts
-            && column.is_none_or(is_ungrouped)
-            && let Some((_, item)) = binder.alias(&name.value)
-            && !(binder.prefers_outer && binder.outer_column(parts)?.is_some())
-        {
+        let resolved = self.binder.resolve(parts, self.aggregate_depth > 0)?;
+        if let Some(item) = resolved.alias {
             self.alias_nodes += count_nodes(&item.expr)?;
             if self.alias_nodes > MAX_NODES {
                 return plan_err!("an expression is too large once its aliases are written out");
             }
             self.constant_aliases += usize::from(chars::reads_no_row(&item.expr));
-            return binder.only_meaning(&name.value, item);
         }
-        if let Some(column) = column {
-            return Ok(column.clone());
-        }
-        if let Some(column) = binder.outer_column(parts)? {
-            return Ok(column.clone());
-        }
-        let unknown = || {
-            binder
-                .scope
-                .unknown_column(&Vec::from_iter(parts.iter().map(|part| part.value.as_str())).join("."))
-        };
-        let [parent @ .., field] = parts else { return Err(unknown()) };
-        let parent = self.resolve(parent).map_err(|_| unknown())?;
-        binder.defer(call_of("subscript", [parent, rewrite::string(&field.value)]))
+        Ok(resolved.expr)
     }
 }

@@ -12,10 +12,10 @@ use datafusion_sql::sqlparser::ast::{
     SelectItem, TableAlias, TableFactor, VisitMut, VisitorMut,
 };
 
-use super::Binder;
 use super::rewrite::{boolean, call_of, number};
 use super::scope::{Scope, ScopeColumn, quoted};
 use super::search::find_node;
+use super::{Binder, RelationName};
 use crate::context::{GENERATED_ELEMENT, GENERATED_POSITION, GENERATOR};
 use crate::parse::{control_flow, parse_query};
 
@@ -303,7 +303,7 @@ impl Binder<'_> {
         }
         for (at, (name, expr)) in columns.into_iter().enumerate() {
             scope.columns.push(ScopeColumn {
-                relation: Some(relation.clone()),
+                relation: Some(RelationName::alias(&relation)),
                 name,
                 expr: self.expressions(&both).row_value(&expr, "FROM")?,
                 is_hidden: at >= shown,

@@ -25,7 +25,7 @@ pub fn refuse_in(binder: ExprBinder, having: &ast::Expr) -> Result<()> {
     by_aliases.keys = Some(&columns);
     let hidden = |node: &ast::Expr| match node {
         ast::Expr::Identifier(name) => {
-            let column = binder.scope.find(std::slice::from_ref(name)).ok()??;
+            let column = binder.scope.named(name).ok()??;
             (binder.alias(&name.value)?.1.expr != column.expr && !keys.contains(&column.expr))
                 .then(|| name.value.clone())
         }

@@ -21,6 +21,8 @@ mod nested;
 mod ordered;
 mod outer_aggregates;
 mod pivot;
+mod relation_name;
+mod resolve;
 mod rewrite;
 mod row_subqueries;
 mod scope;
@@ -43,9 +45,11 @@ use self::constant_keys::WrittenKeys;
 use self::expr::{BindSubquery, ExprBinder};
 pub use self::generators::is_generator_name;
 pub use self::outer_aggregates::OUTER_AGGREGATE;
+pub use self::relation_name::RelationName;
 pub use self::rewrite::plain_arguments;
 use self::rewrite::{call_of, number};
 pub use self::row_subqueries::rewrite_row_subqueries;
+pub use self::scope::parts_of;
 use self::scope::{OutputColumn, Scope, ScopeColumn, is_same_name, quoted};
 use self::select::SelectBinder;
 use crate::context::Context;
@@ -128,6 +132,11 @@ impl Binder<'_> {
     }
 
     fn query(mut self, query: &mut ast::Query) -> Result<Vec<OutputColumn>> {
+        // A view sees nothing of the statement that uses it.
+        if crate::expand::take_view_marker(query) {
+            self.ctes.clear();
+            self.outer.clear();
+        }
         refuse(&[
             (!query.pipe_operators.is_empty(), "pipe operators"),
             (!query.locks.is_empty() || query.for_clause.is_some(), "FOR"),
@@ -209,8 +218,7 @@ impl Binder<'_> {
                 let column = |number| OutputColumn {
                     name: format!("col{number}"),
                     id: format!("column{number}"),
-                    is_named_by_call: false,
-                    char_length: None,
+                    ..OutputColumn::default()
                 };
                 Ok((1..=width).map(column).collect())
             }
@@ -259,9 +267,9 @@ impl Binder<'_> {
         {
             (*name, *args) = (vec![quoted(&table)].into(), None);
         }
-        let mut table = None;
+        let mut relation = RelationName::of(factor)?;
         let mut char_columns = &[][..];
-        let (own_name, columns, alias) = match factor {
+        let (columns, alias) = match factor {
             TableFactor::Table {
                 name,
                 alias,
@@ -273,20 +281,22 @@ impl Binder<'_> {
                 partitions,
                 ..
             } if partitions.is_empty() => {
-                let own_name = unqualified_name(name)?.value.clone();
                 let (id, columns) = match self.ctes.iter().rfind(|cte| refers_to_cte(name, &cte.name)) {
-                    Some(cte) => (cte.id.clone(), cte.columns.clone()),
+                    Some(cte) => {
+                        relation = relation.map(|it| RelationName::alias(&it.name));
+                        (cte.id.clone(), cte.columns.clone())
+                    }
                     None => {
                         let listed = crate::parse::table_name(name)?;
-                        char_columns = &table.insert(self.context.table(&listed)?).char_columns;
+                        char_columns = &self.context.table(&listed)?.char_columns;
                         (listed.clone(), self.table_columns(&listed)?)
                     }
                 };
                 *name = vec![quoted(&id)].into();
-                (Some(own_name), columns, alias)
+                (columns, alias)
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
-                (None, self.clone().query(subquery)?, alias)
+                (self.clone().query(subquery)?, alias)
             }
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 return self.joined_tables(table_with_joins, &Scope::default());
@@ -294,17 +304,12 @@ impl Binder<'_> {
             other => return not_impl_err!("FROM {other}"),
         };
         let columns = rename_columns(columns, alias.as_mut())?;
-        let name = alias.take().map(|alias| alias.name.value).or(own_name);
-        let id = self.context.new_id(name.as_deref().unwrap_or("subquery"));
+        let id = self.context.new_id(relation.as_ref().map_or("subquery", |it| &it.name));
         *alias = Some(TableAlias { explicit: true, name: quoted(&id), columns: Vec::new(), at: None });
         if !char_columns.is_empty() {
             chars::pad_table(&self.expressions(&Scope::default()), factor, &columns, char_columns)?;
         }
-        let mut scope = Scope::of_relation(self.context, name.as_deref(), Some(&id), &columns);
-        for (column, OutputColumn { id, .. }) in scope.columns.iter_mut().zip(&columns) {
-            column.is_hidden = table.is_some_and(|table| is_field(&table.schema, id));
-        }
-        Ok(scope)
+        Ok(Scope::of_relation(self.context, relation.as_ref(), Some(&id), &columns))
     }
 
     fn table_columns(&self, name: &str) -> Result<Vec<OutputColumn>> {
@@ -322,6 +327,8 @@ impl Binder<'_> {
                     .iter()
                     .find(|it| it.name == *field.name() && !it.is_field)
                     .map(|it| it.length),
+                data_type: Some(field.data_type().clone()).filter(|it| !it.is_null()),
+                is_field: is_field(schema, field.name()),
             })
             .collect())
     }
@@ -407,10 +414,10 @@ fn refuse_shared_across_comma(earlier: &Scope, right: &Scope, constraint: &JoinC
         JoinConstraint::Using(names) => {
             names.iter().any(|it| unqualified_name(it).is_ok_and(|it| is_same_name(&it.value, name)))
         }
-        JoinConstraint::Natural => right.visible(None).any(|(_, it)| is_same_name(&it.name, name)),
+        JoinConstraint::Natural => right.visible(&[]).any(|(_, it)| is_same_name(&it.name, name)),
         _ => false,
     };
-    earlier.visible(None).find(|(_, it)| is_shared(&it.name)).map_or(Ok(()), |(_, it)| across_comma(it))
+    earlier.visible(&[]).find(|(_, it)| is_shared(&it.name)).map_or(Ok(()), |(_, it)| across_comma(it))
 }
 
 fn refuse_reads_across_comma(earlier: &Scope, condition: &ast::Expr) -> Result<()> {
@@ -437,17 +444,19 @@ fn shared_columns(left: &Scope, right: &Scope, constraint: &JoinConstraint) -> R
     let mut shared = Vec::new();
     if let JoinConstraint::Using(names) = constraint {
         for name in names {
-            let name = &unqualified_name(name)?.value;
+            let [ast::Ident { value: name, .. }] = &parts_of(name)[..] else {
+                return plan_err!("USING takes the bare names of columns, unlike {name}: write ON");
+            };
             let position = |side: &Scope| {
-                side.position(None, name)?
+                side.position(&[], name)?
                     .ok_or_else(|| plan_datafusion_err!("the USING column \"{name}\" is not on both sides"))
             };
             shared.push((position(left)?, position(right)?));
         }
     } else if *constraint == JoinConstraint::Natural {
-        for (_, column) in left.visible(None).filter(|(_, it)| !it.is_hidden) {
-            if let Some(position) = right.position(None, &column.name)? {
-                shared.extend(left.position(None, &column.name)?.map(|own| (own, position)));
+        for (_, column) in left.visible(&[]).filter(|(_, it)| !it.is_hidden) {
+            if let Some(position) = right.position(&[], &column.name)? {
+                shared.extend(left.position(&[], &column.name)?.map(|own| (own, position)));
             }
         }
     }
@@ -461,15 +470,16 @@ fn rename_columns(
 ) -> Result<Vec<OutputColumn>> {
     let Some(alias) = alias else { return Ok(columns) };
     let has_types = alias.columns.iter().any(|column| column.data_type.is_some());
-    refuse(&[(has_types, "types after an alias; use CAST"), (alias.at.is_some(), "AT after an alias")])?;
+    refuse(&[(has_types, "types after an alias; use CAST")])?;
+    let width = columns.iter().filter(|column| !column.is_field).count();
     if alias.name.value == row_subqueries::ROWS && alias.columns.len() != columns.len() {
         return plan_err!(
             "IN compares a row of {} values with a subquery of {} columns",
             alias.columns.len(),
             columns.len()
         );
-    } else if alias.columns.len() > columns.len() {
-        return plan_err!("{} has only {} columns to name", alias.name, columns.len());
+    } else if alias.columns.len() > width {
+        return plan_err!("{} has only {width} columns to name", alias.name);
     }
     for (column, new) in columns.iter_mut().zip(std::mem::take(&mut alias.columns)) {
         column.name = new.name.value;

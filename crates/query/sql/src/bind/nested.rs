@@ -7,9 +7,8 @@ use datafusion_sql::sqlparser::ast::{
     self, AccessExpr, BinaryOperator, Expr, FunctionArguments, Ident, Subscript, VisitMut, VisitorMut,
 };
 
-use super::expr::Item;
 use super::rewrite::{call_of, plain_arguments, string, unnamed};
-use super::scope::{Scope, is_same_name};
+use super::scope::is_same_name;
 use crate::context::is_percentile_name;
 use crate::functions::lambdas::{LAMBDA, VARIABLE};
 use crate::parse::control_flow;
@@ -138,13 +137,4 @@ fn for_each_fraction(call: &ast::Function) -> Option<Vec<Expr>> {
         Expr::Function(ast::Function { args: FunctionArguments::List(list), ..call.clone() })
     };
     Some(fractions.into_iter().map(with).collect())
-}
-
-/// What `name.*` selects, if that is a struct whose table lists its fields.
-pub fn fields_of(scope: &Scope, name: &str) -> Vec<Item> {
-    let field = |column: &super::scope::ScopeColumn| {
-        let (parent, field) = column.name.rsplit_once('.').filter(|_| column.is_hidden)?;
-        is_same_name(parent, name).then(|| Item { name: field.into(), ..Item::of_column(column) })
-    };
-    scope.columns.iter().filter_map(field).collect()
 }

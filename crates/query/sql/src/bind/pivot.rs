@@ -31,7 +31,7 @@ pub fn as_subquery(pivot: &TableFactor, input: &Scope) -> Result<TableFactor> {
         };
         find_node(measures, names_it).or_else(|| find_node(keys, names_it)).is_some()
     };
-    let groups = input.visible(None).filter(|(_, column)| !column.is_hidden && !is_read(&column.name));
+    let groups = input.visible(&[]).filter(|(_, column)| !column.is_hidden && !is_read(&column.name));
     let groups = Vec::from_iter(groups.map(|(_, column)| Expr::Identifier(quoted(&column.name))));
     let mut query = parse_query("SELECT 1 FROM input")?;
     let SetExpr::Select(select) = &mut *query.body else { unreachable!("it is a SELECT") };

@@ -1,12 +1,15 @@
 //! The columns that an expression can see.
 
+use arrow::datatypes::DataType;
 use datafusion_common::{Result, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Ident};
 
+use super::relation_name::RelationName;
 use crate::context::Context;
+use crate::functions::structs::field_named;
 
 /// A column of a table or a query.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct OutputColumn {
     /// The name by which SQL refers to it.
     pub name: String,
@@ -16,22 +19,31 @@ pub struct OutputColumn {
     pub is_named_by_call: bool,
     /// Its length, if it is compared as a [`CHAR`](super::chars).
     pub char_length: Option<usize>,
+    /// The type of the table's column that it passes on. The binder does not know the type of a computed column.
+    pub data_type: Option<DataType>,
+    /// Whether it only repeats [a field of a struct](tidewater_nested::is_field). No name finds it but through that struct.
+    pub is_field: bool,
 }
 
 #[derive(Clone)]
 pub struct ScopeColumn {
     /// The name or alias of its table. A column that USING has merged has none.
-    pub relation: Option<String>,
+    pub relation: Option<RelationName>,
     pub name: String,
     /// The bound expression that reads it.
     pub expr: ast::Expr,
     /// Whether USING has merged it with another, so that it must now be qualified.
     pub is_merged: bool,
-    /// Whether `*` leaves it out, because it repeats a part of another column.
+    /// Whether `*` leaves it out, because it is a second name for another column.
     pub is_hidden: bool,
-    /// As in [`OutputColumn`].
+    /// This and the rest are as in [`OutputColumn`].
     pub is_named_by_call: bool,
+    pub data_type: Option<DataType>,
+    pub is_field: bool,
 }
+
+/// The column with which a dotted name starts, and the parts of the name that remain.
+pub type Found<'s, 'p> = (&'s ScopeColumn, &'p [Ident]);
 
 #[derive(Clone, Default)]
 pub struct Scope {
@@ -46,22 +58,24 @@ pub fn is_same_name(one: &str, other: &str) -> bool {
     one.chars().flat_map(char::to_lowercase).eq(other.chars().flat_map(char::to_lowercase))
 }
 
-impl ScopeColumn {
-    pub fn belongs_to(&self, relation: &str) -> bool {
-        self.relation.as_ref().is_some_and(|own| is_same_name(own, relation))
-    }
+pub fn parts_of(name: &ast::ObjectName) -> Vec<Ident> {
+    name.0.iter().filter_map(|part| part.as_ident().cloned()).collect()
+}
+
+pub fn dotted(parts: &[Ident]) -> String {
+    Vec::from_iter(parts.iter().map(|part| part.value.as_str())).join(".")
 }
 
 impl Scope {
     /// `relation` is the name in SQL, and `relation_id` the one in DataFusion's plan.
     pub fn of_relation(
         context: &Context,
-        relation: Option<&str>,
+        relation: Option<&RelationName>,
         relation_id: Option<&str>,
         columns: &[OutputColumn],
     ) -> Self {
         let scope_column = |column: &OutputColumn| ScopeColumn {
-            relation: relation.map(String::from),
+            relation: relation.cloned(),
             name: column.name.clone(),
             expr: match relation_id {
                 Some(relation_id) => {
@@ -72,6 +86,8 @@ impl Scope {
             is_merged: false,
             is_hidden: false,
             is_named_by_call: column.is_named_by_call,
+            data_type: column.data_type.clone(),
+            is_field: column.is_field,
         };
         let scope = Self { columns: columns.iter().map(scope_column).collect() };
         for (column, bound) in columns.iter().zip(&scope.columns) {
@@ -82,19 +98,20 @@ impl Scope {
         scope
     }
 
-    /// The columns of one relation, or those that need no qualifier.
-    pub fn visible<'a>(
-        &'a self,
-        relation: Option<&'a str>,
-    ) -> impl Iterator<Item = (usize, &'a ScopeColumn)> {
-        let is_visible = move |it: &ScopeColumn| relation.map_or(!it.is_merged, |name| it.belongs_to(name));
+    /// The columns of the relations that a qualifier names. Without one, they are those that need none.
+    pub fn visible<'a>(&'a self, qualifier: &[Ident]) -> impl Iterator<Item = (usize, &'a ScopeColumn)> {
+        let is_visible = move |it: &ScopeColumn| match qualifier {
+            _ if it.is_field => false,
+            [] => !it.is_merged,
+            _ => it.relation.as_ref().is_some_and(|relation| relation.is_named_by(qualifier)),
+        };
         self.columns.iter().enumerate().filter(move |(_, column)| is_visible(column))
     }
 
     /// Finds a column by its name in any case. Within one table, the exact spelling wins.
-    pub fn position(&self, relation: Option<&str>, name: &str) -> Result<Option<usize>> {
+    pub fn position(&self, qualifier: &[Ident], name: &str) -> Result<Option<usize>> {
         let mut matches =
-            Vec::from_iter(self.visible(relation).filter(|(_, it)| is_same_name(&it.name, name)));
+            Vec::from_iter(self.visible(qualifier).filter(|(_, it)| is_same_name(&it.name, name)));
         let is_one_relation = matches.iter().all(|(_, it)| it.relation == matches[0].1.relation);
         if is_one_relation && matches.iter().any(|(_, it)| it.name == name) {
             matches.retain(|(_, it)| it.name == name);
@@ -110,34 +127,59 @@ impl Scope {
         Ok(matches.first().map(|(position, _)| *position))
     }
 
-    /// Resolves a name with any number of dots. It may start with a table's name, and end with fields of a
-    /// struct, which a table lists as columns such as `address.city`.
-    pub fn find(&self, parts: &[Ident]) -> Result<Option<&ScopeColumn>> {
-        let path = |parts: &[Ident]| Vec::from_iter(parts.iter().map(|part| part.value.as_str())).join(".");
-        let prefix = [crate::parse::CATALOG, crate::parse::SCHEMA];
-        for skipped in 0..=prefix.len().min(parts.len().saturating_sub(2)) {
-            let is_prefix =
-                is_same_name(&path(&parts[..skipped]), &prefix[prefix.len() - skipped..].join("."));
-            if let [relation, rest @ ..] = &parts[skipped..]
-                && is_prefix
-                && !rest.is_empty()
-                && let Some(position) = self.position(Some(&relation.value), &path(rest))?
-            {
-                return Ok(Some(&self.columns[position]));
+    /// Reads a name as a relation's, and then one of its columns'. As in Spark, the longest qualifier wins.
+    pub fn find_qualified<'p>(&self, parts: &'p [Ident]) -> Result<Option<Found<'_, 'p>>> {
+        let mut lengths = (1..parts.len().min(RelationName::MAX_PARTS + 1)).rev();
+        lengths.find_map(|length| self.find(&parts[..length], &parts[length..]).transpose()).transpose()
+    }
+
+    /// Finds the column with which a name starts. A column's own name may have dots, as `Sepal.Length` does.
+    pub fn find<'p>(&self, qualifier: &[Ident], parts: &'p [Ident]) -> Result<Option<Found<'_, 'p>>> {
+        for length in (1..=parts.len()).rev() {
+            if let Some(position) = self.position(qualifier, &dotted(&parts[..length]))? {
+                return Ok(Some((&self.columns[position], &parts[length..])));
             }
         }
-        Ok(self.position(None, &path(parts))?.map(|position| &self.columns[position]))
+        Ok(None)
+    }
+
+    pub fn named(&self, name: &Ident) -> Result<Option<&ScopeColumn>> {
+        Ok(self.position(&[], &name.value)?.map(|position| &self.columns[position]))
+    }
+
+    /// The column that a bound expression is, if it is one.
+    pub fn column_of(&self, bound: &ast::Expr) -> Option<&ScopeColumn> {
+        self.columns.iter().find(|column| column.expr == *bound)
+    }
+
+    /// Steps from a struct to its fields for as long as its table lists them, so that a scan reads only the last.
+    pub fn narrow<'s, 'p>(&'s self, (column, fields): Found<'s, 'p>) -> Found<'s, 'p> {
+        match fields.first().and_then(|field| self.listed_field(column, field)) {
+            Some(listed) => self.narrow((listed, &fields[1..])),
+            None => (column, fields),
+        }
+    }
+
+    fn listed_field(&self, parent: &ScopeColumn, name: &Ident) -> Option<&ScopeColumn> {
+        let (_, field) = field_named(parent.data_type.as_ref()?, &name.value)?;
+        let ast::Expr::CompoundIdentifier(ids) = &parent.expr else { return None };
+        let path = format!("{}.{}", ids[1].value, field.name());
+        let is_beside =
+            |it: &ScopeColumn| matches!(&it.expr, ast::Expr::CompoundIdentifier(own) if own[0] == ids[0]);
+        let listed =
+            self.columns.iter().filter(|it| it.is_field && is_beside(it) && is_same_name(&it.name, &path));
+        listed.min_by_key(|it| it.name != path)
     }
 
     /// A column that wins over this function without parentheses.
     pub fn hiding(&self, function: &Ident) -> Option<&ScopeColumn> {
-        self.visible(None)
+        self.visible(&[])
             .map(|(_, it)| it)
             .find(|it| !it.is_named_by_call && is_same_name(&it.name, &function.value))
     }
 
     pub fn unknown_column(&self, name: &str) -> datafusion_common::DataFusionError {
-        let names = Vec::from_iter(self.visible(None).map(|(_, column)| column.name.as_str()));
+        let names = Vec::from_iter(self.visible(&[]).map(|(_, column)| column.name.as_str()));
         match names.is_empty() {
             true => plan_datafusion_err!(
                 "unknown column \"{name}\"; the query has no FROM, or its table is empty and has no columns"

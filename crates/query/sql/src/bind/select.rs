@@ -15,9 +15,9 @@ use super::enclosed::open_ungrouped;
 use super::expr::{ExprBinder, Item};
 use super::grouping_sets;
 use super::rewrite::number;
-use super::scope::{OutputColumn, quoted};
+use super::scope::{OutputColumn, dotted, is_same_name, parts_of, quoted};
 use super::search::{find_aggregate, find_node, refuse_aggregates};
-use crate::parse::{bare_call, refuse, unqualified_name};
+use crate::parse::{bare_call, refuse};
 
 pub struct SelectBinder<'a> {
     expressions: ExprBinder<'a>,
@@ -83,13 +83,20 @@ impl<'a> SelectBinder<'a> {
         binder.order_by(order_by.as_deref_mut())?;
         select.projection.clear();
         let mut columns = Vec::new();
-        for Item { name, expr, is_named_by_call } in binder.items {
+        for Item { name, expr, is_named_by_call, data_type } in binder.items {
             let id = expressions.context.new_id(&name);
             let char_length = expressions.context.char_length(&expr);
             select
                 .projection
                 .push(SelectItem::ExprWithAlias { expr: expressions.finish(expr)?, alias: quoted(&id) });
-            columns.push(OutputColumn { name, id, is_named_by_call, char_length });
+            columns.push(OutputColumn {
+                name,
+                id,
+                is_named_by_call,
+                char_length,
+                data_type,
+                is_field: false,
+            });
         }
         if let Some(keys) = binder.keys.filter(|_| expressions.has_grouping_sets) {
             open_ungrouped(&expressions, &keys, select)?;
@@ -107,11 +114,11 @@ impl<'a> SelectBinder<'a> {
 
     fn add_item(&mut self, item: &SelectItem) -> Result<()> {
         let (expr, name) = match item {
-            SelectItem::UnnamedExpr(expr) => (expr, self.default_name(expr)?),
+            SelectItem::UnnamedExpr(expr) => (expr, self.default_name(expr)),
             SelectItem::ExprWithAlias { expr, alias } => (expr, alias.value.clone()),
-            SelectItem::Wildcard(options) => return self.add_wildcard(None, options),
+            SelectItem::Wildcard(options) => return self.add_wildcard(&[], options),
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
-                return self.add_wildcard(Some(&unqualified_name(name)?.value), options);
+                return self.add_wildcard(&parts_of(name), options);
             }
             _ => return not_impl_err!("SELECT {item}"),
         };
@@ -122,57 +129,65 @@ impl<'a> SelectBinder<'a> {
         }
         let is_named_by_call = matches!(item, SelectItem::UnnamedExpr(written)
             if bare_call(written).is_some_and(|word| !self.expressions.has_column(word)));
-        self.items.push(Item { name, expr, is_named_by_call });
+        let data_type = self.expressions.scope.column_of(&expr).and_then(|it| it.data_type.clone());
+        self.items.push(Item { name, expr, is_named_by_call, data_type });
         Ok(())
     }
 
     /// A column keeps its own spelling, a struct's field has its last name, and anything else has its text.
-    fn default_name(&self, expr: &ast::Expr) -> Result<String> {
+    fn default_name(&self, expr: &ast::Expr) -> String {
         let parts = match expr {
             ast::Expr::Identifier(name) => std::slice::from_ref(name),
             ast::Expr::CompoundIdentifier(parts) => parts,
-            _ => return Ok(expr.to_string()),
+            _ => return expr.to_string(),
         };
         let last = &parts[parts.len() - 1].value;
         let column =
-            self.expressions.scope.find(parts)?.filter(|it| super::scope::is_same_name(&it.name, last));
-        Ok(column.map_or(last, |column| &column.name).clone())
+            self.expressions.own_column(parts).ok().flatten().filter(|(_, fields)| fields.is_empty());
+        let column = column.map(|(column, _)| column).filter(|it| is_same_name(&it.name, last));
+        column.map_or(last, |column| &column.name).clone()
     }
 
-    fn add_wildcard(&mut self, relation: Option<&str>, options: &WildcardAdditionalOptions) -> Result<()> {
+    fn add_wildcard(&mut self, qualifier: &[ast::Ident], options: &WildcardAdditionalOptions) -> Result<()> {
         let scope = self.expressions.scope;
         let other = WildcardAdditionalOptions { opt_exclude: None, opt_except: None, ..options.clone() };
         if !other.to_string().is_empty() {
             return not_impl_err!("*{other}");
         }
-        let mut names = Vec::new();
-        match &options.opt_exclude {
-            Some(ast::ExcludeSelectItem::Single(name)) => names.push(unqualified_name(name)?),
-            Some(ast::ExcludeSelectItem::Multiple(list)) => {
-                names.extend(list.iter().map(unqualified_name).collect::<Result<Vec<_>>>()?)
-            }
-            None => {}
-        }
+        let mut names = match &options.opt_exclude {
+            Some(ast::ExcludeSelectItem::Single(name)) => vec![parts_of(name)],
+            Some(ast::ExcludeSelectItem::Multiple(list)) => list.iter().map(parts_of).collect(),
+            None => Vec::new(),
+        };
         if let Some(except) = &options.opt_except {
-            names.extend([&except.first_element].into_iter().chain(&except.additional_elements));
+            let listed = [&except.first_element].into_iter().chain(&except.additional_elements);
+            names.extend(listed.map(|name| vec![name.clone()]));
         }
-        let position = |name: &ast::Ident| {
-            scope.position(relation, &name.value)?.ok_or_else(|| scope.unknown_column(&name.value))
+        let position = |parts: Vec<ast::Ident>| {
+            let unknown = || scope.unknown_column(&dotted(&parts));
+            let (name, own) = parts.split_last().ok_or_else(unknown)?;
+            scope.position(if own.is_empty() { qualifier } else { own }, &name.value)?.ok_or_else(unknown)
         };
         let excluded = names.into_iter().map(position).collect::<Result<Vec<_>>>()?;
-        if scope.visible(relation).next().is_none() {
-            let fields = relation.map(|name| super::nested::fields_of(scope, name)).unwrap_or_default();
-            if !fields.is_empty() {
-                self.items.extend(fields);
-                return Ok(());
-            }
+        if let Some(&other) = excluded.iter().find(|&&it| scope.visible(qualifier).all(|(own, _)| own != it))
+        {
             return plan_err!(
-                "{} has no table to take columns from",
-                relation.map_or("*".into(), |it| format!("{it}.*"))
+                "the wildcard does not select the \"{}\" that it excludes",
+                scope.columns[other].name
             );
         }
+        if scope.visible(qualifier).next().is_none() {
+            let Some(fields) = self.expressions.field_names(qualifier)? else {
+                let star = dotted(&[qualifier, &[quoted("*")]].concat());
+                return plan_err!("{star} has no table to take columns from");
+            };
+            return fields.iter().try_for_each(|field| {
+                let expr = ast::Expr::CompoundIdentifier([qualifier, &[quoted(field)]].concat());
+                self.add_item(&SelectItem::ExprWithAlias { expr, alias: quoted(field) })
+            });
+        }
         let included =
-            scope.visible(relation).filter(|(position, it)| !it.is_hidden && !excluded.contains(position));
+            scope.visible(qualifier).filter(|(position, it)| !it.is_hidden && !excluded.contains(position));
         self.items.extend(included.map(|(_, it)| Item::of_column(it)));
         Ok(())
     }

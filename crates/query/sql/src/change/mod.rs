@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::queries::column_type;
 pub(crate) use self::syntax::{partition_fields, respell};
+use crate::bind::RelationName;
 
 pub const ALL_FILES: &str = "all files of the target";
 /// The files with a row that a source row matches.
@@ -63,7 +64,7 @@ pub struct PartitionField {
 
 pub struct Change {
     /// The name by which expressions refer to the target.
-    alias: String,
+    alias: RelationName,
     source: Option<Source>,
     /// In each list, the first clause whose condition holds applies.
     matched: Vec<Clause>,
@@ -75,7 +76,7 @@ pub struct Change {
 
 struct Source {
     table: ast::TableFactor,
-    alias: String,
+    alias: RelationName,
     on: ast::Expr,
 }
 

@@ -15,12 +15,16 @@ use super::{
     AFFECTED_FILES, ALL_FILES, Change, ChangeStep, Clause, FILE_COLUMN, MATCHED_FILES, NewRows,
     STORED_SOURCE, Source, Tally, Values,
 };
+use crate::bind::RelationName;
 use crate::context::Context;
 use crate::insert::{cast_target, position_of};
 use crate::parse::parse_query;
 
 /// In a frame, this name stands for the source of a MERGE, or the query of an INSERT OVERWRITE.
 const INPUT: &str = "input";
+/// In a frame, these aliases stand for the names by which the user refers to the target and to the source.
+const TARGET: &str = "target";
+const SOURCE: &str = "source";
 /// No tokenizer makes a name with this quote, so no user can write the type that [`cast_to_column`] names.
 const COLUMN_TYPE_QUOTE: char = '[';
 const MATCH_COLUMN: &str = "tidewater match";
@@ -54,7 +58,10 @@ impl Change {
             (Some(new), _) => Some(new.as_table(&table, context)?),
             (_, source) => source.as_ref().map(|source| source.table.clone()),
         };
-        let writer = QueryWriter { change: self, table, context, frame: Frame::new(input) };
+        let aliases =
+            self.source.iter().map(|it| (SOURCE, it.alias.clone())).chain([(TARGET, self.alias.clone())]);
+        let frame = Frame { aliases: aliases.collect(), ..Frame::new(input) };
+        let writer = QueryWriter { change: self, table, context, frame };
         let text = match (step, &self.source) {
             (ChangeStep::Source, _) => format!("SELECT * FROM {INPUT}"),
             (ChangeStep::Count, Some(source)) => counts(writer.count(source)),
@@ -157,16 +164,15 @@ impl QueryWriter<'_> {
         let number = |position: usize| Expr::value(ast::Value::Number(position.to_string(), false));
         let numbered =
             unmatched.iter().enumerate().map(|(at, clause)| (holds(&clause.condition), number(at)));
-        let is_chosen = |at| binary(column(alias, CLAUSE_COLUMN), BinaryOperator::Eq, number(at));
+        let is_chosen = |at| binary(alias.column(CLAUSE_COLUMN), BinaryOperator::Eq, number(at));
         let rows = self.unmatched_rows(AFFECTED_FILES);
         // A filter on the table's own columns prunes the files and the row groups that lose all of their rows.
         if let [Clause { condition, values: None }] = &unmatched[..] {
-            let items = self.items(&[], &[], &|name| column(alias, name))?;
+            let items = self.items(&[], &[], &|name| alias.column(name))?;
             return Ok(format!("SELECT {items} FROM {rows} WHERE NOT {}", self.frame.hole(holds(condition))));
         }
         let chosen = self.frame.hole(case(numbered.collect(), number(unmatched.len())));
-        let rows =
-            format!("(SELECT *, {chosen} AS {} FROM {rows}) AS {}", quoted(CLAUSE_COLUMN), quoted(alias));
+        let rows = format!("(SELECT *, {chosen} AS {} FROM {rows}) AS {TARGET}", quoted(CLAUSE_COLUMN));
         self.apply(unmatched, &Vec::from_iter((0..unmatched.len()).map(is_chosen)), &rows)
     }
 
@@ -174,17 +180,17 @@ impl QueryWriter<'_> {
     fn rewrite_matched(&self, source: &Source) -> Result<String> {
         let Change { matched, unmatched, .. } = self.change;
         let mut rows = match unmatched.is_empty() {
-            true => self.target(AFFECTED_FILES),
+            true => Self::target(AFFECTED_FILES),
             false => self.joined(AFFECTED_FILES, "LEFT SEMI JOIN", source),
         };
         if !matched.is_empty() {
-            let marked = format!("SELECT *, true AS {} FROM {}", quoted(MATCH_COLUMN), self.source(source));
+            let marked = format!("SELECT *, true AS {} FROM {}", quoted(MATCH_COLUMN), self.source());
             let on = self.frame.hole(source.on.clone());
             let applies = self.any_applies(matched);
-            rows += &format!(" LEFT JOIN ({marked}) AS {} ON {on} AND {applies}", quoted(&source.alias));
+            rows += &format!(" LEFT JOIN ({marked}) AS {SOURCE} ON {on} AND {applies}");
         }
         // The join has left only pairs to which some clause applies, so the last needs no test.
-        let has_match = column(&source.alias, MATCH_COLUMN);
+        let has_match = source.alias.column(MATCH_COLUMN);
         let tested = matched.iter().take(matched.len().saturating_sub(1));
         let tested = tested.map(|clause| all_of([holds(&has_match), holds(&clause.condition)]));
         self.apply(matched, &Vec::from_iter(tested.chain([holds(&has_match)])), &rows)
@@ -192,7 +198,7 @@ impl QueryWriter<'_> {
 
     /// Selects the target's rows as the clauses leave them. Each clause has one of the `conditions` in place of its own.
     fn apply(&self, clauses: &[Clause], conditions: &[Expr], rows: &str) -> Result<String> {
-        let items = self.items(clauses, conditions, &|name| column(&self.change.alias, name))?;
+        let items = self.items(clauses, conditions, &|name| self.change.alias.column(name))?;
         let is_kept = conditions.iter().cloned().zip(clauses.iter().map(|it| truth(it.values.is_some())));
         Ok(format!(
             "SELECT {items} FROM {rows} WHERE {}",
@@ -207,7 +213,7 @@ impl QueryWriter<'_> {
         conditions: &[Expr],
         default: &dyn Fn(&str) -> Expr,
     ) -> Result<String> {
-        let source = self.change.source.as_ref().map_or("", |source| &source.alias);
+        let source = self.change.source.as_ref().map_or(&self.change.alias, |source| &source.alias);
         let by_column = |clause: &Clause| match &clause.values {
             Some(values) => values.by_column(&self.table, source),
             None => Ok(vec![None; self.table.fields().len()]),
@@ -222,38 +228,29 @@ impl QueryWriter<'_> {
         Ok(Vec::from_iter(self.table.fields().iter().enumerate().map(item)).join(", "))
     }
 
-    fn target(&self, files: &str) -> String {
-        format!("{} AS {}", quoted(files), quoted(&self.change.alias))
+    fn target(files: &str) -> String {
+        format!("{} AS {TARGET}", quoted(files))
     }
 
-    fn source(&self, source: &Source) -> String {
+    fn source(&self) -> String {
         match self.context.table(STORED_SOURCE) {
-            Ok(_) => format!("{} AS {}", quoted(STORED_SOURCE), quoted(&source.alias)),
+            Ok(_) => format!("{} AS {SOURCE}", quoted(STORED_SOURCE)),
             Err(_) => INPUT.into(),
         }
     }
 
     fn joined(&self, files: &str, join: &str, source: &Source) -> String {
-        format!(
-            "{} {join} {} ON {}",
-            self.target(files),
-            self.source(source),
-            self.frame.hole(source.on.clone())
-        )
+        format!("{} {join} {} ON {}", Self::target(files), self.source(), self.frame.hole(source.on.clone()))
     }
 
     fn unmatched_rows(&self, files: &str) -> String {
-        self.change.source.as_ref().map_or(self.target(files), |it| self.joined(files, "LEFT ANTI JOIN", it))
+        self.change.source.as_ref().map_or(Self::target(files), |it| self.joined(files, "LEFT ANTI JOIN", it))
     }
 
     fn rows_to_insert(&self, source: &Source) -> String {
         let on = self.frame.hole(source.on.clone());
         let applies = self.any_applies(&self.change.inserts);
-        format!(
-            "{} LEFT ANTI JOIN {} ON {on} WHERE {applies}",
-            self.source(source),
-            self.target(MATCHED_FILES)
-        )
+        format!("{} LEFT ANTI JOIN {} ON {on} WHERE {applies}", self.source(), Self::target(MATCHED_FILES))
     }
 
     fn any_applies(&self, clauses: &[Clause]) -> String {
@@ -278,11 +275,11 @@ impl Clause {
 
 impl Values {
     /// Returns the value of each of the table's columns that gets one, cast to its type.
-    fn by_column(&self, table: &SchemaRef, source: &str) -> Result<Vec<Option<Expr>>> {
+    fn by_column(&self, table: &SchemaRef, source: &RelationName) -> Result<Vec<Option<Expr>>> {
         let names = table.fields().iter().map(|field| field.name().clone());
         let named = match self {
             Self::Named(named) => named.clone(),
-            Self::FromSource => names.map(|name| (name.clone(), column(source, &name))).collect(),
+            Self::FromSource => names.map(|name| (name.clone(), source.column(&name))).collect(),
             Self::Positional(values) if values.len() == names.len() => names.zip(values.clone()).collect(),
             Self::Positional(values) => {
                 return plan_err!("INSERT needs {} columns, but has {} values", names.len(), values.len());
@@ -326,8 +323,9 @@ impl NewRows {
             }
         }
         let aliases = Vec::from_iter((0..found).map(|position| format!("tidewater value {position}")));
-        let values = names.into_iter().zip(aliases.iter().map(|alias| column("added", alias)));
-        let row = Values::Named(values.chain(self.partition.clone()).collect()).by_column(table, "")?;
+        let added = RelationName::alias("added");
+        let values = names.into_iter().zip(aliases.iter().map(|alias| added.column(alias)));
+        let row = Values::Named(values.chain(self.partition.clone()).collect()).by_column(table, &added)?;
         let frame = Frame::new(Some(derived(query)));
         let items = row.into_iter().map(|value| value.map_or("NULL".into(), |value| frame.hole(value)));
         let items =
@@ -343,11 +341,12 @@ impl NewRows {
 struct Frame {
     holes: RefCell<Vec<Expr>>,
     input: Option<TableFactor>,
+    aliases: Vec<(&'static str, RelationName)>,
 }
 
 impl Frame {
     fn new(input: Option<TableFactor>) -> Self {
-        Self { holes: RefCell::default(), input }
+        Self { holes: RefCell::default(), input, aliases: Vec::new() }
     }
 
     /// Returns the text that stands for an expression.
@@ -377,6 +376,12 @@ impl VisitorMut for Frame {
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } =
+            factor
+            && let Some((_, meant)) = self.aliases.iter().find(|(word, _)| *word == alias.name.value)
+        {
+            *alias = meant.as_alias();
+        }
         if matches!(factor, TableFactor::Table { name, .. } if name.to_string() == INPUT) {
             *factor = self.input.clone().expect("the change has an input");
         }
@@ -479,10 +484,6 @@ fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
 
 pub(super) fn truth(value: bool) -> Expr {
     Expr::value(ast::Value::Boolean(value))
-}
-
-pub(super) fn column(table: &str, name: &str) -> Expr {
-    Expr::CompoundIdentifier(vec![Ident::with_quote('"', table), Ident::with_quote('"', name)])
 }
 
 fn quoted(name: &str) -> String {

@@ -6,9 +6,10 @@ use datafusion_sql::sqlparser::keywords::Keyword;
 use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use tidewater_types::TableOperation;
 
-use super::queries::{all_of, column, truth};
+use super::queries::{all_of, truth};
 use super::{Change, Clause, NewRows, PartitionField, Source, Values};
-use crate::parse::{refuse, table_name, unqualified_name};
+use crate::bind::{RelationName, parts_of};
+use crate::parse::{refuse, table_name};
 use crate::statement::StatementKind;
 
 impl Change {
@@ -57,10 +58,9 @@ impl Change {
     }
 
     /// Returns the table's name, and a change that does nothing to it.
-    fn of_table(table: &ast::ObjectName, alias: Option<&ast::Ident>) -> Result<(String, Self)> {
-        let name = unqualified_name(table)?;
+    fn of_table(table: &ast::ObjectName, alias: Option<RelationName>) -> Result<(String, Self)> {
         let change = Self {
-            alias: alias.unwrap_or(name).value.clone(),
+            alias: alias.unwrap_or(RelationName::of_table(table)?),
             source: None,
             matched: Vec::new(),
             unmatched: Vec::new(),
@@ -75,7 +75,7 @@ impl Change {
             TableFactor::Table {
                 name, alias, args: None, version: None, sample: None, partitions, ..
             } if partitions.is_empty() && alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) => {
-                Self::of_table(name, alias.as_ref().map(|alias| &alias.name))
+                Self::of_table(name, RelationName::of(target)?)
             }
             other => not_impl_err!("a change to {other}; name a table"),
         }
@@ -124,15 +124,14 @@ fn update(update: &ast::Update) -> Result<(String, Change)> {
 fn merge(merge: &ast::Merge) -> Result<(String, Change)> {
     refuse(&[(merge.output.is_some(), "RETURNING"), (merge.clauses.is_empty(), "MERGE without WHEN")])?;
     let (name, mut change) = Change::of_target(&merge.table)?;
-    let alias = match &merge.source {
-        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
-            &alias.name.value
-        }
-        TableFactor::Table { name, .. } => &unqualified_name(name)?.value,
-        TableFactor::Derived { .. } => "the source",
+    let mut table = merge.source.clone();
+    let alias = RelationName::of(&table)?.unwrap_or(RelationName::alias("the source"));
+    match &mut table {
+        TableFactor::Derived { alias: own @ None, .. } => *own = Some(alias.as_alias()),
+        TableFactor::Table { .. } | TableFactor::Derived { .. } => {}
         other => return not_impl_err!("USING {other}; put it in a subquery"),
-    };
-    change.source = Some(Source { table: merge.source.clone(), alias: alias.into(), on: *merge.on.clone() });
+    }
+    change.source = Some(Source { table, alias, on: *merge.on.clone() });
     for clause in &merge.clauses {
         let values = merged_values(&clause.action, &change.alias)?;
         let list = match clause.clause_kind {
@@ -148,7 +147,7 @@ fn merge(merge: &ast::Merge) -> Result<(String, Change)> {
     Ok((name, change))
 }
 
-fn merged_values(action: &MergeAction, alias: &str) -> Result<Option<Values>> {
+fn merged_values(action: &MergeAction, alias: &RelationName) -> Result<Option<Values>> {
     use ast::{MergeInsertExpr as Insert, MergeInsertKind, MergeUpdateExpr as Update, MergeUpdateKind};
     Ok(Some(match action {
         MergeAction::Delete { .. } => return Ok(None),
@@ -193,7 +192,7 @@ fn overwrite(insert: &ast::Insert) -> Result<(String, Change)> {
     let partition = insert.partitioned.iter().flatten().map(constant).collect::<Result<Vec<_>>>()?;
     let is_replaced = |(name, value): &(String, Expr)| {
         let value = super::queries::cast_to_column(value.clone(), name);
-        let column = Box::new(column(&change.alias, name));
+        let column = Box::new(change.alias.column(name));
         // Only an equality prunes.
         match &value {
             Expr::Cast { expr, .. } if **expr == Expr::value(ast::Value::Null) => Expr::IsNull(column),
@@ -206,7 +205,7 @@ fn overwrite(insert: &ast::Insert) -> Result<(String, Change)> {
     Ok((name, change))
 }
 
-fn assigned(assignments: &[ast::Assignment], alias: &str) -> Result<Values> {
+fn assigned(assignments: &[ast::Assignment], alias: &RelationName) -> Result<Values> {
     let pair = |assignment: &ast::Assignment| match &assignment.target {
         ast::AssignmentTarget::ColumnName(name) => Ok((column_name(name, alias)?, assignment.value.clone())),
         ast::AssignmentTarget::Tuple(_) => not_impl_err!("SET of a list of columns; set each by itself"),
@@ -214,12 +213,9 @@ fn assigned(assignments: &[ast::Assignment], alias: &str) -> Result<Values> {
     assignments.iter().map(pair).collect::<Result<_>>().map(Values::Named)
 }
 
-fn column_name(name: &ast::ObjectName, alias: &str) -> Result<String> {
-    match name.0.iter().map(|part| part.as_ident()).collect::<Option<Vec<_>>>().as_deref() {
-        Some([column]) => Ok(column.value.clone()),
-        Some([table, column]) if table.value.to_lowercase() == alias.to_lowercase() => {
-            Ok(column.value.clone())
-        }
+fn column_name(name: &ast::ObjectName, alias: &RelationName) -> Result<String> {
+    match parts_of(name).split_last() {
+        Some((column, table)) if table.is_empty() || alias.is_named_by(table) => Ok(column.value.clone()),
         _ => not_impl_err!("setting {name}; name a whole column of {alias}"),
     }
 }

@@ -204,7 +204,11 @@ impl Emitter<'_> {
     }
 
     fn window(&mut self, window: &Window, needed: &Columns) -> Result<(Relation, Vec<ColumnId>)> {
-        let (input, mut layout) = self.node_with(&window.input, needed)?;
+        // A window orders peers by its input's columns, from the first.
+        let mut others = &window.input.columns() & needed;
+        let mut layout = Vec::from_iter(window.ties.iter().copied().filter(|column| others.remove(column)));
+        layout.extend(others);
+        let input = self.node(&window.input, &layout)?;
         let mut spec = window.spec.clone();
         spec.for_each_column(|column| {
             *column = position_in(&layout, *column).expect("a window reads its input")

@@ -340,6 +340,7 @@ const MAPS_AND_STRUCTS: &[ScalarFunction] = &[
     spark(&["named_struct"]).lowered(structs::named),
     duckdb(&["row"]).lowered(structs::row),
     unlisted(&["subscript"]).lowered(structs::subscript),
+    unlisted(&[structs::FIELD_OR]).lowered(structs::field_or),
     unlisted(&["field_at"]).lowered(structs::field_at),
 ];
 

@@ -1,6 +1,6 @@
 //! Makes structs, and reads one part of a struct, a map or an array.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::Operator;
 use tidewater_expr::kernels::nested::{ELEMENT, ELEMENT_OR_NULL, ENTRIES, FIELD, STRUCT};
@@ -56,20 +56,45 @@ pub(super) fn field_at(call: Call) -> Result<TypedExpr> {
     field(call.args[0].clone(), position as usize)
 }
 
+/// Finds a struct's field by its name in any case. The exact spelling wins.
+pub fn field_named<'a>(parent: &'a DataType, name: &str) -> Option<(usize, &'a FieldRef)> {
+    let DataType::Struct(fields) = parent else { return None };
+    let in_any_case =
+        || fields.iter().enumerate().find(|(_, it)| it.name().to_lowercase() == name.to_lowercase());
+    fields.find(name).or_else(in_any_case)
+}
+
+/// Whether `value.name` means anything for a value of this type.
+pub fn has_fields(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(element) => has_fields(element.data_type()),
+        other => {
+            matches!(other, DataType::Struct(_) | DataType::Map(..)) || crate::rules::is_unreadable(other)
+        }
+    }
+}
+
+/// With the arguments `(other, value, 'a', 'b')`, it is `value.a.b`, or `other` if the value's type has no fields.
+pub const FIELD_OR: &str = "field_or";
+
+pub(super) fn field_or(call: Call) -> Result<TypedExpr> {
+    let [other, value, names @ ..] = &call.args[..] else { return call.mismatch() };
+    if !has_fields(&value.storage) {
+        return Ok(other.clone());
+    }
+    names.iter().try_fold(value.clone(), |value, name| subscript(call.with(vec![value, name.clone()])))
+}
+
 /// `value[key]` or `value.key`.
 pub(super) fn subscript(call: Call) -> Result<TypedExpr> {
     let [value, key] = &call.args[..] else { return call.mismatch() };
     match (&value.storage, key.text()) {
         (DataType::Null, _) => Ok(value.clone()),
         (DataType::Map(..), _) => maps::value_of(value.clone(), key.clone()),
-        (DataType::Struct(fields), Some(name)) => {
-            let in_any_case =
-                || fields.iter().position(|field| field.name().to_lowercase() == name.to_lowercase());
-            match fields.find(&name).map(|(position, _)| position).or_else(in_any_case) {
-                Some(position) => field(value.clone(), position),
-                None => plan_err!("{} has no field \"{name}\"", sql_type_name(&value.storage)),
-            }
-        }
+        (DataType::Struct(_), Some(name)) => match field_named(&value.storage, &name) {
+            Some((position, _)) => field(value.clone(), position),
+            None => plan_err!("{} has no field \"{name}\"", sql_type_name(&value.storage)),
+        },
         (DataType::List(_), Some(_)) => {
             transform(value.clone(), |element, _| subscript(call.with(vec![element, key.clone()])))
         }

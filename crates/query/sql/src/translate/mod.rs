@@ -13,6 +13,7 @@ mod modes;
 mod ordered;
 mod sets;
 mod subqueries;
+mod ties;
 mod windows;
 
 use std::collections::HashMap;

@@ -13,6 +13,7 @@ use tidewater_expr::{Literal, Percentile};
 
 use super::aggregates::{TypedCall, WrittenCall, normalized};
 use super::expressions::{storable, tagged};
+use super::ties::tells_peers_apart;
 use super::{Rows, Scope, Translator, Value};
 use crate::algebra::{ColumnId, Function, Rel, Window, scalars};
 use crate::coerce;
@@ -24,7 +25,9 @@ const WITH_PLACES_OF_SECONDS: DataType = DataType::Decimal128(18, 6);
 
 impl Translator<'_> {
     pub(super) fn distinct_on(&mut self, distinct: &DistinctOn) -> Result<Rows> {
-        let (Rows { mut rel, order: mut inherited, .. }, scope) = self.input(&distinct.input)?;
+        let (rows, scope) = self.input(&distinct.input)?;
+        let ties = self.tie_columns(&distinct.input, &rows);
+        let Rows { mut rel, order: mut inherited, .. } = rows;
         let partition = self.partition_keys(&mut rel, &scope, &distinct.on_expr)?;
         let order = self.sort_keys(&mut rel, &scope, distinct.sort_expr.as_deref().unwrap_or_default())?;
         // The order of a subquery decides among the rows that tie.
@@ -40,7 +43,7 @@ impl Translator<'_> {
             calls: Vec::new(),
             top: Some(PartitionTop { ranking: Ranking::RowNumber, limit: 1 }),
         };
-        let mut rel = Rel::Window(Window { input: rel, spec, columns: Vec::new(), ties: Vec::new() }.into());
+        let mut rel = Rel::Window(Window { input: rel, spec, columns: Vec::new(), ties }.into());
         let values = distinct.select_expr.iter().map(|expr| self.selected(&mut rel, &scope, expr));
         Ok(Rows { values: values.collect::<Result<_>>()?, rel, order })
     }
@@ -50,6 +53,7 @@ impl Translator<'_> {
             return Ok(rows);
         }
         let (mut rows, scope) = self.input(&window.input)?;
+        let ties = self.tie_columns(&window.input, &rows);
         let mut windows: Vec<(WindowSpec, Vec<ColumnId>)> = Vec::new();
         let mut has_own_order = false;
         for expr in &window.window_expr {
@@ -79,7 +83,8 @@ impl Translator<'_> {
             add_call(&mut windows, partition, order, call, column);
         }
         for (spec, columns) in windows {
-            rows.rel = Rel::Window(Window { input: rows.rel, spec, columns, ties: Vec::new() }.into());
+            let ties = if spec.calls.iter().any(tells_peers_apart) { ties.clone() } else { Vec::new() };
+            rows.rel = Rel::Window(Window { input: rows.rel, spec, columns, ties }.into());
         }
         if has_own_order {
             rows.order.clear();
