@@ -22,6 +22,9 @@ jobs:
       options: --privileged --shm-size 4g
     steps:
       - uses: actions/checkout@v4
+        with:
+          # The tests of upgrades build earlier releases from the history.
+          fetch-depth: 0
       - run: bash .ci/run
 
   advisories:

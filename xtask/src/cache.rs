@@ -10,7 +10,7 @@ use std::{env, fs, io, process};
 
 use crate::{TaskResult, output, run, succeeds};
 
-fn folder() -> PathBuf {
+pub fn folder() -> PathBuf {
     let home = || Some(Path::new(&env::var_os("HOME")?).join(".cache"));
     env::var_os("XDG_CACHE_HOME")
         .map(PathBuf::from)
@@ -38,16 +38,13 @@ pub fn install_tool(name: &str, version: &str, options: &[&str]) -> TaskResult {
 
 /// Runs a build whose files go in `target`. The cache only saves time, so a failure to use it is not an error.
 pub fn with_dependencies(target: &str, build: impl FnOnce() -> TaskResult) -> TaskResult {
-    let kind = folder().join(target.replace('/', "-"));
+    let kind = saved_for(target);
     let mut key = DefaultHasher::new();
     (["Cargo.lock", "Cargo.toml"].map(|path| fs::read(path).ok()), output("rustc", &["--version"]))
         .hash(&mut key);
     let current = kind.join(format!("{:016x}", key.finish()));
     let release = Path::new(target).join("release");
-    // The copy for another lock file still has most of the dependencies.
-    if let Some(saved) = entries(&kind).first().filter(|_| !has_dependencies(&release)) {
-        let _ = copy(saved, &release, |_| true);
-    }
+    seed_from(target, target);
     build()?;
     if !current.exists() {
         let unfinished = folder().join(format!("unfinished-{}-{}", process::id(), target.replace('/', "-")));
@@ -60,6 +57,19 @@ pub fn with_dependencies(target: &str, build: impl FnOnce() -> TaskResult) -> Ta
         let _ = fs::remove_dir_all(unfinished);
     }
     Ok(())
+}
+
+/// Gives a new build folder, `target`, the dependencies that were saved from the folder `like`.
+pub fn seed_from(like: &str, target: &str) {
+    let release = Path::new(target).join("release");
+    // The copy for another lock file still has most of the dependencies.
+    if let Some(saved) = entries(&saved_for(like)).first().filter(|_| !has_dependencies(&release)) {
+        let _ = copy(saved, &release, |_| true);
+    }
+}
+
+fn saved_for(target: &str) -> PathBuf {
+    folder().join(target.replace('/', "-"))
 }
 
 fn has_dependencies(release: &Path) -> bool {

@@ -7,6 +7,7 @@ mod host;
 mod lint;
 mod next_release;
 mod pool;
+mod released;
 mod reproductions;
 mod setup;
 mod spark;

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use crate::demands::job;
 use crate::pool::Job;
-use crate::{TaskResult, apt_install, build, host, output, run, spark, succeeds};
+use crate::{TaskResult, apt_install, build, host, output, released, run, spark, succeeds};
 
 const PYTHON: &str = "target/venv/bin/python";
 const RUNNER: &str = "tools/reproductions/run.py";
@@ -31,6 +31,7 @@ pub fn test(arguments: &[&str]) -> TaskResult {
         return Ok(());
     }
     build()?;
+    released::build()?;
     spark::build_jars(Path::new("target/release/tidewater"))?;
     run(PYTHON, &[&["-B", RUNNER], arguments].concat())
 }
@@ -40,6 +41,7 @@ pub fn jobs() -> Result<Vec<Job>, String> {
     if is_skipped() {
         return Ok(Vec::new());
     }
+    released::build()?;
     let cases = output(PYTHON, &["-B", RUNNER, "--list"])?;
     let job_of = |case| job(format!("reproductions {case}"), ".", &[PYTHON, "-B", RUNNER, "--case", case]);
     let mut jobs = Vec::from_iter(cases.lines().map(job_of));

@@ -1,0 +1,455 @@
+"""The shell, dbt, Python and Flight SQL."""
+
+import concurrent.futures
+import os
+import subprocess
+import sys
+import time
+
+import duckdb
+from fixtures import connecting, services
+from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, dbt, jobs, package_variables, pause_during_the_first_job, rows, settle, terminal
+from fixtures.retrying import run
+from fixtures.services import TOKEN, gateway, parquet
+from harness import expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+
+
+@open_bug
+def the_shell_keeps_the_lines_that_are_typed_while_a_statement_runs(folder):
+    """A DELETE that is typed while the previous statement still runs must keep its WHERE line.
+
+    Bug: 851
+    Class: LOSS
+    Promise: 20.3 (and 7.1: rows that the user's statement does not match are deleted)
+    Takes: plain use: typing or pasting at the terminal before the prompt is back
+    Cause: crates/programs/cli/src/commands/shell.rs, `read_statements`. Each `editor.readline` reads all the pending input
+        into a buffer of its own, returns the first line, and drops the rest. That the lines vanish is confirmed. It is suspected
+        that it is because rustyline is built without its feature `buffer-redux` (crates/programs/cli/Cargo.toml).
+    Fix: keep unread input from one `readline` to the next, or read the terminal a byte at a time.
+    """
+    with local_cluster(folder, memory="256MiB") as cluster:
+        rows(cluster, SLOW_TABLES)
+
+        def rows_left(types_ahead):
+            rows(cluster, "CREATE OR REPLACE TABLE scans AS SELECT x FROM generate_series(1, 10) g(x)")
+            with terminal(folder, *cluster) as shell:
+                shell.send(SLOW_COUNT + ";\r")
+                shell.expect("Job [0-9a-f]+")
+                if not types_ahead:
+                    shell.expect("tidewater> ")
+                for line in ["DELETE FROM scans\r", "WHERE x = 1"]:
+                    shell.send(line)
+                    time.sleep(0.1) if types_ahead else settle(shell, 0.5)
+                if types_ahead:
+                    shell.expect("tidewater> ")
+                settle(shell)
+                shell.send(";\r")
+                settle(shell, 3)
+            return rows(cluster, "SELECT count(*) FROM scans")
+
+        assert rows_left(types_ahead=False) == ["9"]
+        left = rows_left(types_ahead=True)
+        expect(left in (["9"], ["10"]), f"`DELETE FROM scans / WHERE x = 1;` must leave 9 of 10 rows (or not run), and left {left}")
+
+
+@open_bug
+def a_dbt_model_that_fails_keeps_its_old_table(folder):
+    """A dbt run that fails must leave the model's existing table, also if the model's materialization has changed.
+
+    Bug: 852
+    Class: LOSS
+    Promise: 19.1 (a view or table model runs as CREATE OR REPLACE), 14.1
+    Takes: plain use: an edit that loses a model's `config` line (the default is a view) and has a mistake. dbt's own
+        materializations build the new relation first, and keep the old one if that fails
+    Cause: dbt-adapter/dbt/include/tidewater/macros/materializations.sql, `tidewater_build`, drops a relation of the other
+        kind before it builds. Confirmed.
+    Fix: build under another name and then swap, or let CREATE OR REPLACE replace a relation of the other kind.
+    """
+    incremental = "{{ config(materialized='incremental') }}\n"
+    with local_cluster(folder) as cluster:
+        for day in (1, 2):
+            rows(cluster, f"CREATE OR REPLACE TABLE today AS SELECT {day} AS day")
+            ok(dbt(folder, cluster, {"models/history.sql": incremental + "select day from today"}, "run"))
+        assert dbt(folder, cluster, {"models/history.sql": incremental + "select dya from today"}, "run").returncode == 1
+        assert rows(cluster, "SELECT * FROM history ORDER BY 1") == ["1", "2"]
+        assert dbt(folder, cluster, {"models/history.sql": "select dya from today"}, "run").returncode != 0
+        done = tidewater("run", *cluster, "--format", "csv", "SELECT * FROM history ORDER BY 1")
+        expect(done.stdout.split()[1:] == ["1", "2"], f"after the failed run, expected the days 1 and 2, and got {done.stdout + done.stderr!r}")
+
+
+@open_bug
+def a_dbt_seed_that_fails_leaves_no_part_of_its_rows(folder):
+    """A seed must be replaced as a whole, so one that fails must keep its old rows.
+
+    Bug: 853
+    Class: LOSS
+    Promise: B5 (readers never see partial output), 14.1
+    Takes: plain use: one bad cell after row 500. A `dbt seed` that is killed, or a reader beside one, meets the same
+    Cause: the adapter has no seed materialization, so dbt's default runs `tidewater__truncate_relation` and then one INSERT
+        for each 500 rows (dbt-adapter/dbt/include/tidewater/macros/catalog.sql). It counts on a transaction. Confirmed.
+    Fix: load the rows on the side, and publish them with one CREATE OR REPLACE.
+    """
+    seed = "depot,docks\n" + "".join(f"D{n},{n}\n" for n in range(1000))
+    with local_cluster(folder) as cluster:
+        for text in (seed, seed.replace("D700,700", "D700,7")):
+            ok(dbt(folder, cluster, {"seeds/depots.csv": text}, "seed"))
+            assert rows(cluster, "SELECT count(*) FROM depots") == ["1000"]
+        done = dbt(folder, cluster, {"seeds/depots.csv": seed.replace("D700,700", "D700,seven")}, "seed")
+        left = rows(cluster, "SELECT count(*) FROM depots")
+        expect(left == ["1000"], f"dbt exited with {done.returncode}: expected the 1000 old or the 1000 new rows, and found {left}")
+
+
+@open_bug
+def a_dbt_seed_that_is_edited_keeps_its_digits(folder):
+    """After `dbt seed` succeeds, the table must have the numbers that the file has.
+
+    Bug: 860
+    Class: WRONG
+    Promise: 1.1, 19.1
+    Takes: plain use: a seed's value is edited to one with more decimal places, and `dbt seed` runs again
+    Cause: dbt-adapter/dbt/adapters/tidewater/adapter.py, `convert_number_type`, gives the column just the places that the
+        first version had. A reload keeps the table, and INSERT rounds to that type. Confirmed.
+    Fix: replace the table, with types inferred anew, on every load.
+    """
+    with local_cluster(folder) as cluster:
+
+        def load(text):
+            if dbt(folder, cluster, {"seeds/rates.csv": "route,rate\n" + text}, "seed").returncode == 0:
+                return [float(rate) for rate in rows(cluster, "SELECT rate FROM rates ORDER BY route")]
+
+        assert load("a,1.5\nb,0.5\n") == [1.5, 0.5] and load("a,1.2\nb,0.4\n") == [1.2, 0.4]
+        found = load("a,1.25\nb,0.04\n")
+        expect(found in ([1.25, 0.04], None), f"expected the rates [1.25, 0.04] or a refusal, and dbt succeeded with {found}")
+
+
+@open_bug
+def dbt_applies_or_refuses_a_models_predicates(folder):
+    """`predicates`, which is dbt's other name for `incremental_predicates`, must be applied or refused.
+
+    Bug: 861
+    Class: WRONG (the MERGE overwrites rows that the model protects)
+    Promise: 19.3
+    Takes: plain use
+    Cause: dbt-adapter/dbt/include/tidewater/macros/materializations.sql, `tidewater_build`, refuses only one of the two names
+        that dbt's incremental materialization reads, and passes neither to `get_merge_sql`. Confirmed.
+    Fix: pass both to `get_merge_sql`, or refuse every setting that dbt's materialization reads and this one does not.
+    """
+    model = "{{ config(materialized='incremental', unique_key='id', %s=['DBT_INTERNAL_DEST.day > 5']) }} select * from today"
+    with local_cluster(folder) as cluster:
+
+        def build(option):
+            rows(cluster, "CREATE OR REPLACE TABLE history AS SELECT 1 AS id, 1 AS day; CREATE OR REPLACE TABLE today AS SELECT 1 AS id, 9 AS day")
+            done = dbt(folder, cluster, {"models/history.sql": model % option}, "run")
+            return done.returncode == 0, rows(cluster, "SELECT day FROM history ORDER BY 1")
+
+        right = [(False, ["1"]), (True, ["1", "9"])]
+        assert build("incremental_predicates") in right
+        found = build("predicates")
+        expect(found in right, f"expected a refusal, or the days 1 and 9, and got (succeeded, days) = {found}")
+
+
+@open_bug
+def a_dbt_seed_keeps_its_local_times_in_any_zone(folder):
+    """A seed's time without a zone, in a column without a zone, must be stored as it is written.
+
+    Bug: 862
+    Class: WRONG
+    Promise: 1.1, and reference/sql.md: timestamps without a zone "are local times, and it does not change them"
+    Takes: plain use: a profile with `time_zone`, and a time (in UTC, say) that the clocks of that zone skip
+    Cause: dbt-adapter/dbt/adapters/tidewater/connections.py, `literal`, writes `TIMESTAMP '…'`, which is an instant in the
+        profile's zone, while the column is dbt's default, `timestamp without time zone`. Confirmed.
+    Fix: write TIMESTAMP_NTZ for times without an offset, and give those with one a TIMESTAMPTZ column.
+    """
+    seed = {"seeds/departures.csv": "id,utc_time\n1,2027-03-28 02:30:00\n2,2027-03-28 03:30:00\n"}
+    with local_cluster(folder) as cluster:
+
+        def hours(zone):
+            ok(dbt(folder, cluster, seed, "seed", "--full-refresh", profile=f", time_zone: {zone}"))
+            return rows(cluster, f"SET TIME ZONE '{zone}'; SELECT hour(utc_time) FROM departures ORDER BY id")
+
+        assert hours("UTC") == ["2", "3"]
+        found = hours("Europe/Oslo")
+        expect(found == ["2", "3"], f"the file has the hours 2 and 3, and the table has {found}")
+
+
+@open_bug
+def dbts_datediff_counts_the_boundaries_that_are_crossed(folder):
+    """`dbt.datediff` must give what it gives on dbt's other adapters, or be refused.
+
+    Bug: 863
+    Class: WRONG
+    Promise: 1.1, 19.1. The reference is dbt's own test of adapters, in which 23:59:59 to 00:00:00 is one day
+    Takes: plain use: dbt's portable macro, or one that is built on it, such as `dbt.date_spine`
+    Cause: the adapter has no `tidewater__datediff`, so dbt's default sends Snowflake's `datediff(day, a, b)`. Tidewater takes
+        that for Spark's, which counts whole elapsed units. Confirmed.
+    Fix: define the macro over `date_trunc`, and run the portable macros' tests from dbt-tests-adapter.
+    """
+    model = """select {{ dbt.datediff("timestamp '2027-01-31 %s'", "timestamp '2027-02-01 09:00:00'", 'day') }} as days"""
+    with local_cluster(folder) as cluster:
+
+        def days(start):
+            if dbt(folder, cluster, {"models/transit.sql": model % start}, "run").returncode == 0:
+                return rows(cluster, "SELECT * FROM transit")
+
+        ok(dbt(folder, cluster, {"models/transit.sql": "select 1 as days"}, "run"))
+        assert days("08:00:00") in (["1"], None)
+        found = days("17:00:00")
+        expect(found in (["1"], None), f"from 31 January 17:00 to 1 February 09:00, expected 1 day, and got {found}")
+
+
+@open_bug
+def to_pandas_keeps_nested_integers_beside_a_null(folder):
+    """`to_pandas` must not round the integers of a struct, an array or a map because one of them is NULL.
+
+    Bug: 864
+    Class: WRONG
+    Promise: 17.2
+    Takes: plain use: ids above 2^53 in a nested value, and one NULL in any row
+    Cause: python/tidewater_engine/_result.py, `Result.to_pandas`, repairs only top-level columns, and pyarrow makes the nested
+        integers DOUBLE. Confirmed.
+    Fix: convert nested columns with `integer_object_nulls=True`, or through `to_pylist`.
+    """
+    script = """if True:
+        import sys, tidewater_engine as tw
+        sql = f"SELECT named_struct('id', id) AS s, [id] AS a FROM (VALUES (1, 9007199254740993), (2, {sys.argv[1]})) v(n, id) ORDER BY n"
+        frame = tw.sql(sql, progress=False).to_pandas()
+        print(int(frame.s[0]["id"]), int(frame.a[0][0]))"""
+
+    def first_row(other):
+        words = [sys.executable, "-B", "-c", script, other]
+        return ok(subprocess.run(words, env=package_variables(folder), capture_output=True, text=True, timeout=120)).stdout.split()
+
+    expected = ["9007199254740993"] * 2
+    assert first_row("5") == expected
+    found = first_row("NULL")
+    expect(found == expected, f"expected the id {expected[0]} in the struct and in the array, and got {found}")
+
+
+@open_bug
+def the_shell_runs_its_standard_input_unchanged(folder):
+    """A script on the shell's standard input must store the strings that it has, as it does with `run -f -`.
+
+    Bug: 865
+    Class: WRONG
+    Promise: 20.3, 1.1
+    Takes: plain use: a string with a Windows line break (or a backspace) in `tidewater shell < dump.sql`
+    Cause: crates/programs/cli/src/commands/shell.rs, `read_statements`, reads a pipe through the line editor, which drops each
+        CR before an LF and applies backspaces. Confirmed by its effects.
+    Fix: use the editor only on a terminal, and otherwise keep each line's bytes.
+    """
+    with local_cluster(folder) as cluster:
+
+        def stored(*command):
+            script = b"CREATE OR REPLACE TABLE t AS SELECT 'a\r\nb' AS address;\n"
+            if subprocess.run([options.binary, *command, *cluster], input=script, capture_output=True, timeout=120).returncode == 0:
+                return rows(cluster, "SELECT hex(address) FROM t")
+
+        assert stored("run", "-f", "-") == ["610D0A62"]
+        found = stored("shell")
+        expect(found in (["610D0A62"], None), f"expected the bytes 610D0A62, and the table has {found}")
+
+
+@open_bug
+def python_calls_an_unknown_write_retryable_only_with_a_request_id(folder):
+    """A program that repeats a write whenever its error is `retryable` must not apply it twice.
+
+    Bug: 866
+    Class: MISREPORT (and the rows count twice)
+    Promise: 17.5
+    Takes: an ordinary fault: no leader answers for longer than `leader_timeout` during an INSERT without a request id
+    Cause: python/tidewater_engine/_errors.py: `OutcomeUnknownError.retryable` is always True, and nothing looks at the
+        request id. Confirmed.
+    Fix: in `_process.run`, make it retryable only if the call had a `request_id`.
+    """
+    script = """if True:
+        import sys, tidewater_engine as tw
+        try:
+            tw.Connection(sys.argv[1], leader_timeout="2s").sql(sys.argv[2], progress=False)
+            print("succeeded")
+        except tw.Error as error:
+            print(type(error).__name__, error.retryable)"""
+    with local_cluster(folder, memory="256MiB") as cluster:
+
+        def insert():
+            words = [sys.executable, "-B", "-c", script, str(cluster[1]), f"INSERT INTO t {SLOW_COUNT}"]
+            return ok(subprocess.run(words, env=package_variables(folder), capture_output=True, text=True, timeout=120)).stdout.split()
+
+        rows(cluster, SLOW_TABLES)
+        assert insert() == ["succeeded"] and rows(cluster, "SELECT * FROM t") == ["9"]
+        rows(cluster, "DELETE FROM t")
+        with pause_during_the_first_job(cluster):
+            outcome = insert()
+        assert outcome[0] == "OutcomeUnknownError", f"the pause missed the job: {outcome}"
+        if outcome[1] == "True":
+            insert()
+        expect(outcome[1] == "False", f"without a request id, expected retryable False, and got {outcome}. After the retry, "
+                                      f"the table has {rows(cluster, 'SELECT * FROM t')} for one INSERT of one row")
+
+
+@open_bug
+def the_shell_exits_with_4_if_a_write_may_have_been_made(folder):
+    """A shell whose only statement has changed a table must not exit with 1, 2 or 3.
+
+    Bug: 867
+    Class: MISREPORT
+    Promise: 5.3
+    Takes: an ordinary fault: no leader answers for longer than `--leader-timeout` during `tidewater shell < insert.sql`
+    Cause: crates/programs/cli/src/commands/shell.rs, `read_statements`, turns every exit code of the statement's process, 4
+        and signals too, into `Failure::data`. Confirmed.
+    Fix: exit with the statement's own code, and with 4 if its process was killed.
+    """
+    with local_cluster(folder, memory="256MiB") as cluster:
+
+        def insert(*command):
+            words = [options.binary, *command, *cluster, "--leader-timeout", "2s"]
+            rows(cluster, "DELETE FROM t")
+            with pause_during_the_first_job(cluster):
+                done = subprocess.run(words, input=f"INSERT INTO t {SLOW_COUNT};\n", capture_output=True, text=True, timeout=120)
+            return done.returncode, rows(cluster, "SELECT * FROM t")
+
+        rows(cluster, SLOW_TABLES)
+        assert (control := insert("run", "-f", "-")) == (4, ["9"]), control
+        code, found = insert("shell")
+        expect(code in (0, 4) or not found, f"the row {found} was inserted, so expected exit code 4 as from `run`, and got {code}")
+
+
+@open_bug
+def python_does_not_call_an_export_of_a_bad_value_retryable(folder):
+    """A value that does not fit its Delta column raises DataError, and not the retryable FaultError of failed machines.
+
+    Bug: 868
+    Class: MISREPORT
+    Promise: 17.4, 17.5
+    Takes: plain use. A loop on `retryable` runs the whole job again and again, and with `save` each try saves the table.
+    Cause: confirmed. crates/programs/cli/src/commands/monitor.rs:544 and 548 give every failure after the job the kind `Faults`.
+    Fix: keep the cause's kind when adding to its message.
+    """
+    script = """if True:
+        import sys, tidewater_engine as tw
+        try:
+            tw.sql(sys.argv[1], output="totals", progress=False)
+        except tw.Error as error:
+            print(type(error).__name__, error.retryable)"""
+    (folder / "bin").mkdir()
+    (folder / "bin/tidewater").symlink_to(options.binary)
+    variables = os.environ | {"PATH": f"{folder / 'bin'}:{os.environ['PATH']}", "PYTHONPATH": str(options.project / "python")}
+    (folder / "day.csv").write_text("kg\n1\n2\n")
+    ok(run(folder, "SELECT 0 AS kg", "--output", "totals", "--output-format", "delta"))
+
+    def raised(sql):
+        return ok(subprocess.run([sys.executable, "-B", "-c", script, sql], cwd=folder, env=variables, capture_output=True, text=True)).stdout.split()
+
+    assert (found := raised("SELECT 1.5 AS kg")) == ["DataError", "False"], found
+    found = raised("SELECT avg(kg) AS kg FROM 'day.csv'")
+    expect(found == ["DataError", "False"], f"expected a DataError that is not retryable, and got {found}")
+
+
+@open_bug
+def jdbc_is_told_how_many_rows_an_insert_added(folder):
+    """`Statement.executeUpdate` returns the number of rows of an INSERT.
+
+    Bug: 869
+    Class: MISREPORT
+    Promise: docs/guide/flight-sql.md, which advises that call. JDBC defines its result as the count of rows.
+    Takes: plain use
+    Cause: suspected. crates/programs/gateway/src/flight/ gives a prepared write a result schema, so the driver runs it as a query.
+    Fix: answer a write's preparation with an empty schema, and return its count from DoPut.
+    """
+    (folder / "Count.java").write_text("""
+        public class Count {
+            public static void main(String[] words) throws Exception {
+                try (var statement = java.sql.DriverManager.getConnection(words[0], "user", words[1]).createStatement()) {
+                    System.out.println(statement.executeUpdate("INSERT INTO t VALUES (1), (2)"));
+                }
+                System.exit(0);
+            }
+        }""")
+    with local_cluster(folder) as cluster, gateway(folder, *cluster) as connection:
+        ok(tidewater("run", "CREATE TABLE t (k BIGINT)", *cluster))
+        url = f"jdbc:arrow-flight-sql://{connection.address}?useEncryption=false&tidewater-autocommit=true"
+        words = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-XX:TieredStopAtLevel=1", f"-Djava.io.tmpdir={folder}",
+                 "-cp", max(options.project.glob("target/tools/jdbc/*.jar")), folder / "Count.java", url, TOKEN]
+        found = subprocess.run(words, capture_output=True, text=True, check=True).stdout.split()
+        assert services.rows("SELECT * FROM t", *cluster) == ["1", "2"]
+        expect(found == ["2"], f"expected the count 2, got {found}")
+
+
+@open_bug
+def a_query_that_ends_soon_after_the_gateways_sigterm_delivers_its_rows(folder):
+    """A query that ends within the 10 s that a stopping gateway gives it must succeed.
+
+    Bug: 877
+    Class: PROMISE
+    Promise: 16.6
+    Takes: an ordinary fault: SIGTERM while a job runs. A write commits, and its client gets UNAVAILABLE too
+    Cause: crates/programs/gateway/src/listen.rs, `serve` and `serve_connection`, close the port and send GOAWAY at once. The job
+        runs in `GetFlightInfo`, and the rows need a second call, `DoGet`, which can then never be made. Confirmed.
+    Fix: during the grace period keep the connections open, and refuse only new statements.
+    """
+    sql = SLOW_COUNT.replace("n a", "(SELECT x FROM n WHERE x < 10000) a")
+    with local_cluster(folder, memory="256MiB") as cluster, connecting.gateway(folder, cluster) as query:
+        rows(cluster, SLOW_TABLES)
+        assert query(sql) == [(9,)]
+        wait(lambda: all(job["state"] != "running" for job in jobs(cluster)), "the first query to end")
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            running = pool.submit(query, sql)
+            wait(lambda: any(job["state"] == "running" for job in jobs(cluster)), "the job")
+            query.server.terminate()
+            stopped, found = time.monotonic(), running.result()
+        assert (seconds := time.monotonic() - stopped) < 9, "the query took too long"
+        expect(found == [(9,)], f"the query ended {seconds:.1f} s after SIGTERM: expected [(9,)], and got: {found}")
+
+
+@open_bug
+def a_closed_cursor_frees_its_place_in_the_gateway(folder):
+    """A cursor that is closed unread stops counting towards --max-queries.
+
+    Bug: 878
+    Class: PROMISE
+    Promise: 16.4 ("counts until it is closed")
+    Takes: plain use: `execute` and `close`, with a result of over 1 MiB. It takes 32 such cursors by default.
+    Cause: suspected. The driver never fetches the ticket, which holds the place for `TICKET_LIFETIME` (crates/programs/gateway/src/flight/queries.rs).
+    Fix: give the place back when the job has ended and its result is stored, and take one again at DoGet. Also end a query at its ClosePreparedStatement.
+    """
+    parquet(folder / "t.parquet", k=list(range(2_000_000)))
+    with local_cluster(folder) as cluster, gateway(folder, *cluster, "--table", f"t={folder}/t.parquet", "--max-queries", 2) as connection:
+        def longest_wait(use):
+            waits = [0]
+            while len(waits) < 12 and waits[-1] < 30:
+                began = time.monotonic()
+                with connection.cursor() as cursor:
+                    cursor.execute("SELECT k, count(*) AS n FROM t GROUP BY k")
+                    waits.append(time.monotonic() - began)
+                    use(cursor)
+            return max(waits)
+
+        usual = longest_wait(lambda cursor: cursor.fetch_arrow_table())
+        assert usual < 30
+        found = longest_wait(lambda cursor: None)
+        expect(found < 30, f"with every earlier cursor closed, expected a query to take about {usual:.0f} s, and it took {found:.0f} s")
+
+
+@open_bug
+def flight_returns_the_uuids_of_a_small_table(folder):
+    """The gateway must return a small table's UUID column, as release 0.2.1 does.
+
+    Bug: 879
+    Class: REFUSAL (an internal error, and a regression)
+    Promise: 1.8, 16.1
+    Takes: plain use: a query that needs no job, and that selects a UUID, JSON, duration, TIME(3), FLOAT16 or fixed binary column
+    Cause: crates/programs/client/src/written_types.rs, `result_schema`, marks such fields in `LocalResult::schema`, and the batches
+        of `LocalResult::next` lack the mark. Arrow's encoder in `flight_stream` (crates/programs/gateway/src/flight/mod.rs) refuses
+        them. Confirmed in that just the marked types fail.
+    Fix: give every batch the result's schema in `LocalResult::next`, as `TableSnapshot::batches` does.
+    """
+
+    duckdb.sql(f"COPY (SELECT 7 AS n, '00000000-0000-0000-0000-000000000001'::UUID AS id) TO '{folder}/t.parquet'")
+    with local_cluster(folder) as cluster, connecting.gateway(folder, cluster, "--table", f"t={folder}/t.parquet") as query:
+        assert query("SELECT n FROM t") == [(7,)]
+        expected, found = query("SELECT DISTINCT n, id FROM t"), query("SELECT n, id FROM t")
+        assert isinstance(expected, list) and len(expected) == 1, expected
+        expect(found == expected, f"expected {expected}, and got: {found}")
+
+
+if __name__ == "__main__":
+    main()

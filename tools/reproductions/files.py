@@ -1,0 +1,932 @@
+"""Inferred types of CSV and JSON, and nested Parquet."""
+
+import datetime
+import json
+import random
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+from fixtures import changing, filling, services
+from fixtures.changing import database, said
+from fixtures.reading import REFUSED, lines, parquet, records, text, value
+from fixtures.retrying import BY_DAY, OSLO, last_line, rows, run
+from fixtures.services import SLOW, SLOW_ROWS, answer, beside_slow_job, slow_input
+from harness import expect, local_cluster, main, ok, open_bug, sh, tidewater
+
+
+@open_bug
+def long_ids_in_json_strings_match_only_themselves(folder):
+    """A DELETE by a JSON list of tracking numbers, which are strings of 22 digits, removes only the listed parcels.
+
+    Bug: 761
+    Class: LOSS
+    Promise: 1.1, 12.16. Spark, DuckDB and release 0.2.1 keep such strings as text, and match one row.
+    Takes: plain use
+    Cause: confirmed. `Conventions::infer` (datasource/src/text/verdict.rs) makes quoted digits DECIMAL(38,0), and a decimal
+        beside a string is compared as DOUBLE. Each step is documented, but together they merge ids. The guard in
+        `TextDoubts::settle` sees only literals such as '0123' (`is_code`, sql/src/column_uses.rs), and no join.
+    Fix: leave quoted digits as text, or refuse, wherever the bound plan compares them with a string.
+    """
+    def left_after_deleting_one(prefix, cluster):
+        ids = [f"{prefix}94001118992233445566{n:02}" for n in range(50)]
+        ok(tidewater("table", "put", "parcels", parquet(folder / f"{prefix}all.parquet", id=ids), *cluster))
+        gone = lines(folder / f"{prefix}gone.json", [{"id": ids[7]}])
+        done = tidewater("run", "DELETE FROM parcels WHERE id IN (SELECT id FROM gone)", "--table", f"gone={gone}", *cluster)
+        return done.returncode, value("SELECT count(*) FROM parcels", *cluster)
+
+    with local_cluster(folder) as cluster:
+        assert left_after_deleting_one("X", cluster) == (0, 49)
+        code, left = left_after_deleting_one("", cluster)
+    expect((code, left) in [(0, 49), (1, 50), (2, 50)], f"expected 49 of 50 parcels to be left, got {left} with exit code {code}")
+
+
+@open_bug
+def an_empty_csv_file_does_not_round_the_rows_beside_it(folder):
+    """On a day when a partner's CSV file has only its header, a UNION ALL with it stores the other source's numbers unchanged.
+
+    Bug: 762
+    Class: LOSS
+    Promise: 1.1, 12.16
+    Takes: plain use: an empty day, or a CSV or JSON column that is empty in every row, beside a decimal of over 15 digits.
+    Cause: confirmed. crates/programs/client/src/planner/session.rs:363 plans a column without values as text, and calls
+        `untype_empty_columns` only if planning fails. Text beside a decimal is planned as DOUBLE. DuckDB keeps the digits.
+    Fix: always give such a column the null type, and make it text only where it reaches a result.
+    """
+    ours = ["9400111899223197428490", "9400111899223197428491"]
+    values = ", ".join(f"('{number}')" for number in ours)
+    ok(run(folder, f"SELECT CAST(t AS DECIMAL(22, 0)) AS tracking FROM (VALUES {values}) AS v(t)", "--output", "ours"))
+
+    def loaded(name, lines):
+        (folder / "partner.csv").write_text("tracking,depot\n" + lines)
+        table = "--table", f"scans={name}#format=delta"
+        ok(run(folder, "CREATE TABLE scans (tracking DECIMAL(22, 0))", *table))
+        done = run(folder, "INSERT INTO scans SELECT tracking FROM 'ours' UNION ALL SELECT tracking FROM 'partner.csv'", *table)
+        return done.returncode, rows(folder, "SELECT * FROM scans", *table)
+
+    assert loaded("control", "9400111899223197428492,Oslo\n") == (0, [*ours, "9400111899223197428492"])
+    found = loaded("scans", "")
+    expect(found in [(0, ours), (2, [])], f"expected exit 0 and {ours}, and got {found}")
+
+
+@open_bug
+def a_late_json_key_in_a_subquery_is_not_the_outer_tables_column(folder):
+    """`DELETE … WHERE customer IN (SELECT customer FROM events …)` does not empty the table if only a late event has that key.
+
+    Bug: 763
+    Class: LOSS
+    Promise: 1.1, 12.18. The manual says that such a key "is not a column", but also that doubts after the sample fail the job.
+    Takes: plain use: a JSON file of 50 MB in which a rare key is outside the sample. The subquery alone is refused, and in a smaller
+        file, or with `sample_rows=all`, the statement deletes one row.
+    Cause: confirmed by those controls. The name is bound to the enclosing query, since the sampled schema lacks it, and the scan
+        (crates/data/datasource/src/text/) fails on an unknown key only for `SELECT *`.
+    Fix: whenever a name is looked up in a sampled schema and not found, make the scan fail if it meets a key of that name.
+    """
+    with local_cluster(folder) as cluster:
+
+        def after_erasure(line):
+            events = [f'{{"type":"scan","id":{n}}}\n' for n in range(2_000_000)]
+            events.insert(line, '{"type":"erase","customer":2}\n')
+            (folder / "events.jsonl").write_text("".join(events))
+            ok(run(folder, "SELECT * FROM (VALUES (1), (2), (3)) AS v(customer)", "--save", "scans", *cluster))
+            done = run(folder, "DELETE FROM scans WHERE customer IN (SELECT customer FROM 'events.jsonl' WHERE type = 'erase')", *cluster)
+            return done.returncode, rows(folder, "SELECT * FROM scans", *cluster)
+
+        assert after_erasure(0) == (0, ["1", "3"])
+        code, left = after_erasure(1_234_567)
+        expect(left == (["1", "2", "3"] if code else ["1", "3"]), f"expected the customers 1 and 3 or a failure, and got exit {code} and {left}")
+
+
+@open_bug
+def a_text_function_elsewhere_does_not_change_a_sum(folder):
+    """The sum of a CSV column does not change when the query uses `replace` on another table's column of that name.
+
+    Bug: 764
+    Class: WRONG
+    Promise: 1.1, 12.16 (a column has one notation)
+    Takes: plain use
+    Cause: confirmed. `column_uses` (sql/src/column_uses.rs) counts bare names over all tables, and `TextDoubts::settle`
+        (datasource/src/text/doubts.rs) then turns the whole column back into text, so CAST reads `1.200` as 1.2.
+    Fix: give a column one type, whatever the statement is. Decide on bound columns, and refuse a use as text.
+    """
+    sales = text(folder / "sales.csv", "id;amount;kg\n1;1.200;2,5\n2;950;1,25\n3;2.000;3\n")
+    fees = text(folder / "fees.csv", "id,amount,fee\n1,$5,$5\n2,$6,$6\n3,$7,$7\n")
+    sql = "SELECT sum(CAST(s.amount AS DOUBLE)), sum(CAST(replace(f.{}, '$', '') AS INT)) FROM s JOIN f USING (id)"
+    assert value(sql.format("fee"), s=sales, f=fees) == 4150
+    got = value(sql.format("amount"), s=sales, f=fees)
+    expect(got in (4150, REFUSED), f"expected a sum of 4150, got {got}")
+
+
+@open_bug
+def every_text_function_sees_a_field_as_it_is_written(folder):
+    """A query that treats `31.01.2027` as text gets that text or a refusal, whichever function it uses.
+
+    Bug: 765
+    Class: WRONG
+    Promise: 1.1, 12.16. Release 0.2.1 gives the right answers.
+    Takes: plain use
+    Cause: confirmed. `text_argument` and `source_of_text` (sql/src/column_uses.rs) know 21 spellings of functions, and few
+        ways for a column to reach one. Any other gets the DATE or the number, cast back to other text.
+    Fix: look for casts to text in the bound plan, and not for names in the syntax.
+    """
+    t = text(folder / "t.csv", "id;day\n1;31.01.2027\n2;01.02.2027\n3;15.12.2026\n")
+    def count(condition):
+        return value(f"SELECT count(*) FROM t WHERE {condition}", t=t)
+    assert count("split_part(day, '.', 3) = '2027'") in (2, REFUSED)
+    assert count("ends_with(day, '2027')") in (2, REFUSED)
+    got = {it: count(it) for it in ["substring_index(day, '.', -1) = '2027'", "endswith(day, '2027')"]}
+    expect(all(it in (2, REFUSED) for it in got.values()), f"expected 2 rows for each condition, got {got}")
+
+
+@open_bug
+def versions_and_shelf_codes_are_not_dates(folder):
+    """The version `6.1.7601` and the shelf `14-03-0045` do not become days of the years 7601 and 45.
+
+    Bug: 766
+    Class: WRONG
+    Promise: 12.16 (an inferred type preserves all sampled values). Release 0.2.1 keeps them. DuckDB errs alike in CSV.
+    Takes: plain use, in CSV and in JSON strings
+    Cause: confirmed. `date` (datasource/src/text/notation.rs) takes any four digits for a year.
+    Fix: infer a date that has to be rewritten only if the column has likely years. Otherwise it is text, or a doubt.
+    """
+    def read(version, shelf):
+        rows = [{"version": "6.1.7601", "shelf": "14-03-0045"}, {"version": version, "shelf": shelf}]
+        t = text(folder / f"{version}.csv", "n,version,shelf\n" + "".join("1,{version},{shelf}\n".format(**it) for it in rows))
+        return rows, records("SELECT version, shelf FROM t ORDER BY version", t=t)
+
+    wanted, got = read("7.0.1904", "02-41-0120")
+    assert got in (wanted, REFUSED), got
+    wanted, got = read("6.3.9600", "02-11-0120")
+    expect(got in (wanted, REFUSED), f"expected {wanted}, got {got}")
+
+
+@open_bug
+def a_stated_type_does_not_guess_the_decimal_mark(folder):
+    """`1.200` beside `950` between semicolons stays ambiguous when `types` says only that the column is a DECIMAL.
+
+    Bug: 767
+    Class: WRONG
+    Promise: 12.12, and csv-and-json.md: "unless semicolons or whole numbers such as 950 beside it make that doubtful"
+    Takes: plain use. The error for a late `1.200` among integers even advises `types=NAME:DOUBLE`.
+    Cause: confirmed. `Conventions::choose` (datasource/src/text/verdict.rs) has `!suggests_thousands || is_stated`.
+    Fix: let only `decimal` and `thousands` settle a notation, also for values after the sample.
+    """
+    t = text(folder / "t.csv", "depot;price\nOslo;950\nBergen;1.200\nAlta;2.500\n")
+    assert value("SELECT sum(price) FROM t", t=t) in (4650, REFUSED)
+    assert value("SELECT sum(price) FROM t", t=f"{t}#types=price:DECIMAL(12,2)&decimal=,") == 4650
+    got = value("SELECT sum(price) FROM t", t=f"{t}#types=price:DECIMAL(12,2)")
+    expect(got in (4650, REFUSED), f"expected 4650 or a refusal, got {got}")
+
+
+@open_bug
+def try_cast_of_a_doubtful_column_keeps_the_stated_notation(folder):
+    """With `decimal=,&thousands=.`, TRY_CAST reads `1.200` as 1200, also if another row has `#REF!`.
+
+    Bug: 768
+    Class: WRONG
+    Promise: 1.1, 12.16 (a column has one notation), and csv-and-json.md: "Mixed columns and ambiguous dates need no option if the query
+        only converts them, as with TRY_CAST"
+    Takes: plain use. One bad cell turns the other rows into 1.2 and NULL, and every date of a stated `date_format` into NULL.
+    Cause: confirmed. `infer` (crates/data/datasource/src/text/infer.rs) makes a doubtful column text with the standard notation, and
+        `TextDoubts::settle` (text/doubts.rs) drops the doubt for any conversion, although a cast knows only the standard notation.
+    Fix: let a cast settle a doubt only if the column's readable values have the standard notation. Otherwise refuse, or apply the notation.
+    """
+    rows = "id;kg;day\n1;1.200;24.03.2027\n2;2.300,5;25.03.2027\n3;950;26.03.2027\n"
+    sql = "SELECT sum(TRY_CAST(kg AS DOUBLE)), count(TRY_CAST(day AS DATE)) FROM t"
+    def total(name, content):
+        return filling.answer(sql, f"{filling.text(folder / name, content)}#decimal=,&thousands=.&date_format=%d.%m.%Y")
+    assert total("clean.csv", rows) == ["4450.5,3"]
+    found = total("mixed.csv", rows + "4;#REF!;#REF!\n")
+    expect(found in (["4450.5,3"], None), f"expected the sum 4450.5 and 3 dates, or a refusal, and got {found}")
+
+
+@open_bug
+def a_json_field_has_one_type_however_it_is_reached(folder):
+    """`max(parcel.grams)` of BigQuery's quoted integers is the same from the file, a subquery and a stored copy.
+
+    Bug: 769
+    Class: WRONG
+    Promise: 1.1, 12.16, and csv-and-json.md: "Quoted whole numbers, as BigQuery writes them, are numbers"
+    Takes: plain use
+    Cause: confirmed. A field is inferred twice. The column `parcel.grams` gets `Conventions::infer`, but the struct and every
+        array get `NestedEvidence::data_type` (datasource/src/text/json/nested.rs), which knows no quoted numbers, NaN,
+        notations, NULL markers, options or doubts, and falls back to text in silence.
+    Fix: one kind of evidence for every leaf, from which the struct's type is built.
+    """
+    def maxima(spell, cluster):
+        t = lines(folder / f"{spell.__name__}.json", [{"parcel": {"grams": spell(grams)}} for grams in (9, 100)])
+        tidewater("table", "put", f"of_{spell.__name__}", t, *cluster)
+        sources = ["t", "(SELECT * FROM t)", f"of_{spell.__name__}"]
+        return [value(f"SELECT max(parcel.grams) FROM {source}", *cluster, t=t) for source in sources]
+
+    with local_cluster(folder) as cluster:
+        assert maxima(int, cluster) == [100] * 3
+        got = maxima(str, cluster)
+    expect(all(it in (100, REFUSED) for it in got), f"expected 100 from the file, a subquery and `table put`, got {got}")
+
+
+@open_bug
+def late_numbers_in_a_json_array_are_not_text(folder):
+    """Numbers in an array that is empty throughout the sample are numbers, or fail the job, as those of a column do.
+
+    Bug: 770
+    Class: WRONG
+    Promise: 1.1, 12.13
+    Takes: plain use, with a file of over 8 MiB
+    Cause: confirmed. `NestedEvidence::data_type` (datasource/src/text/json/nested.rs) gives text to a leaf without values,
+        and `check_untyped` (text/infer.rs) looks only at whole columns. A field that is null in the sample is alike.
+    Fix: give such a leaf the null type, so that the scan refuses its first value, or search for its values.
+    """
+    plain, charged = [{"note": "x" * 200, "fees": []}] * 50_000, [{"note": "", "fees": [9, 100]}]
+    sql = "SELECT max(fee) FROM t, UNNEST(fees) AS u(fee)"
+    assert value(sql, t=lines(folder / "early.json", charged + plain)) == 100
+    got = value(sql, t=lines(folder / "late.json", plain + charged))
+    expect(got in (100, REFUSED), f"expected a maximum of 100, got {got!r}")
+
+
+@open_bug
+def a_doubt_after_the_sample_is_not_ignored(folder):
+    """The word NULL is not a NULL in one column and a depot in the next, although it first comes after the sample.
+
+    Bug: 771
+    Class: WRONG
+    Promise: 12.15, 12.12, 1.1
+    Takes: plain use, with more than 40,960 rows, or 256 in each of many files
+    Cause: confirmed. Doubts come only from the sample (`Conventions::infer`), and `ColumnParser::parse`
+        (datasource/src/text/column.rs) accepts any marker later. `ColumnEvidence::observe` skips late rows of text and
+        doubles even in a small table that is read to its end.
+    Fix: put what the verdict relied on into the plan (the markers seen, and "this column has no numbers"), and check it.
+    """
+    known, unknown = "Oslo,1.5\nBergen,2.25\n" * 25_000, "NULL,NULL\n" * 5
+    sql = "SELECT count(DISTINCT depot), count(kg) FROM t"
+    assert value(sql, t=text(folder / "early.csv", "depot,kg\n" + unknown + known)) in (2, REFUSED)
+    got = value(sql, t=text(folder / "late.csv", "depot,kg\n" + known + unknown))
+    expect(got in (2, REFUSED), f"expected 2 depots, or the refusal that the same rows get at the top, got {got}")
+
+
+@open_bug
+def a_field_of_a_late_array_is_not_null(folder):
+    """`sum(parcel.kg)` does not leave out a late row in which `parcel` is an array of objects, as XML converters write it.
+
+    Bug: 772
+    Class: WRONG
+    Promise: 12.13, 1.1. Parquet files that differ so are refused, and so is `SELECT parcel` here.
+    Takes: plain use. It happens inside the sample too, although `parcel` is then a doubtful column.
+    Cause: confirmed. `visit_map` (datasource/src/text/json/keys.rs) descends only into objects, and `JsonRows::read_values`
+        takes any other value around a wanted field, such as an array or JSON in a string, for a missing key.
+    Fix: fail if a key that `has_wanted_fields` is neither an object nor null.
+    """
+    usual = [{"note": "x" * 200, "parcel": {"kg": 1}}] * 45_000
+    t = lines(folder / "objects.json", [*usual, {"parcel": {"kg": 200}}, {"parcel": {"kg": 300}}])
+    assert value("SELECT sum(parcel.kg) FROM t", t=t) == 45_500
+    t = lines(folder / "array.json", [*usual, {"parcel": [{"kg": 200}, {"kg": 300}]}])
+    got = value("SELECT sum(parcel.kg) FROM t", t=t)
+    expect(got in (45_500, REFUSED), f"expected 45500 or a failure, got {got}")
+
+
+@open_bug
+def a_star_of_a_struct_omits_no_late_field(folder):
+    """`SELECT event.*` fails, as `SELECT *` does, if a field first appears after the sample.
+
+    Bug: 773
+    Class: WRONG
+    Promise: 12.18, and 12.8 for Parquet files that are not sampled
+    Takes: plain use, with a file of over 8 MiB
+    Cause: confirmed. `tables_read_whole` (sql/src/wildcards.rs) probes only with an extra top-level column, and only if the
+        syntax has a star or a natural join. So it misses `s.*`, and the implied groups of PIVOT.
+    Fix: have the binder record every table and struct whose list of columns it expands.
+    """
+    usual = [{"event": {"id": 1, "note": "x" * 200}}] * 45_000
+    t = lines(folder / "t.json", [*usual, {"event": {"id": 2, "damage": "crushed"}}])
+    control = records("SELECT * FROM t WHERE event.id = 2", t=t)
+    assert control == REFUSED or "crushed" in str(control)
+    got = records("SELECT event.* FROM t WHERE event.id = 2", t=t)
+    expect(got == REFUSED or "crushed" in str(got), f"expected the field damage or a failure, got {got}")
+
+
+@open_bug
+def pivot_does_not_ignore_a_key_after_the_sample(folder):
+    """PIVOT groups by a JSON key that first comes after the sample, or fails, as it does over `SELECT *` of the same file.
+
+    Bug: 773
+    Class: WRONG
+    Promise: 12.8, 12.18, and docs/reference/sql.md: "PIVOT groups by all the other columns of its table"
+    Takes: plain use. PIVOT directly on a table whose schema comes from a sample that lacks a column.
+    Cause: confirmed. `WildcardFinder` in crates/query/sql/src/wildcards.rs knows that `*` and NATURAL JOIN need every column,
+        but not that PIVOT does. So the late column is left out, and its groups are merged.
+    Fix: always plan again with the extra column when a table is sampled, without first searching the syntax.
+    """
+    early = json.dumps({"depot": "Oslo", "via": "air", "kg": 1}) + "\n"
+    late = json.dumps({"depot": "Oslo", "via": "air", "kg": 1000, "unit": "lb"}) + "\n"
+
+    def pivoted(text, source):
+        (folder / "loads.jsonl").write_text(text)
+        done = tidewater("run", f"SELECT air FROM {source} PIVOT (max(kg) FOR via IN ('air')) ORDER BY 1", "--format", "csv",
+                         f"--table=loads={folder / 'loads.jsonl'}")
+        return REFUSED if done.returncode in (1, 2) else ok(done).stdout.split()[1:]
+
+    right = (["1", "1000"], REFUSED)
+    assert pivoted(late + early * 500_000, "loads") == right[0]
+    assert pivoted(early * 500_000 + late, "(SELECT * FROM loads)") in right
+    got = pivoted(early * 500_000 + late, "loads")
+    expect(got in right, f"expected {right[0]} or a failure, got {got}")
+
+
+@open_bug
+def a_late_key_with_a_dot_is_not_dropped(folder):
+    """`SELECT *` keeps or refuses a key `"log.level"` that comes after a sample in which `log` is an object.
+
+    Bug: 774
+    Class: WRONG
+    Promise: 12.18 (a key first seen after the sample fails `SELECT *`). `table put` drops the value too.
+    Takes: plain use, with a file of over 8 MiB
+    Cause: confirmed. `refuse_other_columns` (datasource/src/table.rs) also allows the hidden columns for fields, so
+        `JsonRows::check_keys` (text/json/mod.rs) takes the key for a known column, which the result does not have.
+    Fix: allow only top-level columns as keys of a row.
+    """
+    usual = [{"id": 1, "note": "x" * 200, "log": {"level": "info"}}] * 45_000
+    def read(key):
+        return records("SELECT * FROM t WHERE id = 2", t=lines(folder / f"{key}.json", [*usual, {"id": 2, key: "fatal"}]))
+    control = read("level")
+    assert control == REFUSED or "fatal" in str(control)
+    got = read("log.level")
+    expect(got == REFUSED or "fatal" in str(got), f"expected the value 'fatal' or a refusal, got {got}")
+
+
+@open_bug
+def a_star_omits_no_json_key_that_is_spelled_like_a_field(folder):
+    """`SELECT *` keeps or refuses the key `"log.Level"` beside an object `log` with the field `level`.
+
+    Bug: 775
+    Class: WRONG
+    Promise: 1.1, 12.18. `table put` drops the key too.
+    Takes: plain use
+    Cause: suspected. The two are merged into one column without regard to case, which is hidden as a field. `infer`
+        (crates/data/datasource/src/text/infer.rs) records the conflict under one spelling, and the check of `*` looks for the other.
+    Fix: name fields by their paths, and not by names with dots. Until then, compare conflicts without case, as for Parquet.
+    """
+    def star(name, key):
+        return filling.answer("SELECT * FROM t", filling.text(folder / name, json.dumps({"log": {"level": "inner"}, key: "outer"}) + "\n"))
+    def is_right(found):
+        return found is None or ("inner" in found[0] and "outer" in found[0])
+    assert is_right(star("same.json", "log.level")) and is_right(star("other.json", "log.Name"))
+    found = star("case.json", "log.Level")
+    expect(is_right(found), f"expected both values or a refusal, and got {found}")
+
+
+@open_bug
+def a_repeated_key_of_a_json_map_has_its_last_value(folder):
+    """A key that a JSON object has twice has its last value, also if the object is read as a map.
+
+    Bug: 776
+    Class: WRONG
+    Promise: 12.18 (a repeated key has its last value), 13.19 (a map with a repeated key fails)
+    Takes: plain use, with `types=m:MAP<STRING,STRING>`. The map has both entries, and a lookup gives the first.
+    Cause: confirmed. `lists` (crates/data/nested/src/json/read.rs) copies all the members of an object.
+    Fix: keep only the last member of each name there.
+    """
+    path = filling.text(folder / "t.json", '{"m": {"k": "first", "k": "last"}}\n')
+    assert filling.answer("SELECT m.k FROM t", path) == ["last"]
+    found = filling.answer("SELECT m['k'], cardinality(m) FROM t", f"{path}#types=m:MAP<STRING,STRING>")
+    expect(found in (["last,1"], None), f"expected 'last' in a map of one entry, or a refusal, and got {found}")
+
+
+@open_bug
+def the_stated_null_is_null_in_an_aligned_column(folder):
+    """With `null=-999`, a field ` -999` is NULL whatever else its batch holds.
+
+    Bug: 777
+    Class: WRONG
+    Promise: 1.1, 13.4
+    Takes: plain use
+    Cause: confirmed. `CsvRows::field` compares the untrimmed field, and `ColumnParser::parse` (datasource/src/text/column.rs)
+        compares the trimmed one only if some other value of the batch fails the fast parser. Inference always trims.
+    Fix: apply one rule for NULL before either parser.
+    """
+    rows = "depot,celsius\nOslo,   10\nAlta, -999\nBergen,   20\n"
+    def coldest(name, content):
+        return value("SELECT min(celsius) FROM t", t=f"{text(folder / name, content)}#null=-999")
+    assert coldest("with_a_blank.csv", rows + "Voss,     \n") == 10
+    got = coldest("t.csv", rows)
+    expect(got in (10, REFUSED), f"expected a minimum of 10, as with one more blank row, got {got}")
+
+
+@open_bug
+def delivery_slots_are_not_times_with_offsets(folder):
+    """The slots `2027-01-31 16:00-20:00` and `2027-01-31 17:00-19:00` stay two groups.
+
+    Bug: 778
+    Class: WRONG
+    Promise: 12.16, 12.6, 1.1. DuckDB keeps them as text.
+    Takes: plain use, in CSV, in JSON, and in the folders that `--partition-by` writes
+    Cause: confirmed. `timestamp` (datasource/src/text/values.rs) takes a slot's end for an offset, even of -20:00, which no
+        zone has. Both slots become noon UTC of the next day.
+    Fix: infer an instant only from offsets that exist, and doubt a column of `hh:mm-hh:mm` without seconds.
+    """
+    def slots(name, to):
+        t = text(folder / name, f"id,slot\n1,2027-01-31 16:00{to}20:00\n2,2027-01-31 17:00{to}19:00\n")
+        return value("SELECT count(DISTINCT slot) FROM t", t=t)
+
+    assert slots("words.csv", " to ") == 2
+    got = slots("hyphens.csv", "-")
+    expect(got in (2, REFUSED), f"expected 2 slots, got {got}")
+
+
+@open_bug
+def a_repeated_local_time_is_the_same_instant_in_a_file_and_in_sql(folder):
+    """On the night when the clocks go back, a CSV file's `2027-10-31 02:30:00` equals the same text in a query.
+
+    Bug: 779
+    Class: WRONG
+    Promise: 13.1, 13.12, 12.16
+    Takes: plain use outside UTC: a time without an offset in a TIMESTAMPTZ column of CSV or JSON. A filter misses the row, and a scan
+        that was also loaded from a file without any offset is not recognized as a duplicate.
+    Cause: confirmed. `timestamp` (crates/data/datasource/src/text/values.rs) leaves the choice to Arrow's `string_to_datetime`, which gives
+        the later instant. Casts, inserts, exports and Spark give the earlier. The refusal in text/column.rs:107 is not reached.
+    Fix: parse the local time, and convert it with the function that casts use.
+    """
+    def matches(time):
+        (folder / "scans.csv").write_text(f"id,at\n1,{time}\n2,2027-10-31T12:00:00Z\n")
+        done = run(folder, f"SELECT id FROM 'scans.csv' WHERE at = TIMESTAMP '{time}'", *OSLO, "--format", "csv")
+        return done.returncode, done.stdout.split()[1:]
+
+    assert matches("2027-10-30 02:30:00") == (0, ["1"])
+    code, found = matches("2027-10-31 02:30:00")
+    expect(code in (1, 2) or found == ["1"], f"expected the row 1 or a refusal, and got exit {code} and {found}")
+
+
+@open_bug
+def a_decimal_comma_is_not_taken_for_the_delimiter(folder):
+    """Rows such as `1,5;2,5` without a header are not split at their commas, least of all with `decimal=,`.
+
+    Bug: 780
+    Class: WRONG
+    Promise: 12.12
+    Takes: plain use
+    Cause: confirmed. `is_delimited_by` (datasource/src/text/csv/delimiter.rs) takes the more frequent of two characters that
+        both explain every line, and raises no doubt. So `10,OSL|BGO` is split at its bar.
+    Fix: refuse if two delimiters fit, unless only one gives typed columns or agrees with the options.
+    """
+    t = f"{text(folder / 't.csv', '1,5;2,5' + chr(10) + '10,25;3,75' + chr(10))}#header=false&decimal=,"
+    assert value("SELECT sum(column0) FROM t", t=f"{t}&delimiter=;") == 11.75
+    got = value("SELECT sum(column0) FROM t", t=t)
+    expect(got in (11.75, REFUSED), f"expected 11.75 or a refusal, got {got}")
+
+
+@open_bug
+def one_very_long_row_does_not_make_numbers_text(folder):
+    """Numbers stay numbers, or the statement fails, if the first row is too long for the client but not for a worker.
+
+    Bug: 781
+    Class: WRONG
+    Promise: 1.1, 12.16
+    Takes: a row of about 16 MiB before a column's first value, and workers of 1 GiB
+    Cause: confirmed. `unless_too_large` (datasource/src/text/rows.rs) ends the sample at such a row, and also ends the search
+        of `check_untyped` (text/infer.rs), which takes that for the end of the file.
+    Fix: fail if the search could not reach the end, or have the workers check columns that had no values.
+    """
+    def heaviest(mib):
+        t = text(folder / f"{mib}.csv", f"photo,kg\n{'x' * (mib << 20)},9\ny,100\n")
+        return value("SELECT max(kg) FROM t", "--workers", 1, "--cores", 1, "--memory", "1GiB", t=t)
+
+    assert heaviest(4) == 100
+    got = heaviest(16)
+    expect(got in (100, REFUSED), f"expected a maximum of 100, got {got!r}")
+
+
+@open_bug
+def a_total_in_the_first_row_is_not_data(folder):
+    """A row `Total` directly below the header, where many dashboards export it, needs `totals` as it does at the end.
+
+    Bug: 782
+    Class: WRONG
+    Promise: 12.14.
+    Takes: plain use
+    Cause: confirmed. `CsvRows::is_row` (datasource/src/text/csv/mod.rs) refuses `Label::Total` only `if self.has_rows`.
+    Fix: refuse it wherever it is, unless it is the file's only row.
+    """
+    def total(name, rows):
+        return value("SELECT sum(n) FROM t", t=text(folder / name, "depot,n\n" + rows))
+    assert total("none.csv", "Oslo,10\nBergen,20\n") == 30
+    assert total("last.csv", "Oslo,10\nBergen,20\nTotal,30\n") in (30, REFUSED)
+    got = total("first.csv", "Total,30\nOslo,10\nBergen,20\n")
+    expect(got in (30, REFUSED), f"expected 30 or a refusal, got {got}")
+
+
+@open_bug
+def a_subtotal_in_the_middle_of_a_file_is_not_data(folder):
+    """A row labelled `total`, which holds the sum of the rows above it, needs the option `totals` also if rows follow it.
+
+    Bug: 782
+    Class: WRONG
+    Promise: 12.14
+    Takes: plain use. `Total` is noticed there, and `total` at the end.
+    Cause: suspected. In crates/data/datasource/src/text/csv/, weaker labels count only in the last row.
+    Fix: for every label, compare the row's numbers with the sums since the start or the last such row, within the sample.
+    """
+    text = "city,n\nOslo,10\nOslo,25\nBergen,7\n{},42\nBergen,4\n"
+    (path := folder / "t.csv").write_text(text.format("Total"))
+    assert answer("SELECT sum(n) FROM t", path) in (["46"], REFUSED)
+    path.write_text(text.format("total"))
+    found = answer("SELECT sum(n) FROM t", path)
+    expect(found in (["46"], REFUSED), f"expected the sum 46 or a refusal, got {found}")
+
+
+@open_bug
+def a_total_that_is_labelled_in_the_second_column_is_not_data(folder):
+    """A last row that is labelled `Total` after pandas' index is skipped by `totals=skip`, and is not silently added without it.
+
+    Bug: 782
+    Class: WRONG
+    Promise: 12.14, and csv-and-json.md: `totals` skips or keeps "rows labelled Total, Subtotal, Sum or similar"
+    Takes: plain use: `df.to_csv(path)` of a frame with a row of totals. Subtotals such as `North,Total,3` count twice too.
+    Cause: confirmed. `Label::of` (crates/data/datasource/src/text/csv/totals.rs) is given only a row's first field that is not empty.
+    Fix: look for the label in every text column, at least in the last row and whenever `totals` is given.
+    """
+    def total(name, content, more):
+        return filling.answer("SELECT sum(n) FROM t", f"{filling.text(folder / name, content)}{more}")
+    plain, indexed = "depot,n\nOslo,1\nAlta,2\nTotal,3\n", ",depot,n\n0,Oslo,1\n1,Alta,2\n2,Total,3\n"
+    assert [total("plain.csv", plain, more) for more in ("", "#totals=skip")] == [None, ["3"]]
+    found = [total("indexed.csv", indexed, more) for more in ("", "#totals=skip")]
+    expect(all(it in (["3"], None) for it in found), f"expected 3 or a refusal, and got {found[0]}, and {found[1]} with totals=skip")
+
+
+@open_bug
+def a_first_row_with_a_word_for_a_number_is_not_dropped_as_a_header(folder):
+    """A file without a header keeps its first row, or is refused, if that row's other fields occur again as values.
+
+    Bug: 783
+    Class: WRONG
+    Promise: 1.1, 12.12
+    Takes: plain use: a file without a header whose first row has `unknown` where the others have numbers.
+    Cause: confirmed. crates/data/datasource/src/text/csv/header.rs takes any word above numbers for a name.
+    Fix: ask for `header` if a field of the first line is also a value of its own column in the sample.
+    """
+    (path := folder / "t.csv").write_text("Oslo,4\nBergen,5\nOslo,6\nBergen,7\n")
+    assert answer("SELECT count(*) FROM t", path) in (["4"], REFUSED)
+    path.write_text("Oslo,unknown\nBergen,5\nOslo,6\nBergen,7\n")
+    found = answer("SELECT count(*) FROM t", path)
+    expect(found in (["4"], REFUSED), f"expected 4 rows or a refusal, got {found}")
+
+
+@open_bug
+def two_version_numbers_are_not_one_number(folder):
+    """A CSV column that has both 1.1 and 1.10 keeps them apart, or is refused.
+
+    Bug: 784
+    Class: WRONG
+    Promise: 12.16 ("An inferred type preserves all sampled values"), 12.12. The manual admits it, and DuckDB guesses the same.
+    Takes: plain use
+    Cause: confirmed. crates/data/datasource/src/text/verdict.rs infers DOUBLE. Partition folders already have the right rule:
+        `1.1` beside `1.10` can only be labels.
+    Fix: call a column doubtful if its sample spells one number in two ways.
+    """
+    (path := folder / "t.csv").write_text("version,n\n1.1,1\n1.9,1\n1.11,1\n")
+    assert answer("SELECT count(DISTINCT version) FROM t", path) == ["3"]
+    path.write_text("version,n\n1.1,1\n1.9,1\n1.10,1\n")
+    found = answer("SELECT count(DISTINCT version) FROM t", path)
+    expect(found in (["3"], REFUSED), f"expected 3 versions or a refusal, got {found}")
+
+
+@open_bug
+def nested_durations_of_two_units_are_comparable(folder):
+    """Ninety seconds in an array are the same in a file of milliseconds and in one of microseconds.
+
+    Bug: 785
+    Class: WRONG
+    Promise: 12.7, 1.1, and input.md: "As a duration if ... the files' units differ"
+    Takes: plain use
+    Cause: confirmed. `add_durations` (parquet/src/reader/annotations.rs) does not enter lists or maps, and
+        `set_duration_units` (datasource/src/resolve.rs) retypes `s.d`, but not the struct `s`. The integers are mixed.
+    Fix: keep annotations for every leaf by its path, and build nested types from their leaves.
+    """
+    wait = datetime.timedelta(seconds=90)
+    for unit in ("ms", "us"):
+        kind = pa.duration(unit)
+        parquet(folder / f"t/{unit}.parquet", wait=pa.array([wait], kind), waits=pa.array([[wait]], pa.list_(kind)))
+    assert value("SELECT count(DISTINCT wait) FROM t", t=folder / "t") == 1
+    got = value("SELECT count(DISTINCT w) FROM t, UNNEST(waits) AS u(w)", t=folder / "t")
+    expect(got in (1, REFUSED), f"expected 1 distinct duration, got {got}")
+
+
+@open_bug
+def a_collation_inside_an_array_is_not_ignored(folder):
+    """Strings that Spark compares without case are refused, or compared so, inside an array or a map too.
+
+    Bug: 786
+    Class: WRONG
+    Promise: 12.10. Spark 4.1 counts 2.
+    Takes: plain use
+    Cause: confirmed. `add_collations` (datasource/src/spark_schema.rs) follows only `fields`, and skips the `__COLLATIONS` of
+        a field whose type is an array or a map. Delta's schemas go through the same function.
+    Fix: walk `elementType`, `keyType` and `valueType`, and read every entry of `__COLLATIONS`.
+    """
+    def field(name, kind, key):
+        return {"name": name, "type": kind, "nullable": True, "metadata": {"__COLLATIONS": {key: "spark.UTF8_LCASE"}}}
+
+    cities = ["Oslo", "OSLO", "Bergen"]
+    array = {"type": "array", "elementType": "string", "containsNull": True}
+    schema = {"type": "struct", "fields": [field("city", "string", "city"), field("stops", array, "stops.element")]}
+    table = pa.table({"city": cities, "stops": [[city] for city in cities]})
+    t = folder / "t.parquet"
+    pq.write_table(table.replace_schema_metadata({"org.apache.spark.sql.parquet.row.metadata": json.dumps(schema)}), t)
+    assert value("SELECT count(*) FROM t", t=t) == 3
+    assert value("SELECT count(DISTINCT city) FROM t", t=t) in (2, REFUSED)
+    got = value("SELECT count(DISTINCT stop) FROM t, UNNEST(stops) AS u(stop)", t=t)
+    expect(got in (2, REFUSED), f"expected 2 cities or a refusal, got {got}")
+
+
+@open_bug
+def a_collation_in_a_file_outside_the_sample_is_not_ignored(folder):
+    """Strings that Spark compares without case are refused, or compared so, although their file is not sampled.
+
+    Bug: 787
+    Class: WRONG
+    Promise: 12.10
+    Takes: more files than `schema_files`, which is 512 in S3, of which few have the collation.
+    Cause: confirmed. Only `merge_footers` (crates/data/datasource/src/resolve.rs) looks for collations.
+    Fix: let each task check its file's Spark schema for the string columns that it reads, as it does for durations.
+    """
+    def write(n, city, **metadata):
+        services.parquet(folder / f"t/{n:02}.parquet", [{"name": "city", "type": "string", "nullable": True, "metadata": metadata}], city=city)
+
+    for n in range(20):
+        write(n, ["Bergen"])
+    write(7, ["Oslo", "OSLO"], __COLLATIONS={"city": "spark.UTF8_LCASE"})
+    assert answer("SELECT count(DISTINCT city) FROM t", f"{folder}/t") in (["2"], REFUSED)
+    found = answer("SELECT count(DISTINCT city) FROM t", f"{folder}/t#schema_files=2")
+    expect(found in (["2"], REFUSED), f"expected 2 cities or a refusal, got {found}")
+
+
+@open_bug
+def lists_in_sparks_legacy_format_are_read_as_written(folder):
+    """`collect_list` of arrays or of maps, which Spark wrote with `writeLegacyFormat`, is read as Spark and DuckDB read it.
+
+    Bug: 788
+    Class: WRONG
+    Promise: 1.1, 13.18
+    Takes: plain use, of files written for Hive or Impala
+    Cause: suspected. `decode_schema` (parquet/src/reader/schema.rs) leaves lists to `parquet_to_arrow_schema`. That gives each
+        inner element of a two-level list of three-level lists a struct of its own, so a NULL counts as a value. For a list
+        of maps it fails, and the whole file is called "corrupt or truncated", even for `count(*)`.
+    Fix: apply the format's rules for old lists before the library sees the schema, and fail only a column that is read.
+    """
+    from pyspark.sql import SparkSession
+
+    builder = SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false").config("spark.log.level", "OFF")
+    builder = builder.config("spark.driver.host", "127.0.0.1").config("spark.ui.showConsoleProgress", "false")
+    spark = builder.config("spark.local.dir", str(folder)).config("spark.sql.warehouse.dir", str(folder / "w")).getOrCreate()
+    try:
+        for legacy in ("false", "true"):
+            spark.conf.set("spark.sql.parquet.writeLegacyFormat", legacy)
+            for name, element in [("arrays", "array(id, NULL)"), ("maps", "map('k', id)")]:
+                spark.sql(f"SELECT collect_list({element}) AS x FROM range(2)").write.parquet(str(folder / name / legacy))
+    finally:
+        spark.stop()
+
+    def counts(legacy):
+        elements = "SELECT count(e) FROM t, UNNEST(x) AS u(a), UNNEST(a) AS v(e)"
+        return [value(elements, t=folder / "arrays" / legacy), value("SELECT count(*) FROM t", t=folder / "maps" / legacy)]
+
+    assert counts("false") == [2, 1]
+    got = counts("true")
+    expect(got in ([2, 1], [REFUSED, 1]), f"expected 2 elements that are not NULL, and 1 row of maps, got {got}")
+
+
+@open_bug
+def a_job_does_not_mix_two_versions_of_a_file_that_cp_p_overwrites(folder):
+    """A job reads one version of a file that is overwritten in place with the same size and time, and another mode.
+
+    Bug: 789
+    Class: WRONG
+    Promise: 12.4 ("A job never mixes two versions of a file"). 1.1 assumes it away.
+    Takes: `cp -p` of a file of the same size and modification time, and of another mode, over an input of a running job.
+    Cause: confirmed. `has_new_attributes` (crates/data/datasource/src/file_stamp.rs) takes any new mode as the whole reason for a new ctime.
+    Fix: excuse nothing. Restart the statement, also one with a request id, since its failed job has published nothing. Or let each task
+        report a digest of the bytes that it read, and read the finished splits of a touched file again before the job succeeds.
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        def total(name, mode):
+            path, new = slow_input(folder / f"{name}.csv", 1), slow_input(folder / "new.csv", 2)
+            new.chmod(mode)
+            done = beside_slow_job(cluster, path, lambda: sh(f"cp -p {new} {path}"))
+            return done.stdout.split()[-1] if done.returncode == 0 else REFUSED
+
+        wanted = (str(SLOW_ROWS), str(2 * SLOW_ROWS), REFUSED)
+        assert total("same-mode", 0o644) in wanted
+        found = total("other-mode", 0o664)
+        expect(found in wanted, f"expected one of {wanted}, got {found} with exit 0")
+
+
+@open_bug
+def a_file_that_databricks_has_removed_is_not_read(folder):
+    """A file that a `_committed_` marker lists as removed is skipped, although its folder has no file from Databricks.
+
+    Bug: 790
+    Class: WRONG
+    Promise: 12.1, 1.1
+    Takes: plain use: Databricks overwrites a partition of another writer with no rows. The markers here are made by hand.
+    Cause: confirmed. `retain_committed` (crates/data/datasource/src/listing/databricks.rs) reads markers only beside a file named `-tid-`.
+    Fix: note `_committed_` names during the listing, which sees them anyway, and read the markers of those folders.
+    """
+    def total(name, added):
+        services.parquet(folder / name / "day=1/part-0.parquet", n=[1])
+        services.parquet(folder / name / "day=2/part-0.parquet", n=[100])
+        for file in added:
+            services.parquet(folder / name / "day=2" / file, n=[0])
+        (folder / name / "day=2/_started_7").touch()
+        (folder / name / "day=2/_committed_7").write_text(json.dumps({"added": added, "removed": ["part-0.parquet"]}))
+        return answer("SELECT sum(n) FROM t", folder / name)
+
+    assert total("replaced", ["part-00000-tid-7-a-1-c000.parquet"]) == ["1"]
+    found = total("emptied", [])
+    expect(found in (["1"], REFUSED), f"expected the sum 1 or a refusal, got {found}")
+
+
+@open_bug
+def a_uuid_inside_a_struct_is_written_as_a_uuid(folder):
+    """An export of `SELECT *` keeps the Parquet type of a struct's field, as it keeps that of a column.
+
+    Bug: 791
+    Class: PROMISE
+    Promise: 11.24. Nested JSON and durations lose their types too, and a duration's unit is then gone.
+    Takes: plain use
+    Cause: confirmed. `StoredAs` (parquet/src/stored_as.rs) is kept in the metadata of a top-level field only, and
+        `tidewater_nested::canonical` drops that of the others.
+    Fix: keep the stored type of every leaf by its path.
+    """
+
+    duckdb.sql(f"COPY (SELECT uuid() AS id, {{'id': uuid()}} AS sender) TO '{folder}/t.parquet'")
+    ok(tidewater("run", "SELECT * FROM t", "--table", f"t={folder}/t.parquet", "--output", folder / "out", "--workers", 1))
+    column, field = duckdb.sql(f"SELECT typeof(id), typeof(sender.id) FROM '{folder}/out/*.parquet'").fetchall()[0]
+    assert column == "UUID"
+    expect(field == "UUID", f"expected the field to be a UUID, got {field}")
+
+
+@open_bug
+def what_table_get_writes_is_one_dataset_to_arrow(folder):
+    """pyarrow, and so pandas, can read the folder of a table that was put from a file with a category, and then grew.
+
+    Bug: 792
+    Class: PROMISE
+    Promise: 2.7, and getting-started.md: `table get` exports a table as Parquet. Polars also refuses a named time zone so.
+    Takes: plain use
+    Cause: confirmed. `have_same_written_types` (datasource/src/read_files.rs) ignores the Arrow schema in a footer. So the
+        uploaded file, with its dictionary of 8 bits, is copied out beside files that have plain strings.
+    Fix: compare the recorded schemas too, or rewrite whenever uploaded files are mixed with others.
+    """
+    def rows_read_back(name, depots, cluster):
+        ok(tidewater("table", "put", name, parquet(folder / f"{name}.parquet", depot=depots), *cluster))
+        ok(tidewater("run", f"INSERT INTO {name} SELECT 'depot ' || n FROM range(300) AS r(n)", *cluster))
+        ok(tidewater("table", "get", name, folder / name, *cluster))
+        try:
+            return len(pq.read_table(folder / name))
+        except pa.ArrowException as error:
+            return str(error)
+
+    with local_cluster(folder) as cluster:
+        assert rows_read_back("plain", pa.array(["Oslo"]), cluster) == 301
+        got = rows_read_back("category", pa.array(["Oslo"], pa.dictionary(pa.int8(), pa.string())), cluster)
+    expect(got == 301, f"expected 301 rows, got: {got}")
+
+
+@open_bug
+def a_parquet_column_of_only_nulls_is_not_exported_as_an_integer(folder):
+    """A night on which pandas wrote only None in a column does not keep the next night's text out of the folder.
+
+    Bug: 793
+    Class: REFUSAL
+    Promise: 11.24, 11.11
+    Takes: plain use. A new Delta table, `--add-columns` and `table put` also make such a column an INT, in which a later INSERT
+        stores 2.75 as 2. In the other order, the night of only None is refused.
+    Cause: confirmed. crates/data/datasource/src/schema.rs:27 turns Parquet's null type into Int32, and the export stores that.
+    Fix: keep the null type. Write it to Parquet, convert it to a destination's type, and ask for a cast where a new column needs a type.
+    """
+    import pyarrow.parquet
+
+    def nights(name, *notes):
+        for day, note in enumerate(notes):
+            pyarrow.parquet.write_table(pyarrow.table({"day": [day], "id": [1], "note": [note]}), folder / "day.parquet")
+            yield run(folder, "SELECT * FROM 'day.parquet'", "--output", name, *BY_DAY)
+
+    assert [done.returncode for done in nights("control", "wet", "dented")] == [0, 0]
+    first, second = nights("out", None, "dented")
+    expect(first.returncode == 2 or second.returncode == 0, f"expected exit 0, and got exit {second.returncode}: {last_line(second)}")
+
+
+@open_bug
+def a_table_with_only_empty_lists_can_be_changed(folder):
+    """An UPDATE works on a table from `table put` in which a column has only empty lists, as pandas and pyarrow write them.
+
+    Bug: 794
+    Class: REFUSAL
+    Promise: 7.1
+    Takes: plain use.
+    Cause: suspected. `without_null_types` (crates/data/datasource) leaves a nested null type in the stored schema. A query sees it as
+        INT, and cannot cast that back.
+    Fix: replace the null type at every depth when a table is stored or opened.
+    """
+    with database(folder) as db:
+        def update(tags):
+            changing.parquet(folder / "t.parquet", id=[1], tags=[tags])
+            ok(tidewater("table", "put", "t", folder / "t.parquet", *db.flags))
+            return db.attempt("UPDATE t SET id = 2")
+
+        ok(update(["a"]))
+        done = update([])
+        expect(db.rows("SELECT id FROM t") == ["2"], f"expected the id 2; got {said(done)}")
+
+
+@open_bug
+def a_table_that_was_put_with_only_empty_lists_can_be_changed(folder):
+    """A row can be deleted from a table whose file, as pandas and Polars write it, has a column of only empty lists.
+
+    Bug: 794
+    Class: REFUSAL
+    Promise: 7.1, 14.2. Every INSERT, UPDATE and MERGE is refused too, although DESCRIBE shows ARRAY<INT>.
+    Takes: plain use
+    Cause: confirmed. `without_null_types` (datasource/src/schema.rs) replaces the null type only at the top level, so the
+        table is stored with a type to which nothing can be cast.
+    Fix: replace it in every leaf, also for tables that are already stored.
+    """
+    def delete(name, tags, cluster):
+        ok(tidewater("table", "put", name, parquet(folder / f"{name}.parquet", id=[1, 2], tags=tags), *cluster))
+        return tidewater("run", f"DELETE FROM {name} WHERE id = 1", *cluster)
+
+    with local_cluster(folder) as cluster:
+        ok(delete("tagged", [[], ["fragile"]], cluster))
+        done = delete("untagged", [[], []], cluster)
+    expect(done.returncode == 0, f"expected exit code 0, got {done.returncode}: {done.stderr.strip()[-200:]}")
+
+
+@open_bug
+def a_json_object_can_be_read_as_a_map(folder):
+    """With the manual's `types=attributes:MAP<STRING,STRING>`, the map is one column, and any strings in it can be read.
+
+    Bug: 795
+    Class: REFUSAL
+    Promise: csv-and-json.md ("For a map, give ..."), 12.18
+    Takes: plain use
+    Cause: confirmed. `apply_stated_types` (datasource/src/resolve.rs) retypes the object, but keeps the columns and the doubts
+        that `json::sample` made for its keys. They are no longer hidden, so `SELECT *` and `table put` also gain up to 256
+        columns for each file, such as `attributes.service`. A stated STRUCT does not reach its fields either.
+    Fix: derive the columns of fields from the stated type.
+    """
+    def table(name, attributes):
+        return f"{lines(folder / name, [{'id': 1, 'attributes': attributes}])}#types=attributes:MAP<STRING,STRING>"
+
+    words, mixed = table("words.json", {"service": "air"}), table("mixed.json", {"service": "air", "kg": "1.5"})
+    assert value("SELECT attributes['service'] FROM t", t=words) == "air"
+    got = [value("SELECT attributes['service'] FROM t", t=mixed), records("SELECT * FROM t", t=words)]
+    wanted = ["air", [{"id": 1, "attributes": {"service": "air"}}]]
+    expect(got == wanted, f"expected {wanted}, got {got}")
+
+
+@open_bug
+def a_wide_struct_can_be_put(folder):
+    """`table put` stores 200 integers as the fields of one struct, as it stores them as columns.
+
+    Bug: 796
+    Class: REFUSAL
+    Promise: 13.18. The message says to give the workers more memory, which changes nothing.
+    Takes: plain use
+    Cause: confirmed. `Uploader::check` (client/src/upload.rs) gives the reader memory for each top-level column, but it needs
+        some for each leaf. snapshot.rs and output/dispatch.rs seem to count alike.
+    Fix: count leaves wherever memory is given by the column.
+    """
+    draw = random.Random(1)
+    numbers = pa.array([draw.getrandbits(60) for _ in range(12_000)])
+    columns = {f"f{n}": numbers for n in range(200)}
+    flat = parquet(folder / "flat.parquet", **columns)
+    nested = parquet(folder / "nested.parquet", s=pa.table(columns).to_struct_array())
+    with local_cluster(folder, memory="1GiB") as cluster:
+        ok(tidewater("table", "put", "flat", flat, *cluster))
+        done = tidewater("table", "put", "nested", nested, *cluster)
+    expect(done.returncode == 0, f"expected exit code 0, got {done.returncode}: {done.stderr.strip()[-190:]}")
+
+
+@open_bug
+def a_chmod_that_changes_nothing_does_not_spend_a_request_id(folder):
+    """A request whose input gets a `chmod` to the mode that it has succeeds, at the latest when it is repeated.
+
+    Bug: 797
+    Class: REFUSAL
+    Promise: docs/guide/input.md ("`chmod` and `cp -al` may run beside a job"), against 12.5 (contradiction C8)
+    Takes: plain use: a periodic `chmod -R` beside a job with a request id.
+    Cause: confirmed. `check` (crates/data/datasource/src/file_stamp.rs) fails the job, and a request id keeps a failed job.
+    Fix: let a job that failed for a touched file give up its request id, as one that lost a race does, and restart the statement.
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        def total(name, mode):
+            path = slow_input(folder / f"{name}.csv", 1)
+            beside_slow_job(cluster, path, lambda: path.chmod(mode), "--request-id", name)
+            done = tidewater("run", SLOW, "--table", f"t={path}", "--split-size", "1MiB", "--format", "csv", *cluster, "--request-id", name)
+            return done.stdout.split()[-1] if done.returncode == 0 else services.said(done)
+
+        assert total("other", 0o664) == str(SLOW_ROWS)
+        found = total("same", 0o644)
+        expect(found == str(SLOW_ROWS), f"expected the retry to give {SLOW_ROWS}, got {found}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,417 @@
+"""Commits to Delta and Iceberg tables, beside rivals and with lost replies."""
+
+import http.client
+import http.server
+import json
+import shutil
+import subprocess
+import threading
+import time
+
+import pyarrow as pa
+from fixtures import services
+from fixtures.changing import SLOW, Catalog, beside, database, expect_serial, lossy_s3, said
+from fixtures.services import answer, part, rest_catalog, rows, slow_input, tmpfs
+from harness import expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
+
+
+@open_bug
+def a_redirected_commit_is_not_taken_for_a_success(folder):
+    """An INSERT that exits with 0 is in its Iceberg table, also if the catalog's address redirects to another.
+
+    Bug: 691
+    Class: LOSS
+    Promise: 7.1, 9.1, 5.4
+    Takes: plain use of an address that answers 301 or 302, as `http://` before an ingress with TLS or an old host name does.
+        Reading works there, and every INSERT, UPDATE, DELETE and MERGE says "Committed" and changes nothing.
+    Cause: confirmed. The client of `sign_in` (crates/data/lake/src/iceberg/rest.rs) follows the redirect, which turns the POST into a
+        GET of the table. `commit` takes any 2xx for `Attempt::Committed`, without looking at the reply.
+    Fix: count a commit as made only if the reply, or else the reloaded table, has its snapshot. Follow no redirect that changes the method.
+    """
+    with database(folder) as db, Catalog(folder) as catalog:
+        class Moved(http.server.BaseHTTPRequestHandler):
+            def redirect(self):
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                self.send_response_only(301)
+                self.send_header("Location", catalog.url + self.path)
+                self.send_header("Content-Length", 0)
+                self.end_headers()
+
+            do_GET = do_POST = redirect
+
+        moved = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Moved)
+        threading.Thread(target=moved.serve_forever, daemon=True).start()
+        direct, redirected = db.having(t=catalog.table("t")), db.having(t=f"db.t#catalog=http://127.0.0.1:{moved.server_port}")
+        direct.run("CREATE TABLE t (id BIGINT); INSERT INTO t VALUES (1)")
+        assert direct.rows("SELECT * FROM t") == ["1"]
+        done = redirected.attempt("INSERT INTO t VALUES (2)", "--request-id", "night")
+        moved.shutdown()
+        found = direct.rows("SELECT * FROM t")
+        expect(done.returncode != 0 or found == ["1", "2"], f"after {said(done)}, expected the rows 1 and 2, got {found}")
+
+
+@open_bug
+def a_commit_names_its_files_where_they_were_written(folder):
+    """An UPDATE leaves its Iceberg table readable, although `write.data.path` is set while it runs.
+
+    Bug: 692
+    Class: LOSS
+    Promise: 2.11, 7.9
+    Takes: another writer that sets the property, or the table's location, at any time during the statement.
+    Cause: confirmed. `FileSwap::added` has relative paths, and `send_swap` (crates/data/lake/src/iceberg/write.rs) puts the data
+        folder of the reopened table before them. The commit removes the real files and adds ones that do not exist.
+    Fix: record the absolute path of each added file.
+    """
+    with database(folder) as db, Catalog(folder) as catalog:
+        def update_beside(name, key):
+            own = db.having(t=catalog.table(name))
+            own.run("CREATE TABLE t AS SELECT 1 AS id, 10 AS n")
+
+            def other_writer():
+                updates = [{"action": "set-properties", "updates": {key: str(folder / "elsewhere")}}]
+                catalog.post(f"namespaces/db/tables/{name}", requirements=[], updates=updates)
+                own.run("INSERT INTO t VALUES (2, 20)")
+
+            catalog.meanwhile = other_writer
+            return own.attempt("UPDATE t SET n = n + 1 WHERE id = 1"), own.attempt("SELECT * FROM t ORDER BY id", "--format", "csv")
+
+        assert update_beside("plain", "comment")[1].stdout.split()[1:] == ["1,11", "2,20"]
+        done, read = update_beside("moved", "write.data.path")
+        wanted = ["1,11" if done.returncode == 0 else "1,10", "2,20"]
+        expect(read.stdout.split()[1:] == wanted, f"the UPDATE gave {said(done)}; expected {wanted}, and reading gives {said(read)}")
+
+
+@open_bug
+def an_insert_does_not_damage_the_table_that_has_taken_its_name(folder):
+    """An INSERT fails or starts again if its Iceberg table is swapped for another by two renames.
+
+    Bug: 693
+    Class: LOSS
+    Promise: 2.11, 7.9
+    Takes: another writer that publishes a rebuilt table by renaming it, at any time during the INSERT.
+    Cause: confirmed. `rebase` (crates/data/lake/src/change.rs) compares the table's UUID only if the statement reads the table.
+        The INSERT commits to the new table, with paths under that one's folder, and no engine can read it any more.
+    Fix: treat any other UUID as `Redefined`.
+    """
+    with database(folder) as db, Catalog(folder) as catalog:
+        db = db.having(t=catalog.table("t"), rebuilt=catalog.table("rebuilt"))
+        db.run("CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE rebuilt AS SELECT 5 AS id; INSERT INTO t VALUES (2)")
+        assert db.rows("SELECT * FROM t") == ["1", "2"]
+
+        def swap():
+            for old, new in ("t", "retired"), ("rebuilt", "t"):
+                catalog.post("tables/rename", source={"namespace": ["db"], "name": old}, destination={"namespace": ["db"], "name": new})
+
+        catalog.meanwhile = swap
+        done = db.attempt("INSERT INTO t VALUES (7)")
+        read, wanted = db.attempt("SELECT * FROM t ORDER BY id", "--format", "csv"), ["5", "7"] if done.returncode == 0 else ["5"]
+        expect(read.stdout.split()[1:] == wanted, f"the INSERT gave {said(done)}; expected {wanted}, and reading gives {said(read)}")
+
+
+@open_bug
+def a_change_whose_pattern_comes_from_a_subquery_notices_a_rival(folder):
+    """A lake change that planning needs a subquery's value for still restarts if the rows that it read have changed.
+
+    Bug: 694
+    Class: LOSS
+    Promise: 2.11, 7.8
+    Takes: plain use, by two clients at once. A LIMIT or a regular expression comes from a table of settings. Such an UPDATE also
+        undoes Spark's confirmed DELETE.
+    Cause: confirmed. `PendingChange::start` (crates/programs/client/src/planner/change.rs) records the reads of the plan in which
+        NULL stands in for the subqueries. That filter prunes every file, so `is_valid_on` finds no conflict. Two such
+        UPDATEs do not restart either: the later one fails with "no longer has a file that this statement has rewritten".
+    Fix: record the reads of the plans that are run.
+    """
+    fill = "CREATE TABLE t PARTITIONED BY (depot) AS SELECT 'HUB-1' AS depot, 10 AS n"
+    number = "INSERT INTO t SELECT 'HUB-1', max(n) + 1 FROM t WHERE regexp_like(depot, {})"
+    serial = [[f"HUB-1,{n}" for n in range(10, 11 + runs)] for runs in range(3)]
+    with database(folder) as db, Catalog(folder) as catalog:
+        db.run("CREATE TABLE settings AS SELECT '^HUB' AS pattern")
+        holds, message = expect_serial(catalog, db.having(t=catalog.table("a")), fill, number.format("'^HUB'"), serial)
+        assert holds, message
+        expect(*expect_serial(catalog, db.having(t=catalog.table("b")), fill, number.format("(SELECT pattern FROM settings)"), serial))
+
+
+@open_bug
+def a_change_that_reads_the_main_branch_of_its_table_notices_a_rival(folder):
+    """Two names of one Iceberg table with the same catalog address count as one table, also if one says `snapshot=main`.
+
+    Bug: 695
+    Class: WRONG
+    Promise: 7.9, 2.11
+    Takes: two clients at once, and a second name whose options differ in any way but `format`.
+    Cause: confirmed. `is_same_lake_table` (crates/programs/client/src/fingerprint.rs) compares options as text, so the commit does
+        not check what was read under the second name. Two INSERT OVERWRITEs then take the same next number.
+    Fix: compare the tables' UUIDs.
+    """
+    with database(folder) as db, Catalog(folder) as catalog:
+        def highest(name, suffix):
+            own = db.having(t=catalog.table(name), source=catalog.table(name) + suffix)
+            own.run("CREATE TABLE t PARTITIONED BY (slot) AS SELECT * FROM (VALUES (1, 10), (2, 10)) v(slot, n)")
+            step, outcomes = "INSERT OVERWRITE t PARTITION (slot = {}) SELECT max(n) + 1 FROM source", []
+            catalog.meanwhile = lambda: outcomes.append(own.attempt(step.format(2)).returncode)
+            outcomes.append(own.attempt(step.format(1)).returncode)
+            return [str(10 + outcomes.count(0))], own.rows("SELECT max(n) FROM t")
+
+        assert highest("a", "") == (["12"], ["12"])
+        wanted, found = highest("b", "&snapshot=main")
+        expect(found == wanted, f"after the confirmed increments, expected {wanted}, got {found}")
+
+
+@open_bug
+def a_merge_that_reads_its_iceberg_table_by_another_address_loses_no_update(folder):
+    """Two confirmed increments both count, although each reads its table through an address with a trailing slash.
+
+    Bug: 695
+    Class: LOSS
+    Promise: 2.11
+    Takes: two clients at once, and a second name for the target: the catalog's URL with `/` at its end, or `localhost` for 127.0.0.1.
+    Cause: confirmed. `is_same_lake_table` (crates/programs/client/src/fingerprint.rs) compares options as text, so the commit does not
+        check what was read under the second name.
+    Fix: identify a lake table by the UUID in its metadata (Delta: its id and the log's inode or URL), after it has been opened.
+    """
+    with local_cluster(folder) as cluster, rest_catalog(folder) as catalog:
+        def increment_twice(name, address, moment):
+            """The rival runs just before this one of the statement's requests for the table."""
+            flags = [*cluster, "--table", f"t=db.{name}#catalog={catalog.url}", "--table", f"same=db.{name}#catalog={address}"]
+            ok(tidewater("run", "CREATE TABLE t (id BIGINT, n BIGINT); INSERT INTO t VALUES (1, 0)", *flags[:-2]))
+            words = ["run", "MERGE INTO t USING same ON t.id = same.id WHEN MATCHED THEN UPDATE SET n = same.n + 1", *flags]
+            runs, loads = [], iter(range(1000))
+            catalog.once(lambda method, path, _: "/tables/" in path and next(loads) == moment, lambda: runs.append(tidewater(*words)))
+            runs.append(tidewater(*words))
+            catalog.before = lambda *_: None
+            return [str(sum(done.returncode == 0 for done in runs))], rows("SELECT n FROM t", *flags[:-2])
+
+        def losses(name, address):
+            counts = [increment_twice(f"{name}{moment}", address, moment) for moment in range(4)]
+            return [f"through {address}, {confirmed[0]} increments were confirmed, and the counter is {found[0]}"
+                    for confirmed, found in counts if confirmed != found][:1]
+
+        assert not losses("alike", catalog.url)
+        lost = losses("slash", f"{catalog.url}/") + losses("host", catalog.url.replace("127.0.0.1", "localhost"))
+        expect(not lost, "; ".join(lost))
+
+
+@open_bug
+def an_insert_that_reads_its_delta_table_through_a_bind_mount_adds_a_key_once(folder):
+    """Two inserts of a missing key add it once, although they look for it through a second mount of the table.
+
+    Bug: 695
+    Class: WRONG
+    Promise: 2.11. The manual excepts only Iceberg's addresses.
+    Takes: two clients at once, and one folder that is mounted at two paths, as a container's volumes often are.
+    Cause: confirmed. `is_same_lake_table` (crates/programs/client/src/fingerprint.rs) resolves only symbolic links.
+    Fix: as for Iceberg: compare the tables' ids, and the device and inode of `_delta_log`.
+    """
+    from deltalake import write_deltalake
+
+    def race(folder, second):
+        write_deltalake(lake := part(folder, "lake"), pa.table({"id": [1]}))
+        (folder / "link").symlink_to(lake)
+        sh(f"mount --bind {lake} {part(folder, 'mount')}")
+        try:
+            words = ["run", "INSERT INTO t SELECT 2 WHERE 2 NOT IN (SELECT id FROM same)",
+                     "--table", f"t={lake}", "--table", f"same={folder / second}", *cluster]
+            calls, trace = "link,linkat,renameat2", folder / "trace"
+            stall = ["strace", "-f", "-o", trace, "-P", lake / f"_delta_log/{1:020}.json", "-e", f"trace={calls}",
+                     "-e", f"inject={calls}:delay_enter=8s:when=1", options.binary]
+            with subprocess.Popen(list(map(str, [*stall, *words])), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as slow:
+                wait(lambda: slow.poll() is not None or trace.exists() and ".json" in trace.read_text(), "the commit")
+                codes = [tidewater(*words).returncode, slow.wait()]
+            return codes, answer("SELECT id FROM t", lake, cluster)
+        finally:
+            sh(f"umount -l {folder}/mount")
+
+    with local_cluster(folder) as cluster:
+        assert race(part(folder, "linked"), "link") == ([0, 0], ["1", "2"])
+        codes, found = race(part(folder, "mounted"), "mount")
+        wanted = ["1", "2"] if 0 in codes else ["1"]
+        expect(found == wanted, f"after the exit codes {codes}, expected the keys {wanted}, got {found}")
+
+
+@open_bug
+def an_iceberg_insert_whose_reply_is_lost_applies_once(folder):
+    """One run of an INSERT adds its row once, although its commit gets a 504 and its snapshot expires before it looks again.
+
+    Bug: 696
+    Class: LOSS
+    Promise: 2.11, 7.1, B2
+    Takes: a lost reply, no request id, and meanwhile another commit and an `expire_snapshots` that keeps only the last snapshot.
+    Cause: confirmed. `commit` (crates/data/lake/src/change.rs) sends the swap again after `Attempt::Unanswered`, since the id was only
+        in the snapshot. The table then lists the file twice, and Tidewater refuses to read it.
+    Fix: send again only if the history since the first try is complete. Otherwise the outcome is unknown.
+    """
+    with database(folder) as db, Catalog(folder) as catalog:
+        def rows_after(name, expires):
+            own = db.having(t=catalog.table(name))
+            own.run("CREATE TABLE t AS SELECT 1 AS id")
+
+            def lose_reply(method, path, body):
+                answer = catalog.send(method, path, body)
+                if b'"updates"' not in body:
+                    return answer
+                catalog.answer = catalog.send
+                own.run("INSERT INTO t VALUES (3)")
+                table = json.loads(catalog.send("GET", path, b"")[1])["metadata"]
+                for old in {it["snapshot-id"] for it in table["snapshots"] if expires} - {table["current-snapshot-id"]}:
+                    catalog.post(f"namespaces/db/tables/{name}", requirements=[], updates=[{"action": "remove-snapshots", "snapshot-ids": [old]}])
+                return 504, b""
+
+            catalog.answer = lose_reply
+            return own.attempt("INSERT INTO t VALUES (2)"), own.attempt("SELECT * FROM t ORDER BY id", "--format", "csv")
+
+        assert rows_after("a", False)[1].stdout.split()[1:] == ["1", "2", "3"]
+        done, read = rows_after("b", True)
+        expect(read.stdout.split()[1:] == ["1", "2", "3"], f"the INSERT gave {said(done)}; expected 1, 2, 3, and reading gives {said(read)}")
+
+
+@open_bug
+def an_update_whose_reply_is_lost_applies_once(folder):
+    """One run of an UPDATE applies once, although S3's reply to its commit is lost and the Delta table soon forgets ids.
+
+    Bug: 699
+    Class: WRONG
+    Promise: 2.11, 7.1, B2
+    Takes: a lost reply, and a `delta.setTransactionRetentionDuration` that is shorter than the wait for it, or than a pause.
+    Cause: confirmed. The repeated put finds its own commit and counts as a lost race. `rebase` (crates/data/lake/src/change.rs)
+        no longer sees the id, and `commit` (crates/programs/client/src/output/lake.rs) returns a conflict, on which the statement restarts.
+    Fix: after a sent commit, read the version that it was sent for. Restart only if that is another writer's.
+    """
+    import deltalake
+    import pyarrow
+
+    with lossy_s3(folder) as loses_reply, database(folder) as db:
+        def increment(name, retention):
+            deltalake.write_deltalake(folder / "s3/lake" / name, pyarrow.table({"n": [10]}),
+                                      configuration={"delta.setTransactionRetentionDuration": f"interval {retention}"})
+            own = db.having(t=f"s3://lake/{name}")
+            loses_reply.set()
+            return own.attempt("UPDATE t SET n = n + 1"), own.rows("SELECT * FROM t")
+
+        assert increment("a", "1 days")[1] == ["11"]
+        done, found = increment("b", "2 seconds")
+        expect(found == ["11"] or done.returncode == 2 and found == ["10"], f"after {said(done)}, expected 10 + 1, got {found}")
+
+
+@open_bug
+def two_loads_of_the_missing_partitions_add_them_once(folder):
+    """Two INSERTs that each add the days that `partitions(t)` lacks leave a lake table as if one ran after the other.
+
+    Bug: 702
+    Class: WRONG
+    Promise: 2.11, 7.8, 14.3
+    Takes: plain use, by two clients at once.
+    Cause: confirmed. `partitions(t)` becomes a list of values, so `PendingChange::start`
+        (crates/programs/client/src/planner/change.rs) finds no read, and the INSERT commits as a blind append.
+    Fix: decide from the syntax whether a statement reads its table, as for a cluster table, and count this as a read of all files.
+    """
+    fill = "CREATE TABLE t PARTITIONED BY (day) AS SELECT 1 AS day, 10 AS n"
+    load = "INSERT INTO t SELECT * FROM (VALUES (1, 10), (2, 20)) v(day, n) WHERE day NOT IN (SELECT day FROM {})"
+    serial = [["1,10"], ["1,10", "2,20"], ["1,10", "2,20"]]
+    with database(folder) as db, Catalog(folder) as catalog:
+        holds, message = expect_serial(catalog, db.having(t=catalog.table("a")), fill, load.format("t"), serial)
+        assert holds, message
+        expect(*expect_serial(catalog, db.having(t=catalog.table("b")), fill, load.format("partitions(t)"), serial))
+
+
+@open_bug
+def a_delete_notices_an_export_that_copied_its_rows(folder):
+    """A DELETE, and an `--output` that appends rows computed from the same Delta table, end as if one ran after the other.
+
+    Bug: 704
+    Class: WRONG
+    Promise: 2.11
+    Takes: plain use, by two clients at once. In either order the customer is gone, and here a copy of the row stays.
+    Cause: confirmed. `try_commit` (crates/data/lake/src/delta/write.rs) logs every appending export as `isBlindAppend`, even one that
+        read the table. So a change commits over it. The same query as an INSERT makes the DELETE restart.
+    Fix: commit an export as a `FileSwap`, with `reads_table`.
+    """
+    copy = "SELECT day + 1 AS day, customer FROM t"
+    with database(folder) as db:
+        def left_beside(name, *rival):
+            own = db.having(t=f"{name}#format=delta")
+            own.run("CREATE TABLE t AS SELECT 1 AS day, 7 AS customer")
+            ok(beside(own, f"DELETE FROM t WHERE customer = 7 AND {SLOW} > 0", lambda: own.attempt(*rival)))
+            return own.rows("SELECT * FROM t")
+
+        assert left_beside("a", f"INSERT INTO t {copy}") == []
+        left = left_beside("b", copy, "--output", "b")
+        expect(left == [], f"expected no row of customer 7, got {left}")
+
+
+@open_bug
+def a_disk_that_fills_before_a_delta_commit_is_not_an_unknown_outcome(folder):
+    """A change whose commit file could not even be written says that it failed, and does not exit with 4.
+
+    Bug: 725
+    Class: MISREPORT (mild: the code is true, but a client without a request id cannot settle it)
+    Promise: 9.1, 4.6 ("a clear failure")
+    Takes: an ordinary fault: the table's disk has room for the data file and none for the commit.
+    Cause: suspected. `LakeWriter::commit` (crates/data/lake/src/) counts a commit as sent before it writes the temporary file that it then links.
+    Fix: count a local commit as sent only from the link on.
+    """
+    with tmpfs(folder / "disk", "1m") as disk, local_cluster(folder, workers=1) as cluster:
+        flags = ("--table", f"t={disk}/t#format=delta", *cluster)
+        ok(tidewater("run", "CREATE TABLE t (k BIGINT); INSERT INTO t VALUES (0)", *flags))
+        for pages in range(6):
+            (disk / "filler").unlink(missing_ok=True)
+            (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 4096 * pages))
+            done = tidewater("run", "INSERT INTO t VALUES (1)", *flags)
+            if done.returncode == 0:
+                break
+            assert rows("SELECT * FROM t", *flags) == ["0"]
+            expect(done.returncode in (1, 3), f"nothing was committed, so expected exit 1 or 3, got {services.said(done)}")
+
+
+@open_bug
+def a_lake_change_is_not_starved_by_quicker_ones(folder):
+    """A slow UPDATE of a Delta table commits although another client of the same cluster keeps making quick ones.
+
+    Bug: 731
+    Class: PROMISE
+    Promise: 4.1. 7.8 lets it fail after 200 restarts.
+    Takes: plain use: two clients. A cluster table, which is the control, takes turns.
+    Cause: confirmed. For a lake table, `wait_for_rivals` (crates/programs/client/src/statement/changes.rs) only pauses at random.
+    Fix: take the leader's turn for a lake table too, under the table's UUID, after a first conflict.
+    """
+    slow = f"UPDATE c SET n = n + ({services.SLOW.replace('700', '300')}) WHERE id = 1"
+    with local_cluster(folder) as cluster:
+        def update(seconds, *flags):
+            flags = (*flags, *cluster)
+            ok(tidewater("run", "CREATE TABLE c (id BIGINT, n BIGINT); INSERT INTO c VALUES (1, 0), (2, 0)", *flags))
+            outcome, began = [], time.monotonic()
+            words = ("run", slow, "--table", f"t={folder}/t.csv", *flags)
+            (client := threading.Thread(target=lambda: outcome.append(tidewater(*words, timeout=seconds)))).start()
+            while client.is_alive():
+                tidewater("run", "UPDATE c SET n = n + 1 WHERE id = 2", *flags)
+            return outcome[0].returncode, time.monotonic() - began
+
+        slow_input(folder / "t.csv", 1)
+        code, usual = update(120)
+        assert code == 0
+        code, seconds = update(max(40, 6 * usual), "--table", f"c={folder}/lake#format=delta")
+        expect(code == 0, f"a cluster table is updated in {usual:.0f} s, and the Delta table was not after {seconds:.0f} s")
+
+
+@open_bug
+def two_clients_can_create_one_iceberg_table_if_it_does_not_exist(folder):
+    """`CREATE TABLE IF NOT EXISTS` succeeds in Iceberg, whenever another client creates the table.
+
+    Bug: 732
+    Class: REFUSAL
+    Promise: 7.13, 2.11
+    Takes: plain use, by two clients at once.
+    Cause: confirmed. `stage` (crates/data/lake/src/iceberg/rest.rs) makes a fault of the catalog's 409. Only the commit's 409 counts
+        as a lost race.
+    Fix: open the table again after that answer.
+    """
+    create = "CREATE TABLE IF NOT EXISTS t (id BIGINT)"
+    with database(folder) as db, Catalog(folder) as catalog:
+        assert [it.returncode for it in catalog.race(db.having(t=catalog.table("a")), create)] == [0, 0]
+        catalog.awaited = b'"stage-create"'
+        done, _ = catalog.race(db.having(t=catalog.table("b")), create)
+        expect(done.returncode == 0, f"expected exit 0; got {said(done)}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,799 @@
+"""Delta and Iceberg tables that Tidewater shares with Spark, deltalake and PyIceberg."""
+
+import json
+import os
+import time
+import uuid
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from fixtures import computing, filling, retrying
+from fixtures.retrying import last_line
+from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, said, spark
+from fixtures.sharing import file_of_ids, is_refused, rest_catalog, rows, run, spark_session
+from harness import expect, local_cluster, main, ok, open_bug, tidewater
+
+
+@open_bug
+def spark_can_read_an_imported_iceberg_table_after_a_change(folder):
+    """Spark can still read and change a table of version 2 that `add_files`, `migrate` or `snapshot` has filled, after Tidewater has changed it.
+
+    Bug: 733
+    Class: LOSS (Spark can no longer read, change or compact the table, until it is rolled back)
+    Promise: 7.1, 7.15, 2.11
+    Takes: plain use: any DELETE, UPDATE, MERGE or OPTIMIZE that keeps some imported files. Up to Iceberg 1.10, those procedures append a
+        manifest of version 1 to a table of version 2. The case makes the same calls, and the real `add_files` of 1.10.0 gives the same result.
+    Cause: confirmed. `without_files` (crates/data/lake/src/iceberg/manifest_file.rs) keeps the old Avro schema, which has no sequence numbers,
+        and `Record::set` silently skips them. The entries become EXISTING, which inherit none, in a manifest whose own number is not 0
+        (`remove_from`, new_snapshot.rs).
+    Fix: always write a rewritten manifest as version 2, with every inherited number spelled out, and fail if a field cannot be set.
+    """
+    files = [file_of_ids(folder / "a.parquet", 1, 2), file_of_ids(folder / "b.parquet", 3)]
+    with rest_catalog(folder) as (url, _), spark_session(folder, url) as spark:
+
+        def after_delete(name, manifest_version, by_spark=False):
+            spark(f"CREATE TABLE rest.db.{name} (id BIGINT) USING iceberg")
+            spark(["append_manifest", f"rest.db.{name}", manifest_version, files])
+            if by_spark:
+                spark(f"DELETE FROM rest.db.{name} WHERE id = 1")
+            elif is_refused(run(f"db.{name}#catalog={url}", "DELETE FROM t WHERE id = 1")) and manifest_version == 1:
+                spark(f"DELETE FROM rest.db.{name} WHERE id = 1")
+            return spark(f"SELECT * FROM rest.db.{name}", may_fail=True)
+
+        assert after_delete("newer", 2) == after_delete("theirs", 1, by_spark=True) == [[2], [3]]
+        found = after_delete("ours", 1)
+    expect(found == [[2], [3]], f"after Tidewater's DELETE, expected [[2], [3]], and Spark's SELECT {found}")
+
+
+@open_bug
+def an_equality_delete_spares_rows_that_were_imported_later(folder):
+    """An Iceberg equality delete does not apply to rows that `add_files` has imported after it, and OPTIMIZE keeps them.
+
+    Bug: 734
+    Class: LOSS (a query misses the rows, and OPTIMIZE or any other rewrite then drops them for every engine)
+    Promise: 8.4, 7.5, 1.1
+    Takes: plain use: equality deletes, as Flink's upserts write, and a later import by `add_files` of Iceberg 1.10 or older, which appends a
+        manifest of version 1. The case makes the same calls.
+    Cause: confirmed. `live_entries` (crates/data/lake/src/iceberg/manifest_file.rs) gives the number 0 to every entry of such a manifest.
+        Java and PyIceberg let an ADDED entry inherit the number from the manifest list, which is 0 only if the table was of version 1 then.
+    Fix: always inherit a missing number from the manifest list.
+    """
+    with rest_catalog(folder) as (url, _), spark_session(folder, url) as spark:
+
+        def read_and_optimized(version):
+            name, path = f"rest.db.t{version}", f"db.t{version}#catalog={url}"
+            spark(f"CREATE TABLE {name} USING iceberg AS SELECT * FROM range(1, 3)")
+            spark(["add_equality_deletes", name, *file_of_ids(folder / "deleted.parquet", 1)])
+            spark(["append_manifest", name, version, [file_of_ids(folder / "imported.parquet", 1, 3)]])
+            assert spark(f"SELECT * FROM {name}") == [[1], [2], [3]]
+            read = rows(path)
+            assert not is_refused(run(path, "OPTIMIZE t")) or version == 1
+            return read, spark(f"SELECT * FROM {name}")
+
+        wanted = ["1", "2", "3"], [[1], [2], [3]]
+        assert read_and_optimized(2) == wanted
+        found = read_and_optimized(1)
+    expect(found == wanted, f"Spark read {wanted[1]}. Tidewater reads {found[0]}, and after its OPTIMIZE Spark reads {found[1]}")
+
+
+@open_bug
+def optimize_keeps_the_times_of_partitions_without_an_offset(folder):
+    """OPTIMIZE, DELETE, UPDATE and MERGE do not move the timestamps of the rows that they only copy.
+
+    Bug: 735
+    Class: LOSS
+    Promise: 7.5 ("the rows stay the same"), 2.11
+    Takes: plain use, with default flags: a Delta table partitioned by a TIMESTAMP, written by a Spark outside UTC without offsets, as
+        Delta did before 3.3. The setting below selects that form.
+    Cause: confirmed. In UTC, the default, `list_files` (crates/data/lake/src/delta/read.rs) takes the writer's local time for UTC, and
+        `partition_values` (delta/add_actions.rs) then logs that guess with a Z. Its writer now reads another instant, for good.
+        `check_local_times` (delta/write.rs) guards only exports outside UTC.
+    Fix: refuse to copy rows whose partition value is in an unknown zone, in any session, or log the value as it was spelled.
+    """
+    with spark_session(folder, **{"spark.sql.session.timeZone": "America/Chicago"}) as spark:
+
+        def after_optimize(has_offsets):
+            table = folder / f"offsets-{has_offsets}"
+            spark(f"SET spark.databricks.delta.write.utcTimestampPartitionValues = {has_offsets}")
+            spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (at) AS SELECT id, TIMESTAMP '2027-01-01 03:00:00' AS at FROM range(0, 2, 1, 2)")
+            assert spark(f"SELECT id, string(at) FROM delta.`{table}`") == wanted
+            assert not is_refused(run(table, "OPTIMIZE t")) or has_offsets == "false"
+            return spark(f"SELECT id, string(at) FROM delta.`{table}`")
+
+        wanted = [[0, "2027-01-01 03:00:00"], [1, "2027-01-01 03:00:00"]]
+        assert after_optimize("true") == wanted
+        found = after_optimize("false")
+    expect(found == wanted, f"Spark read {wanted} before Tidewater's OPTIMIZE, and reads {found} after it")
+
+
+@open_bug
+def a_checkpoint_keeps_the_removed_files_of_the_retention_period(folder):
+    """After a commit by Tidewater, a plain VACUUM still spares the versions within the table's `delta.deletedFileRetentionDuration`.
+
+    Bug: 736
+    Class: LOSS
+    Promise: 11.23 (checkpoints; "deletes no replaced Delta file"), 8.2
+    Takes: plain use: a retention that is spelled '30 days', as Spark allows, and a file that was removed over 7 days ago. The case
+        backdates Spark's removal by ten days instead of waiting.
+    Cause: confirmed. `write_checkpoint_if_due` (crates/data/lake/src/delta/checkpoint.rs) lets the kernel expire `remove` actions. The kernel
+        parses only 'interval N unit' in lower case, and silently takes anything else for the default of 7 days. VACUUM then finds no
+        record of the file, and deletes it. `check_settings` covers other settings of this kind, but not this one.
+    Fix: write no checkpoint while a `delta.` setting that it depends on is not understood in full, or parse those as Spark does.
+    """
+    day = 86_400
+    with spark_session(folder) as spark:
+
+        def first_version_after_vacuum(name, retention):
+            table = folder / name
+            settings = f"'delta.deletedFileRetentionDuration' = '{retention}', 'delta.checkpointInterval' = '4'"
+            spark(f"CREATE TABLE delta.`{table}` USING delta TBLPROPERTIES ({settings}) AS SELECT 1 AS id")
+            spark(f"INSERT OVERWRITE delta.`{table}` VALUES (2)")
+            commit = table / f"_delta_log/{1:020}.json"
+            actions = list(map(json.loads, commit.read_text().splitlines()))
+            [removal] = [action["remove"] for action in actions if "remove" in action]
+            removal["deletionTimestamp"] -= 10 * day * 1000
+            os.utime(table / removal["path"], (time.time() - 60 * day,) * 2)
+            commit.write_text("".join(json.dumps(action) + "\n" for action in actions))
+            for checksum in commit.parent.glob("*.crc"):
+                checksum.unlink()
+            spark(f"VACUUM delta.`{table}`")
+            assert rows(f"{table}#version=0") == ["1"]
+            assert not is_refused(run(table, "INSERT INTO t VALUES (3)")) or name == "short"
+            spark(f"VACUUM delta.`{table}`")
+            return spark(f"SELECT * FROM delta.`{table}` VERSION AS OF 0", may_fail=True)
+
+        assert first_version_after_vacuum("long", "interval 30 days") == [[1]]
+        found = first_version_after_vacuum("short", "30 days")
+    expect(found == [[1]], f"the version of ten days ago, in a table that keeps 30 days: expected [[1]], and Spark {found}")
+
+
+@open_bug
+def vacuum_spares_a_delta_table_of_the_previous_release_that_this_one_has_changed(folder):
+    """After 0.3 has written to a Delta table of 0.2 without a warning, Spark's VACUUM deletes none of its live files.
+
+    Bug: 737
+    Class: LOSS
+    Promise: 27.1, 11.23 (the manual says to run VACUUM in Spark)
+    Takes: plain use: a partition value such as Tromsø that 0.2 wrote, nightly appends by 0.3, and a VACUUM.
+    Cause: confirmed. 0.2 escaped more of a path than Spark does, and VACUUM compares them as text. 0.3 (crates/data/lake/src/delta/) spells
+        only its own files rightly, and neither repairs nor mentions the old entries, although each statement reads them.
+    Fix: with the next commit, remove and add such entries with `dataChange: false`, under a new name for the file. At least warn.
+    """
+    (source := folder / "t.csv").write_text("city,n\nTromsø,1\nOslo,2\n")
+    write = ("run", "SELECT city, sum(n) AS n FROM t GROUP BY city", "--table", f"t={source}", "--output-format", "delta", "--partition-by", "city")
+    ok(tidewater(*write, "--output", folder / "new", *ONE_WORKER))
+    ok(old_release(*write, "--output", folder / "old", *ONE_WORKER))
+    source.write_text("city,n\nBergen,4\n")
+    appends = {name: tidewater(*write, "--output", folder / name, *ONE_WORKER) for name in ("new", "old")}
+    spark(folder, *(f"VACUUM delta.`{folder / name}` RETAIN 0 HOURS" for name in appends))
+    assert answer("SELECT sum(n) FROM t", folder / "new") == ["7"]
+    found = answer("SELECT sum(n) FROM t", folder / "old")
+    expect(found == ["7"] or "VACUUM" in appends["old"].stderr, f"the append gave no warning. After VACUUM, expected the sum 7, and the query was {found}")
+
+
+@open_bug
+def deltalake_can_change_a_partition_with_a_non_ascii_value(folder):
+    """After `deltalake` deletes, overwrites or compacts rows that Tidewater wrote, no row comes back or counts twice.
+
+    Bug: 738
+    Class: WRONG
+    Promise: 2.11 and 11.23 (other engines go on changing the table), 1.1
+    Takes: plain use: a partition value such as Tromsø, and then any change by `deltalake`. New in 0.3: a table of 0.2.1 passes.
+        Spark's own files suffer the same, so `deltalake` shares the blame.
+    Cause: confirmed. The value is in the folder's name (`folder_name`, crates/data/export/src/partition.rs), and `uri_reference`
+        (crates/data/lake/src/delta/add_actions.rs) leaves its letters unescaped in `add.path`, to suit Spark's VACUUM. The protocol asks
+        for RFC 2396, so `deltalake` spells its `remove` with %C3%B8. No reader pairs the two, and the old file stays live beside the new one.
+    Fix: no spelling suits both engines, so keep values out of a lake table's paths, or reduce them to [A-Za-z0-9._-]. The log has the values.
+    """
+    from deltalake import DeltaTable, write_deltalake
+
+    def after_delete(table):
+        assert DeltaTable(table).delete("id = 1")["num_deleted_rows"] == 1
+        return rows(table, "SELECT id FROM t")
+
+    def written_by_tidewater(name, city):
+        ok(run(f"{folder / name}#format=delta", f"CREATE TABLE t PARTITIONED BY (city) AS SELECT * FROM (VALUES (1, '{city}'), (2, '{city}')) v(id, city)"))
+        return folder / name
+
+    write_deltalake(folder / "own", pa.table({"id": [1, 2], "city": ["Tromsø"] * 2}), partition_by=["city"])
+    assert after_delete(folder / "own") == ["2"]
+    assert after_delete(written_by_tidewater("ascii", "Oslo")) == ["2"]
+    found = after_delete(written_by_tidewater("wide", "Tromsø"))
+    expect(found == ["2"], f"after deltalake has deleted id 1 of the ids 1 and 2, expected ['2'], and the table has {found}")
+
+
+@open_bug
+def a_renamed_iceberg_column_does_not_get_a_dropped_ones_values(folder):
+    """In an imported Iceberg file, a column that was renamed to a dropped column's name keeps its own values, as in Spark and PyIceberg.
+
+    Bug: 739
+    Class: WRONG (and LOSS after any rewrite)
+    Promise: 8.4, 1.1
+    Takes: plain use: `add_files`, and then the usual migration: drop `kg`, and rename `kg_new` to `kg`.
+    Cause: confirmed. The name mapping then has both names for the field, and the file has both columns. `find_file_column`
+        (crates/data/parquet/src/reader/projection.rs) silently takes the first name of the mapping, whose order is that of a hash set.
+        Java and PyIceberg take the last column of the file.
+    Fix: refuse a file in which several columns map to one field, or choose as they do.
+    """
+    names = ["kg", "price", "depot", "route"]
+    pq.write_table(pa.table({name: [-1] for name in names} | {f"{name}_new": [7] for name in names}), file := folder / "a.parquet")
+    with rest_catalog(folder) as (url, catalog), spark_session(folder, url) as spark:
+
+        def after_renaming(table, suffix):
+            catalog.create_table(table, pq.read_schema(file)).add_files([str(file)])
+            for name in names:
+                spark(f"ALTER TABLE rest.{table} DROP COLUMN {name}")
+                spark(f"ALTER TABLE rest.{table} RENAME COLUMN {name}_new TO {name}{suffix}")
+            [in_python] = catalog.load_table(table).scan().to_arrow().to_pylist()
+            assert spark(f"SELECT * FROM rest.{table}") == [list(in_python.values())] == [[7] * 4]
+            return run(f"{table}#catalog={url}", "SELECT * FROM t", "--format", "csv")
+
+        assert ok(after_renaming("db.other_names", "_2")).stdout.split()[1:] == ["7,7,7,7"]
+        done = after_renaming("db.same_names", "")
+    found = done.stdout.split()[1:]
+    expect(is_refused(done) or found == ["7,7,7,7"], f"Spark and PyIceberg read 7,7,7,7, and Tidewater {found}")
+
+
+@open_bug
+def an_added_iceberg_column_is_read_from_files_imported_later(folder):
+    """A column that ALTER TABLE has added has its values in Parquet files that are imported afterwards.
+
+    Bug: 740
+    Class: WRONG
+    Promise: 8.4 and 1.1, and ALTER TABLE in guide/changes.md
+    Takes: plain use: an Iceberg table that is fed by `add_files`. A later DELETE or OPTIMIZE makes the NULLs permanent.
+    Cause: confirmed. `send_swap` (crates/data/lake/src/iceberg/write.rs) adds the schema, and leaves the property
+        `schema.name-mapping.default` without the new column. Java and PyIceberg extend it in the same commit, and `add_files` never does.
+        Tidewater and Spark then read NULL, and PyIceberg cannot read the table.
+    Fix: if the table has a name mapping, add the new fields, nested ones too, with `set-properties` in the same commit.
+    """
+    from pyiceberg.types import StringType
+
+    pq.write_table(pa.table({"id": [1]}), folder / "monday.parquet")
+    pq.write_table(pa.table({"id": [2], "depot": ["Oslo"]}), folder / "tuesday.parquet")
+    with rest_catalog(folder) as (url, catalog):
+        for name in ["theirs", "ours"]:
+            catalog.create_table(f"db.{name}", pa.schema([("id", pa.int64())])).add_files([str(folder / "monday.parquet")])
+
+        def after_import(name):
+            catalog.load_table(f"db.{name}").add_files([str(folder / "tuesday.parquet")])
+            return rows(f"db.{name}#catalog={url}")
+
+        catalog.load_table("db.theirs").update_schema().add_column("depot", StringType()).commit()
+        assert after_import("theirs") == ["1,", "2,Oslo"]
+        if is_refused(run(f"db.ours#catalog={url}", "ALTER TABLE t ADD COLUMN depot STRING")):
+            return
+        found = after_import("ours")
+    expect(found == ["1,", "2,Oslo"], f"expected ['1,', '2,Oslo'], and the table has {found}")
+
+
+@open_bug
+def a_delta_file_that_spark_has_removed_is_not_read(folder):
+    """A Delta file that was added by its absolute path is no longer read once Spark has removed it.
+
+    Bug: 741
+    Class: WRONG (deleted rows come back, and the others count twice)
+    Promise: 1.1, 8.1
+    Takes: plain use: a file that was registered as `/folder/a.parquet`, as the protocol allows, and any DELETE, UPDATE, MERGE or OPTIMIZE by Spark.
+    Cause: confirmed. Spark qualifies such a path before it replays the log, and so logs the removal as `file:///folder/a.parquet`. `list_files`
+        (crates/data/lake/src/delta/read.rs) relies on the kernel, which pairs `add` and `remove` by their text.
+    Fix: pair them by the location that they resolve to, also for checkpoints, or refuse a table with a live path that is not in Spark's form.
+    """
+    from deltalake import DeltaTable, write_deltalake
+    from deltalake.transaction import AddAction
+
+    pq.write_table(pa.table({"id": [2, 3]}), file := folder / "a.parquet")
+    with spark_session(folder) as spark:
+
+        def after_delete(name, path):
+            write_deltalake(folder / name, pa.table({"id": [1]}))
+            table = DeltaTable(folder / name)
+            table.create_write_transaction([AddAction(path, file.stat().st_size, {}, 0, True, '{"numRecords": 2}')], "append", table.schema())
+            spark(f"DELETE FROM delta.`{folder / name}` WHERE id = 2")
+            assert spark(f"SELECT * FROM delta.`{folder / name}`") == [[1], [3]]
+            return run(folder / name, "SELECT * FROM t ORDER BY id", "--format", "csv")
+
+        assert ok(after_delete("qualified", file.as_uri())).stdout.split()[1:] == ["1", "3"]
+        done = after_delete("plain", str(file))
+    expect(is_refused(done) or done.stdout.split()[1:] == ["1", "3"], f"Spark reads [1, 3], and Tidewater {done.stdout.split()[1:]}")
+
+
+@open_bug
+def spark_replaces_a_timestamp_partition_of_tidewater(folder):
+    """Spark's dynamic partition overwrite replaces the rows that Tidewater has put into a TIMESTAMP partition of a Delta table.
+
+    Bug: 742
+    Class: WRONG (the old rows stay beside the new ones)
+    Promise: 2.11, 7.5 (OPTIMIZE respells a partition too)
+    Takes: plain use with Delta 4.0.0, where it was confirmed. That compares partition values as text, as the setting below makes 4.4 do.
+    Cause: confirmed. `partition_values` (crates/data/lake/src/delta/add_actions.rs) writes `06:00:00Z`, with only as many decimals as it
+        needs. Spark and the protocol's example always have six.
+    Fix: spell every type's partition value exactly as Spark does.
+    """
+    settings = {"spark.sql.sources.partitionOverwriteMode": "dynamic", "spark.databricks.delta.dynamicPartitionOverwrite.parsePartitionValues": "false"}
+    hour = "TIMESTAMP '2027-01-01 06:00:00'"
+    with spark_session(folder, **settings) as spark:
+
+        def after_overwrite(name):
+            table = f"delta.`{folder / name}`"
+            spark(f"CREATE TABLE {table} (id INT, at TIMESTAMP) USING delta PARTITIONED BY (at)")
+            spark(f"INSERT INTO {table} VALUES (1, {hour})") if name == "theirs" else ok(run(folder / name, f"INSERT INTO t VALUES (1, {hour})"))
+            spark(f"INSERT OVERWRITE {table} VALUES (2, {hour})")
+            return rows(folder / name, "SELECT id FROM t")
+
+        assert after_overwrite("theirs") == ["2"]
+        found = after_overwrite("ours")
+    expect(found == ["2"], f"after Spark has overwritten the partition, expected ['2'], and the table has {found}")
+
+
+@open_bug
+def a_checkpoint_keeps_the_bounds_of_remote_timestamps(folder):
+    """After Tidewater has written a Delta checkpoint, Spark's filters still find a row with a timestamp such as 9999-12-31.
+
+    Bug: 743
+    Class: WRONG (in Spark's SELECT, and so in its DELETE, UPDATE and MERGE; later checkpoints inherit the false bounds)
+    Promise: 11.23, 2.11
+    Takes: plain use: a table with `writeStatsAsJson` off and `writeStatsAsStruct` on, a checkpoint by Spark, a timestamp outside the
+        years 1677 to 2262, and any commit by Tidewater that is due for a checkpoint.
+    Cause: confirmed. Spark stores `add.stats_parsed` as INT96. In `write_checkpoint_if_due` (crates/data/lake/src/delta/checkpoint.rs) the
+        kernel's default engine reads that as nanoseconds, which wrap, and the new checkpoint says 1816 for 9999.
+    Fix: give the kernel a Parquet handler that reads INT96 as microseconds, or never copy parsed statistics from another's checkpoint.
+    """
+    settings = "'delta.checkpoint.writeStatsAsJson' = 'false', 'delta.checkpoint.writeStatsAsStruct' = 'true', 'delta.checkpointInterval' = '1'"
+    with spark_session(folder) as spark:
+
+        def current_rows(name, end, by_spark=False):
+            table = f"delta.`{folder / name}`"
+            spark(f"CREATE TABLE {table} (id INT, valid_to TIMESTAMP) USING delta TBLPROPERTIES ({settings})")
+            spark(f"INSERT INTO {table} VALUES (1, TIMESTAMP '{end} 00:00:00')")
+            insert = "INSERT INTO {} VALUES (2, TIMESTAMP '2026-01-01 00:00:00')"
+            spark(insert.format(table)) if by_spark else is_refused(run(folder / name, insert.format("t")))
+            return spark(f"SELECT id FROM {table} WHERE valid_to > TIMESTAMP '2027-01-01 00:00:00'")
+
+        assert current_rows("near", "2199-12-31") == current_rows("theirs", "9999-12-31", by_spark=True) == [[1]]
+        found = current_rows("ours", "9999-12-31")
+    expect(found == [[1]], f"after Tidewater's INSERT, Spark's WHERE valid_to > '2027-01-01' should find [[1]], and finds {found}")
+
+
+@open_bug
+def an_export_converts_nested_timestamps_in_the_sessions_zone(folder):
+    """`--output` to a Delta table converts a timestamp in a struct, a list or a map as it converts one at the top level.
+
+    Bug: 744
+    Class: WRONG
+    Promise: 11.21, and guide/output.md: "timestamps are converted to the table's types, in the session's time zone"
+    Takes: plain use: `--time-zone`, and local times that go into nested TIMESTAMP fields. The reverse fails as "rounded". INSERT is right.
+    Cause: confirmed. `with_time_zones` (crates/programs/client/src/output/mod.rs) marks only top-level columns, and `cast_column`
+        (crates/data/export/src/rewrite.rs) converts each leaf with a new field that has no zone, and so in UTC.
+    Fix: pass the zone down to every leaf, or have the query cast the result to the table's types, as INSERT does.
+    """
+    table, zone = folder / "table", ["--time-zone", "America/Chicago"]
+    query = "SELECT x AS at, named_struct('at', x) AS stop FROM (SELECT CAST('2027-01-01 03:00:00' AS TIMESTAMP_NTZ) AS x)"
+    wanted = ["2027-01-01T09:00:00Z,2027-01-01T09:00:00Z"]
+    ok(run(f"{table}#format=delta", "CREATE TABLE t (at TIMESTAMP, stop STRUCT<at: TIMESTAMP>)"))
+    ok(run(table, f"INSERT INTO t {query}", *zone))
+    assert rows(table, "SELECT t.at, stop.at FROM t") == wanted
+    if not is_refused(run(table, query, *zone, "--output", table, "--replace-partitions")):
+        found = rows(table, "SELECT t.at, stop.at FROM t")
+        expect(found == wanted, f"one local time was exported to a column and to a struct's field: expected {wanted}, and the table has {found}")
+
+
+@open_bug
+def a_nested_iceberg_uuid_keeps_its_type(folder):
+    """PyIceberg can still read a table with a `uuid` or `fixed` in a struct or a list after Tidewater has changed it.
+
+    Bug: 745
+    Class: WRONG
+    Promise: 7.1, 11.24
+    Takes: plain use: any INSERT, DELETE, UPDATE, MERGE or OPTIMIZE. A value of the wrong length is accepted too, and Spark then reads
+        a UUID that was given as text as a different one.
+    Cause: confirmed. `ResultWriter::new` and `parquet_schema` (crates/data/datasource) apply `StoredAs` only to top-level columns, so a nested
+        one is written as BYTE_ARRAY, where the specification requires FIXED_LEN_BYTE_ARRAY.
+    Fix: apply `StoredAs` to every leaf of the written schema, or refuse such tables.
+    """
+    with rest_catalog(folder) as (url, catalog):
+
+        def after_delete(name, column):
+            data = pa.table({"id": [1, 2], "key": column})
+            catalog.create_table(f"db.{name}", data.schema).append(data)
+            assert catalog.load_table(f"db.{name}").scan().to_arrow().to_pylist() == data.to_pylist()
+            wanted = data.to_pylist()[0 if is_refused(run(f"db.{name}#catalog={url}", "DELETE FROM t WHERE id = 1")) else 1:]
+            try:
+                return wanted, catalog.load_table(f"db.{name}").scan().to_arrow().to_pylist()
+            except Exception as error:
+                return wanted, repr(error)
+
+        keys = pa.array([uuid.UUID(int=n).bytes for n in (1, 2)], pa.uuid())
+        wanted, found = after_delete("flat", keys)
+        assert found == wanted and len(found) == 1, found
+        wanted, found = after_delete("nested", pa.StructArray.from_arrays([keys], ["parcel"]))
+    expect(found == wanted, f"after Tidewater's DELETE, expected {wanted}, and PyIceberg gives {found}")
+
+
+@open_bug
+def an_insert_honors_an_iceberg_columns_write_default(folder):
+    """An INSERT that leaves out an Iceberg column with a write default stores that default, as Spark does, or is refused.
+
+    Bug: 746
+    Class: WRONG
+    Promise: 7.1, 7.15 (7.14 refuses the same for Delta)
+    Takes: plain use: a default that PyIceberg's `set_default_value` has set. Iceberg's own catalog accepts that in a table of version 2.
+    Cause: confirmed. `IcebergWriter::prepare` (crates/data/lake/src/iceberg/write.rs) never looks at `needs_defaults`, so NULL is stored.
+    Fix: refuse it as for Delta, for MERGE and INSERT OVERWRITE too, or store the default.
+    """
+    with rest_catalog(folder) as (url, catalog):
+        path = f"db.t#catalog={url}"
+        catalog.create_table("db.t", pa.schema([("id", pa.int64()), ("pieces", pa.int64())])).update_schema().set_default_value("pieces", 7).commit()
+        with spark_session(folder, url) as spark:
+            spark("INSERT INTO rest.db.t (id) VALUES (1)")
+        ok(run(path, "INSERT INTO t VALUES (2, 7)"))
+        assert rows(path) == ["1,7", "2,7"]
+        if not is_refused(run(path, "INSERT INTO t (id) VALUES (3)")):
+            expect(rows(path) == ["1,7", "2,7", "3,7"], f"expected ['1,7', '2,7', '3,7'], and the table has {rows(path)}")
+
+
+@open_bug
+def full_iceberg_bounds_are_values_of_the_file(folder):
+    """If an Iceberg table's metrics mode is `full`, a new file's bounds of a string are its true extremes, or absent.
+
+    Bug: 747
+    Class: WRONG (in Spark with Iceberg 1.10.0, where `SELECT min(url), max(url)` returns these bounds, which no row has. 1.12 scans instead)
+    Promise: 7.1, 1.1
+    Takes: plain use: `write.metadata.metrics.default` = `full`, and strings of over 64 bytes.
+    Cause: confirmed. `add_metrics` (crates/data/lake/src/iceberg/new_snapshot.rs) copies the footer's bounds, which the Parquet writer cuts to
+        64 bytes, and treats `full` like `truncate(n)`.
+    Fix: under `full`, record a bound only if the footer marks it as exact.
+    """
+    with rest_catalog(folder) as (url, catalog):
+
+        def bounds(value):
+            name = f"db.t{len(value)}"
+            catalog.create_table(name, pa.schema([("url", pa.string())]), properties={"write.metadata.metrics.default": "full"})
+            ok(run(f"{name}#catalog={url}", f"INSERT INTO t VALUES ('{value}')"))
+            [task] = catalog.load_table(name).scan().plan_files()
+            return {bound.decode() for part in (task.file.lower_bounds, task.file.upper_bounds) for bound in (part or {}).values()}
+
+        assert bounds("a" * 60) <= {"a" * 60}
+        found = bounds("a" * 70)
+    expect(found <= {"a" * 70}, f"the only value is 70 times a, and the bounds are {sorted(found)}")
+
+
+@open_bug
+def a_delete_keeps_the_early_dates_that_spark_reads_in_its_legacy_mode(folder):
+    """After Tidewater deletes one row of a Delta table, Spark with the LEGACY rebase mode still reads 0001-01-01 in another.
+
+    Bug: 748
+    Class: WRONG
+    Promise: 2.11, 7.5, 12.10
+    Takes: plain use, beside a Spark that has `datetimeRebaseModeInRead` and `InWrite` set to LEGACY, as its own errors advise for such
+        placeholder dates. Spark's next rewrite of the file stores 0001-01-03 for good, and Tidewater then reads that too.
+    Cause: confirmed. The reader rebases the values (crates/data/parquet/src/reader/calendar.rs), and the writer's footer does not say that
+        they are now Gregorian. Spark applies its session's mode to every file without `org.apache.spark.version`.
+    Fix: write that key, with a version from 3.1 on, into the footers of lake tables and exports.
+    """
+    with filling.spark_session(folder) as spark:
+        def dates(name, delete):
+            table = f"delta.`{folder / name}`"
+            spark(f"CREATE TABLE {table} USING delta AS SELECT * FROM VALUES (1, DATE '0001-01-01'), (2, DATE '2027-01-01') v(id, d)")
+            assert filling.answer("SELECT d FROM t WHERE id = 1", folder / name) == ["0001-01-01"]
+            delete(folder / name)
+            [[seen]] = spark(f"SELECT CAST(d AS STRING) FROM {table} WHERE id = 1")
+            spark(f"UPDATE {table} SET id = 3 WHERE id = 1")
+            return [seen, *filling.answer("SELECT d FROM t WHERE id = 3", folder / name)]
+
+        for direction in "Read", "Write":
+            spark(f"SET spark.sql.parquet.datetimeRebaseModeIn{direction}=LEGACY")
+        assert dates("own", lambda path: spark(f"DELETE FROM delta.`{path}` WHERE id = 2")) == ["0001-01-01"] * 2
+        found = dates("shared", lambda path: filling.answer("DELETE FROM t WHERE id = 2", path))
+        expect(found == ["0001-01-01"] * 2, f"expected 0001-01-01. Spark reads {found[0]}, and after its UPDATE of another column Tidewater reads {found[1]}")
+
+
+@open_bug
+def a_delta_commit_that_is_cut_at_the_end_of_a_line_is_refused(folder):
+    """A commit that Tidewater wrote is not read as whole when it has lost its last line.
+
+    Bug: 749
+    Class: WRONG
+    Promise: 1.1, 8.1
+    Takes: a damaged or partly copied commit file that happens to end with a line. Spark and deltalake read such a commit too.
+    Cause: confirmed. Only an empty commit is refused (crates/data/lake/src/delta/), and Tidewater writes no `.crc` file.
+    Fix: put the number of actions into the `commitInfo` on a commit's first line, and check it. For other writers, check
+        `operationMetrics` or `N.crc` where they exist.
+    """
+    out = folder / "out"
+    write = ("run", TOTALS, "--output", out, "--output-format", "delta", "--partition-by", "day", *ONE_WORKER)
+    ok(tidewater(*write, *days(folder / "a.csv", (1, 1))))
+    ok(tidewater(*write, *days(folder / "b.csv", (2, 10), (3, 100))))
+    assert answer("SELECT sum(n) FROM t", out) == ["111"]
+    lines = (commit := max(out.glob("_delta_log/*.json"))).read_text().splitlines(keepends=True)
+    commit.write_text("".join(lines[:max(n for n, line in enumerate(lines) if line.startswith('{"add"'))]))
+    found = answer("SELECT sum(n) FROM t", out)
+    expect(found in (["111"], REFUSED), f"expected the sum 111 or a refusal, got {found}")
+
+
+@open_bug
+def a_truncated_decimal_that_does_not_fit_fails_cleanly(folder):
+    """An Iceberg partition value that does not fit its type fails the statement, and does not abort the process.
+
+    Bug: 750
+    Class: CRASH
+    Promise: 9.1
+    Takes: plain use: `truncate` of a negative decimal, with a width beyond the column's range. Spark refuses the row.
+    Cause: confirmed. `add_files` (crates/data/lake/src/iceberg/new_snapshot.rs) passes the value on unchecked, and the Avro library panics.
+    Fix: check each computed partition value against its type in `transform.rs`.
+    """
+    with rest_catalog(folder) as (url, _):
+        path = f"db.t#catalog={url}"
+        ok(run(path, "CREATE TABLE t (id INT, rate DECIMAL(2, 1)) PARTITIONED BY (truncate(1000, rate))"))
+        ok(run(path, "INSERT INTO t VALUES (1, 0.5)"))
+        done = run(path, "INSERT INTO t VALUES (2, -0.5)")
+    expect(done.returncode in (0, 1, 2), f"expected an error, and the client ends with {done.returncode}: {' '.join(done.stderr.split())[:330]}")
+
+
+@open_bug
+def a_null_struct_does_not_pass_not_null_of_its_delta_field(folder):
+    """Tidewater commits no row that breaks a Delta table's NOT NULL on a struct's field, after which Spark cannot change that file.
+
+    Bug: 751
+    Class: PROMISE
+    Promise: 11.21
+    Takes: plain use: a NULL for a STRUCT<zip: INT NOT NULL>, or an INSERT that leaves the column out.
+    Cause: confirmed. `cast_column` (crates/data/export/src/rewrite.rs) leaves nested fields to Arrow, which accepts a NULL under a NULL parent.
+        Delta's Spark checks `address.zip IS NOT NULL` for every row that it writes, and so also in UPDATE, DELETE, MERGE and OPTIMIZE.
+    Fix: for Delta, refuse a NULL struct that has a NOT NULL field at any depth of structs.
+    """
+    table = folder / "table"
+    with spark_session(folder) as spark:
+        spark(f"CREATE TABLE delta.`{table}` (id INT, address STRUCT<zip: INT NOT NULL>) USING delta")
+        assert "NOT NULL" in spark(f"INSERT INTO delta.`{table}` VALUES (2, NULL)", may_fail=True)
+        ok(run(table, "INSERT INTO t VALUES (1, named_struct('zip', 7))"))
+        spark(f"UPDATE delta.`{table}` SET id = id + 10")
+        if is_refused(run(table, "INSERT INTO t VALUES (2, NULL)")):
+            return
+        found = spark(f"OPTIMIZE delta.`{table}`", may_fail=True)
+    expect(isinstance(found, list), f"expected a refusal, as in Spark. The INSERT exits with 0, and Spark's next OPTIMIZE {found}")
+
+
+@open_bug
+def delta_files_have_partition_columns_if_the_table_requires_it(folder):
+    """In a Delta table with the writer feature `materializePartitionColumns`, every new file has the partition columns.
+
+    Bug: 752
+    Class: PROMISE
+    Promise: 11.22 (a feature that is not honored is refused)
+    Takes: plain use of such a table.
+    Cause: confirmed. `check_features` (crates/data/lake/src/delta/write.rs) accepts whatever the kernel supports. The kernel supports this
+        feature through its own write context, which Tidewater does not use, and `PartitionedWriter` always leaves those columns out.
+    Fix: accept only a list of writer features that Tidewater itself honors, so that a newer kernel cannot widen it.
+    """
+    table = folder / "table"
+    def columns():
+        return sorted(pq.read_schema(file).names for file in table.glob("**/part-*.parquet"))
+    with spark_session(folder) as spark:
+        feature = "'delta.feature.materializePartitionColumns' = 'supported'"
+        spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (p) TBLPROPERTIES ({feature}) AS SELECT 1 AS id, 1 AS p")
+    assert columns() == [["id", "p"]]
+    if not is_refused(run(table, "INSERT INTO t VALUES (2, 2)")):
+        expect(columns() == [["id", "p"]] * 2, f"expected the columns id and p in both files, and they have {columns()}")
+
+
+@open_bug
+def a_change_feed_under_its_older_name_takes_only_inserts(folder):
+    """A DELETE from a Delta table whose change feed is set by `delta.enableChangeDataCapture` is refused, or reports only its own rows.
+
+    Bug: 753
+    Class: PROMISE
+    Promise: 7.14
+    Takes: plain use of that older name, which Spark still honors.
+    Cause: confirmed. `check_features` (crates/data/lake/src/delta/write.rs) knows only `delta.enableChangeDataFeed`.
+    Fix: refuse removals if the protocol has `changeDataFeed` and either name is on.
+    """
+    with spark_session(folder) as spark:
+
+        def changes(setting):
+            table = folder / setting
+            spark(f"CREATE TABLE delta.`{table}` USING delta TBLPROPERTIES ('delta.{setting}' = 'true') AS SELECT * FROM range(0, 2, 1, 1)")
+            if is_refused(run(table, "DELETE FROM t WHERE id = 1")):
+                spark(f"DELETE FROM delta.`{table}` WHERE id = 1")
+            return spark(f"SELECT id, _change_type FROM table_changes('delta.`{table}`', 1)")
+
+        assert changes("enableChangeDataFeed") == [[1, "delete"]]
+        found = changes("enableChangeDataCapture")
+    expect(found == [[1, "delete"]], f"expected a refusal or [[1, 'delete']], and the feed has {found}")
+
+
+@open_bug
+def a_partitions_version_changes_with_a_field_inside_an_array(folder):
+    """`_version` changes when a field of an array's structs is dropped and added again, which makes it NULL in every row.
+
+    Bug: 754
+    Class: PROMISE
+    Promise: 15.4
+    Takes: plain use of an Iceberg table. A state that was made from the old values then passes for current.
+    Cause: confirmed. `digest_columns` in crates/programs/client/src/fingerprint.rs takes field ids only for the names in the
+        table's schema, which has the fields of structs, but nothing below an array or a map.
+    Fix: digest every entry of the column mapping that lies under a column.
+    """
+    from pyiceberg.catalog.sql import SqlCatalog
+    from pyiceberg.types import LongType
+
+    catalog = SqlCatalog("lake", uri=f"sqlite:///{folder}/catalog.db", warehouse=f"file://{folder}")
+    catalog.create_namespace("shop")
+    data = pa.table({"parcel": [{"id": 1, "kg": 2}], "parcels": [[{"id": 1, "kg": 2}]]})
+    scans = catalog.create_table("shop.scans", data.schema)
+    scans.append(data)
+
+    def seen():
+        source = f"--table=scans={scans.metadata_location.removeprefix('file://')}"
+        return computing.rows("SELECT * FROM scans", source), computing.rows("SELECT _version FROM partitions(scans)", source)
+
+    def after_renewing(column, field):
+        with scans.update_schema() as schema:
+            schema.delete_column(field)
+        with scans.update_schema() as schema:
+            schema.add_column((column, "kg"), LongType())
+        return seen()
+
+    first, second, third = seen(), after_renewing("parcel", "parcel.kg"), after_renewing("parcels", "parcels.element.kg")
+    assert first[0] != second[0] != third[0] and first[1] != second[1]
+    expect(second[1] != third[1], f"the rows changed from {second[0]} to {third[0]}, and the version is still {third[1]}")
+
+
+@open_bug
+def optimize_compacts_an_iceberg_table_with_a_partition_transform(folder):
+    """OPTIMIZE joins the small files of each partition of an Iceberg table that is partitioned by `day(at)`, and then leaves them alone.
+
+    Bug: 755
+    Class: PROMISE
+    Promise: 7.5
+    Takes: plain use: any transform but the identity, and loads that each cover all partitions.
+    Cause: confirmed. `worth_compacting` and `subset` (crates/programs/client/src/planner/change.rs) group and sort by `partition_values`, which
+        has only identity fields. So all small files form one group, and each task gets one load's files, and splits them up as before.
+    Fix: give each file its whole partition, with its spec, as the key for grouping and sorting.
+    """
+    with rest_catalog(folder) as (url, catalog):
+
+        def optimized(name, partition):
+            path = f"db.{name}#catalog={url}"
+            def files():
+                return {task.file.file_path for task in catalog.load_table(f"db.{name}").scan().plan_files()}
+            ok(run(path, f"CREATE TABLE t (at TIMESTAMP, note STRING) PARTITIONED BY ({partition})"))
+            for _ in range(2):
+                ok(run(path, "INSERT INTO t SELECT CAST(range % 16 * 86400 AS TIMESTAMP), sha2(CAST(range AS STRING), 256) FROM range(960000)"))
+            assert len(files()) >= 32
+            ok(run(path, "OPTIMIZE t"))
+            once = files()
+            ok(run(path, "OPTIMIZE t"))
+            return len(once), len(once - files())
+
+        def is_compact(left, rewritten):
+            return left <= 20 and rewritten <= 8
+        assert is_compact(*optimized("plain", "at"))
+        left, rewritten = optimized("hidden", "day(at)")
+    expect(is_compact(left, rewritten), f"expected about 16 files for 16 days. OPTIMIZE leaves {left}, and a second one rewrites {rewritten} of them")
+
+
+@open_bug
+def equality_deletes_that_outgrow_a_task_are_applied(folder):
+    """An Iceberg file with a million equality deletes is read on workers of 64 MiB.
+
+    Bug: 756
+    Class: PROMISE
+    Promise: B7 ("Excess data spills to disk"). 8.7 excepts it.
+    Takes: plain use of a table that Flink or another writer of upserts has changed.
+    Cause: confirmed by the message. A task keeps all its file's deletes in memory (crates/data/datasource/src/deletes.rs).
+    Fix: apply the deletes in chunks to the file's key columns, and keep only a bitmap of its deleted positions.
+    """
+    schema, statements = pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})]), []
+    for count in 1000, 1_000_000:
+        pq.write_table(pa.table({"id": range(count)}, schema), path := folder / f"deletes{count}.parquet")
+        statements += [f"CREATE TABLE ice.db.t{count} USING iceberg AS SELECT id FROM range(2000000)", "\n".join([
+            "# Spark's SQL writes no equality deletes.",
+            "iceberg = spark._jvm.org.apache.iceberg",
+            f"table = iceberg.spark.Spark3Util.loadIcebergTable(spark._jsparkSession, 'ice.db.t{count}')",
+            "(ids := spark._sc._gateway.new_array(spark._jvm.int, 1))[0] = 1",
+            f"file = iceberg.FileMetadata.deleteFileBuilder(table.spec()).ofEqualityDeletes(ids).withPath('{path}')",
+            f"table.newRowDelta().addDeletes(file.withFileSizeInBytes({path.stat().st_size}).withRecordCount({count}).build()).commit()"])]
+    spark(folder, *statements)
+    with local_cluster(folder) as cluster:
+        assert answer("SELECT min(id) FROM t", folder / "ice/db/t1000", cluster) == ["1000"]
+        done = tidewater("run", "SELECT min(id) FROM t", "--table", f"t={folder}/ice/db/t1000000", "--format", "csv", *cluster)
+        expect(done.stdout.split()[1:] == ["1000000"], f"expected 1000000, got {said(done)}")
+
+
+@open_bug
+def a_delta_table_with_a_widened_partition_column_can_be_changed(folder):
+    """DELETE, UPDATE, MERGE, OPTIMIZE and `--replace-partitions` work after a Delta partition column's type has been widened.
+
+    Bug: 757
+    Class: REFUSAL
+    Promise: 7.1, 8.3; 11.22 does not list it
+    Takes: plain use: DATE to TIMESTAMP_NTZ, an integer to a decimal, or a decimal to more places. SELECT and INSERT work.
+    Cause: suspected. After the jobs have run, `select_files` (crates/data/lake/src/delta/write.rs) scans with the kernel's row transforms,
+        and `partition_key` uses its parser, which takes only the new type's own spelling.
+    Fix: scan without row transforms, and parse partition values as the reader does. A refusal that names the widening would also do.
+    """
+    table = folder / "table"
+    with spark_session(folder) as spark:
+        spark(f"CREATE TABLE delta.`{table}` USING delta PARTITIONED BY (rate) TBLPROPERTIES ('delta.enableTypeWidening' = 'true')"
+              " AS SELECT id, CAST(1.5 AS DECIMAL(9, 2)) AS rate FROM range(3)")
+        ok(run(table, "DELETE FROM t WHERE id = 0"))
+        spark(f"ALTER TABLE delta.`{table}` ALTER COLUMN rate TYPE DECIMAL(12, 4)")
+    done = run(table, "DELETE FROM t WHERE id = 1")
+    holds = rows(table) == ["2,1.5000"] if done.returncode == 0 else "widen" in done.stderr
+    expect(holds, f"expected the row ['2,1.5000'] to be left, and the DELETE exits with {done.returncode}: {done.stderr.strip()[-100:]}")
+
+
+@open_bug
+def an_upgraded_iceberg_table_without_its_old_partition_column_can_be_changed(folder):
+    """An INSERT works after a partition column was dropped in Iceberg's version 1, whatever the type of the table's first column.
+
+    Bug: 758
+    Class: REFUSAL
+    Promise: 7.1, 7.15
+    Takes: plain use of such a table, after its upgrade to version 2, if its first column is a struct.
+    Cause: suspected. `replace_void_sources` (crates/data/lake/src/iceberg/metadata_file.rs) makes the first column the source of the `void`
+        field, which suits reading. `add_files` (new_snapshot.rs) then builds the new manifest's partition type from that column.
+    Fix: keep such stand-ins out of what is written, and give a `void` field without a source a fixed primitive type.
+    """
+    with rest_catalog(folder) as (url, _), spark_session(folder, url) as spark:
+
+        def after_insert(name, columns):
+            spark(f"CREATE TABLE rest.db.{name} ({columns}, p STRING) USING iceberg PARTITIONED BY (p) TBLPROPERTIES ('format-version' = '1')")
+            for change in ["DROP PARTITION FIELD p", "DROP COLUMN p", "SET TBLPROPERTIES ('format-version' = '2')"]:
+                spark(f"ALTER TABLE rest.db.{name} {change}")
+            done = run(f"db.{name}#catalog={url}", "INSERT INTO t (id) VALUES (1)")
+            return spark(f"SELECT id FROM rest.db.{name}") if done.returncode == 0 else done.stderr.splitlines()[-1]
+
+        assert after_insert("flat", "id INT, box STRUCT<kg: INT>") == [[1]]
+        found = after_insert("nested", "box STRUCT<kg: INT>, id INT")
+    expect(found == [[1]], f"expected [[1]], and got {found}")
+
+
+@open_bug
+def a_delta_partition_column_may_start_with_an_underscore(folder):
+    """A Delta table whose partition column is named like `_day` can be changed.
+
+    Bug: 759
+    Class: REFUSAL
+    Promise: 7.1; 11.22 does not list it
+    Takes: plain use of such a table, which Spark and `deltalake` create.
+    Cause: confirmed. `LakeTarget::prepare` (crates/programs/client/src/output/lake.rs) applies `check_partition_columns`, whose rules are
+        for the names of a plain folder's partitions. A lake table's readers list no folders.
+    Fix: keep partition names and values out of a lake table's paths, and apply those rules only to plain folders.
+    """
+    from deltalake import write_deltalake
+
+    def delete(column):
+        write_deltalake(table := folder / f"by{column}", pa.table({"id": [1, 2], column: [5, 5]}), partition_by=[column])
+        done = run(table, "DELETE FROM t WHERE id = 1")
+        return rows(table) if done.returncode == 0 else done.stderr.splitlines()[-1]
+
+    assert delete("day") == ["2,5"]
+    found = delete("_day")
+    expect(found == ["2,5"], f"expected ['2,5'], and got {found}")
+
+
+@open_bug
+def a_column_of_local_times_can_be_added_to_a_delta_table(folder):
+    """`--add-columns` adds a CSV file's new column of timestamps to a Delta table that Tidewater has created.
+
+    Bug: 760
+    Class: REFUSAL
+    Promise: docs/guide/output.md, "`--add-columns` adds new ones". `ALTER TABLE … ADD COLUMN at TIMESTAMP_NTZ` fails likewise.
+    Takes: plain use. The message is `delta_kernel`'s, and names no remedy.
+    Cause: suspected. The commit that changes the schema (crates/data/lake/src/delta/) does not add the feature `timestampNtz`.
+    Fix: add the features that new columns need, as when a table is created, or say to cast the column to TIMESTAMPTZ.
+    """
+    def add(name, time):
+        ok(retrying.run(folder, "SELECT 1 AS id", "--output", name, "--output-format", "delta"))
+        (folder / "day.csv").write_text(f"id,delivered_at\n2,{time}\n")
+        return retrying.run(folder, "SELECT * FROM 'day.csv'", "--output", name, "--add-columns")
+
+    ok(add("control", "2027-03-01 10:00:00Z"))
+    done = add("scans", "2027-03-01 10:00:00")
+    expect(done.returncode == 0 or "cast" in done.stderr.lower(), f"expected exit 0 or a remedy, and got exit {done.returncode}: {last_line(done)}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,657 @@
+"""Jobs against the memory cap, small disks and dead connections."""
+
+import json
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+from fixtures import computing, querying, spilling
+from fixtures.computing import SMALL, table
+from fixtures.networking import SEMI_JOIN, Store, ask, forgotten_connections, gateway, scans_with_a_hub
+from fixtures.racing import run
+from fixtures.services import SLOW, random_keys, s3, said, slow_input, small_disks
+from harness import expect, local_cluster, main, ok, open_bug, racy_bug, sh, tidewater, wait
+from steps import background, eventually, holders, last_line, machines, numbers, replicas, rollup, rows, scans, small_table, start
+
+
+@racy_bug
+def a_hot_key_of_a_join_keeps_every_worker_within_its_cap(folder):
+    """The fragments of a join's hot range stay within the cap, however many workers the cluster has.
+
+    Bug: 830
+    Class: PROMISE
+    Promise: B6, B12 (a key with 30% of the rows does not exhaust a reducer's memory), 3.1, 3.7, 3.8
+    Takes: plain use: a semi join on the depot, of which the hub has 30%, on 400 workers of 64 MiB. No fault. The direct exchange,
+        which large workers get by default, only makes it likelier that the hot range is split. The case needs up to 12 GB of memory.
+        With credentials, and each worker in a cgroup of its cap, the kernel killed 55 workers in 100 s, and the job did not end in that time.
+    Cause: confirmed by reading, and by the heap of the worker, not its executor. Each fragment of the second step asks for the sizes
+        of all 6 x 4,096 + 1 buckets (`input_stats`, crates/query/exec/src/rows/split.rs), and `SourceSizes::responses`
+        (crates/data/shuffle/src/stats.rs) keeps them for every source. That is 192 KiB for each worker of the cluster, in no budget.
+    Fix: ask only for the buckets that the fragment reads, and charge sources x buckets to the task, so that no shape can exceed it.
+    """
+    table = scans_with_a_hub(folder, files := 600)
+    with local_cluster(folder, "--elastic", 395, workers=400) as cluster:
+
+        def peak_mib(key):
+            done = ok(tidewater("run", SEMI_JOIN.format(key), table, "--levels", 1, "--format", "csv", *cluster, timeout=600))
+            assert done.stdout.split() == ["n", f"{files}000000"], done.stdout
+            workers = json.loads(ok(tidewater("cluster", "status", "--json", *cluster)).stdout)["workers"]
+            return max(worker["peak_rss_bytes"] for worker in workers) / 2**20
+
+        usual = peak_mib("even")
+        assert usual <= 64, usual
+        # A hot range that starts late is not spread at all, and then takes little memory.
+        for _ in range(4):
+            peak = peak_mib("depot")
+            expect(peak <= 64, f"expected a peak of at most 64 MiB, as without the hub ({usual:.0f} MiB), but a worker took {peak:.0f} MiB")
+
+
+@open_bug
+def an_insert_does_not_wait_minutes_on_a_dead_connection(folder):
+    """A pooled connection that has died without a reset delays a statement by seconds, if its worker answers new ones.
+
+    Bug: 831
+    Class: HANG
+    Promise: B14 (nothing hangs on a dead peer), 4.11 (a tiny statement has a time limit too)
+    Takes: an ordinary fault: a firewall forgets a gateway's idle connections to one worker. A join of 4 s likewise took 305 s when
+        those between five workers were forgotten, and a gateway's query of 0.3 s took 316 s.
+    Cause: confirmed. `Watchdog::guard` (crates/base/rpc/src/watchdog.rs) takes a ping on a new connection for progress of the dead one,
+        for `MAX_QUEUE_TIME` (300 s). `Transport::configure` (socket.rs) gives only control connections a TCP timeout, and none keepalives.
+    Fix: let the connection prove itself: TCP keepalives and a limit on unacknowledged bytes for every service, or pings on the same one.
+    """
+    with gateway(folder) as (cluster, pid):
+        ok(cluster.call("run", "CREATE TABLE t AS SELECT 0 AS k"))
+        def insert(k):
+            return ThreadPoolExecutor().submit(ask, f"INSERT INTO t VALUES ({k})")
+        answers = [insert(k).result(20) for k in (1, 2)]
+        assert rows(cluster, "SELECT count(*) FROM t") == ["3"], answers
+        with forgotten_connections(pid, [cluster.addresses[(cluster.leader() + 1) % 3]]):
+            has_ended = eventually(insert(3).done, 60)
+            ok(cluster.call("run", "INSERT INTO t VALUES (4)", timeout=20))
+        expect(has_ended, "expected an INSERT of one row to end within 60 s, as another client's does, but it was still waiting")
+
+
+@open_bug
+def consecutive_shuffles_in_passes_end_or_are_refused_within_minutes(folder):
+    """Four aggregations in a row, of which one alone runs in passes within seconds, succeed or are refused within three minutes.
+
+    Bug: 832
+    Class: HANG
+    Promise: 4.6. docs/operations/sizing.md admits that passes multiply.
+    Takes: plain use, and no fault: 69 MiB of input on four disks of 24 MiB. On large disks the job takes 2 s. Left alone, the
+        statement had not ended after 31 minutes and 1,080 passes, although its time limit was 986 s.
+    Cause: confirmed by the report's passes. Each pass of a later exchange repeats all the passes of the earlier ones
+        (crates/control/scheduler/src/passes.rs), and neither admission nor the limit knows of that.
+    Fix: project the product of the passes as soon as each exchange's count is known, and end the job at once, naming the disk that it
+        needs, if that cannot meet the limit. This case accepts any end within three minutes.
+    """
+    table, sql = random_keys(folder), "SELECT k, count(*) AS n FROM t GROUP BY k"
+    with small_disks(folder, 4, "24m") as cluster:
+        ok(cluster.call("run", f"SELECT max(n) FROM ({sql})", *table))
+        for _ in range(3):
+            sql = f"SELECT k // 3 + n AS k, count(*) AS n FROM ({sql}) GROUP BY 1"
+        done = cluster.call("run", f"SELECT max(n) FROM ({sql})", *table, timeout=180)
+        expect(done.returncode is not None, f"expected one row or a refusal, but after 180 s it still ran: {done.stderr.strip()[-150:]!r}")
+
+
+@racy_bug
+def a_long_task_ends_although_the_leader_keeps_changing(folder):
+    """A task on a worker that never fails ends although each leader lasts for less time than the task needs.
+
+    Bug: 833
+    Class: HANG
+    Promise: 4.1
+    Takes: a leader that is killed and restarted every few seconds, with a majority up throughout, and one long task on an elastic worker.
+    Cause: confirmed. A new leader adopts only finished runs (crates/control/scheduler/src/adoption.rs), and running attempts are cancelled.
+    Fix: let a worker report its running map attempts, whose tasks the plan fixes, and adopt them.
+    """
+    sh(f"gzip -1 -k {slow_input(folder / 't.csv', 1)}")
+    with machines(folder, 4, security=("--open",)) as cluster:
+        start(cluster, 0, 1, 2)
+        cluster.is_founded = True
+        cluster.start(3, flags=["--elastic", "--allow-path", folder])
+        cluster.found(0, 1, 2)
+        cluster.ready()
+
+        def run(file, term, seconds):
+            began, kills = time.monotonic(), 0
+            words = ("run", SLOW.replace("700", "4000"), "--table", f"t={folder / file}", "--split-size", "256KiB", "--save", "n")
+            with background(cluster, *words) as client:
+                while not eventually(lambda: client.poll() is not None, term) and time.monotonic() < began + seconds:
+                    cluster.kill(leader := cluster.leader())
+                    start(cluster, leader)
+                    kills += 1
+                return client.poll(), time.monotonic() - began, kills
+
+        code, clean, _ = run("t.csv.gz", 300, 0)
+        assert code == 0
+        code, splittable, _ = run("t.csv", clean / 3, 10 * clean)
+        assert code == 0
+        code, seconds, kills = run("t.csv.gz", clean / 3, 2 * max(splittable, 2 * clean))
+        expect(code == 0, f"the task takes {clean:.0f} s, and short tasks do the same work in {splittable:.0f} s under these faults, "
+               f"but the job had not ended after {seconds:.0f} s and {kills} changes of leader")
+
+
+@open_bug
+def a_hot_partition_does_not_make_a_wide_window_run_out_of_memory(folder):
+    """Filling 120 columns forwards succeeds on workers of 64 MiB with a hot key, as it does if that partition is not divided.
+
+    Bug: 834
+    Class: CRASH (the executors are killed, and the job fails)
+    Promise: 3.8, 13.16, B12
+    Takes: plain use. About 100 running `max` or `last_value(... IGNORE NULLS)`, or 30 over rows of 300 columns, in a partition
+        of 50,000 rows or more.
+    Cause: suspected, from the control, in which a `lag` of over 1,000 rows turns the division off. `CarryWriter::new` in
+        crates/data/window/src/segments/writer.rs starts one or two sorters of whole rows for each call. Each gets at least
+        16 KiB whatever the budget, and has buffers for every column, so memory grows with calls times columns.
+        `Segmentation::of` puts no limit on that.
+    Fix: count the picks' memory when planning, and leave the partition whole if it does not fit.
+    """
+    count = 60_000
+    readings = querying.table(folder, "readings", n=range(count), depot=["hub"] * count, x=[n % 1000 if n % 3 else None for n in range(count)])
+    with local_cluster(folder) as cluster:
+        def run(distance):
+            filled = ", ".join(f"last_value(x + {c} IGNORE NULLS) OVER w AS c{c}" for c in range(120))
+            done = tidewater("run", f"SELECT max(earlier), {', '.join(f'max(c{c})' for c in range(120))} "
+                             f"FROM (SELECT lag(x, {distance}) OVER w AS earlier, {filled} FROM readings "
+                             "WINDOW w AS (PARTITION BY depot ORDER BY n))", "--format", "csv", readings, *cluster, timeout=300)
+            return done.stdout.split()[1] if done.returncode == 0 else f"exit {done.returncode}: {done.stderr.strip()[-200:]}"
+
+        wanted = ",".join(map(str, [999, *range(999, 999 + 120)]))
+        assert run(2000) == wanted
+        got = run(1)
+    expect(got == wanted, f"expected {wanted[:30]}..., got {got}")
+
+
+@open_bug
+def many_window_calls_work_on_a_hot_partition(folder):
+    """A window that fits a task's memory when its partitions are even also fits when one of them is hot.
+
+    Bug: 834
+    Class: PROMISE
+    Promise: B12, B7, 3.8 (windows stay within the cap, and none is refused for its size)
+    Takes: plain use: filling the gaps of 150 columns with last_value IGNORE NULLS, in 150,000 rows of which 40% have one key.
+    Cause: confirmed by the failing stage. `CarryWriter::new` (crates/data/window/src/segments/writer.rs) makes one sorter of
+        whole rows for each call, so its memory grows with calls x columns, and `Workspace::with_memory` raises each share to a
+        minimum. `HotPartitions::new` (crates/query/planner/src/hot_partitions.rs) cuts the partition without counting that, and
+        both retries of the task use the same plan. With 100 calls of lag, the map task had not ended after 90 s.
+    Fix: count the picks' memory in the plan, and leave a partition uncut, in one task that spills, if they do not fit.
+    """
+    calls = 150
+    columns = ", ".join(f"nullif(hash(i, {n}) % 4, 0)::BIGINT AS c{n}" for n in range(calls))
+    duckdb.sql(f"""COPY (SELECT i AS id, i % 1000 AS even, if(i % 5 < 2, 7, i % 1000) AS hot, {columns} FROM range(150000) t(i))
+                   TO '{folder}/t.parquet' (ROW_GROUP_SIZE 25000)""")
+    with local_cluster(folder) as cluster:
+
+        def fill(key):
+            filled = ", ".join(f"last_value(c{n} IGNORE NULLS) OVER (PARTITION BY {key} ORDER BY id) AS c{n}" for n in range(calls))
+            sql = f"SELECT id, {filled} FROM t"
+            done = tidewater("run", sql, "--table", f"t={folder}/t.parquet", "--output", folder / key, *cluster, timeout=600)
+            digest = "SELECT count(*), sum(hash(x)) FROM ({}) x"
+            wanted = duckdb.sql(f"WITH t AS (FROM '{folder}/t.parquet') " + digest.format(sql)).fetchall()
+            return wanted, duckdb.sql(digest.format(f"FROM '{folder / key}/*.parquet'")).fetchall() if done.returncode == 0 else last_line(done)
+
+        wanted, got = fill("even")
+        assert got == wanted, got
+        wanted, got = fill("hot")
+        expect(got == wanted, f"expected {wanted[0][0]} rows, as with an even key, but got: {got}")
+
+
+@open_bug
+def the_first_values_of_thirty_columns_fit_in_a_task(folder):
+    """`SELECT id, first(a ORDER BY seen), first(b ORDER BY seen), ... GROUP BY id` works for 30 short strings.
+
+    Bug: 835
+    Class: CRASH (of each task, which fails the job)
+    Promise: B7, 3.4 and 13.16: excess data spills, and a query that is too wide is refused before it runs.
+    Takes: plain use on workers of the default 64 MiB, from 20 such strings or 30 integers, with `last` and `array_agg` too.
+        With 1 GiB and 100 columns, it takes 20 times as long as `min_by`.
+    Cause: confirmed. `with_derived` in crates/data/aggregate/src/state_layout.rs copies the order for each call, for a
+        whole batch and outside any budget: `step_rows` counts 8 bytes for each. And `ordered_call` in
+        crates/query/sql/src/translate/ordered.rs puts the values of all the calls in each one's order, so a row grows with
+        the square of their number. Thirty `min_by` with one long order fail likewise.
+    Fix: size each step by the bytes of its derived columns, and let the calls with one order share one state.
+    """
+    count = 20_000
+    columns = {f"c{n}": [f"value {n} of row {row:08}" for row in range(count)] for n in range(30)}
+    changes = table(folder, "changes", id=[row // 2 for row in range(count)], seen=range(count), **columns)
+
+    def earliest(call):
+        calls = ", ".join(f"{call.format(name)} AS {name}" for name in columns)
+        return tidewater("run", f"SELECT id, {calls} FROM changes GROUP BY id ORDER BY id", changes, "--format", "csv", *SMALL)
+
+    wanted = ok(earliest("min_by({}, seen)")).stdout
+    done = earliest("first({} ORDER BY seen)")
+    expect(done.stdout == wanted, f"expected {count // 2} rows, and got exit {done.returncode}: {done.stderr.strip()[-250:]}")
+
+
+@open_bug
+def from_json_with_a_wide_schema_fits_in_a_task(folder):
+    """`from_json` reads rows of 20 small events into an array of structs that have 200 possible fields.
+
+    Bug: 836
+    Class: CRASH (of each task, which fails the job)
+    Promise: B7 and 13.17. Each row's result takes 32 KiB, far below the limit of 1 MiB.
+    Takes: plain use on workers of the default 64 MiB, from about 100 fields.
+    Cause: confirmed. `JsonReader::structs` in crates/data/nested/src/json/read.rs allocates every field for every element,
+        and `max_result_bytes` in crates/data/expr/src/budget.rs takes the result for no larger than the text.
+    Fix: reserve each level's elements times its fields before they are allocated, so that the batch is sliced.
+    """
+    visits = table(folder, "visits", events=[json.dumps([{f"f{(row + n) % 20}": n} for n in range(20)]) for row in range(10_000)])
+
+    def events(width):
+        fields = ", ".join(f"f{n} BIGINT" for n in range(width))
+        return computing.rows(f"SELECT sum(size(from_json(events, 'ARRAY<STRUCT<{fields}>>'))) AS events FROM visits", visits, *SMALL)
+
+    assert events(20) == [(200_000,)]
+    got = events(200)
+    expect(got == [(200_000,)], f"expected [(200000,)], and got {got}")
+
+
+@open_bug
+def a_broadcast_of_many_files_keeps_the_leader_within_its_cap(folder):
+    """The leader stays within its cap while it hands out tasks that each read all the files of an earlier stage.
+
+    Bug: 837
+    Class: PROMISE
+    Promise: B6, 3.1 ("No worker exceeds its cap ... even with --split-size")
+    Takes: plain use: one join on 40 workers of 64 MiB, with a small --split-size. No fault.
+    Cause: confirmed by reading. `ResultTracker::input_of` (crates/control/scheduler/src/result.rs) clones the whole list of a
+        broadcast's files into every `TaskDescription`, and `WorkerCommand::memory_size` (crates/control/control/src/message.rs)
+        counts only `task.sources`, so `has_room_for_tasks` never holds these back. The leader needs files x slots x 2 entries.
+        `Cutter::broadcast` (crates/query/planner/src/cut/join.rs) gathers by the scanned bytes, not by the number of tasks.
+    Fix: charge a command its real size, and send a stage's list of files once to each worker (or by reference, as long file
+        lists are). Gather a broadcast by its number of tasks, also if it was materialized for another reader.
+    """
+    (path := folder / "t.csv").write_text("id,h,v,pad\n" + "".join(f"{n},{n * 7919 % 200_000},{n % 10},{'x' * 60}\n" for n in range(200_000)))
+    sql = "SELECT count(*) AS n FROM t x JOIN (SELECT * FROM t WHERE v = 0) y ON x.h = y.id"
+    with local_cluster(folder, "--elastic", 37, workers=40) as cluster:
+
+        def peak_mib(*flags):
+            job = ok(tidewater("run", sql, "--table", f"t={path}", "--save", "n", "--detach", *flags, *cluster)).stdout.strip()
+            deadline = time.monotonic() + 240
+            while time.monotonic() < deadline:
+                report = json.loads(ok(tidewater("job", "show", job, "--json", *cluster)).stdout)
+                joined = sum(stage["done"] + stage["running"] for stage in report["stages"] if stage["name"] == "map 2")
+                if joined or report["state"] not in ("queued", "running"):
+                    break
+                time.sleep(0.3)
+            time.sleep(3)
+            tidewater("job", "cancel", job, *cluster)
+            workers = json.loads(ok(tidewater("cluster", "status", "--json", *cluster)).stdout)["workers"]
+            return max(worker["peak_rss_bytes"] for worker in workers) / 2**20
+
+        usual = peak_mib()
+        assert usual <= 64, usual
+        peak = peak_mib("--split-size", "1KiB")
+        expect(peak <= 64, f"expected a peak of at most 64 MiB, as with the default splits ({usual:.0f} MiB), but a worker took {peak:.0f} MiB")
+
+
+@open_bug
+def many_clients_that_list_long_views_keep_the_leader_within_its_cap(folder):
+    """A leader of 64 MiB stays within that while 64 clients run SHOW TABLES on a cluster whose views are within their limits.
+
+    Bug: 838
+    Class: PROMISE
+    Promise: 3.1, 14.10, B6. Under the cgroup of 3.7 the kernel would kill the leader.
+    Takes: plain use: 60 views of 40 KiB, and many clients at once. Temporary tables, information_schema and CREATE VIEW list them too.
+    Cause: confirmed. `Listing::of` (crates/programs/client/src/names/listing.rs) fetches the text of every definition. `listed_items`
+        (crates/control/control/src/leader/waiting.rs) counts such a reply by its entries and not its bytes, so dozens are built at once.
+    Fix: budget replies by their encoded size, from when they are built until they are sent. A listing needs only names and kinds.
+    """
+
+    def peak_mib(name, view_bytes):
+        (folder / name).mkdir()
+        with local_cluster(folder / name) as cluster:
+            workers = json.loads(ok(tidewater("cluster", "status", "--json", *cluster)).stdout)["workers"]
+            for n in range(60):
+                assert run(cluster, f"CREATE VIEW v{n} AS SELECT '{'x' * view_bytes}' AS s").returncode in (0, 3)
+            peak = 0
+            for _ in range(4):
+                with ThreadPoolExecutor(64) as pool:
+                    list(pool.map(lambda _: run(cluster, "SHOW TABLES; SHOW TABLES; SHOW TABLES"), range(64)))
+                lines = [line for worker in workers for line in open(f"/proc/{worker['pid']}/status")]
+                if (peak := max(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) // 1024) > 64 or view_bytes < 100:
+                    break
+            return peak
+
+    assert peak_mib("short", 40) <= 64
+    peak = peak_mib("long", 40_000)
+    expect(peak <= 64, f"expected at most 64 MiB, and the leader's own process reached {peak} MiB")
+
+
+@racy_bug
+def a_hot_key_of_a_join_is_spread_although_its_range_starts_late(folder):
+    """No worker receives all the rows of a join's hot key, whenever the task of its range starts.
+
+    Bug: 839
+    Class: PROMISE
+    Promise: B12 (the brief's hub must not go to one reducer), and ARCHITECTURE.md: "Any other key of a join, on either side: the leader
+        splits the task, whose fragments count their rows and spread those of the key". journal/hot-rows.md has no such exception.
+    Takes: plain use, with no flag: a semi join on the depot, of which the hub has 30%, on 400 workers. No fault.
+    Cause: confirmed by reading. The hot part's merges end last, so its range usually starts when slots are idle.
+        `split_for_idle_slots` (crates/control/scheduler/src/splitting.rs) then splits it unmeasured, with `spreads_values` false, and
+        `max_input_bytes` gives fragments no limit. So the whole key goes to one fragment, which can never be split.
+    Fix: decide how to split only from a range's real size, or let every split spread hot keys, or split an oversize fragment again.
+    """
+    table = scans_with_a_hub(folder, files := 400)
+    with local_cluster(folder, "--elastic", 395, workers=400) as cluster:
+
+        def busiest_share(key):
+            """The most that one worker has received, as a share of what the maps wrote."""
+            words = SEMI_JOIN.format(key), table, "--format", "csv", "--report", folder / "report.json"
+            done = ok(tidewater("run", *words, *cluster, timeout=600))
+            assert done.stdout.split() == ["n", f"{files}000000"], done.stdout
+            report = json.loads((folder / "report.json").read_text())
+            written = sum(stage["run_bytes"] for stage in report["stages"] if stage["name"].startswith("map"))
+            return max(worker["received_bytes"] for worker in report["workers"]) / written
+
+        even = busiest_share("even")
+        assert even < 0.2, even
+        for _ in range(6):
+            share = busiest_share("depot")
+            expect(share < 0.2, f"expected no worker to get 20% of the rows, as without the hub ({even:.0%}), but one got {share:.0%}")
+
+
+@open_bug
+def a_gateway_finds_the_leader_after_its_idle_connections_have_died(folder):
+    """A Flight SQL query is only delayed if the gateway's idle connections have died, while every worker is up and reachable.
+
+    Bug: 840
+    Class: PROMISE
+    Promise: 1.8 ("Faults only delay it while there is a majority, the gateway is up, ..."), 4.5 (no majority is reported only without one)
+    Takes: an ordinary fault: after a busy moment, a firewall forgets the gateway's connections to the leader.
+    Cause: confirmed by reading. `LeaderClient::send` (crates/programs/client/src/leader.rs) prefers any of its up to 48 idle connections to a
+        new one, also for the probes of `find_leader`. Each dead one takes 15 s to fail, so two use up the leader timeout.
+    Fix: after a timeout, discard all idle connections to that address, and always probe on a new connection.
+    """
+    with gateway(folder) as (cluster, pid):
+        ok(cluster.call("table", "put", "t", numbers(folder / "t.csv", 1_000_000)))
+        ok(cluster.call("run", "CREATE VIEW one AS SELECT 1 AS n"))
+        answers = list(ThreadPoolExecutor(16).map(ask, ["SELECT count(DISTINCT v) FROM t"] * 32))
+        assert answers == [[(1_000_000,)]] * 32 and ask("SELECT n FROM one") == [(1,)], answers
+        with forgotten_connections(pid, [cluster.addresses[cluster.leader()]]):
+            answer = ask("SELECT n FROM one")
+            cluster.ready(seconds=5)
+        expect(answer == [(1,)], f"expected [(1,)] from a cluster whose three workers are up, but got: {answer}")
+
+
+@open_bug
+def a_write_to_s3_is_repeated_if_its_connection_falls_silent(folder):
+    """One request to S3 that gets no answer does not fail a statement, if the store answers all others.
+
+    Bug: 841
+    Class: PROMISE
+    Promise: 12.19 ("S3 errors, throttling and broken connections are retried")
+    Takes: an ordinary fault: one connection of the client to the store dies without a reset. Each of an export's ten writes shows it.
+    Cause: confirmed. A write gets one attempt with 60 s of silence (`read_timeouts`, crates/data/s3/src/bucket.rs), which is longer than
+        `RETRY_WINDOW` (45 s, retry.rs). So neither `object_store` nor `retry_while` ever repeats it. The same fault in a read costs 5 s.
+    Fix: count the window from the first failure, not the first attempt, and always allow a retry on a new connection.
+    """
+    table = scans(folder, 200_000)
+    with Store(folder) as store, local_cluster(folder, env=store.env) as cluster:
+        def export(name):
+            return tidewater("run", rollup(), *table, "--output", f"s3://lake/{name}", *cluster, env=store.env, timeout=300)
+        ok(export("monday"))
+        faults = ["swallow"]
+        store.fault = lambda chunk: chunk.startswith(b"PUT ") and faults and faults.pop()
+        done = export("tuesday")
+        assert not faults
+        expect(done.returncode == 0, f"expected exit code 0 after one lost request, but got {done.returncode}: {last_line(done)}")
+
+
+@open_bug
+def an_answer_from_s3_that_is_cut_short_is_retried(folder):
+    """An UPDATE of a Delta table succeeds although the connection breaks in the middle of one answer from S3.
+
+    Bug: 842
+    Class: PROMISE
+    Promise: 12.19
+    Takes: an ordinary fault: one broken connection.
+    Cause: confirmed. `complete_upload` (crates/data/s3/src/write.rs) is not retried after a broken answer, and nor is a GET whose 404 is
+        cut. known-issues.md blames the read of `_SUCCESS`, which is not the cause.
+    Fix: put `retry_unavailable` around every idempotent call in one place. After a broken completion, ask whether the object exists.
+    """
+    with s3(folder) as store, local_cluster(folder, workers=1) as cluster:
+        flags = ("--table", "t=s3://lake/t#format=delta", *cluster)
+        ok(tidewater("run", "CREATE TABLE t (n BIGINT); INSERT INTO t VALUES (0); UPDATE t SET n = n + 1", *flags))
+        problems = []
+        for name, pattern in ("the completion of _SUCCESS", r"POST .*/_SUCCESS\?uploadId"), ("the 404 for _last_checkpoint", "GET .*/_last_checkpoint"):
+            store.once(lambda method, path, _, pattern=pattern: re.match(pattern, f"{method} {path}"), lambda: "cut")
+            if (done := tidewater("run", "UPDATE t SET n = n + 1", *flags)).returncode != 0:
+                problems.append(f"{name} gave {said(done)}")
+        expect(not problems, f"expected exit 0, but a cut in {'; '.join(problems)}")
+
+
+@open_bug
+def a_job_with_idle_workers_outlasts_an_outage_of_s3(folder):
+    """A running job outlasts 150 s without S3, on a large cluster as on a small one.
+
+    Bug: 843
+    Class: PROMISE
+    Promise: 12.19 ("a running job outlasts an outage of several minutes")
+    Takes: an ordinary fault: S3 is down for two and a half minutes, while the job has more workers than unfinished map tasks.
+    Cause: confirmed by reading. Tasks that wait for S3 count as stragglers, so `speculate` (crates/control/scheduler/src/speculation.rs) runs
+        three attempts of each at once. `handle_unavailable_input` (faults/inputs.rs) charges every one 4 of the task's 24 failures.
+    Fix: limit the wait for an unavailable input by the time since it was first missed, and not by a count of attempts.
+    """
+
+    def run(workers):
+        with Store(own := folder / str(workers), 9900 + 2 * workers) as store, local_cluster(own, workers=workers, env=store.env) as cluster:
+            scans(store.bucket, 2_000_000)
+            def call(*words):
+                return tidewater(*words, *cluster, env=store.env, timeout=400)
+            job = ok(call("run", rollup(), "--table=scans=s3://lake/scans", "--save", "totals", "--detach")).stdout.strip()
+            began = time.monotonic()
+            store.fault = lambda chunk: time.monotonic() < began + 150 and "close"
+            return call("job", "wait", job), time.monotonic() - began
+
+    (small, waited), (large, seconds) = ThreadPoolExecutor(2).map(run, (3, 30))
+    assert small.returncode == 0 and waited > 150, (waited, last_line(small))
+    expect(large.returncode == 0, f"expected 30 workers to outlast it, as 3 do, but after {seconds:.0f} s: {last_line(large)}")
+    assert seconds > 150, "the job had read its input before the outage"
+
+
+@open_bug
+def a_job_runs_in_passes_although_no_whole_run_fits_a_disk(folder):
+    """A shuffle of about twice the disks runs in passes, however its input is divided into files.
+
+    Bug: 844
+    Class: PROMISE
+    Promise: 4.6 ("a job too big for the disks is queued, runs in passes, or is refused if one pass cannot fit"), and
+        docs/operations/sizing.md: the disks need hold only a thirty-second of the shuffle, one range, and the result.
+    Takes: plain use: count(DISTINCT) over three gzipped CSV files, on three disks of 64 MiB. No fault, and no flag.
+    Cause: confirmed by reading. `DiskSpace::review` (crates/control/scheduler/src/passes.rs) learns sizes only from accepted runs,
+        and ignores full disks while `held` is under `MIN_FILL_TO_PROJECT`. If each map task's run is larger than one disk, none is
+        ever accepted, so no pass starts, and the tasks use up their retries. The result here is one row, so it is not about replicas.
+    Fix: let a full disk by itself start or narrow a pass of the exchange that the failed attempt was writing.
+    """
+    rows = 9_000_000
+    for files in (30, 3):
+        (folder / f"in{files}").mkdir()
+        for n in range(files):
+            duckdb.sql(f"""COPY (SELECT md5(i::VARCHAR) || repeat('x', i % 9) AS s FROM range({n * rows // files}, {(n + 1) * rows // files}) t(i))
+                           TO '{folder}/in{files}/{n}.csv'""")
+        sh(f"ls {folder}/in{files}/*.csv | xargs -n 1 -P 3 gzip -1")
+    with spilling.small_disks(folder, 3, 64), machines(folder, 3) as cluster:
+        start(cluster)
+        cluster.ready()
+
+        def count(files):
+            done = cluster.call("run", "SELECT count(DISTINCT s) AS n FROM t", "--table", f"t={folder}/in{files}", "--format", "csv",
+                                "--deadline", "1h", "--report", folder / "report.json", timeout=600)
+            passes = max(stage["passes"] for stage in json.loads((folder / "report.json").read_text())["stages"])
+            return done.stdout.split()[-1] if done.returncode == 0 else f"exit code {done.returncode}: {last_line(done)}", passes
+
+        got, passes = count(30)
+        assert got == str(rows) and passes > 1, (got, passes)
+        got, tried = count(3)
+        expect(got == str(rows), f"expected {rows}, as from the same rows in 30 files ({passes} passes), but got, after {tried} passes, {got}")
+
+
+@open_bug
+def a_median_runs_in_passes_on_small_disks(folder):
+    """An admitted job with a result of five rows does not fail for lack of disk.
+
+    Bug: 845
+    Class: PROMISE
+    Promise: 4.6
+    Takes: plain use: five medians of 4.5 million values, on four disks of 16 MiB. A distinct count of twice as many works there.
+    Cause: suspected. A pass holds at least one whole range, and passes are sized from the sum of the disks (crates/control/scheduler/src/passes.rs).
+    Fix: plan enough ranges that one, with its spills, fits the smallest disk, and refuse the job if a single group cannot.
+    """
+    table = random_keys(folder)
+    with small_disks(folder, 4, "16m") as cluster:
+        assert ok(cluster.call("run", "SELECT count(DISTINCT k) FROM t", *table, "--format", "csv")).stdout.split()[-1] == "9000000"
+        done = cluster.call("run", "SELECT g, median(k) FROM t WHERE g < 5 GROUP BY g", *table, timeout=300)
+        expect(done.returncode in (0, 3), f"expected five rows or a refusal, got {said(done)}")
+
+
+@open_bug
+def a_save_whose_replicas_cannot_fit_is_refused_before_it_runs(folder):
+    """A job whose result, with its replicas, is larger than the free disks is refused, and does not fill them first.
+
+    Bug: 846
+    Class: PROMISE
+    Promise: 4.6 ("a job too big for the disks is queued, runs in passes, or is refused"), B9
+    Takes: plain use: a result of 69 MiB in three replicas, on four disks of 64 MiB.
+    Cause: confirmed by the message. Admission (crates/control/scheduler/src/passes.rs) does not count the result's replicas.
+    Fix: add a lower estimate of the result times its replicas to `min_disk`. Once result files are accepted, project their total, and end
+        the job at once with the sizes if it cannot fit. This case accepts either, by the exit code or by the word "replicas".
+    """
+    table = random_keys(folder)
+    with small_disks(folder, 4, "64m") as cluster:
+        def save_keys(groups):
+            return cluster.call("run", f"SELECT k, count(*) AS n FROM t WHERE g < {groups} GROUP BY k", *table, "--save", "o", timeout=300)
+
+        ok(save_keys(1))
+        done = save_keys(10)
+        expect(done.returncode in (0, 3) or "replicas" in done.stderr, f"expected a refusal with exit 3, got {said(done)}")
+
+
+@open_bug
+def a_job_waits_for_holders_that_are_only_restarting(folder):
+    """A query of a table ends well although three of seven members, which hold one of its files, are away for a minute.
+
+    Bug: 847
+    Class: PROMISE
+    Promise: B9 ("may be delayed by recovery"). 4.1 excepts input that is not readable.
+    Takes: an ordinary fault: three workers of seven restart together, and take 60 s.
+    Cause: confirmed by the message. A task whose file has no live holder uses up its retries within about 20 s (crates/control/scheduler/src/).
+    Fix: hold such a task back, up to the job's time limit, while a holder is still a member.
+    """
+    with machines(folder, 7) as cluster:
+        start(cluster)
+        cluster.ready()
+        small_table(cluster)
+
+        def query(count):
+            away = sorted(next(iter(holders(cluster, range(7)).values())))[:count]
+            slow = ("run", f"SELECT sum(v) AS n FROM t WHERE v < ({SLOW.replace(' t ', ' s ')})", "--table", f"s={folder}/s.csv", "--save", "n", "--detach")
+            job = ok(cluster.call(*slow)).stdout.strip()
+            cluster.kill(*away)
+            with background(cluster, "job", "wait", job, "--format", "csv") as client:
+                began = time.monotonic()
+                eventually(lambda: client.poll() is not None, 60)
+                seconds = time.monotonic() - began
+                if away:
+                    start(cluster, *away)
+                out, error = client.communicate(timeout=120)
+                return out.split()[-1:] if client.returncode == 0 else f"exit {client.returncode} after {seconds:.0f} s: {error.strip()[-200:]}"
+
+        slow_input(folder / "s.csv", 1)
+        first = holders(cluster, range(7))
+        assert query(0) == ["499500"]
+        ok(cluster.call("run", "DROP TABLE n"))
+        wait(lambda: holders(cluster, range(7)).keys() == first.keys(), "the result to be deleted")
+        found = query(3)
+        expect(found == ["499500"], f"expected the sum 499500 once the holders were back, got {found}")
+
+
+@open_bug
+def a_sort_that_is_too_wide_is_refused_before_it_runs(folder):
+    """Sorting a table of many columns either works, or is refused with a --memory that would do.
+
+    Bug: 848
+    Class: PROMISE
+    Promise: 3.4, 3.8, B7, and docs/reference/sql.md: "A query that is too wide for a worker is refused before it runs"
+    Takes: plain use: ORDER BY, a window or a join over 12,000 rows of 1,000 small columns, which `SELECT *` reads.
+    Cause: suspected. `Resources::check_scan` (crates/query/planner/src/resources.rs) runs while the plan is being cut, with
+        `overhead_before_cutting`, which has no shuffled columns and no row operators. It lets the scan have 80% of the task, and is not
+        repeated after `set_overhead`. So the job is accepted, and its map task runs out of memory on two workers.
+    Fix: check each scan after cutting, against what its own stage leaves for it.
+    """
+    columns = ", ".join(f"nullif(hash(i, {n}) % 4, 0)::{'VARCHAR' if n % 2 else 'INT'} AS c{n}" for n in range(1000))
+    duckdb.sql(f"COPY (SELECT i AS id, i % 100 AS k, {columns} FROM range(12000) t(i)) TO '{folder}/t.parquet' (ROW_GROUP_SIZE 2048)")
+    with local_cluster(folder) as cluster:
+        table = ["--table", f"t={folder}/t.parquet", *cluster]
+        ok(tidewater("run", "SELECT * FROM t", "--output", folder / "plain", *table))
+        done = tidewater("run", "SELECT * FROM t ORDER BY k, id", "--output", folder / "sorted", *table, timeout=600)
+        is_refused = done.returncode in (2, 3) and "--memory" in done.stderr
+        expect(done.returncode == 0 or is_refused, f"expected the rows or a refusal, but got exit code {done.returncode}: {last_line(done)}")
+
+
+@open_bug
+def a_printed_result_is_removed_although_the_leader_restarted(folder):
+    """The files of a result that has been printed whole are removed within seconds, even if the leader crashed meanwhile.
+
+    Bug: 849
+    Class: PROMISE
+    Promise: 4.22 ("removed within seconds, after a crash too")
+    Takes: an ordinary fault: the leader is killed and restarted just before a client prints its last rows.
+    Cause: confirmed by reading. `Client::release` (crates/programs/client/src/client.rs) is sent once, as best effort. The client then
+        waits for the new leader to record the success, but that record frees nothing, so three replicas stay for ten minutes.
+    Fix: let the logged success of a statement without a request id release its result.
+    """
+    path = numbers(folder / "t.csv", 20_000)
+    with machines(folder, 3) as cluster:
+        start(cluster)
+        cluster.ready()
+
+        def files_left(restarts):
+            leader = cluster.leader()
+            with background(cluster, "run", "SELECT k, min(v) AS v FROM t GROUP BY k", "--table", f"t={path}", "--format", "csv",
+                            "--deadline", "1h") as client:
+                first = client.stdout.readline()
+                assert first and replicas(cluster, leader)
+                if restarts:
+                    cluster.kill(leader)
+                    start(cluster, leader)
+                assert len(client.stdout.readlines()) == 20_000 and client.wait() == 0, client.stderr.read()
+            count = lambda: sum(len(replicas(cluster, n)) for n in range(3))  # noqa: E731
+            eventually(lambda: count() == 0, 45)
+            return count()
+
+        assert files_left(False) == 0
+        left = files_left(True)
+        expect(left == 0, f"expected no file 45 s after the client had exited with 0, but the workers have {left}")
+
+
+@open_bug
+def a_long_row_may_be_sorted_beside_a_large_broadcast(folder):
+    """The limit on one row's strings does not fall because a broadcast in the same stage is large.
+
+    Bug: 850
+    Class: REFUSAL
+    Promise: 3.8, B7, and docs/reference/sql.md: a row's strings "may take a sixteenth of a task's memory"
+    Takes: plain use: one string of 1.8 MB, ORDER BY, and a NOT IN with 150,000 values.
+    Cause: confirmed by reading. `TaskBudget::max_record` (crates/base/memory/src/task.rs) derives the limit from the budget that is left
+        after the planned broadcasts, so the planner's choice to broadcast decides whether a row fails the job.
+    Fix: derive every limit that fails a job from the task's whole memory, and let the broadcast spill instead.
+    """
+    duckdb.sql(f"""COPY (SELECT i AS id, if(i = 290000, repeat('x', 1800000), i::VARCHAR) AS s FROM range(300000) t(i))
+                   TO '{folder}/t.parquet' (ROW_GROUP_SIZE 400000)""")
+    with local_cluster(folder) as cluster:
+
+        def sort(values):
+            sql = f"SELECT * FROM t WHERE id NOT IN (SELECT -id - 1 FROM t WHERE id < {values}) ORDER BY s"
+            return tidewater("run", sql, "--table", f"t={folder}/t.parquet", "--output", folder / str(values), *cluster)
+
+        ok(sort(100))
+        done = sort(150_000)
+        expect(done.returncode == 0, f"expected the same rows as with 100 values, but got exit code {done.returncode}: {last_line(done)}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,285 @@
+"""Alerts, the example scripts and the changelog."""
+
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+from fixtures import operating
+from fixtures.operating import REPLACE, add_scans, gateway, nightly, script_environment, unwritten
+from fixtures.retrying import rows, run
+from harness import expect, local_cluster, main, ok, open_bug, options, released, tidewater
+
+
+@open_bug
+def a_statement_that_writes_nothing_ends_no_alert(folder):
+    """The alert for a failed destination stays when yesterday's request is repeated, which writes nothing.
+
+    Bug: 870
+    Class: MISREPORT
+    Promise: 28.5
+    Takes: plain use. Today's partition fails, and a scheduler repeats yesterday's command. The alert then ends on the page and in
+        `tidewater_unwritten_destinations`, although today's rows are missing. `CREATE TABLE IF NOT EXISTS` of a lake table that exists
+        does the same, as in examples/pipeline/night.sh.
+    Cause: confirmed. `Statements::record` and `update_alerts` (crates/control/control/src/catalog/statements.rs) end an output's alert for any
+        statement that names the output and succeeds.
+    Fix: let the client say whether it has published, and end an alert only then, or for a retry of the request that raised it.
+    """
+    (folder / "scans.csv").write_text("day,parcels\n1,5\n2,0\n")
+    with local_cluster(folder) as cluster, gateway(folder, cluster) as fetch:
+
+        def export(day):
+            return tidewater("run", f"SELECT day, 10 // parcels AS n FROM '{folder}/scans.csv' WHERE day = {day}", "--request-id", f"day-{day}",
+                             "--output", folder / "daily", *REPLACE, "day", *cluster)
+
+        ok(export(1))
+        assert export(2).returncode == 1 and unwritten(fetch) == ["daily"]
+        assert "nothing is written again" in ok(export(1)).stderr and not (folder / "daily/day=2").exists()
+        found = unwritten(fetch)
+        expect(found == ["daily"], f"nothing has been written since day 2 failed, so expected the alerts ['daily'], and found {found}")
+
+
+@open_bug
+def a_retry_that_writes_nothing_leaves_the_alert_of_a_later_failure(folder):
+    """The alert for a failed change of a Delta table stays when an earlier step is repeated, which writes nothing.
+
+    Bug: 870
+    Class: MISREPORT
+    Promise: 28.5
+    Takes: plain use: a scheduler repeats a load that has succeeded, as examples/nightly.cron does, after another step has failed.
+    Cause: confirmed. A retry that the table recognizes (crates/programs/cli/src/commands/run/retries.rs:29) ends as a success with that
+        destination, which `update_alerts` (crates/control/control/src/catalog/statements.rs) takes for a write.
+    Fix: let a statement report whether it has published anything, and clear an alert only then.
+    """
+    (token := folder / "token").touch(mode=0o600)
+    token.write_text("t" * 32)
+    with socket.socket() as one, socket.socket() as other:
+        one.bind(("127.0.0.1", 0))
+        other.bind(("127.0.0.1", 0))
+        flight, http = (f"127.0.0.1:{it.getsockname()[1]}" for it in (one, other))
+
+    def alerts():
+        time.sleep(3)
+        request = urllib.request.Request(f"http://{http}/metrics", headers={"Authorization": f"Bearer {token.read_text()}"})
+        lines = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).read().decode().splitlines()
+        return next(float(line.split()[1]) for line in lines if line.startswith("tidewater_unwritten_destinations"))
+
+    with local_cluster(folder) as cluster:
+        words = map(str, [options.binary, "serve", *cluster, "--token-file", token, "--flight", flight, "--http", http])
+        with subprocess.Popen(list(words), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as gateway:
+            try:
+                gateway.stdout.readline()
+                table = *cluster, "--table", "scans=scans#format=delta"
+                load = "INSERT INTO scans VALUES (0)", *table, "--request-id", "load"
+                ok(run(folder, "CREATE TABLE scans (n BIGINT)", *table))
+                ok(run(folder, *load))
+                assert run(folder, "UPDATE scans SET n = 1 // n", *table, "--request-id", "refund").returncode == 1
+                assert alerts() == alerts() == 1
+                ok(run(folder, *load))
+                assert rows(folder, "SELECT * FROM scans", *table) == ["0"]
+                expect((found := alerts()) == 1, f"expected 1 unwritten destination, and got {found}")
+            finally:
+                gateway.kill()
+
+
+@open_bug
+def a_script_that_succeeds_at_its_second_try_leaves_no_alert(folder):
+    """Once a failed script has been run again and has written its tables, none of its alerts is left.
+
+    Bug: 871
+    Class: MISREPORT
+    Promise: 28.5, 28.6 (`unwritten_destinations`: "that nothing has written since")
+    Takes: plain use. The step that fails fills a temporary table, as in docs/guide/tables.md, or spells its table in another case and lacks
+        its input. TidewaterDestinationNotWritten then pages until someone dismisses the job.
+    Cause: confirmed. Alerts are keyed by the text of a name (`update_alerts` and `table_written`, crates/control/control/src/catalog/statements.rs).
+        A temporary table has a new schema in each run, and a statement that fails before it is bound reports its name unresolved.
+    Fix: resolve the name in the catalog, and raise no alert for a temporary table.
+    """
+    with local_cluster(folder) as cluster, gateway(folder, cluster) as fetch:
+
+        def alerts_after(sql, first_input):
+            (folder / "good.csv").write_text("parcels\n5\n")
+            (folder / "bad.csv").write_text("parcels\n0\n")
+            assert tidewater("run", sql, "--table", f"scans={folder / first_input}", *cluster).returncode in (1, 2)
+            ok(tidewater("run", sql, "--table", f"scans={folder}/good.csv", *cluster))
+            return unwritten(fetch)
+
+        query = "SELECT 10 // parcels AS n FROM scans"
+        assert alerts_after(f"CREATE OR REPLACE TABLE totals AS {query}", "bad.csv") == []
+        assert alerts_after(f"INSERT INTO totals {query}", "missing.csv") == []
+        alerts_after(f"INSERT INTO Totals {query}", "missing.csv")
+        found = alerts_after(f"CREATE TEMPORARY TABLE sets AS {query}; CREATE OR REPLACE TABLE totals AS SELECT * FROM sets", "bad.csv")
+        expect(found == [], f"every statement has succeeded since, so expected no alert, and found {found}")
+
+
+@open_bug
+def the_gateway_stays_ready_beside_many_running_jobs(folder):
+    """While a leader answers, the gateway says so, however many jobs run.
+
+    Bug: 872
+    Class: MISREPORT
+    Promise: 28.6, 28.7, 28.4
+    Takes: plain use, with over about 170 running jobs. Every few seconds `/readyz` then fails, the page says that no leader answers, and a
+        scrape has no gauges, which resets the timers of the alerts for deadlines, replicas and workers.
+    Cause: confirmed. `ClusterPoller::fetch_job` (crates/programs/gateway/src/web/poller.rs) uses `watch`, which the leader holds for 200 ms,
+        for eight jobs at a time. `last_response` is set only after the whole round, which outlasts `STALE_AFTER`.
+    Fix: fetch reports with a request that does not wait, and count any answer of the leader as one.
+    """
+    ok(tidewater("scans", "write", folder / "scans", "--rows", 2_000_000, "--rows-per-file", 100_000))
+    # The slow link only makes the jobs last.
+    with local_cluster(folder, "--network-rate", "100KB", workers=2, memory="512MiB") as cluster, gateway(folder, cluster) as fetch:
+
+        def stale_scrapes_after(jobs):
+            for n in range(jobs):
+                ok(tidewater("run", "SELECT shipment_id, count(*) FROM scans GROUP BY 1", "--table", f"scans={folder}/scans", "--detach",
+                             "--priority", ["low", "normal", "high"][n % 3], *["--deadline", "90m"] * (n % 2), *cluster))
+            return sum(time.sleep(0.1) or "tidewater_leader_answers 0" in fetch("/metrics") for _ in range(50 + jobs))
+
+        assert stale_scrapes_after(12) == 0
+        stale = stale_scrapes_after(180)
+        ok(tidewater("cluster", "status", "--leader-timeout", "2s", *cluster))
+        expect(stale == 0, f"expected every scrape to find the leader beside 192 running jobs, and {stale} of 230 had leader_answers 0")
+
+
+@open_bug
+def the_example_alerts_notice_two_dead_members_of_five(folder):
+    """With deploy/prometheus/alerts.yml, some alert fires if two members of five die for good.
+
+    Bug: 873
+    Class: PROMISE
+    Promise: 28.4 and 29.5, and the rules' own words: a ticket for a worker that is down, and a page if over a third are
+    Takes: an ordinary fault. The cluster shrinks to three members, and nobody is ever told. The rules' waits date from 0.2.1, which removed nobody.
+    Cause: confirmed. TidewaterWorkerDown waits for 15 minutes and TidewaterMajorityAtRisk for 2. But healing
+        (crates/control/control/src/leader/healing.rs) now removes one dead member after 5 minutes and two after 1, and their series end.
+    Fix: alert when the number of members has fallen, or export a count of removed members. Or wait for less time than the removal does.
+    """
+    def alerts_for(scrapes):
+        """Evaluates the rules over scrapes that are 15 s apart, of which the last stays as it is for half an hour."""
+        scrapes = [dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#")) for text in scrapes]
+        scrapes += scrapes[-1:] * 120
+        series = [{"series": name, "values": " ".join(scrape.get(name, "stale") for scrape in scrapes)} for name in set().union(*scrapes)]
+        query = {"expr": 'count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[30m]))', "eval_time": "30m", "exp_samples": []}
+        test = {"rule_files": [str(options.project / "deploy/prometheus/alerts.yml")], "evaluation_interval": "15s",
+                "tests": [{"interval": "15s", "input_series": series, "promql_expr_test": [query]}]}
+        (folder / "rules.json").write_text(json.dumps(test))
+        done = subprocess.run([options.project / "target/prometheus/usr/bin/promtool", "test", "rules", folder / "rules.json"],
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        fired = re.findall(r'alertname="(\w+)"', done.stdout)
+        assert fired or done.returncode == 0, done.stdout
+        return fired
+
+    with local_cluster(folder, workers=5) as cluster, gateway(folder, cluster) as fetch:
+        scrapes = [fetch("/metrics")] * 2
+        usual = set(alerts_for(scrapes))
+        workers = json.loads(ok(tidewater("cluster", "status", "--json", *cluster)).stdout)["workers"]
+        for worker in [worker for worker in workers if not worker["leader"]][:2]:
+            os.kill(worker["pid"], signal.SIGKILL)
+        for _ in range(6):
+            time.sleep(15)
+            scrapes.append(fetch("/metrics"))
+        assert set(alerts_for(scrapes[:4])) - usual, "no alert would fire even if the dead members stayed listed"
+        members = scrapes[-1].count("tidewater_worker_up{")
+        expect(set(alerts_for(scrapes)) - usual, f"expected an alert, and none fires within half an hour. The cluster has {members} members left of 5")
+
+
+@open_bug
+def the_pipelines_night_can_be_finished_after_scans_have_arrived(folder):
+    """examples/pipeline/night.sh gets past a failure of its last step, although a scan of that day has arrived in the meantime.
+
+    Bug: 874
+    Class: PROMISE
+    Promise: 10.6, and the script's "after a kill or a failure, run the script again"
+    Takes: an ordinary fault, and an append to the lake before the next run. Every further run exits with 2, and never writes the totals.
+    Cause: confirmed. The script gives step 6, an INSERT OVERWRITE that reads the scans, one request id for good. `check_same_request`
+        (crates/programs/client/src/statement/changes.rs) refuses it once the day's files differ, and `set -e` ends the script.
+    Fix: give a request id only to the steps that must not run twice.
+    """
+    examples = options.project / "examples/pipeline"
+    with local_cluster(folder) as cluster:
+
+        def rerun(lake, *meanwhile):
+            def sample(command, *words):
+                subprocess.run([sys.executable, examples / "sample_lake.py", command, lake, *words], capture_output=True)
+
+            def night():
+                return subprocess.run([examples / "night.sh", lake, "2027-01-03"], env=script_environment(folder, cluster), capture_output=True, text=True)
+
+            sample("create")
+            sample("evening", "2027-01-03")
+            (lake / "depots.csv").rename(lake / "away")
+            assert "depots.csv" in night().stderr
+            (lake / "away").rename(lake / "depots.csv")
+            for command in meanwhile:
+                sample(command, "2027-01-03")
+            return night()
+
+        assert rerun(folder / "quiet").returncode == 0
+        done = rerun(folder / "busy", "late")
+        expect(done.returncode == 0, f"expected exit code 0 and the totals, and got {done.returncode}: {done.stderr.strip()[-170:]}")
+
+
+@open_bug
+def the_nightly_script_takes_late_scans_for_a_day_that_the_cluster_has_forgotten(folder):
+    """examples/nightly.sh rolls a day up again when its input has changed, however many requests have come since.
+
+    Bug: 875
+    Class: PROMISE
+    Promise: 10.4
+    Takes: plain use, after 9,216 further request ids, of which 1,024 wrote tables. Every run for that day then exits with 2, for good,
+        and its totals stay outdated. 0.2.1 had no such filter.
+    Cause: confirmed. `state_of` (examples/nightly.sh) takes "no such job" from `job show` to mean that try 1 is free, but `Jobs::accept`
+        (crates/control/control/src/catalog/jobs.rs) refuses that id by `past_writes`, which `job show` does not consult.
+    Fix: let `job show` say that an id is used up, so that the script moves on to the next try.
+    """
+    with local_cluster(folder, workers=1, memory="128MiB") as cluster:
+
+        def total_after(name):
+            add_scans(folder, "2027-01-01", name, 1)
+            return nightly(folder, cluster, "2027-01-01"), operating.rows(f"SELECT n FROM '{folder}/totals'", *cluster)
+
+        assert [total_after(name)[1] for name in ("first", "late")] == [["1"], ["2"]]
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda n: ok(tidewater("run", "SELECT 1 AS n", "--save", "t", "--request-id", f"save-{n}", *cluster)), range(1030)))
+            list(pool.map(lambda n: ok(tidewater("run", "SELECT 1", "--detach", "--request-id", f"read-{n}", *cluster)), range(8500)))
+        done, found = total_after("later")
+        expect((done.returncode, found) == (0, ["3"]),
+               f"expected exit code 0 and a total of 3, and got {done.returncode} and {found}: {done.stderr.strip()[-220:]}")
+
+
+@open_bug
+def date_patterns_keep_their_values_or_are_in_the_changelog(folder):
+    """A date pattern gives what it gave in 0.2.1, or fails, or is among the changes that CHANGELOG.md lists.
+
+    Bug: 876
+    Class: PROMISE
+    Promise: 27.1, and CHANGELOG.md's list "Some values change without a message", which has only `%z` and `%f`
+    Takes: plain use after the upgrade. The advice to run each query once shows nothing, since none fails. A folder that is partitioned by
+        such a text would get a second partition for each day that is replaced.
+    Cause: confirmed by comparing the releases. `date_format`, `to_char`, `to_date` and `to_timestamp` took chrono's fields, and now take
+        DuckDB's, in which `%x`, `%c`, `%g`, `%Z` and `%y` mean something else.
+    Fix: list them, or refuse the fields whose meaning has changed outside `strftime` and `strptime`.
+    """
+    def both(expression):
+        words = "run", f"SELECT {expression} AS v", "--format", "csv", "--workers", "1", "--memory", "128MiB"
+        old = subprocess.run([released("0.2.1"), *words], check=True, capture_output=True, text=True)
+        return [done.stdout.splitlines()[1:] for done in (old, tidewater(*words)) if done.returncode == 0]
+
+    def formatted(field):
+        return f"date_format(TIMESTAMPTZ '2027-03-10 05:30:00Z', '{field}')"
+
+    assert both(formatted("%m/%d/%y")) == [["03/10/27"]] * 2
+    changelog = (options.project / "CHANGELOG.md").read_text()
+    calls = {field: formatted(field) for field in ("%x", "%c", "%g", "%Z")} | {"%y": "to_date('69-07-01', '%y-%m-%d')"}
+    values = {field: both(call) for field, call in calls.items() if f"`{field}`" not in changelog}
+    changed = {field: pair for field, pair in values.items() if pair[0] != pair[-1]}
+    expect(not changed, f"expected the same values in both releases, and got these old and new ones: {changed}")
+
+
+if __name__ == "__main__":
+    main()

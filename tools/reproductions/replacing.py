@@ -1,0 +1,344 @@
+"""Exports that replace or repeat what a folder or a table has."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+
+from fixtures import operating
+from fixtures.operating import REPLACE, s3_server
+from fixtures.retrying import BY_DAY, OSLO, SLOW, kill_while_it_runs, last_line, rows, run
+from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, parquet, s3
+from harness import expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+
+
+@open_bug
+def a_replacement_that_exits_with_0_has_written_its_rows(folder):
+    """`--replace-partitions` into a folder without partitions does not exit with 0 after a disk error has made it drop its rows.
+
+    Bug: 687
+    Class: LOSS
+    Promise: 2.7, 5.4, 9.2, 11.16
+    Takes: an ordinary fault: one EIO or ENOSPC from an fsync, mkdir or rename before the first swap. The folder has no partition, since it
+        was emptied by `rm -r out/*` or its first result had no rows. The command exits with 0, and the folder stays empty.
+    Cause: confirmed. After the error, `Replacement::carry_out` (crates/programs/client/src/output/replace.rs) calls `intent::roll_forward`,
+        whose `record_if_emptied` sees no data, takes the client's own intent record for a stale one, and discards it. "No record" then counts
+        as "finished", and the staged files are deleted.
+    Fix: report success only if the owner's finished receipt is there, and let `roll_forward` say when it has discarded a record.
+    """
+    (folder / "fault.c").write_text("""
+        #include <errno.h>
+        #include <stdlib.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int fsync(int fd) {
+            static int failures;
+            if (access(getenv("RECORD"), F_OK) == 0 && failures++ == 0) return errno = EIO, -1;
+            return syscall(SYS_fsync, fd);
+        }""")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "fault.so", folder / "fault.c"], check=True)
+    with local_cluster(folder) as cluster:
+
+        def second_day(name, first_condition):
+            output = "--output", folder / name, *REPLACE, "day", *cluster
+            ok(tidewater("run", f"SELECT 1 AS day, 10 AS n WHERE {first_condition}", *output))
+            fault = {**os.environ, "LD_PRELOAD": f"{folder}/fault.so", "RECORD": f"{folder / name}/.tidewater-replacing"}
+            code = tidewater("run", "SELECT 2 AS day, 20 AS n", *output, env=fault).returncode
+            return code, len(list((folder / name).glob("day=2/*.parquet")))
+
+        code, files = second_day("filled", "true")
+        assert code in (1, 4) or (code, files) == (0, 1)
+        code, files = second_day("empty", "false")
+        expect(code in (1, 4) or (code, files) == (0, 1), f"expected a failure or a file for day 2, and got exit code {code} and {files} files")
+
+
+@open_bug
+def a_replacement_outside_utc_replaces_the_partition_of_its_own_hour(folder):
+    """In Oslo, the corrected rows of 10:00 replace a plain folder's partition of 10:00, and not that of 09:00.
+
+    Bug: 688
+    Class: LOSS
+    Promise: 11.10, 11.11, 2.4
+    Takes: plain use outside UTC: one night's partition column is a local time or a date, and another night's is an instant. The same
+        command does that once a CSV file has an offset, and so does `date_trunc` in place of a cast. A Delta table converts or refuses.
+    Cause: confirmed. `columns::conform` (crates/programs/client/src/output/columns.rs) leaves partition columns alone, so they are not
+        converted in the statement's zone as stored columns are. `layout` (output/mod.rs) takes names without an offset, even dates, for
+        those of 0.2.0, and writes the instant's UTC time without its `Z`.
+    Fix: give each partition column the type that a reader infers from the folder, and then convert or refuse as for any other column.
+    """
+    def after_correction(output, time):
+        export = "SELECT at AS hour, n FROM 'in.csv'", *OSLO, "--output", output, "--partition-by", "hour", "--replace-partitions"
+        (folder / "in.csv").write_text("at,n\n2027-03-01 09:00:00,900\n2027-03-01 10:00:00,1000\n")
+        ok(run(folder, *export))
+        (folder / "in.csv").write_text(f"at,n\n{time},1001\n")
+        return run(folder, *export).returncode, rows(folder, f"SELECT hour(hour), n FROM '{output}'", *OSLO)
+
+    right = 0, ["10,1001", "9,900"]
+    assert after_correction("control", "2027-03-01 10:00:00") == right
+    found = after_correction("out", "2027-03-01 10:00:00+01:00")
+    expect(found in [right, (2, ["10,1000", "9,900"])], f"expected {right} or a refusal, and got {found}")
+
+
+@open_bug
+def the_retry_of_a_killed_export_spares_a_later_requests_partitions(folder):
+    """A repeated request never overwrites a later request's partitions, also if its first client was killed before it published.
+
+    Bug: 689
+    Class: LOSS
+    Promise: 11.17
+    Takes: an ordinary fault. The night's client is killed, someone writes the corrected day with a new request id and exit 0, and then
+        the scheduler repeats the night's command. Its rows, computed before the correction, replace the corrected ones. Delta too.
+    Cause: confirmed. Requests are ordered by their first writes (crates/programs/client/src/output/receipts.rs), so one that has no
+        receipt is the newest however old its job is: `is_due` (output/replace.rs) returns true, and output/delta.rs does the same.
+    Fix: record in each receipt when its job was accepted, and let a retry or `job wait` replace only partitions of earlier jobs.
+    """
+    (folder / "one.csv").write_text("n\n1\n")
+    night = f"SELECT DATE '2027-03-01' AS day, 'old' AS totals WHERE {SLOW}"
+    with local_cluster(folder) as cluster:
+
+        def after_retry(name, format, is_killed):
+            flags = "--output", name, "--output-format", format, *BY_DAY
+            if is_killed:
+                kill_while_it_runs(folder, cluster, name, night, *flags)
+            else:
+                ok(run(folder, night, *cluster, *flags, "--request-id", name))
+            ok(run(folder, "SELECT DATE '2027-03-01' AS day, 'corrected' AS totals", *cluster, *flags, "--request-id", f"{name}-2"))
+            code = run(folder, night, *cluster, *flags, "--request-id", name).returncode
+            return code, rows(folder, f"SELECT totals FROM '{name}'")
+
+        assert after_retry("control", "parquet", False) == (0, ["corrected"])
+        found = {format: after_retry(format, format, True) for format in ["parquet", "delta"]}
+        expect(all(kept == ["corrected"] for _, kept in found.values()), f"expected the corrected rows, and got the exit codes and rows {found}")
+
+
+@open_bug
+def a_late_retry_spares_newer_partitions_of_an_output_that_was_removed(folder):
+    """A repeated request does not overwrite a later request's partition, although the output was removed between the two.
+
+    Bug: 690
+    Class: LOSS
+    Promise: 11.17, 5.1 ("never publishes twice")
+    Takes: plain use: `rm -r out`, which the manual advises for starting a table afresh, a corrected run, and a scheduler's late retry.
+    Cause: confirmed. The order of requests is kept only in receipts inside the output (crates/programs/client/src/output/receipts.rs).
+    Fix: put the cluster's id and the job's position in its log into each receipt and Delta commit. A retry on that cluster then sees
+        that a partition is from a job accepted after its own, whatever was removed, and writes nothing.
+    """
+    with local_cluster(folder, workers=1) as cluster:
+        def retry(kind, removes):
+            out = folder / f"{kind}-{removes}"
+            write = ("run", TOTALS, "--output", out, "--output-format", kind, "--partition-by", "day", "--replace-partitions", *cluster)
+            first = (*write, *days(folder / f"{out.name}.csv", (1, 100)), "--request-id", f"first-{out.name}")
+            ok(tidewater(*first))
+            if removes:
+                shutil.rmtree(out)
+            ok(tidewater(*write, *days(folder / "second.csv", (1, 7)), "--request-id", f"second-{out.name}"))
+            return tidewater(*first).returncode, answer(TOTALS, out, cluster)
+
+        assert retry("parquet", False)[1] == retry("delta", False)[1] == ["1,7"]
+        found = {kind: retry(kind, True) for kind in ("parquet", "delta")}
+        expect(all(it[1] == ["1,7"] for it in found.values()), f"day 1 was corrected to 7. The retry's exit code and the rows after it: {found}")
+
+
+@open_bug
+def the_advice_on_other_partitions_does_not_erase_the_other_days(folder):
+    """Whoever asks to replace one day of a Delta table, and does what the refusal says, keeps the other days.
+
+    Bug: 697
+    Class: LOSS
+    Promise: 2.4, 11.10. The manual says that the flag replaces every row of a table without partitions, but the advice does not.
+    Takes: plain use: a Delta table without partitions, or one partitioned by month. The error is "is partitioned by (), so leave
+        out --partition-by". Without that flag, the command replaces the whole table by the one day, and exits with 0.
+    Cause: confirmed. crates/data/lake/src/delta/layout.rs:70 gives this advice with `--replace-partitions` too.
+    Fix: with that flag, say what would be replaced, and name `INSERT OVERWRITE … PARTITION (day = …)`, which works on such a table.
+    """
+    def days_left(name, *partitions):
+        ok(run(folder, "SELECT * FROM (VALUES (1, 10), (2, 20), (3, 30)) AS v(day, n)", "--output", name, "--output-format", "delta", *partitions))
+        done = run(folder, "SELECT 3 AS day, 31 AS n", "--output", name, *BY_DAY)
+        if last_line(done).endswith("so leave out --partition-by"):
+            run(folder, "SELECT 3 AS day, 31 AS n", "--output", name, "--replace-partitions")
+        return rows(folder, f"SELECT day FROM '{name}'"), last_line(done)
+
+    assert days_left("control", "--partition-by", "day")[0] == ["1", "2", "3"]
+    days, advice = days_left("totals")
+    expect(days == ["1", "2", "3"], f"expected the days 1 to 3, and got {days} after following: {advice}")
+
+
+@open_bug
+def job_wait_does_not_append_what_its_statement_was_to_replace(folder):
+    """The manual's retry, `job wait ID --output TABLE`, does not count a day twice after a killed `--replace-partitions`.
+
+    Bug: 700
+    Class: WRONG
+    Promise: 11.2, 11.10, B2
+    Takes: an ordinary fault, and the advice of docs/guide/output.md to the letter. Repeating the original command afterwards exits
+        with 0 and repairs nothing. For a plain folder, the same advice ends in "the output folder is not empty: remove it".
+    Cause: confirmed. `job wait` takes the output's options only from its own flags, and the cluster's record of the statement is
+        not asked whether it replaced partitions (crates/programs/client/src/output/mod.rs, delta.rs).
+    Fix: record the output's options with the statement. For the same destination, use them or refuse others.
+    """
+    (folder / "one.csv").write_text("n\n1\n")
+    with local_cluster(folder) as cluster:
+
+        def after_retry(name, *more):
+            flags = "--output", name, "--output-format", "delta", *BY_DAY
+            ok(run(folder, "SELECT DATE '2027-03-01' AS day, 100 AS scans", *flags))
+            job = kill_while_it_runs(folder, cluster, name, f"SELECT DATE '2027-03-01' AS day, 101 AS scans WHERE {SLOW}", *flags)
+            code = tidewater("job", "wait", job, "--output", name, *more, *cluster, cwd=folder).returncode
+            return code, rows(folder, f"SELECT scans FROM '{name}'")
+
+        assert after_retry("control", "--replace-partitions") == (0, ["101"])
+        found = after_retry("totals")
+        expect(found in [(0, ["101"]), (2, ["100"])], f"expected exit 0 and ['101'], or a refusal, and got {found}")
+
+
+@open_bug
+def table_get_to_s3_does_not_pass_off_the_rows_from_before_a_delete(folder):
+    """`table get` to S3 exits with 0 only if the folder then has the table's present rows.
+
+    Bug: 703
+    Class: WRONG
+    Promise: 2.6, 2.7, 11.25, 11.27
+    Takes: plain use. A table is copied to S3, its oldest day is deleted, and it is copied to the same place again. That prints
+        "Wrote t: 2 rows", writes nothing, and leaves the deleted rows there. After a DELETE of the newest day it is refused.
+    Cause: confirmed. `TableCommand::Get` (crates/programs/cli/src/commands/table.rs) names the version by its last file's id. A DELETE
+        that removes only whole files keeps that file, so `S3Folder::check` takes the old export for this one. By the code, all empty tables of
+        one name are one version too.
+    Fix: name the export by a digest of the schema and of all the files' ids.
+    """
+    with s3_server(folder) as env, local_cluster(folder, env=env) as cluster:
+
+        def second_copy(name, day):
+            ok(tidewater("run", f"CREATE TABLE {name} AS SELECT 1 AS day; INSERT INTO {name} VALUES (2); INSERT INTO {name} VALUES (3)", *cluster))
+            ok(tidewater("table", "get", name, f"s3://lake/{name}", *cluster, env=env))
+            ok(tidewater("run", f"DELETE FROM {name} WHERE day = {day}", *cluster))
+            done = tidewater("table", "get", name, f"s3://lake/{name}", *cluster, env=env)
+            return done, operating.rows(f"SELECT day FROM 's3://lake/{name}'", *cluster, env=env)
+
+        done, found = second_copy("newest", 3)
+        assert done.returncode == 2 or found == ["1", "2"]
+        done, found = second_copy("oldest", 1)
+        expect(done.returncode == 2 or found == ["2", "3"],
+               f"expected a refusal or the days 2 and 3. It exited with {done.returncode} ({done.stderr.strip()}), and the folder has {found}")
+
+
+@open_bug
+def a_list_of_files_does_not_read_a_half_replaced_folder(folder):
+    """A half-replaced folder is refused also if its files are named one by one, as the Spark plug-in names them.
+
+    Bug: 705
+    Class: WRONG
+    Promise: 2.7 ("Tidewater never reads a half-replaced folder"), B5. 11.15 excepts it.
+    Takes: an ordinary fault: a client is killed between two swaps of --replace-partitions.
+    Cause: confirmed. Only listings go through `between_replacements` (crates/data/datasource/src/listing/replacements.rs), and explicit.rs does not.
+    Fix: call `wait_until_whole` for the `possible_roots` of an explicit list too. It costs one `stat` for each root.
+    """
+    out = folder / "out"
+    write = ("run", TOTALS, "--output", out, "--partition-by", "day", "--replace-partitions", *ONE_WORKER)
+
+    def total():
+        (folder / "list.json").write_text(json.dumps({"files": [{"path": str(path)} for path in out.glob("day=*/*.parquet")]}))
+        return answer("SELECT sum(n) FROM t", f"@{folder}/list.json")
+
+    ok(tidewater(*write, *days(folder / "old.csv", (1, 100), (2, 200))))
+    assert total() == ["300"]
+    kill = ["strace", "-f", "-o", "/dev/null", "-P", out / "day=2", "-e", "inject=renameat2:error=EIO:signal=KILL", options.binary]
+    subprocess.run(list(map(str, [*kill, *write, *days(folder / "new.csv", (1, 1), (2, 2))])), capture_output=True, timeout=120)
+    assert answer("SELECT sum(n) FROM t", out) in (REFUSED, ["300"], ["3"])
+    found = total()
+    expect(found in (REFUSED, ["300"], ["3"]), f"expected the old sum 300, the new sum 3 or a refusal, got {found}")
+
+
+@open_bug
+def another_engine_that_pauses_does_not_miss_a_replaced_partition(folder):
+    """DuckDB gets the old rows, the new rows or an error if it stalls while it lists a partition that is being replaced.
+
+    Bug: 706
+    Class: WRONG
+    Promise: 11.14 ("Other programs never find a partition missing or mixed"), B5
+    Takes: an ordinary fault: a reader that pauses for over 250 ms between opening a folder and listing it. pyarrow and Polars miss it too.
+    Cause: confirmed. The old folder is emptied after `DELETION_DELAY` (crates/programs/client/src/output/replace.rs), and its listing is then empty.
+    Fix: keep the old folder under a hidden name, with its files cut to no bytes or whole, for a later export to delete after an hour.
+        The reader then finds names that no longer open, and fails.
+    """
+    out, trace = folder / "out", folder / "trace"
+    write = ("run", TOTALS, "--output", out, "--partition-by", "day", "--replace-partitions", *ONE_WORKER)
+
+    def total(meanwhile, seconds):
+        trace.unlink(missing_ok=True)
+        program = f"import duckdb; print(duckdb.execute(\"SET enable_progress_bar = false; SELECT sum(n) FROM '{out}/day=*/*.parquet'\").fetchall()[0][0])"
+        words = ["strace", "-f", "-o", trace, "-P", out / "day=1", "-e", "trace=getdents64", "-e", f"inject=getdents64:delay_enter={seconds}s:when=1",
+                 sys.executable, "-B", "-c", program]
+        with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as reader:
+            wait(lambda: trace.exists() and "getdents64" in trace.read_text(), "the reader to open the partition")
+            meanwhile()
+            return (reader.communicate(timeout=120)[0].split() or [REFUSED])[-1]
+
+    ok(tidewater(*write, *days(folder / "old.csv", (1, 100), (2, 200))))
+    assert (found := total(lambda: None, 1)) == "300", found
+    found = total(lambda: ok(tidewater(*write, *days(folder / "new.csv", (1, 7)))), 8)
+    expect(found in ("300", "207", REFUSED), f"the sum was 300 before and is 207 after, and DuckDB got {found}")
+
+
+@open_bug
+def a_stalled_export_adds_no_rows_in_a_store_that_cannot_list_uploads(folder):
+    """Tidewater reads only the confirmed export's rows from a folder in S3 to which a stalled client has added a file.
+
+    Bug: 707
+    Class: WRONG
+    Promise: 2.7, 11.26, and known-issues.md: "Tidewater refuses to read those files"
+    Takes: a store without ListMultipartUploads, a client that stalls, and a folder that is removed and written again meanwhile.
+    Cause: confirmed. crates/data/s3/src/uploads.rs takes 501 for "none", and `check_listed`
+        (crates/data/datasource/src/listing/exports.rs) ignores a `_SUCCESS` that lists no file.
+    Fix: start `_SUCCESS` with a line that has the job's id and the folder's own URL, and trust exactly such a marker. Refuse 501 as 403 is refused.
+    """
+    with s3(folder) as store:
+        def export(name, *words):
+            return tidewater("run", *words, *days(folder / "t.csv", (1, 100)), "--output", f"s3://lake/{name}", "--partition-by", "day", *ONE_WORKER)
+
+        def write_again(name):
+            shutil.rmtree(folder / "s3/lake" / name)
+            later.append(tidewater("run", "SELECT 1 AS day, 7 AS n WHERE false", "--output", f"s3://lake/{name}", "--partition-by", "day", *ONE_WORKER))
+
+        later = []
+        if export("in-turn", TOTALS).returncode == 2:
+            return
+        write_again("in-turn")
+        assert later[0].returncode == 0 and answer("SELECT n FROM t", "s3://lake/in-turn") in ([], REFUSED)
+        store.once(lambda method, path, _: method == "POST" and "uploadId" in path, lambda: write_again("stalled"))
+        slow = export("stalled", TOTALS)
+        found = answer("SELECT n FROM t", "s3://lake/stalled")
+        expect(later[1].returncode != 0 or found in ([], REFUSED),
+               f"the confirmed export has no rows, and the stalled one exited with {slow.returncode}, but a query gives {found}")
+
+
+@open_bug
+def a_char_partition_of_the_previous_release_is_replaced(folder):
+    """The same --replace-partitions command, before and after the upgrade, leaves each row once.
+
+    Bug: 708
+    Class: WRONG
+    Promise: 27.1, 11.10, 2.7
+    Takes: plain use: a partition column that is declared as CHAR(n) and stored unpadded, and the upgrade. The manual warns only of
+        folders from 0.2.0, but 0.2.1 writes the same one here.
+    Cause: confirmed. Values are now padded, and crates/programs/client/src/output/partition_key.rs takes `a` and `a  ` for two partitions.
+    Fix: for a CHAR column, match partitions without their trailing spaces, as its `=` does.
+    """
+    fields = [{"name": "code", "type": "string", "nullable": True, "metadata": {"__CHAR_VARCHAR_TYPE_STRING": "char(4)"}},
+              {"name": "n", "type": "long", "nullable": True, "metadata": {}}]
+    source = parquet(folder / "t.parquet", fields, code=["ab"], n=[5])
+
+    def total(out, first):
+        write = ("run", "SELECT code, sum(n) AS n FROM t GROUP BY code", "--table", f"t={source}", "--output", out, "--partition-by", "code",
+                 "--replace-partitions", *ONE_WORKER)
+        ok(first(*write))
+        tidewater(*write)
+        return answer("SELECT sum(n) FROM t", out), sorted(path.name for path in out.glob("code=*"))
+
+    assert total(folder / "new", tidewater)[0] == ["5"]
+    found, names = total(folder / "upgraded", old_release)
+    expect(found == ["5"], f"expected the sum 5, got {found} from {names}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,512 @@
+"""Names of tables, schemas and temporary tables."""
+
+import json
+import os
+import subprocess
+
+from fixtures import connecting, racing, services
+from fixtures.changing import SLOW, beside, database, parquet, said
+from fixtures.connecting import gateway
+from fixtures.racing import LONG_OUTPUT, distant, message, rows, run, started, tables
+from fixtures.services import old_binary
+from harness import LocalCluster, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from steps import machines, start
+
+
+@open_bug
+def deleting_orphans_spares_a_row_whose_parent_came_first(folder):
+    """A DELETE of the scans that have no parcel deletes none, if every scan was inserted after its parcel was confirmed.
+
+    Bug: 601
+    Class: LOSS
+    Promise: 2.11, 7.7, 7.9. No order of the statements deletes such a row, and neither does taking the appends to come later.
+    Takes: plain use by two clients. Here the deleting one is 0.3 s from the cluster. On one machine, without any delay, 10 DELETEs
+        against a view of 121 tables lost 5 of 180 rows. UPDATE, MERGE and INSERT OVERWRITE open their tables in the same order.
+    Cause: confirmed. `bind_tables` (crates/programs/client/src/statement/mod.rs) opens the tables one after another, and `summarize`
+        (crates/query/sql/src/parse.rs) lists the target last. So the change judges new rows of its target by an older state of the
+        other tables, and its commit checks only the target. The same condition is right if it happens to name the target first.
+    Fix: open all of a statement's cluster tables in one call, at one version of the catalog, and a lake target before every other table.
+    """
+    with machines(folder, 3) as cluster:
+        start(cluster)
+        cluster.ready()
+        near, far = ("--cluster", ",".join(cluster.addresses)), ("--cluster", distant(cluster.addresses[cluster.leader()], 0.15))
+
+        def lost_scans(condition):
+            ok(run(near, "CREATE OR REPLACE TABLE parcels (id INT); CREATE OR REPLACE TABLE scans (id INT)"))
+            with started(near, "; ".join(f"INSERT INTO parcels VALUES ({n}); INSERT INTO scans VALUES ({n})" for n in range(900))) as loader:
+                said = ok(run(far, f"DELETE FROM scans WHERE {condition}"))
+                loader.kill()
+                confirmed = loader.communicate()[1].count("Saved 1 row to scans")
+            return sorted(set(range(confirmed)) - set(map(int, rows(near, "SELECT id FROM scans")))), message(said)
+
+        assert lost_scans("id IN (SELECT id FROM scans EXCEPT SELECT id FROM parcels)")[0] == []
+        for _ in range(3):
+            lost, said = lost_scans("id NOT IN (SELECT id FROM parcels)")
+            expect(not lost, f"expected every confirmed scan to remain, and these are gone: {lost}. The DELETE said: {said}")
+
+
+@open_bug
+def a_temporary_table_is_not_hidden_by_another_clients_name(folder):
+    """A DELETE from a temporary table does not empty the lake table that another client has given the same name.
+
+    Bug: 602
+    Class: LOSS
+    Promise: 14.6, 2.11
+    Takes: plain use, by two clients. The second cannot see that the name is in use.
+    Cause: confirmed. `look_up_names` (crates/programs/client/src/statement/names.rs) searches only definitions, and a
+        temporary table is none. So a lasting view or LOCATION wins over it.
+    Fix: resolve every name in one place, with the client's temporary schema first.
+    """
+    with database(folder) as db:
+        lake = db.having(lake="lake#format=delta")
+        lake.run("CREATE TABLE lake AS SELECT * FROM (VALUES (1), (2), (3)) v(id)")
+
+        def left_after_naming_it(name):
+            with subprocess.Popen([options.binary, "shell", *db.flags], stdin=-1, stdout=-1, stderr=-1, text=True,
+                                  env={**os.environ, "HOME": str(folder)}) as shell:
+                shell.stdin.write(f"CREATE TEMPORARY TABLE stage AS SELECT 100 AS id;\nCREATE VIEW ready_{name} AS SELECT 1;\n")
+                shell.stdin.flush()
+                wait(lambda: f"ready_{name}" in db.rows("SHOW TABLES"), "the temporary table")
+                db.attempt(f"CREATE TABLE {name} LOCATION 'lake'")
+                shell.communicate("DELETE FROM stage;\n", timeout=60)
+            return lake.rows("SELECT * FROM lake")
+
+        assert left_after_naming_it("other") == ["1", "2", "3"]
+        left = left_after_naming_it("stage")
+        expect(left == ["1", "2", "3"], f"expected the other client's Delta table to keep 1, 2, 3; it has {left}")
+
+
+@open_bug
+def a_script_changes_its_own_temporary_table(folder):
+    """A script's DELETE from its temporary table does not empty a Delta table to which another client has given that name.
+
+    Bug: 602
+    Class: LOSS
+    Promise: 14.6, 2.11
+    Takes: plain use by two clients. The second cannot see the temporary table, so nothing warns it.
+    Cause: confirmed. `look_up_names` (crates/programs/client/src/statement/names.rs) searches only the definitions, and a temporary
+        table is none. So a lasting LOCATION or view of that name wins over it, for reads, changes and DROP TABLE alike.
+    Fix: resolve each name once, in one call to the leader that knows the caller, over tables and definitions together.
+    """
+    with local_cluster(folder) as cluster:
+
+        def rows_left(other_name):
+            lake = folder / other_name
+            ok(run(cluster, "SELECT * FROM (VALUES (1), (2), (3)) AS v(n)", "--output", lake, "--output-format", "delta"))
+            script = f"CREATE TEMPORARY TABLE staging AS SELECT 0 AS n; {LONG_OUTPUT}; DELETE FROM staging"
+            with started(cluster, script, "--format", "csv") as client:
+                assert client.stdout.readline() == "filler\n"
+                assert run(cluster, f"CREATE TABLE {other_name} LOCATION '{lake}'").returncode in (0, 2)
+                client.communicate()
+            return rows(cluster, "SELECT n FROM t", "--table", f"t={lake}"), client.returncode
+
+        assert rows_left("elsewhere") == (["1", "2", "3"], 0)
+        left, code = rows_left("staging")
+        expect(left == ["1", "2", "3"], f"expected the other client's Delta table to keep the rows 1, 2 and 3, and it has {left}. The script exited with {code}")
+
+
+@open_bug
+def a_quoted_path_does_not_hide_the_table_of_that_name(folder):
+    """In one statement, `scans` is the cluster's table and `'scans'` is the folder.
+
+    Bug: 603
+    Class: LOSS
+    Promise: 1.1, 14.1, 14.8
+    Takes: plain use. A table has the name of the folder that it is loaded from.
+    Cause: confirmed. `TableFinder::add` (crates/query/sql/src/parse.rs) lists both under one string, and `locate_tables`
+        (crates/programs/client/src/statement/names.rs) then makes both the path. The table's own rows are replaced unread.
+    Fix: give paths and names different types, from the parser on.
+    """
+    parquet(folder / "scans/a.parquet", id=[2])
+    fill = "CREATE OR REPLACE TABLE scans AS SELECT 1 AS id"
+    grow = "CREATE OR REPLACE TABLE scans AS SELECT * FROM scans UNION ALL SELECT * FROM '{}'"
+    with database(folder) as db:
+        db.run(f"{fill}; {grow.format('./scans')}")
+        assert db.rows("SELECT * FROM scans") == ["1", "2"]
+        db.run(fill)
+        done = db.attempt(grow.format("scans"))
+        found, wanted = db.rows("SELECT * FROM scans"), ["1", "2"] if done.returncode == 0 else ["1"]
+        expect(found == wanted, f"after {said(done)}, expected the rows {wanted}, got {found}")
+
+
+@open_bug
+def dropping_a_schema_spares_the_tables_of_public(folder):
+    """DROP SCHEMA … CASCADE does not drop an older table of `public` whose name starts with the schema's name and a dot.
+
+    Bug: 604
+    Class: LOSS
+    Promise: 2.1, 14.1
+    Takes: plain use. A table is called "scans.2026", as `--save` has always allowed, and a schema `scans` is created later.
+    Cause: confirmed. `table_name` (crates/query/sql/src/parse.rs) joins schema and name into one string, so CREATE SCHEMA silently
+        adopts the table, and `empty_schema` (crates/control/control/src/catalog/definitions.rs) drops it. DuckDB keeps it.
+    Fix: store the schema apart from the name, or refuse a schema that would adopt a table.
+    """
+    scratch = "CREATE SCHEMA {0}; CREATE TABLE {0}.trial AS SELECT 0 AS id; DROP SCHEMA {0} CASCADE"
+    with database(folder) as db:
+        if db.attempt('CREATE TABLE public."scans.2026" AS SELECT 1 AS id').returncode == 2:
+            return
+        db.run(scratch.format("other"))
+        assert db.rows("SELECT table_schema, table_name FROM information_schema.tables") == ["public,scans.2026"]
+        db.attempt(scratch.format("scans"))
+        read = db.attempt('SELECT * FROM public."scans.2026"', "--format", "csv")
+        expect(read.stdout.split() == ["id", "1"], f"expected the row 1; got {said(read)}")
+
+
+@open_bug
+def dropping_a_schema_spares_the_tables_of_another(folder):
+    """DROP SCHEMA sales CASCADE does not drop a table that information_schema lists in the schema public.
+
+    Bug: 604
+    Class: LOSS
+    Promise: 2.1, 14.1
+    Takes: plain use. A table was saved under a name with a dot, as 0.2 and 0.3 both allow, such as `Sales.2027`.
+    Cause: confirmed. A table's schema is only a prefix of its name. `empty_schema` (crates/control/control/src/catalog/definitions.rs)
+        compares that prefix in any case, and `Listing::parts` (crates/programs/client/src/names/listing.rs) exactly. If the case is the
+        same, CREATE SCHEMA silently takes the table out of public, and the same DROP removes it.
+    Fix: store each table's schema in the catalog, or refuse to create a schema while a table of public has its name as a prefix, and
+        such a table while the schema exists.
+    """
+    with local_cluster(folder) as cluster:
+
+        def survives(name, schema):
+            if run(cluster, "SELECT 1 AS n", "--save", name).returncode == 2 or run(cluster, f"CREATE SCHEMA {schema}").returncode == 2:
+                return True
+            listed = rows(cluster, "SELECT table_schema, table_name FROM information_schema.tables")
+            assert run(cluster, f"DROP SCHEMA {schema} CASCADE").returncode in (0, 2)
+            return f"public,{name}" not in listed or name in tables(cluster)
+
+        assert survives("Costs_2027", "costs") and tables(cluster) == ["Costs_2027"]
+        expect(survives("Sales.2027", "sales"),
+               f"expected public.\"Sales.2027\" to outlast the empty schema sales, and the tables are now {tables(cluster)}")
+
+
+@open_bug
+def a_restarted_change_looks_its_name_up_again(folder):
+    """A DELETE that starts again does not change a table which its name stopped meaning before those rows were written.
+
+    Bug: 606
+    Class: LOSS
+    Promise: 2.11, 14.8
+    Takes: plain use, by two clients at once. One points a LOCATION elsewhere, and then refills the old Delta table by its path.
+    Cause: confirmed. `look_up_names` (crates/programs/client/src/statement/names.rs) adds the remembered path to the environment, and
+        `restart` (steps.rs) keeps that environment, so the old path acts as a `--table`.
+    Fix: restart from the environment that the user gave.
+    """
+    with database(folder) as db:
+        db = db.having(blue="blue#format=delta", green="green#format=delta")
+        db.run("CREATE TABLE blue AS SELECT 1 AS id; CREATE TABLE green AS SELECT 2 AS id")
+        switch, delete = "CREATE OR REPLACE TABLE t LOCATION './green'; INSERT OVERWRITE blue VALUES (3)", "DELETE FROM t WHERE {} > 0"
+        db.run(f"CREATE TABLE t LOCATION './blue'; {switch}; {delete.format(1)}")
+        assert db.rows("SELECT * FROM blue") == ["3"]
+        db.run("INSERT OVERWRITE blue VALUES (1); CREATE OR REPLACE TABLE t LOCATION './blue'")
+        done = beside(db, delete.format(SLOW), lambda: db.run(switch))
+        left = db.rows("SELECT * FROM blue")
+        expect(left == ["3"], f"in any order the old table keeps its new row 3; after {said(done)} it has {left}")
+
+
+@open_bug
+def a_save_replaces_the_table_that_sql_means_by_its_name(folder):
+    """After `--save NAME` has succeeded, `SELECT * FROM NAME` gives the saved rows, and not the older ones.
+
+    Bug: 608
+    Class: WRONG
+    Promise: 2.6, 14.1, 13.10
+    Takes: plain use. The name starts with `public.` or `tidewater.`, or its schema has a capital letter.
+    Cause: confirmed. `--save` and `table put` store the name as it was typed (`options` in
+        crates/programs/cli/src/commands/run/mod.rs), and SQL normalizes it (`table_name` in crates/query/sql/src/parse.rs).
+        So the save makes a second table. `--save Totals` beside `totals` does so too.
+    Fix: parse and look up every table's name by one rule.
+    """
+    with database(folder) as db:
+        db.run("CREATE SCHEMA Sales")
+
+        def is_stale(name):
+            db.run(f"CREATE OR REPLACE TABLE {name} AS SELECT 'yesterday' AS day")
+            done = db.attempt("SELECT 'today' AS day", "--save", name)
+            return done.returncode == 0 and db.rows(f"SELECT * FROM {name}") != ["today"]
+
+        assert not is_stale("totals") and not is_stale("sales.totals")
+        stale = [name for name in ("public.totals", "Sales.totals") if is_stale(name)]
+        expect(not stale, f"after a confirmed save of 'today', these still give 'yesterday': {stale}")
+
+
+@open_bug
+def a_save_replaces_its_table_however_the_name_is_spelled(folder):
+    """After `--save Totals` has exited with 0, `SELECT ... FROM totals` does not give the rows from before it.
+
+    Bug: 608
+    Class: WRONG
+    Promise: 2.6, 13.10, 14.1
+    Takes: plain use. `CREATE OR REPLACE TABLE Totals` does replace the table.
+    Cause: confirmed. The catalog compares the names of tables exactly (`Tables::check_save` and `publish` in
+        crates/control/control/src/catalog/tables.rs). Only SQL's `TargetTable::find` (crates/programs/client/src/target.rs) looks for
+        another spelling, and only beforehand. So `--save`, `table put`, and a CREATE TABLE beside another make two tables.
+    Fix: let the catalog own one rule for case, and apply it when a save commits.
+    """
+    with local_cluster(folder) as cluster:
+        ok(run(cluster, "CREATE TABLE totals AS SELECT 1 AS night"))
+        ok(run(cluster, "SELECT 2 AS night", "--save", "totals"))
+        assert rows(cluster, "SELECT night FROM totals") == rows(cluster, "SELECT night FROM Totals") == ["2"]
+        saved = run(cluster, "SELECT 3 AS night", "--save", "Totals")
+        found = rows(cluster, "SELECT night FROM totals")
+        expect(found == (["3"] if saved.returncode == 0 else ["2"]),
+               f"expected night 3 after a save that exited with {saved.returncode}, and got {found}. The tables are {tables(cluster)}")
+
+
+@open_bug
+def a_job_and_its_partitions_see_one_version(folder):
+    """In one statement, `partitions(t)` and a scan of `t` see the same inserts.
+
+    Bug: 609
+    Class: WRONG
+    Promise: 13.3, 15.4
+    Takes: plain use: an INSERT while a query with `--save`, `--output`, `--deadline` or a request id is planned. One `_version` is then
+        stored beside different totals, and the manual's `assert_true` on it passes for rows that it does not cover.
+    Cause: confirmed. `advance` (crates/programs/client/src/statement/steps.rs) lets the leader list the table's files when it accepts the
+        job, which includes later inserts. But `PlannerSession::bind` has computed `partitions(t)` from the client's snapshot.
+    Fix: send the snapshot's number of files with its version, so that the leader lists exactly what the planner saw.
+    """
+    with local_cluster(folder) as cluster:
+        ok(run(cluster, "CREATE TABLE t AS SELECT 1 AS n"))
+
+        def mixed_answers(*flags):
+            query = "SELECT (SELECT max(_files) FROM partitions(t)) AS files, count(*) AS n FROM t"
+            with started(cluster, "; ".join(["INSERT INTO t VALUES (1)"] * 1000)):
+                answers = [rows(cluster, query, *flags)[0] for _ in range(30)]
+            return [answer for answer in answers if len(set(answer.split(","))) > 1]
+
+        assert mixed_answers() == []
+        mixed = mixed_answers("--save", "totals")
+        expect(not mixed, f"expected as many files as rows, since each insert adds one of each, and {len(mixed)} of 30 answers differ: {mixed[:5]}")
+
+
+@open_bug
+def a_table_of_the_previous_release_is_not_hidden_by_information_schema(folder):
+    """A query of a table that 0.2 saved as `information_schema.tables` gets that table's rows, or an error.
+
+    Bug: 610
+    Class: PROMISE
+    Promise: 27.1
+    Takes: the upgrade, and an unlikely name.
+    Cause: confirmed. `information_view` (crates/programs/client/src/names/information_schema.rs) is asked before the catalog.
+    Fix: let a stored table win, at least for a quoted name.
+    """
+    sql = 'SELECT count(*) AS n FROM "{}"'
+    with LocalCluster(old_binary(), folder / "cluster", "--workers", 1, "--cores", 1) as old:
+        for name in "other.tables", "information_schema.tables":
+            old.call("table", "put", name, services.parquet(folder / "t.parquet", n=list(range(50))))
+            assert old.call("run", sql.format(name), "--format", "csv").split() == ["n", "50"]
+    with LocalCluster(options.binary, folder / "cluster", "--workers", 1, "--cores", 1) as new:
+        assert new.call("run", sql.format("other.tables"), "--format", "csv").split() == ["n", "50"]
+        done = new.attempt("run", sql.format("information_schema.tables"), "--format", "csv")
+        expect(done.returncode != 0 or done.stdout.split() == ["n", "50"], f"expected 50 rows, as in 0.2, got {done.stdout.split()[1:]}")
+
+
+@open_bug
+def another_client_cannot_reach_a_temporary_table(folder):
+    """A temporary table is hidden from other clients, which can neither read nor change it.
+
+    Bug: 611
+    Class: PROMISE
+    Promise: 14.6
+    Takes: plain use. `table list` prints the stored name, and SQL accepts that name, through the gateway too.
+    Cause: confirmed. Only `Listing::of` (crates/programs/client/src/names/listing.rs) hides such names. `open_for_sql` and
+        `TargetTable::find` take any name.
+    Fix: refuse the reserved prefix wherever a user gives a name.
+    """
+    with database(folder) as db, subprocess.Popen([options.binary, "shell", *db.flags], stdin=-1, stdout=-1, stderr=-1, text=True,
+                                                 env={**os.environ, "HOME": str(folder)}) as shell:
+        shell.stdin.write("CREATE TEMPORARY TABLE stage AS SELECT 4242 AS id;\nCREATE VIEW ready AS SELECT 1;\n")
+        shell.stdin.flush()
+        wait(lambda: "ready" in db.rows("SHOW TABLES"), "the temporary table")
+        assert db.attempt("SELECT * FROM stage").returncode == 2
+        listed = [table["name"] for table in json.loads(ok(tidewater("table", "list", "--json", *db.flags)).stdout)]
+        read = [db.attempt(f"SELECT * FROM {name}; DELETE FROM {name}").stdout for name in listed]
+        own = shell.communicate("SELECT * FROM stage;\n", timeout=60)[0]
+        expect("4242" in own and "4242" not in "".join(read), f"expected it to be hidden; another client has listed, read and emptied {listed}")
+
+
+@open_bug
+def a_temporary_table_is_hidden_from_other_clients(folder):
+    """Another client cannot find a script's temporary table in `table list`, and then read it and change the script's answer.
+
+    Bug: 611
+    Class: PROMISE
+    Promise: 14.6
+    Takes: plain use, such as a job that reads or cleans every table of `table list`.
+    Cause: confirmed. Only `Listing::of` (crates/programs/client/src/names/listing.rs) hides such tables. `Client::tables` lists them, and
+        `QueryEnvironment::open` (environment.rs) and `Listing::stored_name` take a stored name from anybody.
+    Fix: let the leader leave out, and refuse, the temporary names of anybody but the caller.
+    """
+    with local_cluster(folder) as cluster:
+
+        def answer(other_client):
+            with started(cluster, f"CREATE TEMPORARY TABLE mine AS SELECT 7 AS n; {LONG_OUTPUT}; SELECT count(*) FROM mine", "--format", "csv") as client:
+                assert client.stdout.readline() == "filler\n"
+                seen = [run(cluster, f'SELECT n FROM {name}; DELETE FROM {name}', "--format", "csv").stdout for name in other_client()]
+                return "".join(seen).split(), client.communicate()[0].split()[-1]
+
+        assert answer(lambda: rows(cluster, "SHOW TABLES")) == ([], "1")
+        seen, count = answer(lambda: tables(cluster))
+        expect((seen, count) == ([], "1"), f"expected the other client to see nothing, and the script to count 1 row. They got {seen} and {count}")
+
+
+@open_bug
+def two_clients_cannot_both_create_one_name(folder):
+    """Of two racing CREATE TABLEs whose names differ only in case, one fails, as it does if they run in turn.
+
+    Bug: 612
+    Class: PROMISE
+    Promise: 14.1, 13.10
+    Takes: plain use, by two clients at once. Likewise, a table outlives a DROP SCHEMA that is confirmed while it is created.
+    Cause: confirmed. Only the client looks for other cases and for the schema, before the job. `check_save`
+        (crates/control/control/src/catalog/tables.rs) compares exact names.
+    Fix: check names and schemas in the catalog, when the entry applies.
+    """
+    with database(folder) as db:
+        def codes(slow_name, name):
+            rival = []
+            done = beside(db, f"CREATE TABLE {slow_name} AS SELECT {SLOW} AS n", lambda: rival.append(db.attempt(f"CREATE TABLE {name} AS SELECT 1 AS n")))
+            return [done.returncode, rival[0].returncode]
+
+        assert codes("same", "same").count(0) == 1
+        found = codes("Totals", "totals")
+        expect(found.count(0) == 1, f"expected one success; got the exit codes {found} and the tables {db.rows('SHOW TABLES')}")
+
+
+@open_bug
+def no_table_is_created_in_a_dropped_schema(folder):
+    """If DROP SCHEMA CASCADE and a CREATE TABLE in that schema both exit with 0, the table is gone.
+
+    Bug: 613
+    Class: PROMISE
+    Promise: 14.1
+    Takes: plain use by two clients. The table stays readable, is listed in public, and is back in any later schema of that name.
+    Cause: confirmed. Only the client checks that the schema exists (`resolve_names` in crates/programs/client/src/statement/names.rs).
+        `check_commit` and `apply_name_change` (crates/control/control/src/catalog/) do not, so views and RENAME race in the same way.
+    Fix: send the schema with each new name, and let the catalog check it when the name commits.
+    """
+    with local_cluster(folder) as cluster:
+
+        def tables_left(is_concurrent):
+            ok(run(cluster, "CREATE SCHEMA scratch"))
+            job = ok(run(cluster, f"CREATE TABLE scratch.t AS {racing.SLOW}", "--detach")).stdout.strip()
+            if not is_concurrent:
+                ok(tidewater("job", "wait", job, *cluster))
+            dropped = run(cluster, "DROP SCHEMA scratch CASCADE")
+            tidewater("job", "wait", job, *cluster)
+            return tables(cluster) if dropped.returncode == 0 else []
+
+        assert tables_left(is_concurrent=False) == []
+        left = tables_left(is_concurrent=True)
+        expect(left == [], f"expected no table once the schema scratch was dropped with all that it has, and found {left}")
+
+
+@open_bug
+def a_rename_does_not_reach_a_table_that_is_hidden(folder):
+    """With `--table t=…`, ALTER TABLE t RENAME does not rename the cluster's table `t`, which DROP TABLE t leaves alone too.
+
+    Bug: 614
+    Class: PROMISE
+    Promise: 14.8
+    Takes: plain use.
+    Cause: confirmed. `apply` (crates/programs/client/src/names/mod.rs) sends the `stored_name` of the `--table` to the catalog.
+    Fix: resolve every name in one place, and refuse to rename a `--table`.
+    """
+    with database(folder) as db:
+        db.run("CREATE TABLE t AS SELECT 1 AS id")
+        lake = db.having(t="t#format=delta")
+        lake.run("CREATE TABLE t AS SELECT 2 AS id")
+        assert lake.attempt("DROP TABLE t").returncode == 2 and db.rows("SHOW TABLES") == ["t"]
+        done = lake.attempt("ALTER TABLE t RENAME TO old")
+        found = db.rows("SHOW TABLES")
+        expect(found == ["t"], f"after {said(done)}, expected the cluster to have t; it has {found}")
+
+
+@open_bug
+def a_location_may_be_a_list_of_files(folder):
+    """`LOCATION` takes `@list.json`, since it takes "anything that --table takes".
+
+    Bug: 615
+    Class: REFUSAL
+    Promise: 14.8
+    Takes: plain use. CREATE TABLE succeeds, and no statement can read the table.
+    Cause: confirmed. `lasting_path` (crates/programs/client/src/names/mod.rs) puts the current folder before the `@`.
+    Fix: parse the path as `--table` does, and make each of its parts absolute.
+    """
+    parquet(folder / "a.parquet", id=[1])
+    (folder / "list.json").write_text(json.dumps({"format": "parquet", "files": [{"path": str(folder / "a.parquet")}]}))
+    with database(folder) as db:
+        assert db.having(given=f"@{folder}/list.json").rows("SELECT * FROM given") == ["1"]
+        done = db.attempt(f"CREATE TABLE t LOCATION '@{folder}/list.json'; SELECT * FROM t", "--format", "csv")
+        expect(done.stdout.split() == ["id", "1"], f"expected the row 1; got {said(done)}")
+
+
+@open_bug
+def all_views_that_can_be_stored_can_be_listed(folder):
+    """`information_schema.views` can be read when the views take a tenth of the 3 MiB that they may.
+
+    Bug: 616
+    Class: REFUSAL
+    Promise: 14.10
+    Takes: plain use, with views of over 256 KiB in all.
+    Cause: confirmed. `information_view` (crates/programs/client/src/names/information_schema.rs) writes all rows as SQL text.
+    Fix: hand the rows to the planner as a table, as for `partitions(t)`.
+    """
+    count = "SELECT count(*) AS n FROM information_schema.views"
+    with database(folder) as db:
+        for n in range(7):
+            assert n > 3 or db.rows(count) == [str(n)]
+            db.run(f"CREATE VIEW v{n} AS SELECT '{'x' * 45_000}' AS note")
+        done = db.attempt(count, "--format", "csv")
+        expect(done.stdout.split() == ["n", "7"], f"expected 7; got {said(done)}")
+
+
+@open_bug
+def information_schema_lists_as_many_views_as_a_cluster_may_have(folder):
+    """`information_schema.views` must work with 300 KiB of definitions, since a cluster may have 3 MiB.
+
+    Bug: 616
+    Class: REFUSAL
+    Promise: 14.10, and guide/tables.md, which limits only `columns`
+    Takes: plain use: 30 views of 10 KB. With 4,500 relations `information_schema.tables` fails too, which every dbt run reads
+    Cause: crates/programs/client/src/names/information_schema.rs, `information_view`, pastes all rows into the statement as
+        VALUES, where they count against its 256 KiB. Confirmed.
+    Fix: give the rows to the planner as data, as for SHOW TABLES.
+    """
+    sql = "SELECT table_name FROM information_schema.views WHERE table_name = 'v0'"
+    with local_cluster(folder) as cluster:
+        for n in range(30):
+            connecting.rows(cluster, f"CREATE VIEW v{n} AS SELECT '{'x' * 10_000}' AS a")
+            if n == 9:
+                assert connecting.rows(cluster, sql) == ["v0"]
+        done = tidewater("run", *cluster, "--format", "csv", sql)
+        expect(done.stdout.split()[1:] == ["v0"], f"expected the view v0, and got {done.stderr.strip()!r}")
+
+
+@open_bug
+def one_unreadable_table_does_not_hide_the_columns_of_the_others(folder):
+    """`information_schema.columns` must work at a gateway although a remembered table lies outside its `--allow-path`.
+
+    Bug: 617
+    Class: REFUSAL
+    Promise: 21.9 (a user "sees only remembered tables under its --allow-path"), guide/tables.md
+    Takes: plain use: any client remembers a path that this gateway does not allow
+    Cause: crates/programs/client/src/names/information_schema.rs, `information_view`, skips a table only for a failure of the
+        kind Invalid, and a refused path or a damaged file has the kind Data. Flight's own list skips them all. Confirmed.
+    Fix: skip every table whose own files fail, and leave tables outside the allowed paths out of `Listing`.
+    """
+    (folder / "open").mkdir()
+    (folder / "closed.csv").write_text("b\n1\n")
+    sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 't'"
+    with local_cluster(folder) as cluster, gateway(folder, cluster, "--allow-path", folder / "open") as query:
+        connecting.rows(cluster, "CREATE TABLE t AS SELECT 1 AS a")
+        assert query(sql) == [("a",)]
+        connecting.rows(cluster, f"CREATE TABLE other LOCATION '{folder}/closed.csv'")
+        found = query(sql)
+        expect(found == [("a",)], f"expected the column a of the table t, and got: {found}")
+
+
+if __name__ == "__main__":
+    main()
