@@ -39,7 +39,9 @@ use tidewater_types::{ByteCount, FileId, FileLocation, InputFile, TaskError, ens
 
 pub use crate::direct::{DirectOutput, DirectWriter, Listing, MAX_LISTING_SIZE, ReachableOutput};
 pub use crate::local_time::with_time_zone;
-pub use crate::partition::{PartitionValues, check_partition_columns, with_offset_in_names};
+pub use crate::partition::{
+    PartitionValues, check_partition_columns, has_offset_in_names, with_offset_in_names,
+};
 pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea, StagingLimits};
 use crate::staging::{Place, Stager};
 pub use crate::transform::computed_column;

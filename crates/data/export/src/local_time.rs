@@ -12,8 +12,9 @@ use tidewater_types::zone_rules::with_known_offset;
 const TIME_ZONE: &str = "tidewater.time_zone";
 
 /// Names the zone for a column of the output whose values are instants and the result's are not, or the reverse.
-pub fn with_time_zone(column: Field, zone: &str) -> Field {
-    column.with_metadata([(TIME_ZONE, zone)])
+pub fn with_time_zone(mut column: Field, zone: &str) -> Field {
+    column.metadata_mut().insert(TIME_ZONE.to_owned(), zone.to_owned());
+    column
 }
 
 /// If the field names a zone, converts the times to the field's kind of timestamp. They keep their unit.

@@ -15,7 +15,7 @@ use tidewater_types::Failure;
 const ESCAPED: &str = "\"#%'*/:=?\\{[]^";
 /// The longest name that Linux's file systems allow.
 const MAX_FOLDER_NAME_BYTES: usize = 255;
-/// A key in a column's metadata. A client of release 0.2.0 never sets it, and expects names without an offset.
+/// A key in a column's metadata. A lake table's columns lack it, and so do those of a folder whose names have no offset.
 const OFFSET_IN_NAMES: &str = "tidewater.offset_in_names";
 
 /// The value of each partition column as text, or `None` for NULL.
@@ -72,8 +72,12 @@ pub fn with_offset_in_names(column: Field) -> Field {
     column.with_metadata([(OFFSET_IN_NAMES, "true")])
 }
 
+pub fn has_offset_in_names(column: &Field) -> bool {
+    column.metadata().contains_key(OFFSET_IN_NAMES)
+}
+
 pub(crate) fn folder_name(column: &Field, value: Option<&str>) -> Result<String, Failure> {
-    let offset = if column.metadata().contains_key(OFFSET_IN_NAMES) { "Z" } else { "" };
+    let offset = if has_offset_in_names(column) { "Z" } else { "" };
     let column = column.name();
     let value = match value {
         None => HIVE_NULL.into(),

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{AllowedPaths, FileOpener, PathOpener, TableSpec};
 use tidewater_types::{Failure, FileLocation, InputFile};
@@ -108,8 +109,26 @@ pub(crate) fn with_inputs(schema: Bytes, inputs: &[PathInput]) -> Bytes {
     if inputs.is_empty() {
         return schema;
     }
-    let record = postcard::to_allocvec(inputs).expect("it has only numbers");
-    [&schema, &record[..], &(record.len() as u32).to_le_bytes(), MARK].concat().into()
+    with_record(&schema, &inputs, MARK)
+}
+
+pub(crate) fn with_record(schema: &[u8], record: &impl Serialize, mark: &[u8]) -> Bytes {
+    let record = postcard::to_allocvec(record).expect("it has only plain values");
+    [schema, &record[..], &(record.len() as u32).to_le_bytes(), mark].concat().into()
+}
+
+/// Returns what precedes the last record, and that record, if it has this mark.
+fn split_record<'a>(schema: &'a [u8], mark: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let (rest, length) = schema.strip_suffix(mark)?.split_last_chunk()?;
+    Some(rest.split_at(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?))
+}
+
+pub(crate) fn record_after<T: DeserializeOwned>(schema: &[u8], mark: &[u8]) -> Option<T> {
+    postcard::from_bytes(split_record(schema, mark)?.1).ok()
+}
+
+pub(crate) fn without_inputs(schema: &[u8]) -> &[u8] {
+    split_record(schema, MARK).map_or(schema, |(rest, _)| rest)
 }
 
 /// Gives an encoded schema the record that `other` has.
@@ -119,8 +138,7 @@ pub(crate) fn with_inputs_of(schema: Bytes, other: &[u8]) -> Bytes {
 
 /// The result of a job from a client of 0.2.0 has no record.
 fn inputs_after(schema: &[u8]) -> Option<Vec<PathInput>> {
-    let (rest, length) = schema.strip_suffix(MARK)?.split_last_chunk()?;
-    postcard::from_bytes(&rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..]).ok()
+    record_after(schema, MARK)
 }
 
 /// The inputs of the result with this encoded schema that may have files in the output. This blocks.

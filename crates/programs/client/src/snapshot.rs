@@ -13,8 +13,10 @@ use tidewater_datasource::{
 use tidewater_export::DirectOutput;
 use tidewater_expr::PruningPredicate;
 use tidewater_types::{Failure, InputFormat, StoredFile, TableManifest, TableState, TaskError};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::lease::Lease;
+use crate::output::JobOrigin;
 use crate::table_names::find;
 use crate::upload::READER_MEMORY_PER_COLUMN;
 use crate::{Client, Result, no_table, small_query, unexpected_reply};
@@ -33,6 +35,7 @@ pub struct TableSnapshot {
     pub(crate) is_from_a_query: bool,
     /// If this is present, some files may list staged files in place of rows.
     pub(crate) direct: Option<DirectOutput>,
+    pub(crate) origin: Option<JobOrigin>,
     manifest: TableManifest,
     schema: SchemaRef,
     pub(crate) lease: Lease,
@@ -65,6 +68,7 @@ impl TableSnapshot {
 
     pub(crate) async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {
         let name = if let ReadTarget::Table(name) = &what { Some(name.clone()) } else { None };
+        let job = if let ReadTarget::Result(job) = what { Some(job) } else { None };
         let reader = ReaderId(rand::random());
         let request = ClientRequest::Open { what: what.clone(), reader };
         let (version, manifest, lease, opener) = match (client.leader.call(&request).await?, what) {
@@ -97,6 +101,7 @@ impl TableSnapshot {
             name,
             is_from_a_query,
             direct,
+            origin: job.and_then(|job| JobOrigin::of_result(job, &manifest.schema)),
             manifest,
             schema,
             lease,
@@ -120,6 +125,14 @@ impl TableSnapshot {
 
     pub fn manifest(&self) -> &TableManifest {
         &self.manifest
+    }
+
+    /// Identifies these columns and rows among all versions of all tables, in any cluster.
+    pub fn digest(&self) -> u64 {
+        let mut digest = Xxh3Default::new();
+        digest.update(&self.manifest.schema);
+        self.manifest.files.iter().for_each(|file| digest.update(&file.id.0.to_le_bytes()));
+        digest.digest()
     }
 
     pub(crate) fn state(&self) -> TableState {

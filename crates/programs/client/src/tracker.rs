@@ -95,6 +95,10 @@ impl StatementTracker {
         self.0.lock().statement.output = Some(name_of_output(output));
     }
 
+    pub fn has_output_of(&self, other: &Statement) -> bool {
+        self.0.lock().statement.output == other.output
+    }
+
     /// Records that the client itself has saved the table.
     pub fn set_saved(&self) {
         self.0.lock().statement.is_saved = true;

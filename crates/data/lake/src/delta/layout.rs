@@ -66,10 +66,16 @@ impl DeltaWriter {
                 .map(|it| it.to_lowercase())
                 .eq(existing.iter().map(|it| it.to_lowercase()))
         {
-            return Err(self.refuse(&format!(
-                "is partitioned by ({}), so leave out --partition-by",
-                existing.join(", ")
-            )));
+            let advice = match (self.removes_files, existing.is_empty()) {
+                (false, _) => "so leave out --partition-by".into(),
+                (true, has_none) => format!(
+                    "so --replace-partitions would replace {}. To replace only some rows, use INSERT OVERWRITE … \
+                     PARTITION ({} = …)",
+                    if has_none { "all of its rows" } else { "those partitions whole" },
+                    partition_by.join(" = …, ")
+                ),
+            };
+            return Err(self.refuse(&format!("is partitioned by ({}), {advice}", existing.join(", "))));
         }
         Ok(LakeLayout { schema: Schema::new(fields), partition_by: existing })
     }

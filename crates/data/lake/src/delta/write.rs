@@ -56,8 +56,8 @@ const COMMIT_SETTINGS: [&str; 6] = [
 /// The settings that forbid replacing partitions.
 const REMOVAL_SETTINGS: [&str; 2] = ["delta.appendOnly", "delta.enableChangeDataFeed"];
 
-/// The path of each data file, with its deletion vector.
-type LiveFiles = BTreeMap<String, DvInfo>;
+/// The path of each data file, with its deletion vector and its modification time.
+type LiveFiles = BTreeMap<String, (DvInfo, i64)>;
 
 pub struct DataFile {
     /// The path relative to the table, as it is in the storage.
@@ -77,6 +77,8 @@ pub struct DeltaCommit<'a> {
     pub statistics: &'a WrittenStatistics,
     /// Whether the session is in UTC, in which a partition's time without an offset is then taken to be.
     pub is_in_utc: bool,
+    /// Is called with the path and the modification time, in milliseconds, of each file that the commit would remove.
+    pub check_replaced: &'a dyn Fn(&str, i64) -> Result<(), Failure>,
     /// If the commit may only create the table, this is how it fails once another writer has done so.
     pub if_table_exists: Option<Failure>,
     /// If the commit may only fill partitions that have no files, this is how it fails if one has.
@@ -303,6 +305,9 @@ impl DeltaWriter {
                     if let (Some(failure), false) = (if_partition_exists, removed.is_empty()) {
                         return Err(failure.clone());
                     }
+                    for (path, (_, modified_ms)) in &removed {
+                        (commit.check_replaced)(path, *modified_ms)?;
+                    }
                     if let Some(changed) = &commit.if_partition_changed
                         && (self.is_replaced_by(snapshot)
                             || removed != self.files_when_opened(commit).map_err(failure)?)
@@ -442,6 +447,39 @@ impl DeltaWriter {
         self.select_files(snapshot, is_replaced, visit)
     }
 
+    /// Leaves out the new files of each partition in which the table now has a file that is `wanted`, by its path and its
+    /// modification time.
+    pub fn without_partitions_that_have(
+        &self,
+        wanted: impl Fn(&str, i64) -> bool,
+        layout: &LakeLayout,
+        files: Vec<DataFile>,
+    ) -> Result<Vec<DataFile>, Failure> {
+        let Some(snapshot) = self.reopened()?.snapshot else { return Ok(files) };
+        let schema = snapshot.schema();
+        let columns = Vec::from_iter(layout.partition_by.iter().filter_map(|name| schema.field(name)));
+        let select = || {
+            let mut partitions = BTreeSet::new();
+            for metadata in snapshot.scan_builder().build()?.scan_metadata(&*self.table.engine)? {
+                let live =
+                    metadata?.visit_scan_files(Vec::new(), |all: &mut Vec<ScanFile>, it| all.push(it))?;
+                for file in live.iter().filter(|file| wanted(&file.path, file.modification_time)) {
+                    let values = columns.iter().map(|column| file.partition_values.get(column.name()));
+                    partitions.insert(partition_key(&columns, values)?);
+                }
+            }
+            let mut kept = Vec::new();
+            for file in files {
+                if !partitions.contains(&partition_key(&columns, file.partition.iter().map(Option::as_ref))?)
+                {
+                    kept.push(file);
+                }
+            }
+            KernelResult::Ok(kept)
+        };
+        select().map_err(|error| self.table.failure(error))
+    }
+
     /// Returns the files that are `wanted`, and passes their log entries to `visit`.
     pub(super) fn select_files(
         &self,
@@ -463,7 +501,7 @@ impl DeltaWriter {
             for (is_selected, file) in selection.iter_mut().filter(|is_selected| **is_selected).zip(files) {
                 *is_selected = wanted(&file)?;
                 if *is_selected {
-                    found.insert(file.path, file.dv_info);
+                    found.insert(file.path, (file.dv_info, file.modification_time));
                 }
             }
             if selection.contains(&true) {

@@ -275,6 +275,14 @@ pub enum OutputFormat {
 }
 
 impl DeliveryArgs {
+    pub fn set_output_options(&mut self, options: OutputOptions) {
+        self.output = Some(options.path);
+        self.output_format = options.is_delta.then_some(OutputFormat::Delta);
+        self.partition_by = options.partition_by;
+        self.replace_partitions = options.replace_partitions;
+        self.add_columns = options.add_columns;
+    }
+
     pub fn output_options(&self) -> Option<OutputOptions> {
         Some(OutputOptions {
             path: self.output.clone()?,

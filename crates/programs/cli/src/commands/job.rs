@@ -71,18 +71,24 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
     let name = JobIdentity { id, repeatable: false };
     let tracker =
         StatementTracker::new(name, None, delivery.deadline.map(Into::into), delivery.output.as_deref());
-    let mut monitor = interrupts.guard(JobMonitor::new(id, delivery)).await?;
+    let mut monitor = JobMonitor::without_output(id, delivery)?;
     let following = async {
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, not an unknown outcome.
-        client.job(id).await?;
-        if monitor.delivers() && client.statement(id).await?.is_some_and(|statement| statement.id != id) {
+        let job = client.job(id).await?;
+        let statement = client.statement(id).await?;
+        if monitor.delivers() && statement.as_ref().is_some_and(|statement| statement.id != id) {
             let message = format!(
                 "job {id} is only a step of its statement, and does not have its result: run the statement again"
             );
             return Err(Failure::invalid(message).into());
         }
-        monitor.bind_to_accepted_job(&client, None).await?;
+        match prepare_output(&mut monitor, &client).await {
+            // The statement's own options for its output are known only once the job has a result.
+            Err(Error::Failed(_))
+                if !job.state.has_ended() && statement.is_some_and(|it| tracker.has_output_of(&it)) => {}
+            prepared => prepared?,
+        }
         match client.cached_jobs().await?.into_iter().find(|job| job.id == id) {
             Some(JobSummary { table: Some(_), .. }) => monitor.expect_save()?,
             Some(_) => {}
@@ -92,6 +98,9 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
             tracker.follow_job(&client, true);
         }
         monitor.watch(&client).await?;
+        if !job.state.has_ended() {
+            prepare_output(&mut monitor, &client).await?;
+        }
         if !monitor.delivers()
             && let Some(statement) = client.statement(id).await?
         {
@@ -123,6 +132,14 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
     let outcome = outcome.map_err(|error| monitor.record_failure(error));
     let printed = print_if(target.json && monitor.report().state.has_ended(), &monitor.statement_report());
     outcome.and_then(|()| monitor.finish(printed))
+}
+
+async fn prepare_output(monitor: &mut JobMonitor, client: &Client) -> Result<()> {
+    monitor.adopt_output_options(client).await?;
+    if !monitor.has_output() {
+        monitor.check_output().await?;
+    }
+    monitor.bind_to_accepted_job(client, None).await
 }
 
 async fn deliver(

@@ -90,6 +90,9 @@ async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<()>
     let summary = snapshot.export(output, |size| bar.inc(size.0)).await?;
     drop(bar);
     summary.warning().into_iter().for_each(note);
+    if summary.was_superseded {
+        note("A later request has replaced some of this job's partitions, and they keep its rows.");
+    }
     Ok(())
 }
 

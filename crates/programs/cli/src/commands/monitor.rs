@@ -276,6 +276,25 @@ impl JobMonitor {
         }
     }
 
+    /// See [`PreparedJob::record_origin`].
+    pub async fn record_origin(&mut self, client: &Client, job: &mut PreparedJob) -> Result<()> {
+        Ok(job
+            .record_origin(client, self.id, self.output.as_mut().zip(self.delivery.output_options()))
+            .await?)
+    }
+
+    /// See [`OutputOptions::with_those_of_job`]. If that adds any, the output must be checked again.
+    pub async fn adopt_output_options(&mut self, client: &Client) -> Result<()> {
+        let Some(given) = self.delivery.output_options() else { return Ok(()) };
+        let options = given.clone().with_those_of_job(client, self.id).await?;
+        if options != given {
+            note("The output is written with the options of the job's own statement.");
+            self.delivery.set_output_options(options);
+            self.output = None;
+        }
+        Ok(())
+    }
+
     /// See [`OutputLocation::stage_directly`]. Rows that are also printed must be stored.
     pub async fn stage_directly(
         &self,

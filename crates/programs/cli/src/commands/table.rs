@@ -33,9 +33,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             let snapshot =
                 interrupts.guard(TableSnapshot::open(&client, ReadTarget::Table(name.clone()))).await?;
             let manifest = snapshot.manifest().clone();
-            // The last file's id identifies this version among all versions of all tables, in any cluster.
-            let version = manifest.files.last().map_or("no rows".into(), |file| format!("file {}", file.id));
-            let owner = format!("table {name}, with {version}");
+            let owner = format!("table {name}, with files {:016x}", snapshot.digest());
             let exported = interrupts
                 .guard(async {
                     let output =

@@ -970,21 +970,68 @@ fn clients_that_fill_an_emptied_folder_take_turns() {
 #[test]
 fn the_name_of_an_instant_has_an_offset_unless_the_folder_has_none() {
     let writer = Writer::new();
-    let write = |output: &str, hour: u32, n: u32| {
+    let write = |output: &str, hour: u32, n: u32, zone: &str| {
         let sql = format!("SELECT TIMESTAMPTZ '2027-01-15 {hour}:00:00+00:00' AS day, {n} AS n");
-        writer.write(&sql, output, &format!("{REPLACE_DAYS} --time-zone Asia/Tokyo")).succeeded();
+        writer.write(&sql, output, &format!("{REPLACE_DAYS} --time-zone {zone}"))
     };
-    for (name, offset) in [("new", "Z"), ("old", "")] {
+    for (name, offset, zone) in [("new", "Z", "Asia/Tokyo"), ("old", "", "UTC")] {
         let output = writer.server.path(name);
         let folder = |hour, offset| format!("day=2027-01-15 {hour}%3A00%3A00{offset}");
-        write(&output, 21, 1);
+        write(&output, 21, 1, "Asia/Tokyo").succeeded();
         fs::rename(format!("{output}/{}", folder(21, "Z")), format!("{output}/{}", folder(21, offset)))
             .unwrap();
-        write(&output, 21, 2);
-        write(&output, 22, 3);
+        if offset.is_empty() {
+            write(&output, 21, 100, "Asia/Tokyo").ended_with(2, "without an offset");
+        }
+        write(&output, 21, 2, zone).succeeded();
+        write(&output, 22, 3, zone).succeeded();
         let names = Vec::from_iter(names_in(&output).into_iter().filter(|name| !name.starts_with('.')));
         assert_eq!(names, [folder(21, offset), folder(22, offset)]);
         assert_eq!(duckdb(&format!("SELECT sum(n) FROM '{output}/*/*.parquet'")), ["5"]);
+    }
+}
+
+#[test]
+fn a_local_time_replaces_the_partition_of_its_own_instant() {
+    let writer = Writer::new();
+    let output = writer.server.path("out");
+    let write = |day: &str, n: u32| {
+        let flags = format!("{REPLACE_DAYS} --time-zone Europe/Oslo");
+        writer.write(&format!("SELECT {day} AS day, {n} AS n"), &output, &flags)
+    };
+    write("TIMESTAMPTZ '2027-03-01 10:00:00+01:00'", 1).succeeded();
+    write("TIMESTAMPTZ '2027-03-01 11:00:00+01:00'", 20).succeeded();
+    write("CAST('2027-03-01 10:00:00' AS TIMESTAMP_NTZ)", 300).succeeded();
+    write("DATE '2027-03-01'", 4000).ended_with(2, "does not name a value of type Date32");
+    assert_eq!(duckdb(&format!("SELECT sum(n) FROM '{output}/*/*.parquet'")), ["320"]);
+}
+
+#[test]
+fn a_late_delivery_replaces_only_the_partitions_that_are_older_than_its_job() {
+    let cluster = Cluster::start(1);
+    for format in ["parquet", "delta"] {
+        let output = cluster.path(format);
+        let write = |words: &[&str]| {
+            let flags = ["--output", &output, "--output-format", format];
+            cluster.run(&[words, &flags, &Vec::from_iter(REPLACE_DAYS.split(' '))].concat())
+        };
+        let days = |days: &str, n: u32| format!("SELECT day, {n} AS n FROM (VALUES {days}) AS v(day)");
+        let submit = |sql: &str| cluster.run(&["run", sql, "--detach"]).succeeded().stdout.trim().to_owned();
+        let total = || {
+            let sql = format!("SELECT sum(n) AS n FROM '{output}'");
+            cluster.run(&["run", &sql, "--format", "csv"]).succeeded().stdout
+        };
+        write(&["run", &days("(1), (2), (3)", 1)]).succeeded();
+        let [night, other] = [days("(1), (2)", 10), days("(2), (3)", 10_000)].map(|sql| submit(&sql));
+
+        write(&["run", &days("(1)", 100), "--request-id", format]).succeeded();
+        write(&["job", "wait", &night]).ended_with(0, "they keep its rows");
+        assert_eq!(total(), "n\n111\n");
+
+        // This statement runs no job, so only its files' times say that it is the later one.
+        write(&["run", &days("(3)", 1000)]).succeeded();
+        write(&["job", "wait", &other]).ended_with(1, "may be newer");
+        assert_eq!(total(), "n\n1110\n");
     }
 }
 

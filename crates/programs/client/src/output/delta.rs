@@ -20,6 +20,7 @@ use tidewater_lake::{LakeLayout, WrittenStatistics};
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
+use super::order::{LateDelivery, PartitionAge, RequestOrder, may_be_newer};
 use super::owner::{Digests, OutputRequest, Owner};
 use super::partitions::{belongs_to_table, check_not_table_format};
 use super::receipts::{self, Receipts};
@@ -38,7 +39,8 @@ pub(super) struct DeltaTable {
     path: PathBuf,
     pub writer: DeltaWriter,
     transaction_id: String,
-    owner: Owner,
+    replaces_partitions: bool,
+    pub owner: Owner,
     /// The version with which the owner had already committed when the table was checked.
     committed_version: Option<i64>,
     /// Whether the result is computed from the table, and replaces partitions of it.
@@ -138,6 +140,7 @@ impl DeltaTable {
             path: path.into(),
             writer,
             transaction_id,
+            replaces_partitions,
             owner,
             committed_version,
             replaces_own_input: false,
@@ -179,9 +182,22 @@ impl DeltaTable {
         Ok(OutputLayout { partition_columns: check_partition_columns(&schema, &partition_by)?, schema })
     }
 
-    /// Chooses a folder in the table for the files of one export.
+    /// Chooses a folder in the table for the files of one export. The name of a replacement's folder ends in its label.
     pub fn new_data_folder(&self) -> PathBuf {
-        new_data_folder(&self.path)
+        let mut folder = new_data_folder(&self.path).into_os_string();
+        if let Some(order) = self.owner.order.filter(|_| self.replaces_partitions) {
+            folder.push(format!("-{order}"));
+        }
+        folder.into()
+    }
+
+    /// Leaves out the files of the partitions that a later request has replaced.
+    fn due_files(&self, layout: &LakeLayout, files: Vec<DataFile>) -> Result<Vec<DataFile>, Failure> {
+        let Some(late) = self.owner.late.as_ref().filter(|_| self.replaces_partitions) else {
+            return Ok(files);
+        };
+        let is_later = |path: &str, modified_ms| age_of(late, path, modified_ms) == PartitionAge::Superseded;
+        self.writer.without_partitions_that_have(is_later, layout, files)
     }
 
     /// Adds the files, which have been published in `folder`, to the table. If the folder `is_shared`, another attempt
@@ -199,11 +215,19 @@ impl DeltaTable {
                 remove_folder(folder)
             }
         };
-        let files = data_files(folder, files);
         let layout = LakeLayout { schema: layout.schema.clone(), partition_by: layout.partition_names() };
+        let files = self.due_files(&layout, data_files(folder, files)).inspect_err(|_| clean_up())?;
         let statistics = WrittenStatistics::read(&self.path.to_string_lossy(), &files, &layout);
         let statistics = statistics.inspect_err(|_| clean_up())?;
         let receipts = list_receipts(&self.path).inspect_err(|_| clean_up())?;
+        let check_replaced = |path: &str, modified_ms| {
+            match self.owner.late.as_ref().map(|late| age_of(late, path, modified_ms)) {
+                None | Some(PartitionAge::NotNewer) => Ok(()),
+                // The receipts order the jobs that fill a table again.
+                Some(PartitionAge::Unknown) if receipts.has_any(&self.owner) => Ok(()),
+                Some(_) => Err(may_be_newer(&self.path.join(path))),
+            }
+        };
         let outcome = self.writer.commit(&DeltaCommit {
             transaction_id: &self.transaction_id,
             transaction_version: self.transaction_version(),
@@ -211,6 +235,7 @@ impl DeltaTable {
             files: &files,
             statistics: &statistics,
             is_in_utc,
+            check_replaced: &check_replaced,
             if_table_exists: late_retry_failure(&self.path, &self.owner),
             if_partition_exists: rerun_failure(&self.path, &self.owner, &receipts),
             older_versions: older_versions(&self.path, &self.owner, &receipts),
@@ -245,6 +270,13 @@ impl DeltaTable {
             if self.replaces_own_input { "" } else { ", which `job wait --output` checks" }
         )
     }
+}
+
+/// `path` is that of a data file in the table's log.
+fn age_of(late: &LateDelivery, path: &str, modified_ms: i64) -> PartitionAge {
+    let label =
+        || RequestOrder::parse(path.strip_prefix(DATA_FOLDER_PREFIX)?.split_once('/')?.0.split_once('-')?.1);
+    late.age_of_file(label(), modified_ms.try_into().unwrap_or_default())
 }
 
 /// A job that wrote to the folder before it was a table may only create the table. One that exists may have the job's

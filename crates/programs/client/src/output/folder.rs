@@ -1,6 +1,7 @@
 //! Output to a local or shared folder, which is [staged](super::staging) under a hidden name. A new folder is published by
 //! one atomic rename, and partitions of an existing one by a [`Replacement`].
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -28,7 +29,7 @@ use crate::{Error, Result};
 #[derive(Clone, Debug)]
 pub(super) struct LocalFolder {
     path: PathBuf,
-    owner: Owner,
+    pub owner: Owner,
     replaces_partitions: bool,
     /// What the folder held when it was checked.
     receipts: Receipts,
@@ -131,7 +132,7 @@ impl LocalFolder {
         let Self { path: target, owner, replaces_partitions, .. } = self;
         let failed = |error| Error::local(target, error);
         let output = staging.output();
-        staging.gather(files).and_then(|()| self.make_publishable(&output)).map_err(failed)?;
+        staging.gather(files).and_then(|()| self.make_publishable(&output, files)).map_err(failed)?;
         let renamed = match fs::rename(&output, target) {
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && *replaces_partitions => {
                 return Replacement { table: target, owner, staging: &staging, layout, files }.publish();
@@ -157,8 +158,11 @@ impl LocalFolder {
         }
     }
 
-    /// Gives the gathered output its receipt and its rights.
-    fn make_publishable(&self, output: &Path) -> io::Result<()> {
+    /// Gives the gathered output its labels, its receipt and its rights.
+    fn make_publishable(&self, output: &Path, files: &[StagedFile]) -> io::Result<()> {
+        if let Some(order) = self.owner.order.filter(|_| self.replaces_partitions) {
+            partition_folders(output, files).iter().for_each(|partition| order.label(partition));
+        }
         if self.replaces_partitions || self.owner.digests().is_some() {
             receipts::create_first(output, &self.owner)?;
         }
@@ -187,9 +191,7 @@ impl LocalFolder {
             probed => probed.map_err(failed)?,
         }
         let _lock = lock.map_err(failed)?;
-        let partitioned = files.iter().filter(|file| !file.partition.is_empty());
-        let folders = partitioned.filter_map(|file| Some(output.join(Path::new(&file.path).parent()?)));
-        receipts.copy_to(output, owner, &folders.collect()).map_err(failed)?;
+        receipts.copy_to(output, owner, &partition_folders(output, files)).map_err(failed)?;
         // The new folder is locked too, until the exchange can no longer be undone.
         let _new_lock = TableLock::acquire(output).map_err(failed)?;
         let exchange = || partitions::rename(output, target, RenameFlags::EXCHANGE);
@@ -201,6 +203,11 @@ impl LocalFolder {
         exchange().map_err(|error| Error::unknown(target, error))?;
         not_empty()
     }
+}
+
+fn partition_folders(output: &Path, files: &[StagedFile]) -> BTreeSet<PathBuf> {
+    let partitioned = files.iter().filter(|file| !file.partition.is_empty());
+    partitioned.filter_map(|file| Some(output.join(Path::new(&file.path).parent()?))).collect()
 }
 
 #[cfg(test)]

@@ -44,6 +44,12 @@ pub(super) struct Intent {
 /// If there are any, the record stays until another replacement has them all.
 pub(super) fn roll_forward(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Vec<PathBuf>> {
     Receipts::list(lock.table())?.record_if_emptied(scratch)?;
+    resume(lock, scratch)
+}
+
+/// Like [`roll_forward`], for whoever has held the lock since the record's commit. It knows that a table without partitions
+/// has not been emptied meanwhile.
+pub(super) fn resume(lock: &TableLock, scratch: &StagingFolder) -> io::Result<Vec<PathBuf>> {
     let Some(intent) = Intent::read(lock.table())? else { return Ok(Vec::new()) };
     // Anyone who may write next to the table could create a folder with the name of one that has been removed.
     let owner_of = |path: PathBuf| path.symlink_metadata().map(|it| it.uid()).ok();

@@ -15,6 +15,8 @@ mod files;
 mod folder;
 mod intent;
 mod lake;
+mod order;
+mod origin;
 mod owner;
 mod partition_key;
 mod partitions;
@@ -24,7 +26,6 @@ mod s3;
 mod staging;
 mod tasks;
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -43,13 +44,15 @@ use self::dispatch::ExportDispatcher;
 pub use self::dispatch::ExportSummary;
 use self::files::FileOutput;
 pub(crate) use self::lake::{LakeTarget, commit_id, open_lake_table};
+use self::order::LateDelivery;
+pub(crate) use self::origin::JobOrigin;
 pub use self::owner::OutputRequest;
 use self::owner::Owner;
 use self::tasks::{ExportSources, OutputLayout};
 use crate::environment::UTC;
 use crate::{Error, PublicationRecord, Result, TableSnapshot, provenance, run_blocking};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OutputOptions {
     /// A folder on this machine, or an `s3://` URL.
     pub path: PathBuf,
@@ -116,6 +119,14 @@ impl OutputLocation {
         })
         .await?;
         Ok(Self { storage: Storage::Files(files), partition_by: Vec::new(), time_zone: None, record })
+    }
+
+    fn owner_mut(&mut self) -> &mut Owner {
+        match &mut self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => &mut folder.owner,
+            Storage::Files(FileOutput::S3(folder)) => &mut folder.owner,
+            Storage::Delta(table) => &mut table.owner,
+        }
     }
 
     /// Sets the zone in which the result was computed, or that it is not known. The default is UTC.
@@ -280,18 +291,19 @@ impl OutputLocation {
         let partition_columns = check_partition_columns(schema, &self.partition_by)?;
         let mut layout = OutputLayout { schema: schema.clone(), partition_columns };
         // A folder keeps the spelling that it has, so that its readers treat all of its partitions alike.
-        let mut without_offsets = BTreeSet::new();
-        if let Storage::Files(FileOutput::Folder(folder)) = &self.storage
-            && let Some(existing) = folder.existing_partitions(&layout)?
-        {
-            without_offsets = existing.levels_without_offsets();
+        let existing = match &self.storage {
+            Storage::Files(FileOutput::Folder(folder)) => folder.existing_partitions(&layout)?,
+            _ => None,
+        };
+        if let Some(existing) = &existing {
             layout = existing.conform(layout)?;
         }
         let mut fields = Vec::from_iter(layout.schema.fields().iter().map(|field| field.as_ref().clone()));
         for (level, &column) in layout.partition_columns.iter().enumerate() {
-            if matches!(fields[column].data_type(), DataType::Timestamp(_, Some(_)))
-                && !without_offsets.contains(&level)
-            {
+            if let Some(existing) = &existing {
+                fields[column] =
+                    existing.conform_time(level, self.time_zone.as_deref().is_some_and(is_utc))?;
+            } else if matches!(fields[column].data_type(), DataType::Timestamp(_, Some(_))) {
                 fields[column] = with_offset_in_names(fields[column].clone());
             }
         }
@@ -332,6 +344,11 @@ impl TableSnapshot {
         output: &OutputLocation,
         progress: impl Fn(ByteCount) + Sync,
     ) -> Result<ExportSummary> {
+        let mut output = output.clone();
+        let order = self.origin.as_ref().map(|origin| origin.order);
+        let owner = output.owner_mut();
+        let late = (owner.order.is_none() || owner.order != order).then(|| LateDelivery::new(order));
+        (owner.order, owner.late) = (order, late.clone());
         let dispatcher = ExportDispatcher::for_snapshot(self).await?;
         output.write(ExportSources::of_snapshot(self).await?, &dispatcher, &progress).await?;
         if let Some(job) = self.direct.clone() {
@@ -341,7 +358,8 @@ impl TableSnapshot {
             })
             .await?;
         }
-        Ok(dispatcher.into_summary())
+        let was_superseded = late.is_some_and(|late| late.was_superseded());
+        Ok(ExportSummary { was_superseded, ..dispatcher.into_summary() })
     }
 
     /// Whether the first export that succeeds removes the rows, which another export may be in the middle of.

@@ -12,6 +12,7 @@ use std::fmt::Display;
 use tidewater_control::protocol::{InputFingerprint, RequestFingerprint};
 use tidewater_types::Failure;
 
+use super::order::{LateDelivery, RequestOrder};
 use crate::fingerprint::{beside_empty_tables, request_digests};
 use crate::{Error, Result};
 
@@ -40,6 +41,10 @@ pub enum OutputRequest {
 pub(super) struct Owner {
     /// Such as "job 7".
     pub name: String,
+    /// A statement that runs no job has none.
+    pub order: Option<RequestOrder>,
+    /// Present if another client has submitted the job.
+    pub late: Option<LateDelivery>,
     /// The digests that an attempt of this request may have recorded, starting with those that this one records.
     digests: Vec<Digests>,
     /// If the request reads its own output, a digest that leaves that input out, and so outlasts the write. It is
@@ -66,6 +71,8 @@ impl Owner {
     pub fn new(name: String) -> Self {
         Self {
             name,
+            order: None,
+            late: None,
             digests: Vec::new(),
             lasting_digest: None,
             insert_mark: None,

@@ -7,16 +7,17 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tidewater_datasource::{is_catalog_data_file, parse_partition_folder, table_format_at};
-use tidewater_export::STAGING_PREFIX;
+use tidewater_export::{STAGING_PREFIX, has_offset_in_names, with_offset_in_names};
 use tidewater_types::Failure;
 
 use super::columns;
 use super::partition_key::PartitionKey;
 use super::staging::is_mount_point;
 use super::tasks::OutputLayout;
+use crate::UTC;
 
 pub(super) fn not_atomic(output: &dyn Display, why: &str) -> Failure {
     Failure::invalid(format!(
@@ -71,18 +72,59 @@ impl<'a> Partitions<'a> {
         Ok(place)
     }
 
-    /// Returns the levels at which folders name times, and none of them has an offset.
-    pub fn levels_without_offsets(&self) -> BTreeSet<usize> {
-        let mut has_offset = BTreeMap::new();
-        for (keys, path) in
-            self.folders.iter().filter(|(keys, _)| matches!(keys.last(), Some(PartitionKey::Time(_))))
-        {
-            let name = path.file_name().unwrap_or_default().to_string_lossy();
-            let value = parse_partition_folder(&name).and_then(|(_, value)| value).unwrap_or_default();
-            let time_of_day = value.split_once([' ', 'T']).map_or("", |(_, time)| time);
-            *has_offset.entry(keys.len() - 1).or_insert(false) |= time_of_day.contains(['Z', 'z', '+', '-']);
+    /// Whether a folder at this level names a time or a date, and has an offset or lacks one.
+    fn has_time(&self, level: usize, with_offset: bool) -> bool {
+        self.folders.iter().any(|(keys, path)| {
+            let has_offset = || {
+                let name = path.file_name().unwrap_or_default().to_string_lossy();
+                let value = parse_partition_folder(&name).and_then(|(_, value)| value).unwrap_or_default();
+                value.split_once([' ', 'T']).is_some_and(|(_, time)| time.contains(['Z', 'z', '+', '-']))
+            };
+            matches!(keys.get(level..), Some([PartitionKey::Time(_)])) && has_offset() == with_offset
+        })
+    }
+
+    /// Returns the partition column at this level as it must be written, so that its folders are spelled like those that
+    /// the table has. `is_in_utc` says whether the statement runs in UTC, where an instant and its local time are the same.
+    pub fn conform_time(&self, level: usize, is_in_utc: bool) -> Result<Field, Failure> {
+        let column = self.columns[level].clone();
+        let refuse = |found: &str, advice: &str| {
+            Failure::invalid(format!(
+                "the output folder {} names the partitions of \"{}\" by {found}, so outside UTC it is not known which of \
+                 them the result replaces. {advice}",
+                self.table.display(),
+                self.columns[level].name()
+            ))
+        };
+        match (column.data_type(), self.has_time(level, true), self.has_time(level, false)) {
+            (DataType::Timestamp(..) | DataType::Date32, true, true) if !is_in_utc => {
+                Err(refuse("times with and without an offset", "Write a new folder"))
+            }
+            (DataType::Timestamp(_, Some(_)), false, true) if !is_in_utc => Err(refuse(
+                "dates or times without an offset, and the result has instants",
+                "If those are local times, cast the column to DATE or TIMESTAMP_NTZ. If they are in UTC, as release 0.2.0 \
+                 wrote instants, run the statement in UTC",
+            )),
+            (DataType::Date32, true, _) if !is_in_utc => {
+                Err(refuse("instants, and the result has dates", "Cast the column to TIMESTAMPTZ"))
+            }
+            (DataType::Timestamp(_, Some(_)), false, true) => Ok(column),
+            (DataType::Timestamp(_, Some(_)), ..) => Ok(with_offset_in_names(column)),
+            (&DataType::Timestamp(unit, None), true, _) => {
+                Ok(with_offset_in_names(column.with_data_type(DataType::Timestamp(unit, Some(UTC.into())))))
+            }
+            _ => Ok(column),
         }
-        has_offset.into_iter().filter(|(_, has_offset)| !has_offset).map(|(level, _)| level).collect()
+    }
+
+    /// Whether the timestamps among the columns, which [`Self::conform_time`] has returned, still fit the table.
+    pub fn spells_times_like_columns(&self) -> bool {
+        self.columns.iter().enumerate().all(|(level, column)| {
+            let has_offset = has_offset_in_names(column);
+            !matches!(column.data_type(), DataType::Timestamp(..))
+                || self.has_time(level, has_offset)
+                || !self.has_time(level, !has_offset)
+        })
     }
 }
 

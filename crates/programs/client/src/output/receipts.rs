@@ -28,6 +28,7 @@ use tidewater_datasource::{INTENT_RECORD, RECEIPT_PREFIX, recorded_paths};
 use tidewater_s3::{S3Error, S3ErrorKind, S3Url};
 use tidewater_sys::sync_folder;
 
+use super::order::PartitionAge;
 use super::owner::{Digests, Owner, format_digests, parse_digests};
 use super::staging::StagingFolder;
 use crate::Result;
@@ -73,16 +74,6 @@ pub(super) struct Rerun {
     number: u64,
     /// It is false if another request has reused the job's id.
     is_same_request: bool,
-}
-
-/// How an existing partition compares with a rerun.
-pub(super) enum PartitionAge {
-    /// The job itself or an earlier one wrote it.
-    NotNewer,
-    /// A later job has written it again, so the rerun has nothing left to do there.
-    Superseded,
-    /// It may be newer.
-    Unknown,
 }
 
 /// The receipts that a folder had when it was listed.

@@ -13,9 +13,10 @@ use tidewater_export::{StagedData, StagedFile};
 use tidewater_types::Failure;
 
 use super::intent::{self, Intent, PartitionFiles};
+use super::order::{PartitionAge, may_be_newer};
 use super::owner::Owner;
 use super::partitions::{self, Partitions};
-use super::receipts::{PartitionAge, Receipts, TableLock};
+use super::receipts::{Receipts, TableLock};
 use super::staging::StagingFolder;
 use super::tasks::OutputLayout;
 use super::{access, checksums};
@@ -59,11 +60,12 @@ impl Replacement<'_> {
         Ok(())
     }
 
-    /// After an error this tries once more, as the next client would.
+    /// After an error this tries once more. Only the receipt shows that it has succeeded.
     fn carry_out(&self, intent: &Intent, lock: &TableLock) -> Result<()> {
         let Err(error) = intent.apply(self.staging) else { return Ok(()) };
         if self.staging.is_needed()
-            && intent::roll_forward(lock, self.staging).is_ok_and(|lost| lost.is_empty())
+            && intent::resume(lock, self.staging).is_ok_and(|lost| lost.is_empty())
+            && Receipts::list(self.table).is_ok_and(|receipts| receipts.has_finished(self.owner))
         {
             return Ok(());
         }
@@ -78,7 +80,9 @@ impl Replacement<'_> {
         let failed = |error| Error::local(self.table, error);
         let existing = Partitions::list(self.table, self.layout.partition_fields())?;
         // Another client may have created the table since the files were written.
-        if !existing.conform(self.layout.clone())?.has_same_columns(&self.layout.schema) {
+        if !existing.conform(self.layout.clone())?.has_same_columns(&self.layout.schema)
+            || !existing.spells_times_like_columns()
+        {
             let table = self.table.display();
             return Err(
                 Failure::invalid(format!("the columns of {table} have changed during the export")).into()
@@ -91,7 +95,7 @@ impl Replacement<'_> {
         {
             let partition = existing.place_of(folder)?;
             let (new, old) = (self.staging.output().join(folder), self.table.join(&partition));
-            if !self.is_due(receipts, &new, &old)? {
+            if !self.is_due(receipts, &new, &files, &old)? {
                 continue;
             }
             partitions::check_replaceable(&old, &new)?;
@@ -128,19 +132,22 @@ impl Replacement<'_> {
         Ok(partitions)
     }
 
-    /// Whether `new` is to replace `old`. A job that writes for a second time leaves the rows of later jobs alone.
-    fn is_due(&self, receipts: &Receipts, new: &Path, old: &Path) -> Result<bool> {
+    /// Whether `new`, which has these files, is to replace `old`. A job that is delivered late, or that writes for a second
+    /// time, leaves the rows of later jobs alone.
+    fn is_due(&self, receipts: &Receipts, new: &Path, files: &PartitionFiles, old: &Path) -> Result<bool> {
         let failed = |error| Error::local(old, error);
-        let Some(rerun) = receipts.rerun(self.owner) else { return Ok(true) };
-        match rerun.age_of(old).map_err(failed)? {
-            PartitionAge::NotNewer => rerun.label(new).map(|()| true).map_err(failed),
+        let mut age = match &self.owner.late {
+            Some(late) => late.age_of_folder(old, |name| files.contains_key(name)).map_err(failed)?,
+            None => PartitionAge::NotNewer,
+        };
+        if let Some(rerun) = receipts.rerun(self.owner).filter(|_| age != PartitionAge::Superseded) {
+            age = rerun.age_of(old).map_err(failed)?;
+            rerun.label(new).map_err(failed)?;
+        }
+        match age {
+            PartitionAge::NotNewer => Ok(true),
             PartitionAge::Superseded => Ok(false),
-            PartitionAge::Unknown => Err(Failure::invalid(format!(
-                "this job has written to the output folder before, and {} may now hold the rows of a later request. \
-                 To replace them, use a new request id",
-                old.display()
-            ))
-            .into()),
+            PartitionAge::Unknown => Err(may_be_newer(old).into()),
         }
     }
 

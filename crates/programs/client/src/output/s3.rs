@@ -31,7 +31,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 #[derive(Clone, Debug)]
 pub(super) struct S3Folder {
     folder: S3Url,
-    owner: Owner,
+    pub owner: Owner,
     /// Whether the owner had already finished an export here.
     pub is_complete: bool,
     /// What `_STARTED` held when the folder was checked.

@@ -224,8 +224,9 @@ impl QueryRun<'_> {
             if query.changed_path().is_some() && interrupts.guard(self.is_lake_change_done(query)).await? {
                 return Ok(());
             }
-            // The cluster remembers request ids only for jobs, so it cannot recognize a retry of the client's own commit.
-            if self.args.detach || self.name.repeatable && self.changes_table(query) {
+            // The cluster remembers request ids only for jobs, so it can neither recognize nor order what a client writes alone.
+            let exports = self.monitor.has_output() && self.args.cluster.is_some();
+            if self.args.detach || self.name.repeatable && (exports || self.changes_table(query)) {
                 query.require_job();
             }
         }

@@ -215,12 +215,15 @@ impl QueryRun<'_> {
     pub(super) async fn run_final_job(
         &mut self,
         client: &Client,
-        prepared: Option<PreparedJob>,
+        mut prepared: Option<PreparedJob>,
         is_analyzing: bool,
         interrupts: &Interrupts,
     ) -> Result<()> {
         if self.is_retry {
             note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
+        }
+        if let Some(job) = &mut prepared {
+            interrupts.guard(self.monitor.record_origin(client, job)).await?;
         }
         if self.save.is_some() {
             self.monitor.expect_save()?;

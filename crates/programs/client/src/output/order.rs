@@ -1,0 +1,161 @@
+//! The order of requests, which keeps a result that is delivered late from replacing the rows of a later request.
+//!
+//! A request gets its [`RequestOrder`] when its job is submitted, and the cluster keeps that
+//! [with the job's result](super::origin). Every partition that the job replaces is labelled with it. A client that
+//! delivers a job which it has not submitted, such as a retry or `job wait`, first compares each partition with the job:
+//!
+//! | The partition's rows are | Known by | The client |
+//! |---|---|---|
+//! | Older | Their label, or else their files' times | Replaces them |
+//! | From a later replacement | Their label | Keeps them, as if the two requests had run in their order |
+//! | Possibly newer | Their files' times | Fails, and writes nothing |
+//!
+//! The client that has submitted the job compares nothing. Whatever was written since then overlaps its own run.
+
+use std::fmt;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::fs::{XattrFlags, getxattr, setxattr};
+use serde::{Deserialize, Serialize};
+use tidewater_datasource::is_exported_file_name;
+use tidewater_types::Failure;
+
+use super::partitions::visible_children;
+use crate::unix_ms;
+
+/// The extended attribute that labels the folder of a partition.
+const LABEL_ATTRIBUTE: &str = "user.tidewater.order";
+const MAX_LABEL_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RequestOrder {
+    pub cluster: u64,
+    /// The length of the cluster's log when the job was planned. The log had every request that was accepted by then.
+    pub position: u64,
+    /// By the client's clock. It orders the request among writers that the cluster does not know.
+    pub time_ms: u64,
+}
+
+/// How the rows that a partition has compare with a result. Those of several files compare as the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PartitionAge {
+    /// The job itself or an earlier writer wrote them.
+    NotNewer,
+    /// They may be newer.
+    Unknown,
+    /// A later job has replaced the partition, so the result has nothing left to do there.
+    Superseded,
+}
+
+/// The delivery of a job that another client has submitted. Clones share what it has found.
+#[derive(Clone, Debug)]
+pub(super) struct LateDelivery {
+    /// A job from a client of release 0.3.0 has none, and is taken to follow every writer that has left no label.
+    order: Option<RequestOrder>,
+    was_superseded: Arc<AtomicBool>,
+}
+
+impl RequestOrder {
+    pub fn parse(label: &str) -> Option<Self> {
+        let numbers = label.split('-').map(|it| u64::from_str_radix(it, 16).ok());
+        let [cluster, position, time_ms] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+        Some(Self { cluster, position, time_ms })
+    }
+
+    /// Errors are ignored, because a partition without a label is judged by its files' times.
+    pub fn label(self, partition: &Path) {
+        _ = setxattr(partition, LABEL_ATTRIBUTE, self.to_string().as_bytes(), XattrFlags::empty());
+    }
+
+    fn of_partition(partition: &Path) -> Option<Self> {
+        let mut label = [0; MAX_LABEL_BYTES];
+        let length = getxattr(partition, LABEL_ATTRIBUTE, &mut label[..]).ok()?;
+        Self::parse(str::from_utf8(&label[..length]).ok()?)
+    }
+}
+
+impl fmt::Display for RequestOrder {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:x}-{:x}-{:x}", self.cluster, self.position, self.time_ms)
+    }
+}
+
+impl LateDelivery {
+    pub fn new(order: Option<RequestOrder>) -> Self {
+        Self { order, was_superseded: Arc::default() }
+    }
+
+    /// Whether it has found a partition that a later job has replaced.
+    pub fn was_superseded(&self) -> bool {
+        self.was_superseded.load(Ordering::Relaxed)
+    }
+
+    pub fn age_of_file(&self, label: Option<RequestOrder>, modified_ms: u64) -> PartitionAge {
+        match (self.order, label) {
+            (Some(own), Some(other)) if own.cluster == other.cluster => {
+                // A cluster that was restored from a backup has a shorter log, so the clocks must agree with the log.
+                match (other.position > own.position, other.time_ms > own.time_ms) {
+                    (false, false) => PartitionAge::NotNewer,
+                    (_, true) if other.position >= own.position => {
+                        self.was_superseded.store(true, Ordering::Relaxed);
+                        PartitionAge::Superseded
+                    }
+                    _ => PartitionAge::Unknown,
+                }
+            }
+            (Some(own), _) if modified_ms <= own.time_ms => PartitionAge::NotNewer,
+            (None, None) => PartitionAge::NotNewer,
+            _ => PartitionAge::Unknown,
+        }
+    }
+
+    /// `is_own` selects the names of the result's files, which an interrupted attempt may have put there.
+    pub fn age_of_folder(&self, partition: &Path, is_own: impl Fn(&str) -> bool) -> io::Result<PartitionAge> {
+        let label = RequestOrder::of_partition(partition);
+        let mut age = PartitionAge::NotNewer;
+        for (name, path) in visible_children(partition)?.iter().filter(|(name, _)| !is_own(name)) {
+            // The label says nothing of what another program has added to the folder.
+            let label = label.filter(|_| is_exported_file_name(name));
+            age = age.max(self.age_of_file(label, unix_ms(path.symlink_metadata()?.modified()?)));
+        }
+        Ok(age)
+    }
+}
+
+/// The failure of a late delivery that has found rows of [`PartitionAge::Unknown`] in `place`.
+pub(super) fn may_be_newer(place: &Path) -> Failure {
+    Failure::invalid(format!(
+        "{} may now hold the rows of a later request, which may be newer than this job's, so nothing was written. \
+         Only if those rows should be replaced, use a new request id",
+        place.display()
+    ))
+}
+
+#[test]
+fn rows_are_replaced_only_if_they_are_known_to_be_older() {
+    use PartitionAge::{NotNewer, Superseded, Unknown};
+
+    let order = |cluster, position, time_ms| Some(RequestOrder { cluster, position, time_ms });
+    let own = order(1, 50, 500);
+    assert_eq!(RequestOrder::parse(&own.unwrap().to_string()), own);
+    for (own, label, modified_ms, age) in [
+        (own, own, 900, NotNewer),
+        (own, order(1, 40, 400), 900, NotNewer),
+        (own, order(1, 60, 600), 900, Superseded),
+        // The later request's client has a slow clock.
+        (own, order(1, 60, 400), 400, Unknown),
+        // The cluster was restored between the two.
+        (own, order(1, 40, 600), 900, Unknown),
+        (own, order(2, 60, 400), 450, NotNewer),
+        (own, order(2, 40, 600), 900, Unknown),
+        (own, None, 450, NotNewer),
+        (own, None, 900, Unknown),
+        (None, None, 900, NotNewer),
+        (None, own, 900, Unknown),
+    ] {
+        assert_eq!(LateDelivery::new(own).age_of_file(label, modified_ms), age, "{own:?} meets {label:?}");
+    }
+}

@@ -1,0 +1,108 @@
+//! What the client that submits a job records for any other client that delivers its result.
+//!
+//! Like [the job's inputs](crate::provenance), the record follows the result's schema, so the cluster keeps it for exactly
+//! as long as the result. The layout never changes:
+//!
+//! ```text
+//! SCHEMA  JobOrigin, in postcard  its length, in 4 little-endian bytes  MARK  [the record of the inputs]
+//! ```
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use tidewater_control::protocol::ReadTarget;
+use tidewater_types::JobId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::order::RequestOrder;
+use super::{OutputLocation, OutputOptions};
+use crate::fingerprint::resolved;
+use crate::provenance::{record_after, with_inputs_of, with_record, without_inputs};
+use crate::{Client, PreparedJob, Result, TableSnapshot, run_blocking, unix_ms};
+
+const MARK: &[u8] = b"\0tidewater origin 1";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct JobOrigin {
+    /// The result of an insert has its table's schema, and so the record of the job that made the table.
+    job: u64,
+    pub(super) order: RequestOrder,
+    output: Option<IntendedOutput>,
+}
+
+/// The [`OutputOptions`] of the job's statement. The path is a digest, since it may have a password.
+#[derive(Serialize, Deserialize)]
+struct IntendedOutput {
+    path: u64,
+    is_delta: bool,
+    partition_by: Vec<String>,
+    replace_partitions: bool,
+    add_columns: bool,
+}
+
+impl JobOrigin {
+    pub fn of_result(job: JobId, schema: &[u8]) -> Option<Self> {
+        record_after::<Self>(without_inputs(schema), MARK).filter(|origin| origin.job == job.0)
+    }
+}
+
+impl PreparedJob {
+    /// Gives a statement's last job, which is to have this id, its place in the order of requests. `output` is where this
+    /// client will export it to.
+    pub async fn record_origin(
+        &mut self,
+        client: &Client,
+        id: JobId,
+        output: Option<(&mut OutputLocation, OutputOptions)>,
+    ) -> Result<()> {
+        if self.may_skip_log {
+            return Ok(());
+        }
+        let order = RequestOrder {
+            cluster: client.cluster_id().unwrap_or_default().0,
+            position: self.as_of.0,
+            time_ms: unix_ms(SystemTime::now()),
+        };
+        let mut origin = JobOrigin { job: id.0, order, output: None };
+        if let Some((location, options)) = output {
+            location.owner_mut().order = Some(order);
+            let OutputOptions { path, is_delta, partition_by, replace_partitions, add_columns } = options;
+            let path = digest(&path).await?;
+            origin.output =
+                Some(IntendedOutput { path, is_delta, partition_by, replace_partitions, add_columns });
+        }
+        let schema = &self.plan.result_schema;
+        self.plan.result_schema = with_inputs_of(with_record(without_inputs(schema), &origin, MARK), schema);
+        Ok(())
+    }
+}
+
+impl OutputOptions {
+    /// Adds the options of a job's own statement, if that was to write to the same place and the cluster has its result.
+    pub async fn with_those_of_job(mut self, client: &Client, id: JobId) -> Result<Self> {
+        let Some(mut result) = TableSnapshot::try_open(client, ReadTarget::Result(id)).await? else {
+            return Ok(self);
+        };
+        // Closing an unlogged result, which has no record, would delete it.
+        let Some(origin) = result.origin.take() else { return Ok(self) };
+        result.close().await;
+        if let Some(intended) = origin.output
+            && intended.path == digest(&self.path).await?
+        {
+            self.is_delta |= intended.is_delta;
+            self.replace_partitions |= intended.replace_partitions;
+            self.add_columns |= intended.add_columns;
+            if self.partition_by.is_empty() {
+                self.partition_by = intended.partition_by;
+            }
+        }
+        Ok(self)
+    }
+}
+
+async fn digest(output: &Path) -> Result<u64> {
+    let output = output.to_string_lossy().into_owned();
+    run_blocking(move || Ok(xxh3_64(resolved(&output).components().as_path().as_os_str().as_encoded_bytes())))
+        .await
+}
