@@ -14,7 +14,7 @@ from fixtures.changing import SLOW, Catalog, beside, database, parquet, said
 from fixtures.racing import SLOWER, message, rows, run, running_jobs, started
 from fixtures.retrying import kill_while_it_runs, last_line
 from fixtures.services import TOTALS, answer, days, s3
-from harness import expect, local_cluster, main, ok, open_bug, options, racy_bug, tidewater, wait
+from harness import expect, local_cluster, main, ok, case, open_bug, options, racy_bug, tidewater, wait
 from steps import eventually, machines, slow_log, start
 
 
@@ -426,18 +426,11 @@ def job_wait_finds_a_lake_change_by_its_request_id(folder):
         expect(done.returncode == 0, f"expected exit 0, and got {done.returncode}: {message(done)}")
 
 
-@open_bug
+@case
 def the_cluster_knows_the_request_id_of_a_tiny_export(folder):
     """The retry of an export whose input has been archived succeeds, also on a day when that input has under 1 MiB.
 
     Bug: 718
-    Class: MISREPORT
-    Promise: 9.6, 5.3, 11.19, 9.4, 9.5
-    Takes: plain use. The retry of a request that has published exits with 2, "nothing ran", and `job wait --request-id` says that it
-        "was never accepted". The id is also accepted for other SQL with another output.
-    Cause: confirmed. A request id alone does not make a tiny statement a job (crates/programs/cli/src/commands/run/mod.rs:228),
-        so only the output records the id, and the client looks there only after it has planned the statement.
-    Fix: register every request id with the cluster, or run every statement that has one as a job.
     """
     with local_cluster(folder) as cluster:
 

@@ -10,22 +10,14 @@ from fixtures import operating
 from fixtures.operating import REPLACE, s3_server
 from fixtures.retrying import BY_DAY, OSLO, SLOW, kill_while_it_runs, last_line, rows, run
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, parquet, s3
-from harness import expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from harness import expect, local_cluster, main, ok, case, open_bug, options, tidewater, wait
 
 
-@open_bug
+@case
 def a_replacement_that_exits_with_0_has_written_its_rows(folder):
     """`--replace-partitions` into a folder without partitions does not exit with 0 after a disk error has made it drop its rows.
 
     Bug: 687
-    Class: LOSS
-    Promise: 2.7, 5.4, 9.2, 11.16
-    Takes: an ordinary fault: one EIO or ENOSPC from an fsync, mkdir or rename before the first swap. The folder has no partition, since it
-        was emptied by `rm -r out/*` or its first result had no rows. The command exits with 0, and the folder stays empty.
-    Cause: confirmed. After the error, `Replacement::carry_out` (crates/programs/client/src/output/replace.rs) calls `intent::roll_forward`,
-        whose `record_if_emptied` sees no data, takes the client's own intent record for a stale one, and discards it. "No record" then counts
-        as "finished", and the staged files are deleted.
-    Fix: report success only if the owner's finished receipt is there, and let `roll_forward` say when it has discarded a record.
     """
     (folder / "fault.c").write_text("""
         #include <errno.h>
@@ -53,19 +45,11 @@ def a_replacement_that_exits_with_0_has_written_its_rows(folder):
         expect(code in (1, 4) or (code, files) == (0, 1), f"expected a failure or a file for day 2, and got exit code {code} and {files} files")
 
 
-@open_bug
+@case
 def a_replacement_outside_utc_replaces_the_partition_of_its_own_hour(folder):
     """In Oslo, the corrected rows of 10:00 replace a plain folder's partition of 10:00, and not that of 09:00.
 
     Bug: 688
-    Class: LOSS
-    Promise: 11.10, 11.11, 2.4
-    Takes: plain use outside UTC: one night's partition column is a local time or a date, and another night's is an instant. The same
-        command does that once a CSV file has an offset, and so does `date_trunc` in place of a cast. A Delta table converts or refuses.
-    Cause: confirmed. `columns::conform` (crates/programs/client/src/output/columns.rs) leaves partition columns alone, so they are not
-        converted in the statement's zone as stored columns are. `layout` (output/mod.rs) takes names without an offset, even dates, for
-        those of 0.2.0, and writes the instant's UTC time without its `Z`.
-    Fix: give each partition column the type that a reader infers from the folder, and then convert or refuse as for any other column.
     """
     def after_correction(output, time):
         export = "SELECT at AS hour, n FROM 'in.csv'", *OSLO, "--output", output, "--partition-by", "hour", "--replace-partitions"
@@ -80,18 +64,11 @@ def a_replacement_outside_utc_replaces_the_partition_of_its_own_hour(folder):
     expect(found in [right, (2, ["10,1000", "9,900"])], f"expected {right} or a refusal, and got {found}")
 
 
-@open_bug
+@case
 def the_retry_of_a_killed_export_spares_a_later_requests_partitions(folder):
     """A repeated request never overwrites a later request's partitions, also if its first client was killed before it published.
 
     Bug: 689
-    Class: LOSS
-    Promise: 11.17
-    Takes: an ordinary fault. The night's client is killed, someone writes the corrected day with a new request id and exit 0, and then
-        the scheduler repeats the night's command. Its rows, computed before the correction, replace the corrected ones. Delta too.
-    Cause: confirmed. Requests are ordered by their first writes (crates/programs/client/src/output/receipts.rs), so one that has no
-        receipt is the newest however old its job is: `is_due` (output/replace.rs) returns true, and output/delta.rs does the same.
-    Fix: record in each receipt when its job was accepted, and let a retry or `job wait` replace only partitions of earlier jobs.
     """
     (folder / "one.csv").write_text("n\n1\n")
     night = f"SELECT DATE '2027-03-01' AS day, 'old' AS totals WHERE {SLOW}"
@@ -112,17 +89,11 @@ def the_retry_of_a_killed_export_spares_a_later_requests_partitions(folder):
         expect(all(kept == ["corrected"] for _, kept in found.values()), f"expected the corrected rows, and got the exit codes and rows {found}")
 
 
-@open_bug
+@case
 def a_late_retry_spares_newer_partitions_of_an_output_that_was_removed(folder):
     """A repeated request does not overwrite a later request's partition, although the output was removed between the two.
 
     Bug: 690
-    Class: LOSS
-    Promise: 11.17, 5.1 ("never publishes twice")
-    Takes: plain use: `rm -r out`, which the manual advises for starting a table afresh, a corrected run, and a scheduler's late retry.
-    Cause: confirmed. The order of requests is kept only in receipts inside the output (crates/programs/client/src/output/receipts.rs).
-    Fix: put the cluster's id and the job's position in its log into each receipt and Delta commit. A retry on that cluster then sees
-        that a partition is from a job accepted after its own, whatever was removed, and writes nothing.
     """
     with local_cluster(folder, workers=1) as cluster:
         def retry(kind, removes):
@@ -140,17 +111,11 @@ def a_late_retry_spares_newer_partitions_of_an_output_that_was_removed(folder):
         expect(all(it[1] == ["1,7"] for it in found.values()), f"day 1 was corrected to 7. The retry's exit code and the rows after it: {found}")
 
 
-@open_bug
+@case
 def the_advice_on_other_partitions_does_not_erase_the_other_days(folder):
     """Whoever asks to replace one day of a Delta table, and does what the refusal says, keeps the other days.
 
     Bug: 697
-    Class: LOSS
-    Promise: 2.4, 11.10. The manual says that the flag replaces every row of a table without partitions, but the advice does not.
-    Takes: plain use: a Delta table without partitions, or one partitioned by month. The error is "is partitioned by (), so leave
-        out --partition-by". Without that flag, the command replaces the whole table by the one day, and exits with 0.
-    Cause: confirmed. crates/data/lake/src/delta/layout.rs:70 gives this advice with `--replace-partitions` too.
-    Fix: with that flag, say what would be replaced, and name `INSERT OVERWRITE … PARTITION (day = …)`, which works on such a table.
     """
     def days_left(name, *partitions):
         ok(run(folder, "SELECT * FROM (VALUES (1, 10), (2, 20), (3, 30)) AS v(day, n)", "--output", name, "--output-format", "delta", *partitions))
@@ -164,18 +129,11 @@ def the_advice_on_other_partitions_does_not_erase_the_other_days(folder):
     expect(days == ["1", "2", "3"], f"expected the days 1 to 3, and got {days} after following: {advice}")
 
 
-@open_bug
+@case
 def job_wait_does_not_append_what_its_statement_was_to_replace(folder):
     """The manual's retry, `job wait ID --output TABLE`, does not count a day twice after a killed `--replace-partitions`.
 
     Bug: 700
-    Class: WRONG
-    Promise: 11.2, 11.10, B2
-    Takes: an ordinary fault, and the advice of docs/guide/output.md to the letter. Repeating the original command afterwards exits
-        with 0 and repairs nothing. For a plain folder, the same advice ends in "the output folder is not empty: remove it".
-    Cause: confirmed. `job wait` takes the output's options only from its own flags, and the cluster's record of the statement is
-        not asked whether it replaced partitions (crates/programs/client/src/output/mod.rs, delta.rs).
-    Fix: record the output's options with the statement. For the same destination, use them or refuse others.
     """
     (folder / "one.csv").write_text("n\n1\n")
     with local_cluster(folder) as cluster:
@@ -192,19 +150,11 @@ def job_wait_does_not_append_what_its_statement_was_to_replace(folder):
         expect(found in [(0, ["101"]), (2, ["100"])], f"expected exit 0 and ['101'], or a refusal, and got {found}")
 
 
-@open_bug
+@case
 def table_get_to_s3_does_not_pass_off_the_rows_from_before_a_delete(folder):
     """`table get` to S3 exits with 0 only if the folder then has the table's present rows.
 
     Bug: 703
-    Class: WRONG
-    Promise: 2.6, 2.7, 11.25, 11.27
-    Takes: plain use. A table is copied to S3, its oldest day is deleted, and it is copied to the same place again. That prints
-        "Wrote t: 2 rows", writes nothing, and leaves the deleted rows there. After a DELETE of the newest day it is refused.
-    Cause: confirmed. `TableCommand::Get` (crates/programs/cli/src/commands/table.rs) names the version by its last file's id. A DELETE
-        that removes only whole files keeps that file, so `S3Folder::check` takes the old export for this one. By the code, all empty tables of
-        one name are one version too.
-    Fix: name the export by a digest of the schema and of all the files' ids.
     """
     with s3_server(folder) as env, local_cluster(folder, env=env) as cluster:
 
