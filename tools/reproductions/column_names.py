@@ -5,30 +5,20 @@ import subprocess
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from fixtures import computing, services
+from fixtures import computing
 from fixtures.changing import database, said
 from fixtures.computing import in_duckdb
 from fixtures.filling import answer, text
 from fixtures.querying import REFUSED, rows, table
-from harness import expect, local_cluster, main, ok, open_bug, options, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater
 from steps import last_line
 
 
-@open_bug
+@case
 def a_struct_field_in_a_subquery_is_that_of_its_own_from(folder):
     """In `WHERE parcel.id IN (SELECT parcel.id FROM lost)`, the inner `parcel.id` is the field of the CTE or the view `lost`.
 
     Bug: 618
-    Class: LOSS (and WRONG in any SELECT)
-    Promise: 1.9
-    Takes: plain use. A subquery reads a struct's field from a view, a CTE, a derived table or a cluster table, and the
-        enclosing query reads files that have a struct of that name, or a table that is itself called so.
-    Cause: confirmed. `BindingVisitor::resolve` in crates/query/sql/src/bind/expr.rs looks for the whole dotted name in
-        the own scope, then in all enclosing scopes, and only then tries it as a field of a column. Only files list their
-        fields as dotted columns, so the enclosing `parcel.id` wins, and the test is true for every row. For the same
-        reason a table's dotted columns ignore USING, and the column names after an alias.
-    Fix: resolve the first part of a name, scope by scope from the innermost, and only then its fields. Make reading a
-        flattened field an optimization of the resolved column.
     """
     scans = table(folder, "scans", parcel=[{"id": n, "kg": 10 * n} for n in (1, 2, 3, 4)], state=["ok", "lost", "ok", "ok"])
     with local_cluster(folder) as cluster:
@@ -51,17 +41,11 @@ def a_struct_field_in_a_subquery_is_that_of_its_own_from(folder):
            f"the SELECT must give [(2,)], and gave {got}; the DELETE must leave {wanted}, and left {left}")
 
 
-@open_bug
+@case
 def a_column_with_a_schema_belongs_to_the_table_in_that_schema(folder):
     """`public.orders.id` means a column of `public.orders`, and never one of `staging.orders`.
 
     Bug: 619
-    Class: LOSS
-    Promise: 1.1, 7.1
-    Takes: plain use. Two schemas have a table of the same name.
-    Cause: confirmed. `find` (crates/query/sql/src/bind/scope.rs) skips a leading `public.`, and then takes the innermost
-        relation called `orders`, whatever its schema. The condition becomes `id = id`, and every row is deleted.
-    Fix: keep each relation's schema in the scope, and match it.
     """
     fill = "CREATE OR REPLACE TABLE orders AS SELECT * FROM (VALUES (1), (2), (3)) v(id)"
     delete = "DELETE FROM public.orders WHERE EXISTS (SELECT 1 FROM staging.{} WHERE id = public.orders.id)"
@@ -75,17 +59,11 @@ def a_column_with_a_schema_belongs_to_the_table_in_that_schema(folder):
         expect(left == wanted, f"after {said(done)}, expected the rows {wanted}, got {left}")
 
 
-@open_bug
+@case
 def a_column_of_public_is_not_that_of_another_schema(folder):
     """`public.scans.id` in a subquery of `archive.scans` is the enclosing table's, so only the archived rows are deleted.
 
     Bug: 619
-    Class: LOSS (and WRONG in any SELECT)
-    Promise: 1.9
-    Takes: plain use. Two tables of one name in two schemas (or a table and a CTE), told apart by `public.table.column`.
-    Cause: confirmed. `Scope::find` in crates/query/sql/src/bind/scope.rs strips `public.` and matches any relation of that
-        name, because `Binder::relation` keeps no schema. The test becomes `id = id`. `archive.scans.*` loses its schema too.
-    Fix: keep each relation's schema in its scope, and let a qualified name match only a table of that schema without an alias.
     """
     with local_cluster(folder) as cluster:
         def left_by_delete(archived):
@@ -101,17 +79,11 @@ def a_column_of_public_is_not_that_of_another_schema(folder):
     expect(left in (wanted, REFUSED), f"the DELETE must leave {wanted}, and left {left}")
 
 
-@open_bug
+@case
 def a_view_does_not_read_the_columns_of_the_query_that_uses_it(folder):
     """A view whose table has lost a column is an error, and does not take that column from the enclosing statement.
 
     Bug: 620
-    Class: LOSS
-    Promise: 14.9, 1.1
-    Takes: plain use. A view's table is replaced by one in which a column has another name, and a subquery reads the view.
-    Cause: confirmed. `view_edits` (crates/query/sql/src/expand.rs) pastes the view as a derived table, which may be correlated.
-        The view's `id` then means the row that is being tested, so the DELETE removes every row. DuckDB refuses the statement.
-    Fix: bind a view's text in an empty scope, and not as a part of its user's text.
     """
     fill = "CREATE OR REPLACE TABLE customers AS SELECT * FROM (VALUES (1), (2), (3)) v(id)"
     delete = "DELETE FROM customers WHERE customers.id IN (SELECT to_erase.id FROM to_erase)"
@@ -125,19 +97,11 @@ def a_view_does_not_read_the_columns_of_the_query_that_uses_it(folder):
         expect(done.returncode != 0 and left == ["1", "2", "3"], f"expected a refusal and the rows 1, 2, 3; got {said(done)} and {left}")
 
 
-@open_bug
+@case
 def a_view_in_a_subquery_cannot_read_the_enclosing_query(folder):
     """A view has the same rows inside a subquery as by itself, whichever columns the enclosing statement has.
 
     Bug: 620
-    Class: LOSS (and WRONG in any SELECT)
-    Promise: 1.9, 14.9
-    Takes: plain use. Either the view's WHERE names one of its own aliases, which is also a column of the enclosing table,
-        or the view's table was replaced by one in which a column has another name. The second view fails by itself, but in
-        `DELETE ... WHERE id IN (SELECT v.id FROM v)` it deletes every row, with exit 0.
-    Cause: confirmed. `view_edits` in crates/query/sql/src/expand.rs pastes the view's text as a derived table, which
-        `Binder::relation` in bind/mod.rs binds with all the enclosing scopes, so the view becomes a correlated subquery.
-    Fix: bind a view's query with no enclosing scopes (mark the pasted subquery, or expand views as plans).
     """
     inputs = [table(folder, "source", id=[1, 2, 3, 4], kg=[50, 1, 50, 1]), table(folder, "scale", id=[1, 2, 3, 4], grams=[900, 40000, 700, 800])]
     with local_cluster(folder) as cluster:
@@ -165,17 +129,11 @@ def a_view_in_a_subquery_cannot_read_the_enclosing_query(folder):
            f"a DELETE by the view whose column is gone must be refused, and left {by_stale_view}")
 
 
-@open_bug
+@case
 def a_view_picks_the_same_row_of_a_tie_whichever_columns_are_read(folder):
     """Archiving a view's rows and then deleting them by id loses no row.
 
     Bug: 621
-    Class: LOSS
-    Promise: 13.4, 1.1
-    Takes: plain use. A view keeps one row of each key with `row_number()`, and two rows tie.
-    Cause: suspected. A window breaks ties by the columns that survive pruning (crates/query/sql/src/translate/windows.rs), and
-        `fix_ties` covers only a relation that the planner duplicates. `SELECT *` picks id 2, and `SELECT id` picks id 1.
-    Fix: fix the tie columns of each window before columns are pruned.
     """
     script = """CREATE OR REPLACE TABLE s AS SELECT * FROM (VALUES (1, 0, 'a', 2), (1, {}, 'b', 1)) v(k, ts, v, id);
         CREATE OR REPLACE VIEW oldest AS SELECT * FROM s QUALIFY row_number() OVER (PARTITION BY k ORDER BY ts) = 1;
@@ -186,94 +144,6 @@ def a_view_picks_the_same_row_of_a_tie_whichever_columns_are_read(folder):
         assert db.rows(script.format(1)) == ["1", "2"]
         found = db.rows(script.format(0))
         expect(found == ["1", "2"], f"expected the ids 1 and 2 in the table and its archive, got {found}")
-
-
-@open_bug
-def a_subquery_in_values_does_not_truncate_the_other_rows(folder):
-    """`VALUES ((SELECT an_integer ...)), (2.5)` keeps the 2.5, in a query and in an INSERT.
-
-    Bug: 622
-    Class: WRONG (an INSERT stores the wrong values)
-    Promise: 1.1, 13.1, 14.2
-    Takes: plain use. One row of VALUES has a subquery that selects a bare column, or a column of an enclosing query,
-        and another row has a wider value: a fraction beside an integer, or a timestamp beside a date.
-    Cause: confirmed. DataFusion's `LogicalPlanBuilder::values` casts every row to the common type of the untyped plan. There,
-        each literal and computed value is a deferred call of type NULL (crates/query/sql/src/deferred.rs), so the bare column's
-        type wins. `literal_rows` in translate/sets.rs then obeys those casts.
-    Fix: defer every entry of VALUES, even a bare operand (`Binder::set_expr` in bind/mod.rs), as `condition` does.
-    """
-    scans = table(folder, "scans", id=[1, 2], kg=[3, 4])
-    with local_cluster(folder) as cluster:
-        def stored(first):
-            ok(tidewater("run", "CREATE OR REPLACE TABLE metrics (name STRING, value DOUBLE)", *cluster))
-            done = tidewater("run", f"INSERT INTO metrics VALUES ('first', (SELECT {first} FROM scans WHERE id = 1)), "
-                             "('mean', (SELECT avg(kg) FROM scans)), ('rate', 0.25)", scans, *cluster)
-            return REFUSED if done.returncode == 2 else ok(done) and rows("SELECT * FROM metrics ORDER BY name", *cluster)
-
-        wanted = [("first", 3), ("mean", 3.5), ("rate", 0.25)]
-        assert stored("max(kg)") == wanted
-        got = stored("kg")
-    expect(got in (wanted, REFUSED), f"expected {wanted}, got {got}")
-
-
-@open_bug
-def a_column_called_text_keeps_its_values_under_a_quoted_alias(folder):
-    """`SELECT text "Message" FROM notes` returns the column `text`, as in DuckDB, and not the word Message.
-
-    Bug: 623
-    Class: WRONG
-    Promise: 1.1, and docs/reference/spark-differences.md: `"name"` is a name, and not a string
-    Takes: plain use. A column named like a type (`text`, `bytes`, `json`, `string`), and a quoted alias without AS.
-    Cause: suspected, since only names of types are affected. The parser reads a type's name before a word in double quotes as
-        a typed literal. `check_literals` in crates/query/sql/src/tokens.rs refuses similar misreadings, but not this one.
-    Fix: take only single quotes for a typed literal (`SqlDialect::parse_prefix`), or refuse the other kind.
-    """
-    notes = table(folder, "notes", text=["left at the door"])
-    wanted = [("left at the door",)]
-    assert rows('SELECT text AS "Message" FROM notes', notes) == wanted
-    got = rows('SELECT text "Message" FROM notes', notes)
-    expect(got in (wanted, REFUSED), f"expected {wanted}, got {got}")
-
-
-@open_bug
-def the_fields_of_a_qualified_struct_are_its_own(folder):
-    """`new.address.*` has the fields of `new.address`, and not those of `old.address`.
-
-    Bug: 624
-    Class: WRONG
-    Promise: 1.9, and docs/reference/nested.md: "`s.*` for a table's column"
-    Takes: plain use. A join of two tables that have a struct of one name. If both are files, the result has both
-        structs' fields. If the named one is a view, a CTE or a cluster table, it has only the other's.
-    Cause: confirmed. `SelectBinder::add_item` in crates/query/sql/src/bind/select.rs keeps only the last part of a wildcard's
-        qualifier, and `fields_of` in bind/nested.rs takes the fields of every table's struct of that name.
-    Fix: resolve the whole qualifier as a name, and expand the column that it finds.
-    """
-    inputs = [table(folder, "old", id=[1], address=[{"city": "Oslo"}]), table(folder, "moves", id=[1], address=[{"city": "Bergen"}])]
-
-    def selected(fields):
-        return rows(f"WITH new AS (SELECT * FROM moves) SELECT id, new.address.{fields} FROM old JOIN new USING (id)", *inputs)
-
-    assert selected("city") == [(1, "Bergen")]
-    got = selected("*")
-    expect(got in ([(1, "Bergen")], REFUSED), f"expected [(1, 'Bergen')], got {got}")
-
-
-@open_bug
-def each_except_of_values_has_its_own_rows(folder):
-    """`VALUES (1), (2), (3) EXCEPT VALUES (1) EXCEPT VALUES (2)` is 3.
-
-    Bug: 625
-    Class: WRONG
-    Promise: 1.9
-    Takes: plain use. Two uses of EXCEPT or INTERSECT in one statement, each of whose sides starts with a bare VALUES.
-    Cause: confirmed. When both sides have the same column names, DataFusion gives them the aliases `left` and `right`.
-        `repeated_aliases` and `Translator::alias` in crates/query/sql/src/translate/mod.rs take any alias that occurs twice for
-        one CTE, so the second operation gets the rows of the first.
-    Fix: share only aliases that the binder made, or give the columns of VALUES unique ids too.
-    """
-    assert rows("VALUES (1), (2), (3) EXCEPT SELECT 1 EXCEPT SELECT 2") == [(3,)]
-    got = sorted(rows("VALUES (1), (2), (3) EXCEPT VALUES (1) EXCEPT VALUES (2)"))
-    expect(got == [(3,)], f"expected [(3,)], got {got}")
 
 
 @open_bug
@@ -345,26 +215,6 @@ def pivot_after_a_join_pivots_the_whole_join(folder):
     assert pivoted("(SELECT * FROM carriers NATURAL JOIN loads)") == wanted
     got = pivoted("carriers NATURAL JOIN loads")
     expect(got in (wanted, REFUSED), f"expected {wanted}, got {got}")
-
-
-@open_bug
-def an_insert_into_a_field_does_not_fill_another_column(folder):
-    """`INSERT INTO t (address.city)` is refused or sets that field, and does not set the column `city`.
-
-    Bug: 629
-    Class: WRONG
-    Promise: 7.6, 14.2
-    Takes: plain use. UPDATE and MERGE refuse the same name.
-    Cause: confirmed. `parts_of_insert` (crates/query/sql/src/parse.rs) passes each column through `unqualified_name`, which is for
-        tables, and drops the first part.
-    Fix: resolve an INSERT's columns with `column_name`, as the other changes do.
-    """
-    with database(folder) as db:
-        db.run("CREATE TABLE t (city STRING, address STRUCT<city STRING>); INSERT INTO t (city) VALUES ('Oslo')")
-        assert db.rows("SELECT city FROM t") == ["Oslo"]
-        done = db.attempt("INSERT INTO t (address.city) VALUES ('Bergen')")
-        found = db.rows("SELECT city FROM t WHERE city IS NOT NULL")
-        expect(found == ["Oslo"], f"after {said(done)}, expected only Oslo in the column city, got {found}")
 
 
 @open_bug
@@ -512,35 +362,11 @@ def a_key_that_is_given_by_its_alias_too_is_another_key(folder):
     expect(found in (wanted, None), f"expected {wanted} or a refusal, and got {found}")
 
 
-@open_bug
-def a_column_may_be_named_with_its_schema(folder):
-    """`staging.orders.id` names a column, as `public.orders.id` does.
-
-    Bug: 637
-    Class: REFUSAL
-    Promise: docs/guide/tables.md: "A table's full name is `tidewater.schema.name`". SQLAlchemy and BI tools write columns so.
-    Takes: plain use
-    Cause: suspected. `find` (crates/query/sql/src/bind/scope.rs) skips only a leading `public.`.
-    Fix: keep each relation's schema in the scope, and match it.
-    """
-    with local_cluster(folder, workers=1) as cluster:
-        ok(tidewater("run", "CREATE SCHEMA staging; CREATE TABLE orders AS SELECT 1 AS id; CREATE TABLE staging.orders AS SELECT 2 AS id", *cluster))
-        assert services.rows("SELECT public.orders.id FROM public.orders", *cluster) == ["1"]
-        done = tidewater("run", "SELECT staging.orders.id FROM staging.orders", "--format", "csv", *cluster)
-        expect(done.stdout.split()[1:] == ["2"], f"expected 2, got {services.said(done)}")
-
-
-@open_bug
+@case
 def views_may_be_nested_as_deep_as_the_manual_says(folder):
     """A chain of 40 views can be created and read, since views "may be nested 64 deep".
 
     Bug: 638
-    Class: REFUSAL
-    Promise: 14.10
-    Takes: plain use. The real limit is 23, for macros too, and 12 for views with a list of columns.
-    Cause: confirmed. Each pasted view (crates/query/sql/src/expand.rs) counts against the recursion limit of the parser in `parse_one`
-        (crates/query/sql/src/parse.rs).
-    Fix: parse each definition by itself.
     """
     with database(folder) as db:
         def read_through(depth):
@@ -550,24 +376,6 @@ def views_may_be_nested_as_deep_as_the_manual_says(folder):
         assert read_through(10).stdout.split() == ["id", "1"]
         done = read_through(40)
         expect(done.stdout.split() == ["id", "1"], f"expected the row 1; got {said(done)}")
-
-
-@open_bug
-def insert_overwrite_takes_columns_after_its_partition(folder):
-    """`INSERT OVERWRITE name PARTITION (column = value) (column, ...) query` works, as docs/guide/changes.md says.
-
-    Bug: 639
-    Class: REFUSAL
-    Promise: 7.1, 7.4
-    Takes: plain use.
-    Cause: suspected. The parser reads a list after PARTITION only in Hive's dialect (crates/query/sql/src/dialect.rs).
-    Fix: accept the list there, and run each form that the manual shows.
-    """
-    with database(folder) as db:
-        db.run("CREATE TABLE t (a INT, b INT, day INT); INSERT OVERWRITE t PARTITION (day = 1) SELECT 1, 2")
-        assert db.rows("SELECT * FROM t") == ["1,2,1"]
-        done = db.attempt("INSERT OVERWRITE t PARTITION (day = 1) (b, a) SELECT 3, 4")
-        expect(db.rows("SELECT * FROM t") == ["4,3,1"], f"expected the row 4,3,1; got {said(done)}")
 
 
 @open_bug

@@ -1,59 +1,27 @@
 """Types of values, conversions into columns, and the order of rows."""
 
 import json
-from datetime import date, datetime
+from datetime import date
 from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from fixtures import computing, services, sharing
 from fixtures.changing import database, parquet, said
-from fixtures.computing import REFUSED, in_duckdb, instants
+from fixtures.computing import REFUSED, in_duckdb
 from fixtures.filling import answer, text
 from fixtures.querying import rows, table
 from fixtures.reading import lines, records, value
 from fixtures.services import ONE_WORKER, numbers_as_text
 from fixtures.sharing import is_refused, run
-from harness import expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 
-@open_bug
-def a_merge_sees_its_source_with_the_types_that_the_query_gave_it(folder):
-    """A MERGE writes the same values whether or not its source has a window, a join or an aggregate.
-
-    Bug: 642
-    Class: WRONG
-    Promise: 1.1, 7.3, 13.1
-    Takes: plain use. The source is deduplicated with QUALIFY, as MERGE's own error message advises.
-    Cause: confirmed. Such a source is stored, and `finish_step` (crates/programs/client/src/planner/change.rs) plans the later
-        steps against the stored file's types. An untyped NULL becomes INT, so `coalesce` turns the text '00501' into 501.
-        A CHAR(n) becomes a padded string, an interval of days becomes elapsed time, and a TIMESTAMP loses its zone.
-        Of the columns `id` and `ID`, the second is renamed, so `UPDATE SET *` overwrites it with the first.
-    Fix: carry the planner's own types over to the stored source.
-    """
-    fill = "CREATE OR REPLACE TABLE depots AS SELECT 1 AS id, 'old' AS name, '00501' AS zip"
-    merge = """MERGE INTO depots USING (SELECT id, name, NULL AS zip FROM renames {}) s ON depots.id = s.id
-               WHEN MATCHED THEN UPDATE SET name = coalesce(s.name, depots.name), zip = coalesce(s.zip, depots.zip)"""
-    with database(folder) as db:
-        db.run(f"CREATE TABLE renames AS SELECT 1 AS id, 'new' AS name; {fill}; {merge.format('')}")
-        assert db.rows("SELECT * FROM depots") == ["1,new,00501"]
-        db.run(fill)
-        done = db.attempt(merge.format("QUALIFY row_number() OVER (PARTITION BY id ORDER BY name) = 1"))
-        found, wanted = db.rows("SELECT * FROM depots"), ["1,new,00501" if done.returncode == 0 else "1,old,00501"]
-        expect(found == wanted, f"after {said(done)}, expected {wanted}, got {found}")
-
-
-@open_bug
+@case
 def a_merge_keeps_the_length_of_a_duration(folder):
     """A MERGE converts a duration of another unit or refuses it, as INSERT does, and does not make 7 s into 7,000 s.
 
     Bug: 643
-    Class: WRONG
-    Promise: 1.1, 14.2
-    Takes: plain use. Two Parquet files store a duration in different units, as two versions of pandas do.
-    Cause: confirmed. Only `conform` calls `check_unit` (crates/query/sql/src/insert.rs), and the casts of `cast_to_column`
-        (crates/query/sql/src/change/queries.rs) hide the origin from it. UPDATE and INSERT OVERWRITE … PARTITION do the same.
-    Fix: check the unit wherever a value is cast to a column.
     """
     import pyarrow
     import pyarrow.parquet
@@ -73,17 +41,11 @@ def a_merge_keeps_the_length_of_a_duration(folder):
         expect(seconds == wanted, f"after {said(done)}, expected a delay of {wanted} s, got {seconds} s")
 
 
-@open_bug
+@case
 def merge_with_a_star_does_not_store_one_field_as_another(folder):
     """`MERGE ... INSERT *`, which matches by name, does not store a JSON file's `price.tip` as the table's `price.tax`.
 
     Bug: 644
-    Class: WRONG
-    Promise: 1.1, 7.1. Spark 4.1 with Delta refuses it ("All nested columns must match"), and so does `--output` (11.21).
-    Takes: plain use. A JSON struct has whichever keys that day's file has.
-    Cause: suspected. The star matches only top-level names, and each value then gets an ordinary cast, which matches fields by
-        position and refuses only a name that has moved (`combine`, nested/src/types.rs).
-    Fix: match fields by name wherever columns are matched by name, and refuse a field that the target lacks.
     """
     def tax_after_merging(key, cluster):
         ok(tidewater("table", "put", "orders", lines(folder / "old.json", [{"id": 1, "price": {"net": 5, "tax": 1}}]), *cluster))
@@ -97,17 +59,11 @@ def merge_with_a_star_does_not_store_one_field_as_another(folder):
     expect(got == 1, f"expected the tax to stay 1, since the new order has none, got {got}")
 
 
-@open_bug
+@case
 def overwriting_the_null_partition_replaces_its_rows(folder):
     """INSERT OVERWRITE replaces the NULL partition however the NULL is written.
 
     Bug: 645
-    Class: WRONG
-    Promise: 7.4
-    Takes: plain use. The value is `CAST(NULL AS …)`, `nullif(…)`, or a NULL parameter, which is bound as `(NULL)`.
-    Cause: confirmed. `overwrite` (crates/query/sql/src/change/syntax.rs) tests IS NULL only for the bare word, and otherwise `=`.
-        The old rows stay, and each rerun adds the new ones again.
-    Fix: compare with IS NOT DISTINCT FROM, or evaluate the value first.
     """
     with database(folder) as db:
         db = db.having(t="t#format=delta")
@@ -119,16 +75,11 @@ def overwriting_the_null_partition_replaces_its_rows(folder):
         expect(found == wanted, f"after {said(done)}, expected {wanted}, got {found}")
 
 
-@open_bug
+@case
 def overwriting_the_partition_of_a_typed_null_removes_its_rows(folder):
     """INSERT OVERWRITE PARTITION (p = value) replaces the rows of that partition, however a NULL value is written.
 
     Bug: 645
-    Class: WRONG
-    Promise: 7.4
-    Takes: plain use: a value such as CAST(NULL AS STRING) or nullif('', ''). Each rerun adds its rows again, in all three kinds of table.
-    Cause: confirmed. `overwrite` (crates/query/sql/src/change/syntax.rs) tests IS NULL only for the bare word NULL, and `p = value` otherwise.
-    Fix: decide after the value has been computed, or compare with IS NOT DISTINCT FROM.
     """
     table = f"{folder / 'table'}#format=delta"
     ok(run(table, "CREATE TABLE t PARTITIONED BY (p) AS SELECT * FROM (VALUES (1, 'a'), (2, NULL)) v(id, p)"))
@@ -138,17 +89,11 @@ def overwriting_the_partition_of_a_typed_null_removes_its_rows(folder):
         expect(sharing.rows(table) == ["1,a", "4,"], f"expected ['1,a', '4,'], and the table has {sharing.rows(table)}")
 
 
-@open_bug
+@case
 def a_char_column_matches_the_same_rows_after_table_put(folder):
     """`code = 'a'` finds the same row of Spark's CHAR(3) column in a file and in the table that was put from it.
 
     Bug: 646
-    Class: WRONG
-    Promise: 1.1, and input.md: "As in Spark, `code = 'a'` ignores the padding"
-    Takes: plain use. DESCRIBE shows STRING for both, and `DELETE ... WHERE code <> 'a'` deletes the row that it should keep.
-    Cause: confirmed. `table put` (crates/programs/client/src/upload.rs) pads the values with `pad_chars`, and stores a schema without the
-        declared length. It pads even values that the file has unpadded. CREATE TABLE AS loses the length too.
-    Fix: keep declared string types in the schemas of cluster tables.
     """
     field = {"name": "code", "type": "string", "nullable": True, "metadata": {"__CHAR_VARCHAR_TYPE_STRING": "char(3)"}}
     footer = {"org.apache.spark.sql.parquet.row.metadata": json.dumps({"type": "struct", "fields": [field]}), "org.apache.spark.version": "4.1.0"}
@@ -161,92 +106,11 @@ def a_char_column_matches_the_same_rows_after_table_put(folder):
             expect(found == ["1"], f"expected 1 row, as in the file, and got {found}")
 
 
-@open_bug
-def a_sum_inside_a_struct_does_not_round_the_amounts_beside_it(folder):
-    """An array of the structs ('items', sum(items)) and ('revenue', sum(price)) keeps the revenue's cents.
-
-    Bug: 647
-    Class: WRONG
-    Promise: 13.1, and "Arithmetic on it still gives Spark's value" for `sum` in reference/spark-differences.md
-    Takes: plain use. A sum of integers is put in a struct, an array or a map, or is collected, and then meets a decimal
-        in a union, an array, `map_concat`, `coalesce` or a comparison, or is divided. 3.50 becomes 4, `s.n > 2.6` is
-        false for 3, and `s.n / 1000000000` is 0. Spark gives 3.5, true and 3e-9.
-    Cause: confirmed. `as_part` in crates/query/sql/src/functions/arrays.rs, and `ordered_call` for a list, drop the
-        nominal type. The sum is then a true DECIMAL(38, 0), whose common type with any decimal has no places. For the
-        same reason days of the calendar become 24 hours each, and a collected TIMESTAMP is no instant.
-    Fix: give nested values a nested nominal type, which fields, elements, lambdas' variables and generators read back.
-    """
-    orders = computing.table(folder, "orders", items=[1, 2], price=pa.array([Decimal("1.25"), Decimal("2.25")], pa.decimal128(10, 2)))
-    wanted = [("items", 3.0), ("revenue", 3.5)]
-    assert computing.rows("SELECT name, CAST(total AS DOUBLE) FROM (SELECT 'items' AS name, sum(items) AS total FROM orders "
-                "UNION ALL SELECT 'revenue', sum(price) FROM orders) ORDER BY 1", orders) == wanted
-    tests = "SELECT {0} > 2.6 AS above, CAST({0} / 1000000000 AS DOUBLE) AS share FROM (SELECT {1} FROM orders)"
-    assert computing.rows(tests.format("n", "sum(items) AS n"), orders) == [(True, 3e-9)]
-    got = computing.rows("SELECT m.name, CAST(m.total AS DOUBLE) FROM (SELECT array(struct('items' AS name, sum(items) AS total), "
-               "struct('revenue' AS name, sum(price) AS total)) AS metrics FROM orders) "
-               "LATERAL VIEW explode(metrics) u AS m ORDER BY 1", orders)
-    tested = computing.rows(tests.format("s.n", "struct(sum(items) AS n) AS s"), orders)
-    expect(got == wanted and tested == [(True, 3e-9)],
-           f"the metrics must be {wanted}, and were {got}; the tests must give [(True, 3e-09)], and gave {tested}")
-
-
-@open_bug
-def at_time_zone_converts_in_one_direction_for_a_name_and_a_column(folder):
-    """`t AT TIME ZONE zone` gives the same for a column that holds 'Asia/Tokyo' as for that constant, as in DuckDB.
-
-    Bug: 648
-    Class: WRONG
-    Promise: 13.2 (AT TIME ZONE is DuckDB's), and "may be a name, an offset or a column" in reference/sql.md
-    Takes: plain use, in the default zone. The time comes from `date_trunc`, `strptime`, `to_timestamp` or a cast. The
-        start of each user's local day is 18 hours off in Tokyo, and so is `to_timestamp(seconds) AT TIME ZONE 'Asia/Tokyo'`.
-    Cause: confirmed. In UTC such a time is stored without a zone, and is nominally an instant. `at_time_zone` in
-        crates/query/sql/src/functions/times.rs takes its direction from the storage type if the zone is a constant, and
-        from the nominal type otherwise.
-    Fix: decide the direction once, by whether the operand is an instant in DuckDB, and refuse where Spark and DuckDB
-        disagree on that.
-    """
-    events = computing.table(folder, "events", seen=instants(datetime(2024, 1, 1, 20)), seconds=[1704139200], tz=["Asia/Tokyo"],
-                   opened=[datetime(2024, 1, 2)])
-    assert computing.rows(sql := "SELECT epoch(opened AT TIME ZONE tz), hour(seen AT TIME ZONE 'Asia/Tokyo') FROM events", events) == in_duckdb(sql)
-    wrong = []
-    for form in ("epoch(date_trunc('day', seen AT TIME ZONE {0}) AT TIME ZONE {0})", "hour(to_timestamp(seconds) AT TIME ZONE {0})"):
-        for zone in ("'Asia/Tokyo'", "tz"):
-            sql = f"SELECT {form.format(zone)} FROM events"
-            if (got := computing.rows(sql, events)) not in (in_duckdb(sql), REFUSED):
-                wrong.append(f"{form.format(zone)} must be {in_duckdb(sql)}, and was {got}")
-    expect(not wrong, "; ".join(wrong))
-
-
-@open_bug
-def timestampdiff_applies_the_offsets_of_strings(folder):
-    """A flight from '2024-01-01T10:00:00+01:00' to '2024-01-01T12:00:00-05:00' takes 8 hours, as in Spark.
-
-    Bug: 649
-    Class: WRONG
-    Promise: 13.2
-    Takes: plain use: times as text, such as those from JSON, in `timestampdiff`, `datediff(HOUR, a, b)` or `timediff`. It
-        gives 2. Outside UTC, a string that ends in Z is wrong beside an instant too.
-    Cause: confirmed. The definition of `timestampdiff` in crates/query/sql/src/functions/registry.rs casts each argument
-        straight to TIMESTAMP_NTZ, which drops a string's offset. Spark casts it to TIMESTAMP first.
-    Fix: give the arguments of written definitions their implicit casts, as `timestampadd` does with `time_argument`.
-    """
-    flights = computing.table(folder, "flights", departed=["2024-01-01T10:00:00+01:00"], landed=["2024-01-01T12:00:00-05:00"])
-    assert computing.rows("SELECT timestampdiff(HOUR, CAST(departed AS TIMESTAMP), CAST(landed AS TIMESTAMP)) FROM flights", flights) == [(8,)]
-    got = computing.rows("SELECT timestampdiff(HOUR, departed, landed) FROM flights", flights)
-    expect(got in ([(8,)], REFUSED), f"expected [(8,)], and got {got}")
-
-
-@open_bug
+@case
 def one_instant_is_one_value_in_a_timestamp_column(folder):
     """Two clients that insert the same instant into a column declared as TIMESTAMP store the same value, as in Spark and in Delta.
 
     Bug: 650
-    Class: WRONG
-    Promise: 14.4, 13.1
-    Takes: plain use. The cluster table is created in UTC, and one client has another zone.
-    Cause: confirmed. In UTC the column is stored without a zone, and `lower_cast_to_instant` (crates/query/sql/src/insert.rs) converts
-        to the inserting client's local time. Lake tables get a zone from `as_declared` (crates/programs/client/src/statement/changes.rs).
-    Fix: store a declared TIMESTAMP as an instant in cluster tables too.
     """
     with database(folder) as db:
         def values(db, name):
@@ -581,17 +445,11 @@ def a_cast_that_rounds_up_stays_behind_its_guard(folder):
     expect(got == ["1"], f"expected ['1'], got {got}")
 
 
-@open_bug
+@case
 def a_request_id_does_not_change_the_columns_of_a_new_table(folder):
     """A column declared as TIMESTAMP takes a string with an offset, also if its CREATE TABLE had a request id.
 
     Bug: 679
-    Class: REFUSAL
-    Promise: 14.4
-    Takes: plain use.
-    Cause: confirmed. Only `upload_rows` (crates/programs/client/src/upload.rs) records the declared types, and a request id makes the
-        statement a job.
-    Fix: put the declared types in the result's schema when the statement is planned.
     """
     with database(folder) as db:
         def insert(name, *flags):

@@ -13,14 +13,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_datasource::{
     AllowedPaths, FileOpener, PathOpener, ResultWriter, build_input, encode_schema, pad_chars, scan,
     without_null_types,
 };
-use tidewater_sql::DeclaredTimestamp;
+use tidewater_sql::{declare_char, declare_like};
 use tidewater_sys::{CancellationToken, ScratchFile};
 use tidewater_types::{
     ByteCount, CharColumn, Failure, FailureKind, InputFile, InputSplits, JobInput, OutputDestination,
@@ -96,14 +96,14 @@ pub async fn upload_files(
     path: &str,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
-    upload_declared(client, destination, path, &[], progress).await
+    upload_declared(client, destination, path, &Schema::empty(), progress).await
 }
 
 async fn upload_declared(
     client: &Client,
     destination: OutputDestination,
     path: &str,
-    declared: &[Option<DeclaredTimestamp>],
+    declared: &Schema,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
     let OutputDestination { table, replicas, mode, .. } = destination;
@@ -127,7 +127,7 @@ async fn upload_declared(
             upload: OpenUpload::begin(client, input.size(), replicas).await?,
             input: input.clone(),
             schema: schema.clone(),
-            stored_schema: stored_schema(&schema, declared),
+            stored_schema: stored_schema(&schema, declared, &char_columns),
             copies_files,
             char_columns: char_columns.clone(),
             cancel: stop.0.clone(),
@@ -150,11 +150,14 @@ async fn upload_declared(
     }
 }
 
-fn stored_schema(schema: &Schema, declared: &[Option<DeclaredTimestamp>]) -> Bytes {
+fn stored_schema(schema: &Schema, declared: &Schema, chars: &[CharColumn]) -> Bytes {
     let mut fields = without_null_types(schema).fields().to_vec();
-    for (field, declared) in fields.iter_mut().zip(declared) {
-        if let (DataType::Timestamp(_, None), Some(declared)) = (field.data_type(), declared) {
-            declared.record_in(Arc::make_mut(field));
+    for (field, declared) in fields.iter_mut().zip(declared.fields()) {
+        declare_like(Arc::make_mut(field), declared);
+    }
+    for field in &mut fields {
+        if let Some(column) = chars.iter().find(|it| it.name == *field.name()) {
+            declare_char(Arc::make_mut(field), column.length);
         }
     }
     encode_schema(&Schema::new(fields))
@@ -165,7 +168,6 @@ pub(crate) async fn upload_rows(
     client: &Client,
     destination: OutputDestination,
     schema: SchemaRef,
-    declared: &[Option<DeclaredTimestamp>],
     batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
     let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
@@ -174,6 +176,7 @@ pub(crate) async fn upload_rows(
     // In a list, the names of the folders above the file are not taken for partition columns.
     let list = folder.path().join("list.json");
     let text = format!("@{}", list.display());
+    let declared = schema.clone();
     run_blocking(move || {
         let listed = serde_json::json!({"format": "parquet", "files": [{"path": path.to_string_lossy()}]});
         std::fs::write(&list, listed.to_string()).map_err(|error| Error::local(&list, error))?;
@@ -185,7 +188,7 @@ pub(crate) async fn upload_rows(
         Ok(writer.finish().map(drop)?)
     })
     .await?;
-    upload_declared(client, destination, &text, declared, |_, _| {}).await
+    upload_declared(client, destination, &text, &declared, |_, _| {}).await
 }
 
 impl Uploader {

@@ -6,7 +6,7 @@ use tidewater_sql::{ColumnOrigins, PlanningCatalog, StatementPlan};
 
 /// The result's columns, each of which is to be stored as its values were in the tables.
 pub(crate) fn result_schema(plan: &StatementPlan, catalog: &PlanningCatalog) -> SchemaRef {
-    let schema = plan.result_schema();
+    let schema = plan.declared_schema();
     if catalog.tables.iter().flat_map(|table| table.schema.fields()).all(|it| StoredAs::of(it).is_none()) {
         return schema;
     }

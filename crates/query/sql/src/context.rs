@@ -36,6 +36,8 @@ pub const GROUPING: &str = "grouping";
 pub const PERCENTILE_CONT: &str = "percentile_cont";
 /// Pads a string with spaces to a constant length, or to that of the longest constant string after it.
 pub const PADDED: &str = "padded_to";
+/// Like `if`, but a constant condition leaves only the branch that it picks.
+pub const CHOOSE: &str = "chosen_branch";
 const PERCENTILE_DISC: &str = "percentile_disc";
 pub const MODE: &str = "mode";
 /// The aggregates that depend on the order of their rows.
@@ -114,7 +116,13 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(tables: Vec<TableInfo>, now: SystemTime) -> Self {
+    pub fn new(mut tables: Vec<TableInfo>, now: SystemTime) -> Self {
+        for TableInfo { schema, char_columns, .. } in &mut tables {
+            char_columns.extend(schema.fields().iter().filter_map(|field| {
+                let length = crate::declared::char_length(field)?;
+                Some(tidewater_types::CharColumn { name: field.name().clone(), length, is_field: false })
+            }));
+        }
         let since_1970 = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let mut options = ConfigOptions::default();
         // It would also drop the sorts that an enclosing LIMIT depends on.

@@ -3,7 +3,7 @@
 use std::any::TypeId;
 
 use datafusion_sql::sqlparser::ast::{
-    Expr, LambdaFunction, LambdaFunctionParameter, LambdaSyntax, OneOrManyWithParens,
+    DataType, Expr, LambdaFunction, LambdaFunctionParameter, LambdaSyntax, OneOrManyWithParens,
 };
 use datafusion_sql::sqlparser::dialect::{Dialect, GenericDialect, Precedence};
 use datafusion_sql::sqlparser::keywords::Keyword;
@@ -86,9 +86,31 @@ impl Dialect for SqlDialect {
         if (has_arrow || parser.peek_keyword(Keyword::LAMBDA)) && is_place_of_lambda(parser) {
             return parser.maybe_parse(lambda).transpose();
         }
+        if is_named_like_a_type(parser) {
+            return Some(match parser.peek_nth_token_ref(1).token {
+                Token::LParen => parser.parse_object_name(false).and_then(|name| parser.parse_function(name)),
+                _ => parser.parse_identifier().map(Expr::Identifier),
+            });
+        }
         let is_exists = parser.peek_keyword(Keyword::EXISTS) || parser.peek_keyword(Keyword::NOT);
         is_exists.then(|| parser.maybe_parse(exists_of_array).transpose())?
     }
+}
+
+/// Whether the parser is at what looks like a type, and has a quoted alias. It would take `text "Message"` for a literal.
+fn is_named_like_a_type(parser: &mut Parser) -> bool {
+    if !matches!(&parser.peek_token_ref().token, Token::Word(word) if word.keyword != Keyword::NoKeyword) {
+        return false;
+    }
+    let mut is_named = false;
+    let _ = parser.maybe_parse(|parser| {
+        let is_type = !matches!(parser.parse_data_type()?, DataType::Custom(..) | DataType::Interval { .. });
+        is_named = is_type
+            && matches!(&parser.peek_token_ref().token, Token::Word(word) if word.quote_style.is_some());
+        // Failing takes the parser back.
+        Err::<(), _>(ParserError::ParserError(String::new()))
+    });
+    is_named
 }
 
 /// Whether the parser is at a later argument of a function that takes a lambda. Anywhere else, `->` reads JSON.

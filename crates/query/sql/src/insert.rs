@@ -1,4 +1,4 @@
-//! Fits the rows of INSERT INTO to the columns of its table.
+//! Fits rows to the columns of their table. Every statement that puts a value in a column casts it to a [`cast_target`].
 
 use std::sync::Arc;
 
@@ -6,19 +6,27 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion_common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion_expr::{Case, Cast, Expr, LogicalPlan, Operator, Projection, Values, lit};
 use tidewater_expr::Operation;
+use tidewater_nested::children;
 use tidewater_parquet::StoredAs;
 
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
+use crate::declared::DeclaredTimestamp;
 use crate::names::column;
-use crate::statement::DeclaredTimestamp;
 use crate::typed::TypedExpr;
 use crate::{origins, time_zone};
 
-/// This field name marks a cast to the type of a table's column.
-pub const TO_COLUMN: &str = "to column";
-/// As [`TO_COLUMN`], for a column that was declared as TIMESTAMP.
-pub const TO_INSTANT_COLUMN: &str = "to instant column";
+/// This key in the metadata of a cast's target has the name of the column.
+const COLUMN_KEY: &str = "tidewater.column";
+/// This key is there too if the statement matches columns [by name](Matching::ByName).
+const BY_NAME_KEY: &str = "tidewater.by_name";
+
+/// How a statement pairs values with columns. The fields of structs are paired in the same way.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Matching {
+    ByPosition,
+    ByName,
+}
 
 const ROW_NUMBER: &str = "row of VALUES";
 
@@ -42,9 +50,6 @@ pub fn conform(
         return plan_err!("INSERT needs {} columns, but its query has {}", targets.len(), sources.len());
     }
     let columns = Vec::from_iter(targets.iter().map(|&target| table.field(target)));
-    for (origins, column) in origins::of_plan(context, &query).iter().zip(&columns) {
-        origins.iter().flatten().try_for_each(|origin| check_unit(origin, column))?;
-    }
     if let LogicalPlan::Values(list) = &mut query {
         list.values = cast_each_value(std::mem::take(&mut list.values), &columns);
     } else if let Some((list, is_sorted)) = list_of_values(&mut query) {
@@ -57,19 +62,34 @@ pub fn conform(
         }
     }
     let cast = |(value, column): (Option<Expr>, &FieldRef)| {
-        cast_to_column(value.unwrap_or(lit(ScalarValue::Null)), column)
+        let value = cast_to_column(value.unwrap_or(lit(ScalarValue::Null)), column);
+        // An instant loses its zone only here, since a later cast would take it for a local time.
+        match DeclaredTimestamp::instant_of(column) {
+            Some(_) => {
+                let stored = Field::new(WITHOUT_ZONE, column.data_type().clone(), true);
+                Expr::Cast(Cast::new_from_field(value.into(), stored.into()))
+            }
+            None => value,
+        }
     };
     let exprs = values.into_iter().zip(table.fields()).map(cast).collect();
     let schema = Arc::new(DFSchema::try_from(table.clone())?);
-    Ok(LogicalPlan::Projection(Projection::try_new_with_schema(exprs, query.into(), schema)?))
+    let plan = LogicalPlan::Projection(Projection::try_new_with_schema(exprs, query.into(), schema)?);
+    let mut refusal = None;
+    if table.fields().iter().any(|column| matches!(StoredAs::of(column), Some(StoredAs::Duration(_)))) {
+        origins::trace(context, &plan, &mut |target, origin| {
+            refusal = refusal.take().or(check_unit(origin, target).err())
+        });
+    }
+    refusal.map_or(Ok(plan), Err)
 }
 
 /// A query sees some durations as plain numbers, so a cast would not convert their unit.
-fn check_unit(origin: &Field, column: &Field) -> Result<()> {
-    match (StoredAs::of(origin), StoredAs::of(column)) {
+fn check_unit(origin: &Field, target: &Field) -> Result<()> {
+    match (StoredAs::of(origin), StoredAs::of(target)) {
         (Some(StoredAs::Duration(found)), Some(StoredAs::Duration(wanted))) if found != wanted => plan_err!(
             "the table has \"{}\" with the unit {wanted:?}, and \"{}\" has {found:?}. Multiply or divide it",
-            column.name(),
+            column_of(target).unwrap_or_default(),
             origin.name()
         ),
         _ => Ok(()),
@@ -112,30 +132,62 @@ fn cast_remaining_values(list: &mut Values, columns: &[&Field], is_sorted: bool)
 }
 
 fn cast_to_column(value: Expr, column: &Field) -> Expr {
-    Expr::Cast(Cast::new_from_field(value.into(), cast_target(column)))
+    Expr::Cast(Cast::new_from_field(value.into(), cast_target(column, Matching::ByPosition)))
 }
 
-pub fn cast_target(column: &Field) -> FieldRef {
-    let marker = match DeclaredTimestamp::of(column) {
-        Some(DeclaredTimestamp::Instant) => TO_INSTANT_COLUMN,
-        Some(DeclaredTimestamp::WithoutZone) => WITHOUT_ZONE,
-        None => TO_COLUMN,
-    };
-    Field::new(marker, column.data_type().clone(), true).into()
+/// The target of a cast to a column. DataFusion may rename it, so its metadata has all that the conversion needs.
+pub fn cast_target(column: &Field, matching: Matching) -> FieldRef {
+    let data_type = DeclaredTimestamp::instant_of(column).unwrap_or(column.data_type().clone());
+    let mut target = column.clone().with_data_type(data_type).with_nullable(true);
+    target.metadata_mut().insert(COLUMN_KEY, column.name());
+    if matching == Matching::ByName {
+        target.metadata_mut().insert(BY_NAME_KEY, "");
+    }
+    target.into()
 }
 
-/// Lowers a cast to a column that was declared as TIMESTAMP, which applies a string's offset from UTC.
-pub fn lower_cast_to_instant(value: TypedExpr, to: &DataType) -> Result<TypedExpr> {
-    let value =
-        if value.storage == DataType::Utf8 { coerce::cast(value, to, OnFailure::Error)? } else { value };
-    coerce::cast_exactly(value, to, OnFailure::Error)
+/// The name of the column, if this is a [`cast_target`].
+pub fn column_of(target: &Field) -> Option<&str> {
+    target.metadata().get(COLUMN_KEY).map(|name| &**name)
 }
 
-/// Lowers a cast to the type of a table's column.
-///
+/// Lowers a cast to a column. `to` is the column's type, or a finer one that is then rounded.
+pub fn lower_cast(value: TypedExpr, target: &Field, to: &DataType) -> Result<TypedExpr> {
+    if target.metadata().contains_key(BY_NAME_KEY)
+        && let Some([found, wanted]) = renamed_field(&value.storage, to)
+    {
+        return plan_err!(
+            "the column \"{}\" has the field \"{wanted}\" where its value has \"{found}\": to match them by position, CAST the value",
+            column_of(target).unwrap_or_default()
+        );
+    }
+    match DeclaredTimestamp::of(target) {
+        Some(DeclaredTimestamp::Instant) if value.nominal.is_numeric() => {
+            plan_err!(
+                "a number cannot be stored as a TIMESTAMP: for seconds since 1970, write to_timestamp(x)"
+            )
+        }
+        Some(_) => coerce::cast_exactly(value, to, OnFailure::Error),
+        None => to_undeclared(value, to),
+    }
+}
+
+/// Finds a field whose name is not that of the field in its place. One that is named after its position, as in `row(1, 2)`, fits any.
+fn renamed_field<'a>(from: &'a DataType, to: &'a DataType) -> Option<[&'a str; 2]> {
+    let are_structs = matches!((from, to), (DataType::Struct(_), DataType::Struct(_)));
+    (1..).zip(children(from).iter().zip(children(to))).find_map(|(number, (found, wanted))| {
+        let fits =
+            [wanted.name().to_lowercase(), format!("col{number}")].contains(&found.name().to_lowercase());
+        match are_structs && !fits {
+            true => Some([found.name().as_str(), wanted.name()]),
+            false => renamed_field(found.data_type(), wanted.data_type()),
+        }
+    })
+}
+
 /// A timestamp without a zone may have been declared as TIMESTAMP, which applies a string's offset from UTC, or as
 /// TIMESTAMP_NTZ, which drops it. This table does not say which, so a string for which the two differ fails.
-pub fn lower_cast(value: TypedExpr, to: &DataType) -> Result<TypedExpr> {
+fn to_undeclared(value: TypedExpr, to: &DataType) -> Result<TypedExpr> {
     let local = coerce::cast_exactly(value.clone(), to, OnFailure::Error)?;
     let (DataType::Utf8, DataType::Timestamp(unit, None)) = (&value.storage, to) else { return Ok(local) };
     let in_utc = value.clone().cast(&time_zone::utc(*unit))?.cast(to)?;

@@ -15,9 +15,11 @@
 mod algebra;
 mod bind;
 pub mod change;
+mod clock;
 mod coerce;
 mod column_uses;
 mod context;
+mod declared;
 mod deferred;
 mod define;
 mod dialect;
@@ -53,6 +55,7 @@ use tidewater_expr::relation::{Node, Relation, RelationalPlan};
 use tidewater_types::{ByteCount, Failure};
 
 pub use self::column_uses::column_uses;
+pub use self::declared::{DeclaredTimestamp, declare_char, declare_like};
 pub use self::define::{INFORMATION_SCHEMA, defines_names};
 pub use self::expand::expand;
 pub use self::functions::ScalarFunction;
@@ -61,7 +64,7 @@ pub use self::origins::ColumnOrigins;
 pub use self::parse::{CATALOG, MAX_SQL_BYTES, SCHEMA};
 pub use self::partitions::listed_partitions;
 pub use self::statement::{
-    DeclaredTimestamp, ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
+    ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
 pub use self::statement_plan::StatementPlan;
 pub use self::text::{Placeholders, is_complete_script, split_script, statements_of};

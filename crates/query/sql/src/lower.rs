@@ -15,6 +15,7 @@ use tidewater_expr::compile::root_cause;
 use tidewater_expr::{Operation, types};
 
 use crate::algebra::scalars;
+use crate::clock::Clock;
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
 use crate::functions::lambdas;
@@ -54,7 +55,9 @@ impl<'a> ExprLowerer<'a> {
             Expr::Literal(value, _) if !value.data_type().is_nested() => literal(value),
             Expr::Alias(alias) => self.lower(&alias.expr),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
-                binary(self.lower(left)?, *op, self.lower(right)?)
+                let left = self.lower(left)?;
+                let right = self.lower(right)?;
+                Ok(Clock::of_all([&left, &right]).given_to(binary(left, *op, right)?))
             }
             Expr::Not(value) => coerce::condition(self.lower(value)?)?.negated_if(true),
             Expr::IsNull(value) | Expr::IsUnknown(value) => is_null(value),
@@ -96,8 +99,9 @@ impl<'a> ExprLowerer<'a> {
     fn case(&self, case: &Case) -> Result<TypedExpr> {
         let subject = case.expr.as_deref().map(|subject| self.lower(subject)).transpose()?;
         let thens = case.when_then_expr.iter().map(|(_, then)| &**then);
-        let branches = coerce::unify(self.lower_all(thens.chain(case.else_expr.as_deref()))?)?;
-        let mut branches = branches.into_iter();
+        let branches = self.lower_all(thens.chain(case.else_expr.as_deref()))?;
+        let clock = Clock::of_all(&branches);
+        let mut branches = coerce::unify(branches)?.into_iter();
         let mut operands = Vec::new();
         for (when, _) in &case.when_then_expr {
             operands.push(match &subject {
@@ -113,7 +117,7 @@ impl<'a> ExprLowerer<'a> {
             operands.extend(branches.next());
         }
         operands.extend(branches);
-        TypedExpr::case(operands)
+        Ok(clock.given_to(TypedExpr::case(operands)?))
     }
 
     /// Whether an argument comes from constant subqueries, and the call may depend on its being a literal. The statement is
@@ -237,12 +241,14 @@ fn literal(value: &ScalarValue) -> Result<TypedExpr> {
 
 fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
     let cast = |operand, data_type: &DataType| match to.name().as_str() {
+        _ if insert::column_of(to).is_some() => insert::lower_cast(operand, to, data_type),
         WITHOUT_ZONE => coerce::cast_exactly(operand, data_type, on_failure),
-        insert::TO_INSTANT_COLUMN => insert::lower_cast_to_instant(operand, data_type),
-        insert::TO_COLUMN => insert::lower_cast(operand, data_type),
         _ => coerce::cast(operand, data_type, on_failure),
     };
-    cast(coerce::round_for_cast(operand, to.data_type(), cast)?, to.data_type())
+    let clock =
+        if operand.storage.is_numeric() { Some(Clock::Instant) } else { Clock::of_type(to.data_type()) };
+    let result = cast(coerce::round_for_cast(operand, to.data_type(), cast)?, to.data_type())?;
+    Ok(clock.unwrap_or(Clock::Instant).given_to(result))
 }
 
 /// Returns the value of a constant as a BIGINT. It refuses a fraction.

@@ -11,8 +11,9 @@ use datafusion_sql::sqlparser::tokenizer::Token;
 use tidewater_expr::parse_interval;
 
 use crate::change::{self, Change};
+use crate::declared::DeclaredTimestamp;
 use crate::define::{self, Defining};
-use crate::statement::{DeclaredTimestamp, ExplainMode, IfExists, StatementKind, StatementSummary};
+use crate::statement::{ExplainMode, IfExists, StatementKind, StatementSummary};
 use crate::{precedence, tokens};
 
 /// Tools expect every table to be in a schema, and that in a catalog. There is one catalog, and this default schema.
@@ -338,8 +339,9 @@ pub fn parts_of_insert(insert: &ast::Insert) -> Result<(&ast::ObjectName, Vec<St
         ),
         (insert.returning.is_some() || insert.output.is_some(), "RETURNING"),
     ])?;
-    let columns = insert.columns.iter().map(unqualified_name).chain(insert.after_columns.iter().map(Ok));
-    Ok((table, columns.map(|column| Ok(column?.value.clone())).collect::<Result<_>>()?, *query.clone()))
+    let target = crate::bind::RelationName::of_table(table)?;
+    let columns = insert.columns.iter().map(|column| change::column_name(column, &target));
+    Ok((table, columns.collect::<Result<_>>()?, *query.clone()))
 }
 
 pub fn parse_query(sql: &str) -> Result<ast::Query> {

@@ -1,11 +1,11 @@
 //! What a statement does, and the tables that it is planned against.
 
-use arrow::datatypes::Field;
 use arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{ByteCount, CharColumn, NameChange, TableOperation};
 
 use crate::change::{ChangeStep, PartitionField};
+use crate::declared::DeclaredTimestamp;
 
 /// What can be known about a statement without looking at any table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,34 +28,6 @@ pub struct StatementSummary {
     pub declared_timestamps: Vec<Option<DeclaredTimestamp>>,
     /// The PARTITIONED BY of a CREATE TABLE.
     pub partition_by: Vec<PartitionField>,
-}
-
-/// In UTC, Spark's two timestamp types are stored as one. A table's schema records which of them a column was declared
-/// as, in the metadata of its field.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DeclaredTimestamp {
-    Instant,
-    WithoutZone,
-}
-
-impl DeclaredTimestamp {
-    const KEY: &str = "tidewater.declared_type";
-
-    fn name(self) -> &'static str {
-        match self {
-            Self::Instant => "TIMESTAMP",
-            Self::WithoutZone => "TIMESTAMP_NTZ",
-        }
-    }
-
-    pub fn record_in(self, field: &mut Field) {
-        field.metadata_mut().insert(Self::KEY, self.name());
-    }
-
-    pub(crate) fn of(field: &Field) -> Option<Self> {
-        let name = field.metadata().get(Self::KEY)?;
-        [Self::Instant, Self::WithoutZone].into_iter().find(|declared| declared.name() == name)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Plans a statement: from its text to one relational plan.
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use datafusion_common::{DataFusionError, Result, ScalarValue};
 use datafusion_expr::{LogicalPlan, LogicalPlanBuilder, Subquery, lit};
 use tidewater_expr::compile::root_cause;
@@ -10,13 +10,14 @@ use tidewater_types::Failure;
 use crate::algebra::Columns;
 use crate::change::{AFFECTED_FILES, ChangeStep};
 use crate::context::Context;
+use crate::declared::{self, DeclaredTimestamp};
 use crate::emit::emit;
 use crate::names::sql_type_name;
 use crate::optimize::{Estimator, optimize};
 use crate::origins::{self, ColumnOrigins};
 use crate::parse::{ParsedStatement, parse};
 use crate::statement::{PlanningCatalog, StatementKind};
-use crate::translate::Translator;
+use crate::translate::{Purpose, Translator};
 use crate::{bind, deferred, insert, time_zone};
 
 pub struct StatementPlan {
@@ -30,6 +31,10 @@ struct UntypedStatement {
     plan: LogicalPlan,
     result_names: Vec<String>,
     inserted_into: Option<SchemaRef>,
+    is_stored_source: bool,
+    /// These two have an entry for each column of the result, or none.
+    char_lengths: Vec<Option<usize>>,
+    declared_timestamps: Vec<Option<DeclaredTimestamp>>,
     /// The subqueries that have been computed as prerequisites.
     known_values: Vec<(Subquery, ScalarValue)>,
 }
@@ -69,6 +74,26 @@ impl StatementPlan {
         self.plan.result_schema()
     }
 
+    /// The [result's schema](Self::result_schema), with the types that a table of it must record.
+    pub fn declared_schema(&self) -> SchemaRef {
+        let UntypedStatement { char_lengths, declared_timestamps, .. } = &self.statement;
+        let mut fields = Vec::from_iter(self.result_schema().fields().iter().map(|it| it.as_ref().clone()));
+        for (field, declared) in fields.iter_mut().zip(declared_timestamps) {
+            declared.inspect(|it| it.record_in(field));
+        }
+        if char_lengths.iter().any(Option::is_some) {
+            for ((field, &length), origins) in fields.iter_mut().zip(char_lengths).zip(self.result_origins())
+            {
+                // A union is compared as its first branch is, but the values of the others must not be padded later.
+                let is_alike = |origin: &FieldRef| declared::char_length(origin) == length;
+                if let Some(length) = length.filter(|_| origins.is_some_and(|all| all.iter().all(is_alike))) {
+                    declared::declare_char(field, length);
+                }
+            }
+        }
+        Schema::new(fields).into()
+    }
+
     /// The values of an INSERT count as those of the columns that they go to.
     pub fn result_origins(&self) -> Vec<ColumnOrigins> {
         match &self.statement.inserted_into {
@@ -79,13 +104,14 @@ impl StatementPlan {
 
     fn update(&mut self) -> Result<()> {
         let statement = &self.statement;
+        let purpose = if statement.is_stored_source { Purpose::StoredSource } else { Purpose::Result };
         let (plan, mut needed) =
-            statement.plan_with_stand_ins(&statement.plan, Some(&statement.result_names))?;
+            statement.plan_with_stand_ins(&statement.plan, purpose(&statement.result_names))?;
         self.plan = plan;
         while let Some(subquery) = needed {
             let value = datafusion_expr::Expr::ScalarSubquery(subquery.clone());
             let query = LogicalPlanBuilder::empty(true).project([value])?.build()?;
-            let (plan, own) = statement.plan_with_stand_ins(&query, None)?;
+            let (plan, own) = statement.plan_with_stand_ins(&query, Purpose::Prerequisite)?;
             self.prerequisite = Some((subquery, plan));
             needed = own;
         }
@@ -118,7 +144,7 @@ impl UntypedStatement {
             (query, columns) = change.query(catalog.step, &context)?;
             target = (catalog.step == ChangeStep::Rewrite).then_some((AFFECTED_FILES, columns));
         }
-        let mut result_names = bind::bind(&context, &mut query)?;
+        let (mut result_names, char_lengths) = bind::bind(&context, &mut query)?.into_iter().unzip();
         let mut plan = deferred::expand(context.plan_query(query)?)?;
         let mut inserted_into = None;
         if let Some((name, columns)) = &target {
@@ -126,12 +152,23 @@ impl UntypedStatement {
             plan = insert::conform(&context, plan, table, columns)?;
             result_names = table.fields().iter().map(|field| field.name().clone()).collect();
         }
-        let statement = Self { context, plan, result_names, inserted_into, known_values: Vec::new() };
+        let statement = Self {
+            context,
+            plan,
+            result_names,
+            inserted_into,
+            is_stored_source: catalog.step == ChangeStep::Source,
+            char_lengths,
+            declared_timestamps: summary.declared_timestamps,
+            known_values: Vec::new(),
+        };
         if summary.kind != StatementKind::Describe {
             return Ok(statement);
         }
-        let schema =
-            statement.plan_with_stand_ins(&statement.plan, Some(&statement.result_names))?.0.result_schema();
+        let schema = statement
+            .plan_with_stand_ins(&statement.plan, Purpose::Result(&statement.result_names))?
+            .0
+            .result_schema();
         let rows =
             schema.fields().iter().map(|field| vec![field.name().clone(), sql_type_name(field.data_type())]);
         Self::of_text(statement.context, &["column_name", "data_type"], rows.collect())
@@ -145,7 +182,16 @@ impl UntypedStatement {
             LogicalPlanBuilder::values(rows.map(|row| row.into_iter().map(lit).collect()).collect())?;
         let plan = values.limit(0, is_empty.then_some(0))?.build()?;
         let result_names = names.iter().map(|&name| name.into()).collect();
-        Ok(Self { context, plan, result_names, inserted_into: None, known_values: Vec::new() })
+        Ok(Self {
+            context,
+            plan,
+            result_names,
+            inserted_into: None,
+            is_stored_source: false,
+            char_lengths: Vec::new(),
+            declared_timestamps: Vec::new(),
+            known_values: Vec::new(),
+        })
     }
 
     /// If a query can be planned only with literals for its constant subqueries, they are NULL, and the one that
@@ -153,7 +199,7 @@ impl UntypedStatement {
     fn plan_with_stand_ins(
         &self,
         query: &LogicalPlan,
-        names: Option<&[String]>,
+        purpose: Purpose,
     ) -> Result<(RelationalPlan, Option<Subquery>)> {
         let known = |subquery: &Subquery| {
             self.known_values.iter().find(|it| it.0 == *subquery).map(|it| it.1.clone())
@@ -161,11 +207,11 @@ impl UntypedStatement {
         let if_known = |subquery: &Subquery| known(subquery).map(Some);
         let or_null = |subquery: &Subquery| Some(known(subquery));
         let mut translator = Translator::new(&self.context, &if_known);
-        let mut translated = translator.statement(query, names);
+        let mut translated = translator.statement(query, purpose);
         let needed = translator.unknown_values.pop().filter(|_| translated.is_err());
         if needed.is_some() {
             translator = Translator::new(&self.context, &or_null);
-            translated = translator.statement(query, names);
+            translated = translator.statement(query, purpose);
         }
         let mut output = translated?;
         let mut plan = translator.plan;

@@ -12,6 +12,7 @@ use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
 use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::Operator;
 
+use crate::clock::Clock;
 use crate::rules;
 use tidewater_expr::budget;
 use tidewater_expr::compile::compile;
@@ -56,6 +57,8 @@ pub struct TypedExpr {
     pub had_hours: bool,
     /// Whether this number is computed from `extract(second FROM t)`, which has six decimal places in Spark and none here.
     pub has_seconds: bool,
+    /// Read it through [`Clock::of`].
+    pub clock: Option<Clock>,
     /// Only a [`MIXED_DURATION`] has this. A column keeps it only if it is [tagged](Self::tagged).
     pub kind: Option<Box<KindOfRows>>,
     pub nodes: usize,
@@ -70,6 +73,7 @@ impl TypedExpr {
             literal_digits: None,
             had_hours: false,
             has_seconds: false,
+            clock: None,
             kind: None,
             nodes,
         }

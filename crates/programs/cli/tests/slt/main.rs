@@ -75,6 +75,7 @@ files! {
     casts,
     changes,
     clauses,
+    conversions,
     dates,
     errors,
     frames,

@@ -87,10 +87,8 @@ impl CheckedQuery {
                 match (self.local_result(&schema)?, self.destination(options)) {
                     (rows, OutputDestination { table: None, .. }) => QueryStep::Rows(rows),
                     (rows, destination) => {
-                        let declared = &self.summary.declared_timestamps;
                         let (manifest, risk) =
-                            upload_rows(client, destination, rows.schema.clone(), declared, rows.batches())
-                                .await?;
+                            upload_rows(client, destination, rows.schema.clone(), rows.batches()).await?;
                         QueryStep::Saved { rows: manifest.rows(), manifest, risk }
                     }
                 }

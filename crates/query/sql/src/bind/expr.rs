@@ -182,8 +182,8 @@ impl<'a> ExprBinder<'a> {
         self.finish(self.bind(expr)?)
     }
 
-    /// Even a bare column is deferred here, since DataFusion would check the type of a condition.
-    pub fn condition(&self, expr: &ast::Expr) -> Result<ast::Expr> {
+    /// Even a bare column is deferred here, since DataFusion would check its type, as in a condition.
+    pub fn untyped(&self, expr: &ast::Expr) -> Result<ast::Expr> {
         self.defer(ast::Expr::Nested(self.bind(expr)?.into()))
     }
 
@@ -195,7 +195,7 @@ impl<'a> ExprBinder<'a> {
     pub fn row_condition(&self, expr: &ast::Expr, clause: &str) -> Result<ast::Expr> {
         let mut expr = expr.clone();
         super::rewrite_row_subqueries(&mut expr)?;
-        refuse_aggregates(self.condition(&expr)?, clause)
+        refuse_aggregates(self.untyped(&expr)?, clause)
     }
 
     /// Replaces an operation whose operands are bound by a call of its deferred function.

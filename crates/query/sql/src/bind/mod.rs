@@ -46,8 +46,8 @@ use self::expr::{BindSubquery, ExprBinder};
 pub use self::generators::is_generator_name;
 pub use self::outer_aggregates::OUTER_AGGREGATE;
 pub use self::relation_name::RelationName;
-pub use self::rewrite::plain_arguments;
-use self::rewrite::{call_of, number};
+use self::rewrite::number;
+pub use self::rewrite::{call_of, plain_arguments};
 pub use self::row_subqueries::rewrite_row_subqueries;
 pub use self::scope::parts_of;
 use self::scope::{OutputColumn, Scope, ScopeColumn, is_same_name, quoted};
@@ -58,12 +58,12 @@ use crate::names::UniqueNames;
 use crate::parse::{control_flow, refers_to_cte, refuse, unqualified_name};
 use crate::statement::TableInfo;
 
-/// Binds a query in place, and returns the names of its result's columns.
-pub fn bind(context: &Context, query: &mut ast::Query) -> Result<Vec<String>> {
+/// Binds a query in place. Returns the name of each column of its result, with its length if it is a `CHAR`.
+pub fn bind(context: &Context, query: &mut ast::Query) -> Result<Vec<(String, Option<usize>)>> {
     let columns = Binder { context, ctes: Vec::new(), outer: Vec::new() }.query(query)?;
     name_tests(context, query)?;
     let mut names = UniqueNames::default();
-    Ok(columns.iter().map(|column| names.claim(&column.name)).collect())
+    Ok(columns.iter().map(|column| (names.claim(&column.name), column.char_length)).collect())
 }
 
 /// Wraps each test of a subquery in a deferred function, which it shares only with its copies.
@@ -212,7 +212,9 @@ impl Binder<'_> {
             SetExpr::Values(values) => {
                 let no_columns = Scope::default();
                 for value in values.rows.iter_mut().flat_map(|row| row.iter_mut()) {
-                    *value = self.expressions(&no_columns).row_value(value, "VALUES")?;
+                    // DataFusion would cast the other rows to the type of a bare column or subquery.
+                    let expressions = self.expressions(&no_columns);
+                    *value = search::refuse_aggregates(expressions.untyped(value)?, "VALUES")?;
                 }
                 let width = values.rows.first().map_or(0, |row| row.len());
                 let column = |number| OutputColumn {

@@ -72,7 +72,7 @@ impl<'a> SelectBinder<'a> {
         }
         super::aliases_in_keys::refuse_in(binder.with_aliases(), &written_keys, select, order_by.as_deref())?;
         for condition in select.having.iter_mut().chain(&mut select.qualify) {
-            *condition = binder.with_aliases().condition(condition)?;
+            *condition = binder.with_aliases().untyped(condition)?;
         }
         binder.named_windows(select)?;
         if let Some(ast::Distinct::On(keys)) = &mut select.distinct {

@@ -13,7 +13,7 @@ use datafusion_sql::sqlparser::ast;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::queries::column_type;
-pub(crate) use self::syntax::{partition_fields, respell};
+pub(crate) use self::syntax::{column_name, partition_fields, respell};
 use crate::bind::RelationName;
 
 pub const ALL_FILES: &str = "all files of the target";
@@ -21,7 +21,7 @@ pub const ALL_FILES: &str = "all files of the target";
 pub const MATCHED_FILES: &str = "matched files of the target";
 /// The files that are replaced.
 pub const AFFECTED_FILES: &str = "affected files of the target";
-/// If the catalog has this table, it is the result of [`ChangeStep::Source`], and stands for the source.
+/// If the catalog has this table, it is the result of [`ChangeStep::Source`], and gives the rows of the subquery that has this alias.
 pub const STORED_SOURCE: &str = "stored source of the merge";
 /// A BIGINT that [`ALL_FILES`] and [`MATCHED_FILES`] have too: the caller's number for the row's file.
 pub const FILE_COLUMN: &str = "tidewater file";

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::bind::RelationName;
 use crate::context::Context;
-use crate::insert::{cast_target, position_of};
+use crate::insert::{Matching, cast_target, position_of};
 use crate::parse::parse_query;
 
 /// In a frame, this name stands for the source of a MERGE, or the query of an INSERT OVERWRITE.
@@ -27,6 +27,7 @@ const TARGET: &str = "target";
 const SOURCE: &str = "source";
 /// No tokenizer makes a name with this quote, so no user can write the type that [`cast_to_column`] names.
 const COLUMN_TYPE_QUOTE: char = '[';
+const BY_NAME: &str = "named column";
 const MATCH_COLUMN: &str = "tidewater match";
 const CLAUSE_COLUMN: &str = "tidewater clause";
 
@@ -137,7 +138,7 @@ impl QueryWriter<'_> {
             branches.push(self.rewrite_matched(source)?);
             if !inserts.is_empty() {
                 let conditions = Vec::from_iter(inserts.iter().map(|clause| holds(&clause.condition)));
-                let null = |name: &str| cast_to_column(Expr::value(ast::Value::Null), name);
+                let null = |name: &str| cast_to_column(Expr::value(ast::Value::Null), name, Matching::ByName);
                 let items = self.items(inserts, &conditions, &null)?;
                 branches.push(format!("SELECT {items} FROM {}", self.rows_to_insert(source)));
             }
@@ -215,7 +216,7 @@ impl QueryWriter<'_> {
     ) -> Result<String> {
         let source = self.change.source.as_ref().map_or(&self.change.alias, |source| &source.alias);
         let by_column = |clause: &Clause| match &clause.values {
-            Some(values) => values.by_column(&self.table, source),
+            Some(values) => values.by_column(&self.table, source, Matching::ByName),
             None => Ok(vec![None; self.table.fields().len()]),
         };
         let values = clauses.iter().map(by_column).collect::<Result<Vec<_>>>()?;
@@ -234,7 +235,9 @@ impl QueryWriter<'_> {
 
     fn source(&self) -> String {
         match self.context.table(STORED_SOURCE) {
-            Ok(_) => format!("{} AS {SOURCE}", quoted(STORED_SOURCE)),
+            Ok(_) => {
+                format!("(SELECT * FROM (SELECT * FROM {INPUT}) AS {}) AS {SOURCE}", quoted(STORED_SOURCE))
+            }
             Err(_) => INPUT.into(),
         }
     }
@@ -275,7 +278,12 @@ impl Clause {
 
 impl Values {
     /// Returns the value of each of the table's columns that gets one, cast to its type.
-    fn by_column(&self, table: &SchemaRef, source: &RelationName) -> Result<Vec<Option<Expr>>> {
+    fn by_column(
+        &self,
+        table: &SchemaRef,
+        source: &RelationName,
+        matching: Matching,
+    ) -> Result<Vec<Option<Expr>>> {
         let names = table.fields().iter().map(|field| field.name().clone());
         let named = match self {
             Self::Named(named) => named.clone(),
@@ -287,7 +295,7 @@ impl Values {
         };
         let mut row = vec![None; table.fields().len()];
         for (name, value) in named {
-            if row[position_of(table, &name)?].replace(cast_to_column(value, &name)).is_some() {
+            if row[position_of(table, &name)?].replace(cast_to_column(value, &name, matching)).is_some() {
                 return plan_err!("the column \"{name}\" is given two values");
             }
         }
@@ -319,13 +327,17 @@ impl NewRows {
         // The common type of the rows may not hold all of their values.
         if let ast::SetExpr::Values(list) = &mut *query.body {
             for (value, name) in list.rows.iter_mut().flat_map(|row| row.iter_mut().zip(&names)) {
-                *value = cast_to_column(value.clone(), name);
+                *value = cast_to_column(value.clone(), name, Matching::ByPosition);
             }
         }
         let aliases = Vec::from_iter((0..found).map(|position| format!("tidewater value {position}")));
         let added = RelationName::alias("added");
         let values = names.into_iter().zip(aliases.iter().map(|alias| added.column(alias)));
-        let row = Values::Named(values.chain(self.partition.clone()).collect()).by_column(table, &added)?;
+        let row = Values::Named(values.chain(self.partition.clone()).collect()).by_column(
+            table,
+            &added,
+            Matching::ByPosition,
+        )?;
         let frame = Frame::new(Some(derived(query)));
         let items = row.into_iter().map(|value| value.map_or("NULL".into(), |value| frame.hole(value)));
         let items =
@@ -424,8 +436,9 @@ impl ast::Visitor for SetFunctionFinder {
 }
 
 /// Casts a value as INSERT does for the target's column of this name.
-pub(super) fn cast_to_column(value: Expr, name: &str) -> Expr {
-    let type_name = vec![Ident::with_quote(COLUMN_TYPE_QUOTE, "column")];
+pub(super) fn cast_to_column(value: Expr, name: &str, matching: Matching) -> Expr {
+    let word = if matching == Matching::ByName { BY_NAME } else { "column" };
+    let type_name = vec![Ident::with_quote(COLUMN_TYPE_QUOTE, word)];
     let data_type = ast::DataType::Custom(type_name.into(), vec![name.into()]);
     Expr::Cast { kind: ast::CastKind::Cast, expr: value.into(), data_type, format: None }
 }
@@ -434,9 +447,11 @@ pub(super) fn cast_to_column(value: Expr, name: &str) -> Expr {
 pub fn column_type(name: &ast::DataType, table: &SchemaRef) -> Result<Option<FieldRef>> {
     match name {
         ast::DataType::Custom(name, column)
-            if name.0[0].as_ident().is_some_and(|it| it.quote_style == Some(COLUMN_TYPE_QUOTE)) =>
+            if let Some(word) =
+                name.0[0].as_ident().filter(|it| it.quote_style == Some(COLUMN_TYPE_QUOTE)) =>
         {
-            Ok(Some(cast_target(table.field(position_of(table, &column[0])?))))
+            let matching = if word.value == BY_NAME { Matching::ByName } else { Matching::ByPosition };
+            Ok(Some(cast_target(table.field(position_of(table, &column[0])?), matching)))
         }
         _ => Ok(None),
     }

@@ -8,7 +8,9 @@ use tidewater_types::TableOperation;
 
 use super::queries::{all_of, truth};
 use super::{Change, Clause, NewRows, PartitionField, Source, Values};
-use crate::bind::{RelationName, parts_of};
+use crate::bind::{RelationName, call_of, parts_of};
+use crate::context::CHOOSE;
+use crate::insert::Matching;
 use crate::parse::{refuse, table_name};
 use crate::statement::StatementKind;
 
@@ -191,13 +193,11 @@ fn overwrite(insert: &ast::Insert) -> Result<(String, Change)> {
     };
     let partition = insert.partitioned.iter().flatten().map(constant).collect::<Result<Vec<_>>>()?;
     let is_replaced = |(name, value): &(String, Expr)| {
-        let value = super::queries::cast_to_column(value.clone(), name);
+        let value = Box::new(super::queries::cast_to_column(value.clone(), name, Matching::ByName));
         let column = Box::new(change.alias.column(name));
-        // Only an equality prunes.
-        match &value {
-            Expr::Cast { expr, .. } if **expr == Expr::value(ast::Value::Null) => Expr::IsNull(column),
-            _ => Expr::BinaryOp { left: column, op: BinaryOperator::Eq, right: value.into() },
-        }
+        // IS NOT DISTINCT FROM would prune nothing.
+        let is_equal = Expr::BinaryOp { left: column.clone(), op: BinaryOperator::Eq, right: value.clone() };
+        call_of(CHOOSE, [Expr::IsNull(value), Expr::IsNull(column), is_equal])
     };
     let condition = all_of(partition.iter().map(is_replaced));
     change.unmatched.push(Clause { condition, values: None });
@@ -213,16 +213,48 @@ fn assigned(assignments: &[ast::Assignment], alias: &RelationName) -> Result<Val
     assignments.iter().map(pair).collect::<Result<_>>().map(Values::Named)
 }
 
-fn column_name(name: &ast::ObjectName, alias: &RelationName) -> Result<String> {
+/// The column of the target that a statement sets.
+pub fn column_name(name: &ast::ObjectName, alias: &RelationName) -> Result<String> {
     match parts_of(name).split_last() {
         Some((column, table)) if table.is_empty() || alias.is_named_by(table) => Ok(column.value.clone()),
         _ => not_impl_err!("setting {name}; name a whole column of {alias}"),
     }
 }
 
+fn is(token: &Token, keyword: Keyword) -> bool {
+    matches!(token, Token::Word(word) if word.keyword == keyword)
+}
+
+/// The parser takes an INSERT's list of columns only before its PARTITION clause, so this moves a later one there.
+fn move_columns_before_partition(tokens: &mut [TokenWithSpan]) -> Option<()> {
+    let words =
+        tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_)));
+    let mut words = words.skip_while(|(_, it)| !is(it, Keyword::OVERWRITE));
+    let (start, _) = words
+        .by_ref()
+        .take_while(|(_, it)| **it != Token::LParen)
+        .last()
+        .filter(|(_, it)| is(it, Keyword::PARTITION))?;
+    let mut depth = 1;
+    words.find(|(_, it)| {
+        depth += i32::from(**it == Token::LParen) - i32::from(**it == Token::RParen);
+        depth == 0
+    })?;
+    let (list, _) = words.next().filter(|(_, it)| **it == Token::LParen)?;
+    let end = loop {
+        match (words.next()?.1, words.next()?) {
+            (Token::Word(_), (_, Token::Comma)) => {}
+            (Token::Word(_), (end, Token::RParen)) => break end,
+            _ => return None,
+        }
+    };
+    tokens[start..=end].rotate_left(list - start);
+    Some(())
+}
+
 /// The parser knows only Hive's PARTITIONED BY, which declares columns. After PARTITION BY, it takes any expression.
 pub fn respell(tokens: &mut [TokenWithSpan]) {
-    let is = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
+    move_columns_before_partition(tokens);
     let words = tokens.iter_mut().map(|it| &mut it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
     let mut words = words.peekable();
     while let Some(word) = words.next() {

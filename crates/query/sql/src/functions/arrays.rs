@@ -25,11 +25,13 @@ pub fn as_array(value: TypedExpr) -> Result<(TypedExpr, DataType)> {
     }
 }
 
-/// Prepares a value to become a part of a nested one, where it has no nominal type.
+/// Prepares a value to become a part of a nested one, where it has no nominal type. So it is stored in that type, unless both are integers.
 pub fn as_part(value: TypedExpr) -> Result<TypedExpr> {
     match value.nominal.clone() {
         _ if value.storage.is_null() || value.storage.is_nested() => Ok(value),
         instant @ DataType::Timestamp(_, Some(_)) => value.cast(&instant),
+        decimal @ DataType::Decimal128(..) if value.storage.is_decimal() => value.cast(&decimal),
+        integer if integer.is_integer() && value.storage.is_decimal() => value.cast(&DataType::Int64),
         _ => to_supported_type(coerce::as_duration(value)?, "a part of an array, a map or a struct"),
     }
 }

@@ -15,6 +15,16 @@ pub(super) fn not(call: Call) -> Result<TypedExpr> {
     coerce::condition(value.clone())?.negated_if(true)
 }
 
+pub(super) fn choose(call: Call) -> Result<TypedExpr> {
+    let [condition, then, otherwise] = &call.args[..] else { return call.mismatch() };
+    let condition = coerce::condition(condition.clone())?;
+    if let Some(known) = condition.value() {
+        return Ok(if known == true.into() { then } else { otherwise }.clone());
+    }
+    let [then, otherwise] = coerce::unify_pair(then.clone(), otherwise.clone())?;
+    TypedExpr::case(vec![condition, then, otherwise])
+}
+
 pub(super) fn nullif(call: Call) -> Result<TypedExpr> {
     let [value, other] = &call.args[..] else { return call.mismatch() };
     let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;

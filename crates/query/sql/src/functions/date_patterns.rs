@@ -6,6 +6,7 @@ use tidewater_expr::date_patterns::{DatePattern, Direction};
 use tidewater_expr::{Engine, kernels};
 
 use super::{Call, times};
+use crate::clock::Clock;
 use crate::coerce::{self, OnFailure, argument};
 use crate::rules::{Parameter, has_nanoseconds};
 use crate::time_zone::{self, instant};
@@ -95,6 +96,15 @@ pub(super) fn strptime(call: Call) -> Result<TypedExpr> {
         Some(pattern) if pattern.has_zone() => parse(&call, &instant(unit), ENGINE),
         Some(_) => parse(&call, &DataType::Timestamp(unit, None), ENGINE),
         None => plan_err!("outside UTC, the pattern of strptime must be a constant: to_timestamp takes any"),
+    }
+}
+
+pub(super) fn clock_of_strptime(arguments: &[TypedExpr]) -> Clock {
+    let compile = |text: String| DatePattern::new(&text, Some(Engine::DuckDb), Direction::Parse).ok();
+    match arguments.get(1).and_then(TypedExpr::text).and_then(compile) {
+        Some(pattern) if pattern.has_zone() => Clock::Instant,
+        Some(_) => Clock::Local,
+        None => Clock::Unknown,
     }
 }
 

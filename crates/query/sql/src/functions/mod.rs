@@ -29,6 +29,7 @@ use datafusion_common::{Result, ScalarValue, plan_err};
 use datafusion_expr::type_coercion::functions::fields_with_udf;
 use tidewater_expr::Engine;
 
+use crate::clock::Clock;
 use crate::coerce::argument;
 use crate::rules::{Parameter, has_nanoseconds};
 use crate::time_zone::{self, instant};
@@ -53,6 +54,8 @@ pub struct ScalarFunction {
     of_arrays: Option<Lowering>,
     /// Whether its second argument is a lambda. Its lowering gets the list of the lambda's results in that place.
     pub(crate) takes_lambda: bool,
+    /// The clock of a time that it gives for these arguments.
+    clock: fn(&[TypedExpr]) -> Clock,
 }
 
 impl ScalarFunction {
@@ -67,7 +70,16 @@ impl ScalarFunction {
             lowering: Some(lowering),
             of_arrays: None,
             takes_lambda: false,
+            clock: |arguments| Clock::of_all(arguments),
         }
+    }
+
+    const fn with_clock(self, clock: fn(&[TypedExpr]) -> Clock) -> Self {
+        Self { clock, ..self }
+    }
+
+    const fn giving_instants(self) -> Self {
+        self.with_clock(|_| Clock::Instant)
     }
 
     const fn or_of_arrays(self, lowering: Lowering) -> Self {
@@ -108,6 +120,10 @@ impl ScalarFunction {
     }
 
     pub(crate) fn lower(&self, args: Vec<TypedExpr>, now: &ScalarValue) -> Result<TypedExpr> {
+        Ok((self.clock)(&args).given_to(self.lower_without_clock(args, now)?))
+    }
+
+    fn lower_without_clock(&self, args: Vec<TypedExpr>, now: &ScalarValue) -> Result<TypedExpr> {
         if let Some(lower) = self.of_arrays.filter(|_| args.iter().any(|it| it.storage.is_nested())) {
             return lower(Call { name: self.names[0], args, now });
         }

@@ -9,7 +9,7 @@ use super::{
     Call, ScalarFunction, arrays, conditions, json, lambdas, maps, numbers, regex, series, strings, structs,
     times,
 };
-use crate::context::{GENERATOR, PADDED};
+use crate::context::{CHOOSE, GENERATOR, PADDED};
 use crate::rules::Parameter::{Any, Date, Double, Integer, Number, Text, Time};
 use crate::typed::TypedExpr;
 
@@ -62,6 +62,7 @@ const CONDITIONS: &[ScalarFunction] = &[
     // Only the builds for tests have its kernel.
     unlisted(&["misbehave"]).taking(&[Text]),
     unlisted(&[crate::bind::OUTER_AGGREGATE]),
+    unlisted(&[CHOOSE]).lowered(conditions::choose),
     unlisted(&["not"]).lowered(conditions::not),
     unlisted(&["tuple"]).lowered(conditions::tuple),
     unlisted(&["tuple_without_nulls"]).lowered(conditions::tuple_without_nulls),
@@ -209,7 +210,7 @@ const FIELDS_OF_TIMES: &[ScalarFunction] = &[
 ];
 
 const ARITHMETIC_ON_TIMES: &[ScalarFunction] = &[
-    spark(&["now", "current_timestamp"]).lowered(times::now),
+    spark(&["now", "current_timestamp"]).giving_instants().lowered(times::now),
     spark(&["current_date", "today"]).lowered(times::current_date),
     duckdb(&["current_time"]).lowered(times::current_time),
     spark(&["date_add", "dateadd"])
@@ -230,7 +231,7 @@ const ARITHMETIC_ON_TIMES: &[ScalarFunction] = &[
         ])
         .with_bare_unit("timestampdiff"),
     spark(&["timestampdiff", "timediff"])
-        .written(&[(3, "whole_units_between($1, CAST($2 AS TIMESTAMP_NTZ), CAST($3 AS TIMESTAMP_NTZ))")])
+        .written(&[(3, "whole_units_between($1, CAST(time_argument($2) AS TIMESTAMP_NTZ), CAST(time_argument($3) AS TIMESTAMP_NTZ))")])
         .with_bare_unit("timestampdiff"),
     spark(&["last_day"]).taking(&[Date]),
     spark(&["next_day"]).taking(&[Date, Text]).lowered(times::next_day),
@@ -249,16 +250,16 @@ const CONVERSIONS_OF_TIMES: &[ScalarFunction] = &[
     duckdb(&["make_time"]),
     spark(&["date_format", "to_char"]).taking(&[Time, Any]).lowered(date_patterns::date_format),
     duckdb(&["strftime"]).taking(&[Time, Any]).lowered(date_patterns::strftime),
-    duckdb(&["strptime"]).lowered(date_patterns::strptime),
+    duckdb(&["strptime"]).with_clock(date_patterns::clock_of_strptime).lowered(date_patterns::strptime),
     spark(&["to_date"]).lowered(date_patterns::to_date),
     duckdb(&["to_time"]).lowered(date_patterns::to_time),
-    spark(&["to_timestamp"]).lowered(date_patterns::to_timestamp),
-    spark(&["to_timestamp_seconds"]).lowered(|call| to_timestamp_in(call, Second)),
-    spark(&["to_timestamp_millis"]).lowered(|call| to_timestamp_in(call, Millisecond)),
-    spark(&["to_timestamp_micros"]).lowered(|call| to_timestamp_in(call, Microsecond)),
-    spark(&["to_timestamp_nanos"]).lowered(|call| to_timestamp_in(call, Nanosecond)),
+    spark(&["to_timestamp"]).giving_instants().lowered(date_patterns::to_timestamp),
+    spark(&["to_timestamp_seconds"]).giving_instants().lowered(|call| to_timestamp_in(call, Second)),
+    spark(&["to_timestamp_millis"]).giving_instants().lowered(|call| to_timestamp_in(call, Millisecond)),
+    spark(&["to_timestamp_micros"]).giving_instants().lowered(|call| to_timestamp_in(call, Microsecond)),
+    spark(&["to_timestamp_nanos"]).giving_instants().lowered(|call| to_timestamp_in(call, Nanosecond)),
     spark(&["to_unixtime"]).lowered(date_patterns::to_unixtime),
-    spark(&["from_unixtime"]).taking(&[Integer, Any]).lowered(times::from_unixtime),
+    spark(&["from_unixtime"]).giving_instants().taking(&[Integer, Any]).lowered(times::from_unixtime),
     spark(&["unix_timestamp", "to_unix_timestamp"]).written(&[
         (1, "CAST(CAST(CAST(local_as_utc($1) AS TIMESTAMP) AS DECIMAL(19, 6)) AS BIGINT)"),
         (2, "CAST(CAST(to_timestamp(local_as_utc($1), $2) AS DECIMAL(19, 6)) AS BIGINT)"),
@@ -276,10 +277,14 @@ const CONVERSIONS_OF_TIMES: &[ScalarFunction] = &[
     spark(&["timestamp_millis"]).written(&[(1, "CAST(CAST($1 AS BIGINT) * 0.001 AS TIMESTAMP)")]),
     spark(&["timestamp_micros"]).written(&[(1, "CAST(CAST($1 AS BIGINT) * 0.000001 AS TIMESTAMP)")]),
     spark(&["from_utc_timestamp"])
+        .giving_instants()
         .taking(&[Any, Text])
         .lowered(|call| times::shifted(call, kernels::FROM_UTC)),
-    spark(&["to_utc_timestamp"]).taking(&[Any, Text]).lowered(|call| times::shifted(call, kernels::TO_UTC)),
-    duckdb(&["timezone"]).lowered(times::at_time_zone),
+    spark(&["to_utc_timestamp"])
+        .giving_instants()
+        .taking(&[Any, Text])
+        .lowered(|call| times::shifted(call, kernels::TO_UTC)),
+    duckdb(&["timezone"]).giving_instants().lowered(times::at_time_zone),
     duckdb(&["to_local_time"]).lowered(times::giving_local_time),
     unlisted(&["local_as_utc"]).lowered(times::local_as_utc),
 ];
@@ -346,7 +351,7 @@ const MAPS_AND_STRUCTS: &[ScalarFunction] = &[
 
 const JSON: &[ScalarFunction] = &[
     spark(&["get_json_object"]).lowered(json::extract),
-    spark(&["from_json"]).lowered(json::from_json),
+    spark(&["from_json"]).giving_instants().lowered(json::from_json),
     spark(&["to_json"]).lowered(json::to_json),
     spark(&["json_array_length"]).lowered(json::of_text),
     spark(&["json_object_keys"]).lowered(json::of_text),

@@ -10,6 +10,7 @@ use tidewater_expr::Operation;
 use tidewater_expr::kernels::{self, Kernel};
 
 use super::Call;
+use crate::clock::Clock;
 use crate::coerce::{self, OnFailure, argument};
 use crate::operators::binary;
 use crate::rules::{Parameter, TIMESTAMP};
@@ -81,8 +82,20 @@ pub(super) fn giving_local_time(call: Call) -> Result<TypedExpr> {
 /// The library takes only a constant zone.
 pub(super) fn at_time_zone(call: Call) -> Result<TypedExpr> {
     let [zone, time] = &call.args[..] else { return call.mismatch() };
+    let time = match (&time.storage, Clock::of(time)) {
+        (_, Some(Clock::Unknown)) => {
+            return plan_err!(
+                "this time could be local or an instant: CAST it to TIMESTAMP_NTZ or TIMESTAMPTZ"
+            );
+        }
+        (DataType::Timestamp(unit, _), Some(Clock::Local)) => {
+            time.clone().cast(&DataType::Timestamp(*unit, None))?
+        }
+        (DataType::Timestamp(unit, _), _) => time.clone().cast(&instant(*unit))?,
+        _ => time.clone(),
+    };
     if zone.value().is_some() {
-        return giving_local_time(call);
+        return giving_local_time(call.with(vec![zone.clone(), time]));
     }
     let zone = argument(zone.clone(), Parameter::Text)?;
     let in_utc = time_zone::utc(TimeUnit::Microsecond);
@@ -93,7 +106,7 @@ pub(super) fn at_time_zone(call: Call) -> Result<TypedExpr> {
         }
         _ => return call.mismatch(),
     };
-    TypedExpr::call(kernel.name(), vec![time.clone().cast(&in_utc)?, zone])?.cast(&result)
+    TypedExpr::call(kernel.name(), vec![time.cast(&in_utc)?, zone])?.cast(&result)
 }
 
 /// For a kernel that converts its first argument to a timestamp of this unit. A number or an instant comes back in UTC.

@@ -221,10 +221,13 @@ fn plain_call(
         function = AggregateFunctionRef::COUNT_ROWS;
         arguments.clear();
     }
+    let clock = written[0].typed.clock.filter(|_| picks_a_value);
     let has_seconds = (picks_a_value || name == "sum") && written[0].typed.has_seconds;
     let name = format!("{name}({}{operands})", if is_distinct { "DISTINCT " } else { "" });
-    let result =
-        Value { typed: TypedExpr { has_seconds, ..TypedExpr::null(&result)?.with_nominal(nominal) }, name };
+    let result = Value {
+        typed: TypedExpr { has_seconds, clock, ..TypedExpr::null(&result)?.with_nominal(nominal) },
+        name,
+    };
     Ok(TypedCall { function: Function::Plain(function), is_distinct, arguments, result })
 }
 

@@ -12,6 +12,7 @@ mod joins;
 mod modes;
 mod ordered;
 mod sets;
+mod stored;
 mod subqueries;
 mod ties;
 mod windows;
@@ -26,10 +27,13 @@ use tidewater_expr::relation::SortColumn;
 
 use self::expressions::readable;
 use crate::algebra::{ColumnId, Definition, Limit, Plan, Rel, Renaming, scalars};
+use crate::change::STORED_SOURCE;
+use crate::clock::Clock;
 use crate::coerce;
 use crate::context::Context;
+use crate::declared::DeclaredTimestamp;
 use crate::lower::{to_supported_type, whole_number};
-use crate::names::display_name;
+use crate::names::{display_name, without_id};
 use crate::rules::is_unreadable;
 use crate::time_zone;
 use crate::typed::TypedExpr;
@@ -51,6 +55,17 @@ pub struct Translator<'a> {
     repeated: HashMap<String, Option<Rows>>,
     /// The number of nodes in the expressions of the current operator.
     lowered_nodes: usize,
+}
+
+/// What a statement's rows are for, which decides their types.
+#[derive(Clone, Copy)]
+pub enum Purpose<'a> {
+    /// The columns have these names, and the types that users see.
+    Result(&'a [String]),
+    /// The columns have these names, and later steps of a MERGE read them.
+    StoredSource(&'a [String]),
+    /// Planning needs its one value.
+    Prerequisite,
 }
 
 /// What a statement returns.
@@ -113,7 +128,7 @@ impl Value {
             nominal => stored.with_nominal(nominal.clone()).untagged()?,
         };
         Ok(Self {
-            typed: TypedExpr { has_seconds: self.typed.has_seconds, ..typed },
+            typed: TypedExpr { has_seconds: self.typed.has_seconds, clock: self.typed.clock, ..typed },
             name: self.name.clone(),
         })
     }
@@ -144,17 +159,21 @@ impl<'a> Translator<'a> {
         }
     }
 
-    /// With `names`, the columns get those, and the types that users see. Only a prerequisite has none.
-    pub fn statement(&mut self, plan: &LogicalPlan, names: Option<&[String]>) -> Result<Output> {
-        self.is_prerequisite = names.is_none();
+    pub fn statement(&mut self, plan: &LogicalPlan, purpose: Purpose) -> Result<Output> {
+        self.is_prerequisite = matches!(purpose, Purpose::Prerequisite);
         self.repeated = repeated_aliases(plan)?.map(|alias| (alias, None)).collect();
         let Rows { rel, values, order } = self.rows(plan)?;
         let mut definitions = Vec::new();
         for (position, value) in values.iter().enumerate() {
-            let name = names.map_or(&value.name, |names| &names[position]);
-            let typed = match names {
-                Some(_) => to_supported_type(coerce::as_duration(readable(value)?)?, name)?,
-                None => aggregates::packed_if_interval(expressions::storable(value)?.typed)?,
+            let (name, typed) = match purpose {
+                Purpose::Result(names) => {
+                    let name = &names[position];
+                    (name, to_supported_type(coerce::as_duration(readable(value)?)?, name)?)
+                }
+                Purpose::StoredSource(names) => (&names[position], stored::as_stored(value)?),
+                Purpose::Prerequisite => {
+                    (&value.name, aggregates::packed_if_interval(expressions::storable(value)?.typed)?)
+                }
             };
             definitions
                 .push(Definition { column: self.plan.add_column(name, typed.storage), scalar: typed.scalar });
@@ -208,9 +227,13 @@ impl<'a> Translator<'a> {
         for field in self.context.tables()[table].schema.fields() {
             let column = self.plan.add_column(field.name(), field.data_type().clone());
             let mut typed = TypedExpr::column(column, field.data_type());
-            if let Some(in_session) = time_zone::in_session(field.data_type()) {
+            if let Some(in_utc) = DeclaredTimestamp::instant_of(field).filter(|_| !time_zone::is_utc()) {
+                typed = typed.cast(&in_utc)?;
+            }
+            if let Some(in_session) = time_zone::in_session(&typed.storage) {
                 typed = typed.cast(&in_session)?;
             }
+            typed.clock = Clock::of_type(field.data_type());
             columns.push(column);
             values.push(Value { typed, name: field.name().clone() });
         }
@@ -235,6 +258,9 @@ impl<'a> Translator<'a> {
     /// DataFusion writes a CTE out at each use, under the CTE's id.
     fn alias(&mut self, alias: &SubqueryAlias) -> Result<Rows> {
         let id = alias.alias.table();
+        if without_id(id) == STORED_SOURCE && self.context.table(STORED_SOURCE).is_ok() {
+            return self.stored_source(&alias.input);
+        }
         let Some(known) = self.repeated.remove(id) else { return self.rows(&alias.input) };
         let mut rows = known.map_or_else(|| self.rows(&alias.input), Ok)?;
         // The columns of an enclosing query may have other ids at the next use.
@@ -338,7 +364,8 @@ fn clause_over(input: &LogicalPlan) -> &'static str {
     }
 }
 
-/// The aliases that occur more than once, other than within a second occurrence of another.
+/// The binder's aliases that occur more than once, other than within a second occurrence of another. Those that DataFusion adds
+/// have no ids, and are not unique.
 fn repeated_aliases(plan: &LogicalPlan) -> Result<impl Iterator<Item = String>> {
     let mut counts = HashMap::<String, usize>::new();
     plan.apply_with_subqueries(|node| {
@@ -347,5 +374,8 @@ fn repeated_aliases(plan: &LogicalPlan) -> Result<impl Iterator<Item = String>> 
         *count += 1;
         Ok(if *count > 1 { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
     })?;
-    Ok(counts.into_iter().filter(|&(_, count)| count > 1).map(|(alias, _)| alias))
+    Ok(counts
+        .into_iter()
+        .filter(|(alias, count)| *count > 1 && without_id(alias) != alias)
+        .map(|(alias, _)| alias))
 }

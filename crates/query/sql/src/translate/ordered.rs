@@ -120,13 +120,14 @@ impl Translator<'_> {
         };
         value = value.map(|typed| match call.name {
             "string_agg" => coerce::cast(typed, &DataType::Utf8, OnFailure::Error),
-            _ if call.is_distinct => typed.comparable(),
-            _ => Ok(typed),
+            "first" | "last" => Ok(typed),
+            _ if call.is_distinct => arrays::as_part(typed)?.comparable(),
+            _ => arrays::as_part(typed),
         })?;
         let mut typed =
             TypedExpr::null(&function.result_type(&[value.typed.storage.clone(), DataType::Binary]))?;
         if typed.storage == value.typed.storage {
-            typed = typed.with_nominal(value.typed.nominal.clone());
+            typed = TypedExpr { clock: value.typed.clock, ..typed.with_nominal(value.typed.nominal.clone()) };
         }
         let arguments = vec![value, Value { typed: key, name: format!("the order of {name}") }];
         let typed = TypedCall {

@@ -139,6 +139,7 @@ fn unify_column(inputs: &mut [Rows], position: usize) -> Result<()> {
 /// Converts the values that go to one column to a common type, in which they can be stored.
 pub(super) fn unify(values: Vec<&mut Value>) -> Result<()> {
     let mut column = values.iter().map(|value| readable(value)).collect::<Result<Vec<_>>>()?;
+    let clock = crate::clock::Clock::of_all(&column);
     let first = &column[0];
     let are_alike = column.iter().all(|it| it.storage == first.storage && it.nominal == first.nominal);
     if !are_alike || coerce::is_length_of_time(&first.storage) {
@@ -154,6 +155,7 @@ pub(super) fn unify(values: Vec<&mut Value>) -> Result<()> {
         if !has_months {
             *value = storable(value)?;
         }
+        value.typed = clock.given_to(value.typed.clone());
     }
     Ok(())
 }

@@ -1,0 +1,48 @@
+//! Stores the source of a MERGE, and reads it back.
+//!
+//! A file has neither nominal types nor `CHAR`s, and its names must differ. So the later steps still bind and translate the
+//! source's own query, and take only its rows from the file.
+
+use datafusion_common::{Result, internal_err};
+use datafusion_expr::LogicalPlan;
+use tidewater_expr::kernels;
+
+use super::aggregates::packed_if_interval;
+use super::expressions::{storable, tagged};
+use super::{Rows, Translator, Value};
+use crate::algebra::ColumnId;
+use crate::change::STORED_SOURCE;
+use crate::typed::TypedExpr;
+
+pub(super) fn as_stored(value: &Value) -> Result<TypedExpr> {
+    packed_if_interval(tagged(&storable(value)?)?.typed)
+}
+
+impl Translator<'_> {
+    pub(super) fn stored_source(&mut self, query: &LogicalPlan) -> Result<Rows> {
+        let values = self.rows(query)?.values;
+        let rel = self.scan(STORED_SOURCE)?.rel;
+        let columns = rel.own_columns();
+        if columns.len() != values.len() {
+            return internal_err!(
+                "the stored source has {} columns, and its query {}",
+                columns.len(),
+                values.len()
+            );
+        }
+        let values = values.iter().zip(columns).map(|(value, column)| self.read_back(value, column));
+        Ok(Rows::unordered(rel, values.collect::<Result<_>>()?))
+    }
+
+    fn read_back(&self, value: &Value, column: ColumnId) -> Result<Value> {
+        if value.typed.value().is_some() && value.typed.kind.is_none() {
+            return Ok(value.clone());
+        }
+        let value = tagged(&storable(value)?)?;
+        let stored = TypedExpr::column(column, self.plan.data_type(column));
+        value.read_as(match &value.typed.storage {
+            arrow::datatypes::DataType::Interval(_) => stored.through(kernels::UNPACK_INTERVAL)?,
+            own => stored.cast(own)?,
+        })
+    }
+}
