@@ -12,21 +12,14 @@ import pyarrow as pa
 from fixtures import services
 from fixtures.changing import SLOW, Catalog, beside, database, expect_serial, lossy_s3, said
 from fixtures.services import answer, part, rest_catalog, rows, slow_input, tmpfs
-from harness import expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, sh, tidewater, wait
 
 
-@open_bug
+@case
 def a_redirected_commit_is_not_taken_for_a_success(folder):
     """An INSERT that exits with 0 is in its Iceberg table, also if the catalog's address redirects to another.
 
     Bug: 691
-    Class: LOSS
-    Promise: 7.1, 9.1, 5.4
-    Takes: plain use of an address that answers 301 or 302, as `http://` before an ingress with TLS or an old host name does.
-        Reading works there, and every INSERT, UPDATE, DELETE and MERGE says "Committed" and changes nothing.
-    Cause: confirmed. The client of `sign_in` (crates/data/lake/src/iceberg/rest.rs) follows the redirect, which turns the POST into a
-        GET of the table. `commit` takes any 2xx for `Attempt::Committed`, without looking at the reply.
-    Fix: count a commit as made only if the reply, or else the reloaded table, has its snapshot. Follow no redirect that changes the method.
     """
     with database(folder) as db, Catalog(folder) as catalog:
         class Moved(http.server.BaseHTTPRequestHandler):
@@ -50,17 +43,11 @@ def a_redirected_commit_is_not_taken_for_a_success(folder):
         expect(done.returncode != 0 or found == ["1", "2"], f"after {said(done)}, expected the rows 1 and 2, got {found}")
 
 
-@open_bug
+@case
 def a_commit_names_its_files_where_they_were_written(folder):
     """An UPDATE leaves its Iceberg table readable, although `write.data.path` is set while it runs.
 
     Bug: 692
-    Class: LOSS
-    Promise: 2.11, 7.9
-    Takes: another writer that sets the property, or the table's location, at any time during the statement.
-    Cause: confirmed. `FileSwap::added` has relative paths, and `send_swap` (crates/data/lake/src/iceberg/write.rs) puts the data
-        folder of the reopened table before them. The commit removes the real files and adds ones that do not exist.
-    Fix: record the absolute path of each added file.
     """
     with database(folder) as db, Catalog(folder) as catalog:
         def update_beside(name, key):
@@ -81,17 +68,11 @@ def a_commit_names_its_files_where_they_were_written(folder):
         expect(read.stdout.split()[1:] == wanted, f"the UPDATE gave {said(done)}; expected {wanted}, and reading gives {said(read)}")
 
 
-@open_bug
+@case
 def an_insert_does_not_damage_the_table_that_has_taken_its_name(folder):
     """An INSERT fails or starts again if its Iceberg table is swapped for another by two renames.
 
     Bug: 693
-    Class: LOSS
-    Promise: 2.11, 7.9
-    Takes: another writer that publishes a rebuilt table by renaming it, at any time during the INSERT.
-    Cause: confirmed. `rebase` (crates/data/lake/src/change.rs) compares the table's UUID only if the statement reads the table.
-        The INSERT commits to the new table, with paths under that one's folder, and no engine can read it any more.
-    Fix: treat any other UUID as `Redefined`.
     """
     with database(folder) as db, Catalog(folder) as catalog:
         db = db.having(t=catalog.table("t"), rebuilt=catalog.table("rebuilt"))
@@ -108,19 +89,11 @@ def an_insert_does_not_damage_the_table_that_has_taken_its_name(folder):
         expect(read.stdout.split()[1:] == wanted, f"the INSERT gave {said(done)}; expected {wanted}, and reading gives {said(read)}")
 
 
-@open_bug
+@case
 def a_change_whose_pattern_comes_from_a_subquery_notices_a_rival(folder):
     """A lake change that planning needs a subquery's value for still restarts if the rows that it read have changed.
 
     Bug: 694
-    Class: LOSS
-    Promise: 2.11, 7.8
-    Takes: plain use, by two clients at once. A LIMIT or a regular expression comes from a table of settings. Such an UPDATE also
-        undoes Spark's confirmed DELETE.
-    Cause: confirmed. `PendingChange::start` (crates/programs/client/src/planner/change.rs) records the reads of the plan in which
-        NULL stands in for the subqueries. That filter prunes every file, so `is_valid_on` finds no conflict. Two such
-        UPDATEs do not restart either: the later one fails with "no longer has a file that this statement has rewritten".
-    Fix: record the reads of the plans that are run.
     """
     fill = "CREATE TABLE t PARTITIONED BY (depot) AS SELECT 'HUB-1' AS depot, 10 AS n"
     number = "INSERT INTO t SELECT 'HUB-1', max(n) + 1 FROM t WHERE regexp_like(depot, {})"
@@ -132,17 +105,11 @@ def a_change_whose_pattern_comes_from_a_subquery_notices_a_rival(folder):
         expect(*expect_serial(catalog, db.having(t=catalog.table("b")), fill, number.format("(SELECT pattern FROM settings)"), serial))
 
 
-@open_bug
+@case
 def a_change_that_reads_the_main_branch_of_its_table_notices_a_rival(folder):
     """Two names of one Iceberg table with the same catalog address count as one table, also if one says `snapshot=main`.
 
     Bug: 695
-    Class: WRONG
-    Promise: 7.9, 2.11
-    Takes: two clients at once, and a second name whose options differ in any way but `format`.
-    Cause: confirmed. `is_same_lake_table` (crates/programs/client/src/fingerprint.rs) compares options as text, so the commit does
-        not check what was read under the second name. Two INSERT OVERWRITEs then take the same next number.
-    Fix: compare the tables' UUIDs.
     """
     with database(folder) as db, Catalog(folder) as catalog:
         def highest(name, suffix):
@@ -158,17 +125,11 @@ def a_change_that_reads_the_main_branch_of_its_table_notices_a_rival(folder):
         expect(found == wanted, f"after the confirmed increments, expected {wanted}, got {found}")
 
 
-@open_bug
+@case
 def a_merge_that_reads_its_iceberg_table_by_another_address_loses_no_update(folder):
     """Two confirmed increments both count, although each reads its table through an address with a trailing slash.
 
     Bug: 695
-    Class: LOSS
-    Promise: 2.11
-    Takes: two clients at once, and a second name for the target: the catalog's URL with `/` at its end, or `localhost` for 127.0.0.1.
-    Cause: confirmed. `is_same_lake_table` (crates/programs/client/src/fingerprint.rs) compares options as text, so the commit does not
-        check what was read under the second name.
-    Fix: identify a lake table by the UUID in its metadata (Delta: its id and the log's inode or URL), after it has been opened.
     """
     with local_cluster(folder) as cluster, rest_catalog(folder) as catalog:
         def increment_twice(name, address, moment):
@@ -192,16 +153,11 @@ def a_merge_that_reads_its_iceberg_table_by_another_address_loses_no_update(fold
         expect(not lost, "; ".join(lost))
 
 
-@open_bug
+@case
 def an_insert_that_reads_its_delta_table_through_a_bind_mount_adds_a_key_once(folder):
     """Two inserts of a missing key add it once, although they look for it through a second mount of the table.
 
     Bug: 695
-    Class: WRONG
-    Promise: 2.11. The manual excepts only Iceberg's addresses.
-    Takes: two clients at once, and one folder that is mounted at two paths, as a container's volumes often are.
-    Cause: confirmed. `is_same_lake_table` (crates/programs/client/src/fingerprint.rs) resolves only symbolic links.
-    Fix: as for Iceberg: compare the tables' ids, and the device and inode of `_delta_log`.
     """
     from deltalake import write_deltalake
 
@@ -229,17 +185,11 @@ def an_insert_that_reads_its_delta_table_through_a_bind_mount_adds_a_key_once(fo
         expect(found == wanted, f"after the exit codes {codes}, expected the keys {wanted}, got {found}")
 
 
-@open_bug
+@case
 def an_iceberg_insert_whose_reply_is_lost_applies_once(folder):
     """One run of an INSERT adds its row once, although its commit gets a 504 and its snapshot expires before it looks again.
 
     Bug: 696
-    Class: LOSS
-    Promise: 2.11, 7.1, B2
-    Takes: a lost reply, no request id, and meanwhile another commit and an `expire_snapshots` that keeps only the last snapshot.
-    Cause: confirmed. `commit` (crates/data/lake/src/change.rs) sends the swap again after `Attempt::Unanswered`, since the id was only
-        in the snapshot. The table then lists the file twice, and Tidewater refuses to read it.
-    Fix: send again only if the history since the first try is complete. Otherwise the outcome is unknown.
     """
     with database(folder) as db, Catalog(folder) as catalog:
         def rows_after(name, expires):
@@ -265,17 +215,11 @@ def an_iceberg_insert_whose_reply_is_lost_applies_once(folder):
         expect(read.stdout.split()[1:] == ["1", "2", "3"], f"the INSERT gave {said(done)}; expected 1, 2, 3, and reading gives {said(read)}")
 
 
-@open_bug
+@case
 def an_update_whose_reply_is_lost_applies_once(folder):
     """One run of an UPDATE applies once, although S3's reply to its commit is lost and the Delta table soon forgets ids.
 
     Bug: 699
-    Class: WRONG
-    Promise: 2.11, 7.1, B2
-    Takes: a lost reply, and a `delta.setTransactionRetentionDuration` that is shorter than the wait for it, or than a pause.
-    Cause: confirmed. The repeated put finds its own commit and counts as a lost race. `rebase` (crates/data/lake/src/change.rs)
-        no longer sees the id, and `commit` (crates/programs/client/src/output/lake.rs) returns a conflict, on which the statement restarts.
-    Fix: after a sent commit, read the version that it was sent for. Restart only if that is another writer's.
     """
     import deltalake
     import pyarrow
@@ -293,17 +237,11 @@ def an_update_whose_reply_is_lost_applies_once(folder):
         expect(found == ["11"] or done.returncode == 2 and found == ["10"], f"after {said(done)}, expected 10 + 1, got {found}")
 
 
-@open_bug
+@case
 def two_loads_of_the_missing_partitions_add_them_once(folder):
     """Two INSERTs that each add the days that `partitions(t)` lacks leave a lake table as if one ran after the other.
 
     Bug: 702
-    Class: WRONG
-    Promise: 2.11, 7.8, 14.3
-    Takes: plain use, by two clients at once.
-    Cause: confirmed. `partitions(t)` becomes a list of values, so `PendingChange::start`
-        (crates/programs/client/src/planner/change.rs) finds no read, and the INSERT commits as a blind append.
-    Fix: decide from the syntax whether a statement reads its table, as for a cluster table, and count this as a read of all files.
     """
     fill = "CREATE TABLE t PARTITIONED BY (day) AS SELECT 1 AS day, 10 AS n"
     load = "INSERT INTO t SELECT * FROM (VALUES (1, 10), (2, 20)) v(day, n) WHERE day NOT IN (SELECT day FROM {})"
@@ -339,16 +277,11 @@ def a_delete_notices_an_export_that_copied_its_rows(folder):
         expect(left == [], f"expected no row of customer 7, got {left}")
 
 
-@open_bug
+@case
 def a_disk_that_fills_before_a_delta_commit_is_not_an_unknown_outcome(folder):
     """A change whose commit file could not even be written says that it failed, and does not exit with 4.
 
     Bug: 725
-    Class: MISREPORT (mild: the code is true, but a client without a request id cannot settle it)
-    Promise: 9.1, 4.6 ("a clear failure")
-    Takes: an ordinary fault: the table's disk has room for the data file and none for the commit.
-    Cause: suspected. `LakeWriter::commit` (crates/data/lake/src/) counts a commit as sent before it writes the temporary file that it then links.
-    Fix: count a local commit as sent only from the link on.
     """
     with tmpfs(folder / "disk", "1m") as disk, local_cluster(folder, workers=1) as cluster:
         flags = ("--table", f"t={disk}/t#format=delta", *cluster)

@@ -32,6 +32,15 @@ pub struct InputTable {
     pub declaration_digest: u32,
     /// A scan returns these columns as they are stored, so whoever reads them must pad them.
     pub char_columns: Vec<CharColumn>,
+    pub lake: Option<LakeVersion>,
+}
+
+/// Which Delta or Iceberg table was opened, and in which state. A copy of a table has the same UUID.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct LakeVersion {
+    pub uuid: String,
+    /// Delta's version, or the id of Iceberg's snapshot if the table has one.
+    pub snapshot: Option<i64>,
 }
 
 /// The minimum and maximum values that a table's metadata records for each file.
@@ -100,6 +109,7 @@ impl InputTable {
             statistics: None,
             declaration_digest: 0,
             char_columns: Vec::new(),
+            lake: None,
         }
     }
 

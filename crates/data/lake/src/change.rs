@@ -3,25 +3,18 @@
 //! A commit is conditional on the version that it was built on. If another writer is faster, it is built again on the new
 //! version, as long as that one has only appended rows which it did not compute from the table. The result is then the same as
 //! if those appends had come afterwards. Delta calls this level of isolation *WriteSerializable*.
-//!
-//! Each commit records an id in the table, and is skipped if the table has that id. So it can be repeated when its outcome is unknown.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use tidewater_datasource::{AllowedPaths, TableSpec};
+use tidewater_datasource::{AllowedPaths, LakeVersion, TableSpec};
 use tidewater_types::{Failure, FailureKind, TableOperation};
 
-use crate::delta::{CommitError, DataFile, DeltaWriter};
+use crate::commit::{CommitOutcome, CommitRecord, Rejection, Reply, TableHistory, commit};
+use crate::delta::{DataFile, DeltaWriter};
 use crate::iceberg::IcebergWriter;
 use crate::written_statistics::WrittenStatistics;
 use crate::{TableFormat, detect_format};
-
-/// A lost race means that another writer has made progress, so many are tolerated.
-const MAX_LOST_RACES: u32 = 100;
-const MAX_STORAGE_FAILURES: u32 = 3;
-const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// A table that may not exist yet, as it was when it was opened.
 #[derive(Clone)]
@@ -60,29 +53,27 @@ pub struct FileSwap {
     pub reads_table: bool,
     /// As [`tidewater_types::InputFile::name`] has them.
     pub removed: BTreeSet<String>,
-    /// Their paths are relative to the [data folder](LakeWriter::data_folder).
+    /// Their paths are relative to the [data folder](LakeWriter::data_folder) of the table as it was opened.
     pub added: Vec<DataFile>,
     pub statistics: WrittenStatistics,
 }
 
-pub enum SwapOutcome {
-    /// The table has the id, and may refer to the added files.
-    Committed,
-    /// Another attempt has recorded the id, with this digest. Like the outcomes below, this has changed nothing.
-    Recorded(i64),
-    /// Rows have changed. The swap may be committed through this writer, if it would have read the same there.
-    Overtaken(LakeWriter),
-    /// The table has been created, dropped or altered.
-    Redefined,
+impl FileSwap {
+    pub(crate) fn record(&self) -> CommitRecord<'_> {
+        CommitRecord { id: &self.id, digest: self.digest }
+    }
 }
 
-/// How far an attempt at a commit got.
-pub(crate) enum Attempt {
-    Committed,
-    /// The table has a later version. That may be this very commit, if it was sent twice.
-    LostRace,
-    /// It was sent, and may yet take effect.
-    Unanswered(Failure),
+/// What a format provides for a swap.
+pub(crate) trait SwapTarget: TableHistory {
+    /// See [`LakeWriter::prepare`].
+    fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure>;
+
+    /// Whether every commit since `read` is an append that the table's level of isolation lets this operation overlook.
+    fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> bool;
+
+    /// The swap's files were written for the table as it was `opened`.
+    fn send_swap(&self, swap: &FileSwap, opened: &Self) -> Result<Reply, Failure>;
 }
 
 impl LakeWriter {
@@ -121,8 +112,8 @@ impl LakeWriter {
     /// Returns the digest that was recorded with this id, if the table has it.
     pub fn recorded(&self, id: &str) -> Result<Option<i64>, Failure> {
         match self {
-            Self::Delta(table) => table.transaction_version(id),
-            Self::Iceberg(table) => Ok(table.recorded(id)),
+            Self::Delta(table) => table.recorded(id),
+            Self::Iceberg(table) => table.recorded(id),
         }
     }
 
@@ -136,79 +127,38 @@ impl LakeWriter {
 
     /// The local path or the `s3://` location under which a prepared change puts its files.
     pub fn data_folder(&self) -> Result<String, Failure> {
-        crate::storage::normalize(&match self {
-            Self::Delta(table) => table.path().into(),
-            Self::Iceberg(table) => table.data_location(),
-        })
-    }
-
-    /// The table must have been opened before the statement read it. `was_sent` is set once a commit has named the added files.
-    pub fn commit(&self, swap: &FileSwap, was_sent: &mut bool) -> Result<SwapOutcome, CommitError> {
-        let mut lost_races = 0;
-        let mut storage_failures = 0;
-        let mut unanswered = None;
-        loop {
-            let attempt = match self.rebase(swap) {
-                Ok(Ok(Self::Delta(latest))) => latest.send_swap(swap),
-                Ok(Ok(Self::Iceberg(latest))) => latest.send_swap(swap),
-                Ok(Err(SwapOutcome::Recorded(digest))) if *was_sent && digest == swap.digest => {
-                    Ok(Attempt::Committed)
-                }
-                Ok(Err(outcome)) => {
-                    return unanswered.map_or(Ok(outcome), |it| Err(CommitError::Unknown(it)));
-                }
-                Err(failure) => Err(failure),
-            };
-            *was_sent |= attempt.is_ok();
-            let failure = match attempt {
-                Ok(Attempt::Committed) => return Ok(SwapOutcome::Committed),
-                Ok(Attempt::LostRace) if lost_races < MAX_LOST_RACES => {
-                    lost_races += 1;
-                    continue;
-                }
-                Ok(Attempt::LostRace) => {
-                    Failure::new(FailureKind::Faults, "other writers keep changing the table")
-                }
-                Ok(Attempt::Unanswered(failure)) => {
-                    unanswered.insert(Failure::new(FailureKind::Faults, failure.message)).clone()
-                }
-                Err(failure) => failure,
-            };
-            storage_failures += 1;
-            if failure.kind != FailureKind::Faults || storage_failures == MAX_STORAGE_FAILURES {
-                return Err(if *was_sent {
-                    CommitError::Unknown(failure)
-                } else {
-                    CommitError::Failed(failure)
-                });
-            }
-            std::thread::sleep(RETRY_DELAY);
+        match self {
+            Self::Delta(table) => table.folder(),
+            Self::Iceberg(table) => crate::storage::normalize(&table.data_location()),
         }
     }
 
-    /// Returns the table's latest version if the swap can be built on it, or else why not.
-    fn rebase(&self, swap: &FileSwap) -> Result<Result<Self, SwapOutcome>, Failure> {
-        let mut latest = match self {
-            Self::Delta(table) => Self::Delta(table.reopened()?.into()),
-            Self::Iceberg(table) => Self::Iceberg(table.reopened()?.into()),
-        };
-        if let Some(digest) = latest.recorded(&swap.id)? {
-            return Ok(Err(SwapOutcome::Recorded(digest)));
+    /// If the swap reads the table, `read` is the latest version for which it is known to be right.
+    pub fn commit(&self, swap: &FileSwap, read: Option<&LakeVersion>) -> CommitOutcome {
+        match self {
+            Self::Delta(table) => commit_swap(&**table, swap, read),
+            Self::Iceberg(table) => commit_swap(&**table, swap, read),
         }
-        let has_same_layout = latest.exists() == self.exists()
-            && match latest.prepare(&swap.intent) {
-                Err(failure) if failure.kind == FailureKind::Faults => return Err(failure),
-                layout => layout.is_ok_and(|layout| layout == swap.layout),
-            };
-        let has_only_appends = || match (&latest, self) {
-            (Self::Delta(latest), Self::Delta(opened)) => latest.has_only_appends_since(opened),
-            (Self::Iceberg(latest), Self::Iceberg(opened)) => latest.has_only_appends_since(opened),
-            _ => unreachable!("a table is reopened in its own format"),
-        };
-        Ok(match has_same_layout {
-            false => Err(SwapOutcome::Redefined),
-            true if swap.reads_table && !has_only_appends() => Err(SwapOutcome::Overtaken(latest)),
-            true => Ok(latest),
-        })
     }
+}
+
+fn commit_swap<T: SwapTarget>(opened: &T, swap: &FileSwap, read: Option<&LakeVersion>) -> CommitOutcome {
+    assert_eq!(swap.reads_table, read.is_some());
+    commit(opened, swap.record(), |mut latest| {
+        let uuid = latest.uuid();
+        if uuid != opened.uuid() || read.is_some_and(|read| Some(&read.uuid) != uuid.as_ref()) {
+            return Err(Rejection::Redefined);
+        }
+        match latest.prepare(&swap.intent) {
+            Ok(layout) if layout == swap.layout => {}
+            Err(failure) if failure.kind == FailureKind::Faults => return Err(failure.into()),
+            _ => return Err(Rejection::Redefined),
+        }
+        if let Some(read) = read
+            && !latest.has_only_appends_since(read.snapshot, swap.intent.operation)
+        {
+            return Err(Rejection::Overtaken);
+        }
+        Ok(latest.send_swap(swap, opened)?)
+    })
 }

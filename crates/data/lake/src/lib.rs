@@ -6,6 +6,7 @@
 //! on the bounds that the metadata records. [`LakeWriter`] commits a change to a table's files. Every call blocks.
 
 mod change;
+mod commit;
 pub mod delta;
 mod iceberg;
 mod storage;
@@ -16,7 +17,8 @@ use std::sync::Arc;
 use tidewater_datasource::{AllowedPaths, FileOpener, InputTable, TableSpec, open_files};
 use tidewater_types::Failure;
 
-pub use self::change::{ChangeIntent, FileSwap, LakeLayout, LakeWriter, SwapOutcome};
+pub use self::change::{ChangeIntent, FileSwap, LakeLayout, LakeWriter};
+pub use self::commit::{CommitOutcome, Rejection};
 pub use self::written_statistics::WrittenStatistics;
 
 /// Opens a table of any kind by its path and options. Whatever is not a lake table is left to [`open_files`].

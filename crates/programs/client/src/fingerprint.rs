@@ -193,22 +193,6 @@ pub(crate) fn resolved(path: &str) -> PathBuf {
     path.ancestors().find_map(resolve).unwrap_or(path.clone())
 }
 
-/// Returns whether two paths, with their options, are spellings of one lake table. This blocks if they differ.
-pub(crate) fn is_same_lake_table(one: &str, other: &str) -> bool {
-    let identity = |path: &str| {
-        let mut spec = TableSpec::parse(path).ok()?;
-        let has_catalog = spec.get("catalog").is_some();
-        if has_catalog || spec.get("format") == Some("delta") {
-            spec.take("format");
-        }
-        if !has_catalog {
-            spec.path = resolved(&spec.path).to_str()?.into();
-        }
-        Some(spec)
-    };
-    one == other || identity(one).is_some_and(|one| Some(one) == identity(other))
-}
-
 /// If the table at a path reads an output, or will once that is written, fingerprints its other files. This blocks.
 pub(crate) fn fingerprint_outside(
     table: &str,

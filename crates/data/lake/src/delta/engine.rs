@@ -66,6 +66,10 @@ impl DeltaEngine {
         Ok(Self { name: name.into(), url, engine, allowed: allowed.clone(), s3 })
     }
 
+    pub fn is_in_s3(&self) -> bool {
+        self.s3.is_some()
+    }
+
     /// Returns the latest version, or `None` if the table has none.
     pub fn latest_snapshot(&self) -> Result<Option<SnapshotRef>, Failure> {
         if self.url.to_file_path().is_ok_and(|path| {

@@ -6,6 +6,7 @@ mod committer;
 mod engine;
 mod escaped_listing;
 mod features;
+mod history;
 mod layout;
 mod read;
 mod restricted_store;
@@ -15,7 +16,7 @@ mod write;
 
 pub(crate) use self::layout::delta_type;
 pub(crate) use self::read::open_table;
-pub use self::write::{CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaWriter};
+pub use self::write::{DataFile, DeltaCommit, DeltaWriter};
 
 const COLUMN_MAPPING_SETTING: &str = "delta.columnMapping.mode";
 

@@ -18,8 +18,8 @@ use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use serde_json::Value;
 use tidewater_datasource::{
-    AllowedPaths, DECLARED_TYPE, DeferredChecks, InputTable, RowDeletes, TableSpec, ambiguous_name,
-    collated_columns, encode_partition_values, parallel_map_with,
+    AllowedPaths, DECLARED_TYPE, DeferredChecks, InputTable, LakeVersion, RowDeletes, TableSpec,
+    ambiguous_name, collated_columns, encode_partition_values, parallel_map_with,
 };
 use tidewater_nested::{list_of, map_of, struct_of, unsupported};
 use tidewater_types::{ColumnMapping, Failure, InputFile, InputFormat};
@@ -113,6 +113,7 @@ pub(crate) fn open_table(
     input.options.has_declared_types = true;
     input.options.ignores_case = true;
     input.options.snapshot = Some(format!("version {} of a Delta table", snapshot.version()));
+    input.lake = Some(LakeVersion { uuid: uuid_of(&snapshot), snapshot: Some(snapshot.version() as i64) });
     if mode != ColumnMappingMode::None {
         let root = schema::DataType::Struct(Box::new(snapshot.schema().as_ref().clone()));
         add_mappings(&root, mode, ["", ""], &mut input.options.column_mapping);
@@ -121,6 +122,10 @@ pub(crate) fn open_table(
         columns.into_iter().map(|column| (column.field.name().clone(), column.physical_path)).collect();
     input.statistics = Some(Arc::new(DeltaStatistics { table, snapshot, paths }));
     Ok(input)
+}
+
+pub(super) fn uuid_of(snapshot: &SnapshotRef) -> String {
+    snapshot.table_configuration().metadata().id().into()
 }
 
 /// Whether the table keeps a copy of its metadata for Iceberg's readers (UniForm).
@@ -312,10 +317,13 @@ pub(super) fn may_be_converted(table: &DeltaEngine) -> bool {
 
 /// Returns the actions of a commit, or none if it can no longer be read.
 pub(super) fn actions_of(table: &DeltaEngine, version: u64) -> impl Iterator<Item = Value> {
-    let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER));
-    let commit =
-        location.and_then(|location| storage::read(&table.allowed, &location, None)).unwrap_or_default();
+    let commit = read_commit(table, version).unwrap_or_default();
     serde_json::Deserializer::from_reader(Cursor::new(commit)).into_iter().map_while(Result::ok)
+}
+
+pub(super) fn read_commit(table: &DeltaEngine, version: u64) -> Result<Vec<u8>, Failure> {
+    let location = table.locate(&format!("{}/{version:020}.json", super::LOG_FOLDER))?;
+    storage::read(&table.allowed, &location, None)
 }
 
 fn names_delta_rs(action: &Value) -> bool {

@@ -10,11 +10,12 @@ use super::add_actions::NewFiles;
 use super::committer::CountingCommitter;
 use super::read::actions_of;
 use super::write::{DeltaWriter, UpdateKind};
-use crate::change::Attempt;
+use crate::change::SwapTarget;
+use crate::commit::Reply;
 use crate::{ChangeIntent, FileSwap, LakeLayout};
 
-impl DeltaWriter {
-    pub(crate) fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure> {
+impl SwapTarget for DeltaWriter {
+    fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure> {
         use TableOperation::{AddColumns, Create, Insert};
         self.removes_files = !matches!(intent.operation, Create | Insert | AddColumns);
         self.table.allowed.check(&self.table.name)?;
@@ -45,10 +46,9 @@ impl DeltaWriter {
         }
     }
 
-    pub(crate) fn has_only_appends_since(&self, opened: &Self) -> bool {
-        let Some((latest, first)) = self.snapshot.as_ref().zip(opened.snapshot.as_ref()) else {
-            return false;
-        };
+    fn has_only_appends_since(&self, read: Option<i64>, _: TableOperation) -> bool {
+        let Some((latest, read)) = self.snapshot.as_ref().zip(read) else { return false };
+        let read = read as u64;
         let level = latest.metadata_configuration().get("delta.isolationLevel");
         let is_serializable = level.is_some_and(|level| level.eq_ignore_ascii_case("Serializable"));
         let is_append = |version| {
@@ -61,37 +61,22 @@ impl DeltaWriter {
             }
             is_blind && !is_serializable
         };
-        !opened.is_replaced_by(latest)
-            && first.version() <= latest.version()
-            && (first.version() + 1..=latest.version()).all(is_append)
+        read <= latest.version() && (read + 1..=latest.version()).all(is_append)
     }
 
-    pub(crate) fn send_swap(&self, swap: &FileSwap) -> Result<Attempt, Failure> {
-        let failure = |error| self.table.failure(error);
-        let committer = CountingCommitter::default();
+    fn send_swap(&self, swap: &FileSwap, _: &Self) -> Result<Reply, Failure> {
         let added = NewFiles { layout: &swap.layout, files: &swap.added, statistics: &swap.statistics };
-        let id = (swap.id.as_str(), swap.digest);
-        let sent = match &self.snapshot {
-            None => match self.begin_create(&swap.layout, &committer) {
-                Ok(create) => self.send(create, id, &added),
-                Err(_) if self.table.latest_snapshot()?.is_some() => return Ok(Attempt::LostRace),
-                Err(error) => return Err(failure(error)),
-            },
-            Some(snapshot) => {
-                let kind = update_kind(swap, &swap.layout.schema);
-                let mut update = self.begin_update(snapshot, kind, &committer).map_err(failure)?;
-                self.remove_files(snapshot, swap, &mut update)?;
-                self.send(update, id, &added)
-            }
-        };
-        match sent {
-            Ok(true) => Ok(Attempt::Committed),
-            Ok(false) => Ok(Attempt::LostRace),
-            Err(failure) if committer.puts() > 0 => Ok(Attempt::Unanswered(failure)),
-            Err(failure) => Err(failure),
-        }
+        let Some(snapshot) = &self.snapshot else { return self.send_creation(swap.record(), &added) };
+        let committer = CountingCommitter::default();
+        let kind = update_kind(swap, &swap.layout.schema);
+        let mut update =
+            self.begin_update(snapshot, kind, &committer).map_err(|error| self.table.failure(error))?;
+        self.remove_files(snapshot, swap, &mut update)?;
+        self.send(update, &committer, swap.record(), &added)
     }
+}
 
+impl DeltaWriter {
     fn remove_files(
         &self,
         snapshot: &SnapshotRef,

@@ -3,14 +3,10 @@
 //! A commit is a conditional put of the next file of the log. If another writer has taken that version, the commit is
 //! built again on the new snapshot. That is serializable if what it writes does not depend on the table's rows.
 //! Otherwise it fails if the partitions that it replaces have changed.
-//! Each commit records a transaction id (the protocol's `txn` action), and is skipped if the table has that id already.
-//! So a commit whose outcome is unknown can be repeated, by this process or by another.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::thread::sleep;
-use std::time::Duration;
 
 use arrow::datatypes::{DataType, Schema};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
@@ -26,22 +22,17 @@ use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation}
 use delta_kernel::{KernelError, KernelResult};
 use tidewater_datasource::AllowedPaths;
 use tidewater_datasource::{DECLARED_TYPE, StringLength};
-use tidewater_types::{Failure, FailureKind};
+use tidewater_types::Failure;
 
 use super::add_actions::NewFiles;
 use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
-use super::features::without_unused_features;
 use super::layout::{find_column, kernel_schema};
 use super::read::{is_from_delta_rs, is_in_unknown_zone};
+use crate::commit::{self, CommitOutcome, CommitRecord, Reply, SentCommit, TableHistory};
 use crate::{LakeLayout, WrittenStatistics};
 
 const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
-/// A conflict means that another writer has made progress, so many are tolerated.
-const MAX_CONFLICTS: usize = 100;
-/// Each failure of the storage has already been retried by its client.
-const MAX_STORAGE_FAILURES: usize = 3;
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// No time zone is further from UTC.
 const MAX_OFFSET_US: i64 = 18 * 3600 * 1_000_000;
 /// The settings that change what any commit must contain.
@@ -90,22 +81,6 @@ pub struct DeltaCommit<'a> {
     pub if_partition_changed: Option<Failure>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CommitOutcome {
-    /// The table has the transaction id, and may refer to the commit's files.
-    Committed,
-    /// The table already had the transaction id, with this version, so it does not refer to the commit's files.
-    Skipped { transaction_version: i64 },
-}
-
-#[derive(Debug)]
-pub enum CommitError {
-    /// The table is unchanged.
-    Failed(Failure),
-    /// The storage failed after a commit was sent.
-    Unknown(Failure),
-}
-
 /// A table that may not exist yet, with the snapshot that it had when it was opened.
 #[derive(Clone)]
 pub struct DeltaWriter {
@@ -152,13 +127,13 @@ impl DeltaWriter {
         .reopened()
     }
 
-    pub(crate) fn reopened(&self) -> Result<Self, Failure> {
-        let snapshot = self.table.latest_snapshot()?.map(without_unused_features).transpose();
-        Ok(Self { snapshot: snapshot.map_err(|error| self.table.failure(error))?, ..self.clone() })
+    /// Where the table was when it was opened, even if a link in its path has been changed since.
+    pub fn folder(&self) -> Result<String, Failure> {
+        Ok(self.table.locate(".")?.trim_end_matches('/').into())
     }
 
-    pub(crate) fn path(&self) -> &str {
-        &self.table.name
+    pub(super) fn next_version(&self) -> i64 {
+        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.version() as i64 + 1)
     }
 
     /// The kernel says only in a commit whether it can remove a table's files, so this makes one that is never sent.
@@ -210,69 +185,18 @@ impl DeltaWriter {
     }
 
     /// Commits on the table's latest version, and creates the table if it has none.
-    pub fn commit(&self, commit: &DeltaCommit) -> Result<CommitOutcome, CommitError> {
-        let mut conflicts = 0;
-        let mut storage_failures = 0;
-        // A put whose response was lost may look like a conflict, so any put may have succeeded.
-        let committer = CountingCommitter::default();
-        loop {
-            let earlier_puts = committer.puts();
-            let failure = match self.try_commit(commit, &committer) {
-                Ok(Some(CommitOutcome::Skipped { transaction_version }))
-                    if earlier_puts > 0 && transaction_version == commit.transaction_version =>
-                {
-                    return Ok(CommitOutcome::Committed);
-                }
-                Ok(Some(outcome)) => return Ok(outcome),
-                Ok(None) if conflicts < MAX_CONFLICTS => {
-                    conflicts += 1;
-                    continue;
-                }
-                Ok(None) => Failure::new(
-                    FailureKind::Faults,
-                    format!("other writers keep changing {}", self.table.name),
-                ),
-                // Every put so far found its version taken, and the log shows that this commit did not take it.
-                Err(failure)
-                    if storage_failures == 0
-                        && commit.if_partition_changed.as_ref() == Some(&failure)
-                        && !self.forgets_transactions() =>
-                {
-                    return Err(CommitError::Failed(failure));
-                }
-                Err(failure) => failure,
-            };
-            storage_failures += 1;
-            // However a put has failed, the log may show that it was stored.
-            let can_retry = failure.kind == FailureKind::Faults || committer.puts() > earlier_puts;
-            if !can_retry || storage_failures == MAX_STORAGE_FAILURES {
-                return Err(if committer.puts() > 0 {
-                    CommitError::Unknown(failure)
-                } else {
-                    CommitError::Failed(failure)
-                });
-            }
-            sleep(RETRY_DELAY);
-        }
+    pub fn commit(&self, commit: &DeltaCommit) -> CommitOutcome {
+        let record = CommitRecord { id: commit.transaction_id, digest: commit.transaction_version };
+        commit::commit(self, record, |latest| Ok(self.send_export(&latest, commit, record)?))
     }
 
-    fn forgets_transactions(&self) -> bool {
-        self.snapshot
-            .as_ref()
-            .is_some_and(|it| it.table_properties().set_transaction_retention_duration.is_some())
-    }
-
-    /// Returns `None` if another writer took the version.
-    fn try_commit(
+    fn send_export(
         &self,
+        latest: &Self,
         commit: &DeltaCommit,
-        committer: &CountingCommitter,
-    ) -> Result<Option<CommitOutcome>, Failure> {
-        let latest = self.reopened()?;
+        record: CommitRecord,
+    ) -> Result<Reply, Failure> {
         latest.check_features()?;
-        if let Some(transaction_version) = latest.transaction_version(commit.transaction_id)? {
-            return Ok(Some(CommitOutcome::Skipped { transaction_version }));
-        }
         if let (Some(failure), true) = (&commit.if_table_exists, latest.exists()) {
             return Err(failure.clone());
         }
@@ -280,71 +204,80 @@ impl DeltaWriter {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));
         }
         let added = NewFiles { layout: commit.layout, files: commit.files, statistics: commit.statistics };
-        let id = (commit.transaction_id, commit.transaction_version);
         let failure = |error| self.table.failure(error);
-        let sent = match &latest.snapshot {
-            None => match self.begin_create(commit.layout, committer) {
-                Ok(create) => self.send(create, id, &added),
-                Err(_) if self.table.latest_snapshot()?.is_some() => return Ok(None),
-                Err(error) => return Err(failure(error)),
-            },
-            Some(snapshot) => {
-                let is_blind_append = !self.removes_files && !commit.files.is_empty();
-                let kind =
-                    UpdateKind { is_blind_append, columns: Some(&commit.layout.schema), ..UpdateKind::WRITE };
-                let mut update = self.begin_update(snapshot, kind, committer).map_err(failure)?;
-                let if_partition_exists = commit
-                    .if_partition_exists
-                    .as_ref()
-                    .filter(|_| snapshot.version() >= commit.older_versions);
-                if self.removes_files || if_partition_exists.is_some() {
-                    self.check_local_times(snapshot, commit)?;
-                    let removed = self
-                        .files_in_partitions(snapshot, commit, |it| update.remove_files(it))
-                        .map_err(failure)?;
-                    if let (Some(failure), false) = (if_partition_exists, removed.is_empty()) {
-                        return Err(failure.clone());
-                    }
-                    for (path, (_, modified_ms)) in &removed {
-                        (commit.check_replaced)(path, *modified_ms)?;
-                    }
-                    if let Some(changed) = &commit.if_partition_changed
-                        && (self.is_replaced_by(snapshot)
-                            || removed != self.files_when_opened(commit).map_err(failure)?)
-                    {
-                        return Err(changed.clone());
-                    }
-                }
-                self.send(update, id, &added)
+        let Some(snapshot) = &latest.snapshot else { return latest.send_creation(record, &added) };
+        let committer = &CountingCommitter::default();
+        let is_blind_append = !self.removes_files && !commit.files.is_empty();
+        let kind = UpdateKind { is_blind_append, columns: Some(&commit.layout.schema), ..UpdateKind::WRITE };
+        let mut update = self.begin_update(snapshot, kind, committer).map_err(failure)?;
+        let if_partition_exists =
+            commit.if_partition_exists.as_ref().filter(|_| snapshot.version() >= commit.older_versions);
+        if self.removes_files || if_partition_exists.is_some() {
+            self.check_local_times(snapshot, commit)?;
+            let removed =
+                self.files_in_partitions(snapshot, commit, |it| update.remove_files(it)).map_err(failure)?;
+            if let (Some(failure), false) = (if_partition_exists, removed.is_empty()) {
+                return Err(failure.clone());
             }
-        };
-        Ok(sent?.then_some(CommitOutcome::Committed))
+            for (path, (_, modified_ms)) in &removed {
+                (commit.check_replaced)(path, *modified_ms)?;
+            }
+            if let Some(changed) = &commit.if_partition_changed
+                && (self.is_replaced_by(latest)
+                    || removed != self.files_when_opened(commit).map_err(failure)?)
+            {
+                return Err(changed.clone());
+            }
+        }
+        latest.send(update, committer, record, &added)
     }
 
-    /// Returns false if another writer took the version. `id` is the transaction's id and its version.
+    pub(super) fn send_creation(&self, record: CommitRecord, added: &NewFiles) -> Result<Reply, Failure> {
+        let committer = CountingCommitter::default();
+        match self.begin_create(added.layout, &committer) {
+            Ok(create) => self.send(create, &committer, record, added),
+            Err(_) if self.table.latest_snapshot()?.is_some() => Ok(Reply::Conflict(self.sent_commit())),
+            Err(error) => Err(self.table.failure(error)),
+        }
+    }
+
+    /// A local put has ended when it returns. S3's client may have given up on an earlier request for the same put.
+    fn sent_commit(&self) -> SentCommit {
+        SentCommit {
+            table: self.uuid(),
+            position: self.next_version(),
+            may_be_in_flight: self.table.is_in_s3(),
+        }
+    }
+
+    /// The transaction must have been begun on this version, with this committer.
     pub(super) fn send<STATE>(
         &self,
         transaction: Transaction<STATE>,
-        id: (&str, i64),
+        committer: &CountingCommitter,
+        record: CommitRecord,
         added: &NewFiles,
-    ) -> Result<bool, Failure> {
-        let mut transaction = transaction.with_transaction_id(id.0.into(), id.1);
+    ) -> Result<Reply, Failure> {
+        let mut transaction = transaction.with_transaction_id(record.id.into(), record.digest);
         if !added.files.is_empty() {
             let actions = added.actions(&transaction.stats_columns()).map_err(|why| self.refuse(&why))?;
             transaction.add_files(Box::new(ArrowEngineData::new(actions)));
         }
-        match transaction.commit(&*self.table.engine).map_err(|error| self.table.failure(error))? {
-            CommitResult::Committed(commit) => {
+        let error = match transaction.commit(&*self.table.engine) {
+            Ok(CommitResult::Committed(commit)) => {
                 // The commit stands without it, and the next one tries again.
                 _ = self.table.write_checkpoint_if_due(&commit);
-                Ok(true)
+                return Ok(Reply::Confirmed);
             }
-            CommitResult::Conflicted(_) => Ok(false),
-            CommitResult::Retryable(retryable) => Err(self.table.failure(retryable.error)),
-        }
+            Ok(CommitResult::Conflicted(_)) => return Ok(Reply::Conflict(self.sent_commit())),
+            Ok(CommitResult::Retryable(retryable)) => retryable.error,
+            Err(error) => error,
+        };
+        let failure = self.table.failure(error);
+        if committer.puts() > 0 { Ok(Reply::Failed(self.sent_commit(), failure)) } else { Err(failure) }
     }
 
-    pub(super) fn begin_create(
+    fn begin_create(
         &self,
         layout: &LakeLayout,
         committer: &CountingCommitter,
@@ -415,9 +348,8 @@ impl DeltaWriter {
 
     /// Whether another table has taken the place of the one that was opened. A snapshot reads its log only when it is
     /// scanned, so the old one would then list the new table's files.
-    pub(super) fn is_replaced_by(&self, latest: &SnapshotRef) -> bool {
-        let id = |snapshot: &SnapshotRef| snapshot.table_configuration().metadata().id().to_owned();
-        self.snapshot.as_ref().is_some_and(|opened| id(opened) != id(latest))
+    fn is_replaced_by(&self, latest: &Self) -> bool {
+        self.exists() && self.uuid() != latest.uuid()
     }
 
     fn files_when_opened(&self, commit: &DeltaCommit) -> KernelResult<LiveFiles> {

@@ -23,7 +23,7 @@ use iceberg::spec::{
     DataContentType, MAIN_BRANCH, ManifestContentType, SnapshotRef, TableMetadata, Transform,
 };
 use tidewater_datasource::{
-    AllowedPaths, DeferredChecks, FileOpener, InputTable, TableSpec, encode_partition_values,
+    AllowedPaths, DeferredChecks, FileOpener, InputTable, LakeVersion, TableSpec, encode_partition_values,
 };
 use tidewater_types::{Failure, InputFile, InputFormat};
 
@@ -81,6 +81,10 @@ pub(crate) fn open_table(
     table.options.snapshot = Some(match snapshot {
         Some(snapshot) => format!("snapshot {} of an Iceberg table", snapshot.snapshot_id()),
         None => "an empty Iceberg table".into(),
+    });
+    table.lake = Some(LakeVersion {
+        uuid: metadata.uuid().to_string(),
+        snapshot: snapshot.map(|it| it.snapshot_id()),
     });
     let refusal = |name: &String| {
         let message = format!("column \"{name}\" has an initial default value, which is not supported");

@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use iceberg::spec::TableMetadataRef;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::redirect::Policy;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde_json::Value;
 use serde_json::value::RawValue;
 use tidewater_s3::{retry_while, without_secrets};
 use tidewater_types::{Failure, FailureKind};
-
-use crate::change::Attempt;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const TOKEN_VARIABLE: &str = "TIDEWATER_ICEBERG_TOKEN";
@@ -34,6 +33,13 @@ pub(super) struct RestTable {
     warehouse: Option<String>,
     /// Like `namespace.table`.
     pub name: String,
+}
+
+pub(super) enum CommitReply {
+    Confirmed,
+    Conflict,
+    /// The commit may have taken effect, or may yet.
+    Unconfirmed(Failure),
 }
 
 enum CallError {
@@ -85,20 +91,28 @@ impl RestTable {
         Ok(super::metadata_file::parse(json.get().into(), &origin, reference)?.into())
     }
 
-    /// Sends a commit once. It fails only if that has had no effect.
-    pub fn commit(&self, request: &Value) -> Result<Attempt, Failure> {
+    /// Sends a commit that adds this snapshot, once. It fails only if that has had no effect.
+    pub fn commit(&self, request: &Value, snapshot_id: &Value) -> Result<CommitReply, Failure> {
         let reply = self.call("change", async |session: &Session| {
             Ok(session.post(self.table_url(session), request).await)
         })?;
-        match reply {
-            Ok(_) => Ok(Attempt::Committed),
-            Err(CallError::Status(StatusCode::CONFLICT, _)) => Ok(Attempt::LostRace),
-            Err(error @ CallError::Status(status, _))
-                if status.is_client_error() && !error.is_transient() =>
-            {
-                Err(Failure::data(self.failure("change", &error).message))
+        let has_snapshot = |reply: &Value| {
+            let mut snapshots = reply["metadata"]["snapshots"].as_array().into_iter().flatten();
+            snapshots.any(|snapshot| snapshot["snapshot-id"] == *snapshot_id)
+        };
+        let error = match reply.and_then(|reply| parse_json(&reply)) {
+            Ok(reply) if has_snapshot(&reply) => return Ok(CommitReply::Confirmed),
+            Ok(_) => CallError::BadReply("it lacks the new snapshot"),
+            Err(error) => error,
+        };
+        let failure = self.failure("change", &error);
+        match error {
+            CallError::Status(StatusCode::CONFLICT, _) => Ok(CommitReply::Conflict),
+            CallError::Status(StatusCode::MOVED_PERMANENTLY | StatusCode::FOUND, _) => Err(failure),
+            CallError::Status(status, _) if status.is_client_error() && !error.is_transient() => {
+                Err(Failure::data(failure.message))
             }
-            Err(error) => Ok(Attempt::Unanswered(self.failure("change", &error))),
+            _ => Ok(CommitReply::Unconfirmed(failure)),
         }
     }
 
@@ -122,7 +136,7 @@ impl RestTable {
 
     async fn sign_in(&self) -> Result<Session, CallError> {
         let variable = |name| std::env::var(name).ok();
-        let client = Client::builder().timeout(REQUEST_TIMEOUT).build().map_err(CallError::Connection)?;
+        let client = new_client(Policy::default())?;
         let mut session = Session { client, token: variable(TOKEN_VARIABLE), settings: HashMap::new() };
         if let Some(credential) = variable(CREDENTIAL_VARIABLE).filter(|_| session.token.is_none()) {
             let server = variable("TIDEWATER_ICEBERG_OAUTH2_SERVER_URI")
@@ -177,6 +191,9 @@ impl RestTable {
             CallError::Status(status @ StatusCode::BAD_REQUEST, kind) if verb == "create" => {
                 (FailureKind::Invalid, format!("it refuses these columns or partitions ({status} {kind})"))
             }
+            CallError::Status(status @ (StatusCode::MOVED_PERMANENTLY | StatusCode::FOUND), _) => {
+                (FailureKind::Data, format!("it answered {status}: give the address that it redirects to"))
+            }
             CallError::Status(status, kind) => (FailureKind::Faults, format!("it answered {status} {kind}")),
             CallError::BadReply(why) => (FailureKind::Faults, format!("its reply is not valid: {why}")),
             CallError::Connection(error) => {
@@ -195,8 +212,20 @@ impl RestTable {
 
 impl Session {
     async fn post(&self, url: String, body: &Value) -> Result<Vec<u8>, CallError> {
-        self.send(self.client.post(url).header("Content-Type", "application/json").body(body.to_string()))
-            .await
+        // Any other redirect would turn the request into a GET.
+        let same_method = Policy::custom(|redirect| match redirect.status() {
+            StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT => {
+                Policy::default().redirect(redirect)
+            }
+            _ => redirect.stop(),
+        });
+        self.send(
+            new_client(same_method)?
+                .post(url)
+                .header("Content-Type", "application/json")
+                .body(body.to_string()),
+        )
+        .await
     }
 
     async fn send(&self, mut request: RequestBuilder) -> Result<Vec<u8>, CallError> {
@@ -233,6 +262,10 @@ impl CallError {
             Self::BadReply(_) => false,
         }
     }
+}
+
+fn new_client(redirects: Policy) -> Result<Client, CallError> {
+    Client::builder().timeout(REQUEST_TIMEOUT).redirect(redirects).build().map_err(CallError::Connection)
 }
 
 fn parse_json(reply: &[u8]) -> Result<Value, CallError> {

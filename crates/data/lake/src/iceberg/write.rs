@@ -2,6 +2,7 @@
 //!
 //! A snapshot's summary has the id of its commit. Snapshots expire, so the ids of requests are kept in a property of the table too.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, Operation, TableMetadata};
@@ -10,9 +11,10 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_types::{Failure, TableOperation};
 
 use super::new_snapshot::NewSnapshot;
-use super::rest::RestTable;
+use super::rest::{CommitReply, RestTable};
 use super::written_schema;
-use crate::change::Attempt;
+use crate::change::SwapTarget;
+use crate::commit::{CommitRecord, Position, Reply, SentCommit, TableHistory};
 use crate::{ChangeIntent, FileSwap, LakeLayout, storage};
 
 /// Both in a summary and among the properties, this is a list like `ID=DIGEST,ID=DIGEST`, with the latest first.
@@ -47,10 +49,6 @@ impl IcebergWriter {
         .reopened()
     }
 
-    pub(crate) fn reopened(&self) -> Result<Self, Failure> {
-        Ok(Self { current: self.catalog.load(None)?, ..self.clone() })
-    }
-
     pub(crate) fn exists(&self) -> bool {
         self.current.is_some()
     }
@@ -59,15 +57,54 @@ impl IcebergWriter {
         self.current.as_ref().or(self.staged.as_ref()).expect("the change has been prepared")
     }
 
-    pub(crate) fn recorded(&self, id: &str) -> Option<i64> {
-        let table = self.current.as_ref()?;
-        let maps =
-            table.snapshots().map(|it| &it.summary().additional_properties).chain([table.properties()]);
-        let mut records = maps.filter_map(|map| map.get(COMMITS_KEY)).flat_map(|list| list.split(','));
-        records.find_map(|record| record.strip_prefix(id)?.strip_prefix('=')?.parse().ok())
+    pub(crate) fn data_location(&self) -> String {
+        self.location_of("data")
     }
 
-    pub(crate) fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure> {
+    fn location_of(&self, kind: &str) -> String {
+        let table = self.metadata();
+        match table.properties().get(&format!("write.{kind}.path")) {
+            Some(location) => location.trim_end_matches('/').into(),
+            None => format!("{}/{kind}", table.location().trim_end_matches('/')),
+        }
+    }
+
+    fn refuse(&self, why: &str) -> Failure {
+        Failure::invalid(format!("the Iceberg table {} {why}", self.catalog.name))
+    }
+}
+
+impl TableHistory for IcebergWriter {
+    fn reopened(&self) -> Result<Self, Failure> {
+        Ok(Self { current: self.catalog.load(None)?, ..self.clone() })
+    }
+
+    fn uuid(&self) -> Option<String> {
+        self.current.as_ref().map(|table| table.uuid().to_string())
+    }
+
+    fn recorded(&self, id: &str) -> Result<Option<i64>, Failure> {
+        let Some(table) = &self.current else { return Ok(None) };
+        let summaries = table.snapshots().map(|it| &it.summary().additional_properties);
+        Ok(summaries.chain([table.properties()]).find_map(|properties| digest_in(properties, id)))
+    }
+
+    fn commit_at(&self, position: i64, record: CommitRecord) -> Result<Position, Failure> {
+        let Some(table) = &self.current else { return Ok(Position::Free) };
+        let is_own = match (&self.staged, table.snapshots().find(|it| it.sequence_number() == position)) {
+            (Some(staged), _) => staged.uuid() == table.uuid(),
+            (None, Some(snapshot)) => {
+                digest_in(&snapshot.summary().additional_properties, record.id) == Some(record.digest)
+            }
+            (None, None) if table.last_sequence_number() < position => return Ok(Position::Free),
+            (None, None) => return Ok(Position::Forgotten),
+        };
+        Ok(if is_own { Position::OwnCommit } else { Position::OtherCommit })
+    }
+}
+
+impl SwapTarget for IcebergWriter {
+    fn prepare(&mut self, intent: &ChangeIntent) -> Result<LakeLayout, Failure> {
         if self.current.is_none() && self.staged.is_none() {
             let request = written_schema::new_table(intent).map_err(|why| self.refuse(&why))?;
             self.staged = Some(self.catalog.stage(request)?);
@@ -90,32 +127,15 @@ impl IcebergWriter {
         written_schema::layout(table, intent).map_err(|why| self.refuse(&why))
     }
 
-    pub(crate) fn data_location(&self) -> String {
-        self.location_of("data")
-    }
-
-    fn location_of(&self, kind: &str) -> String {
+    fn has_only_appends_since(&self, read: Option<i64>, operation: TableOperation) -> bool {
         let table = self.metadata();
-        match table.properties().get(&format!("write.{kind}.path")) {
-            Some(location) => location.trim_end_matches('/').into(),
-            None => format!("{}/{kind}", table.location().trim_end_matches('/')),
-        }
-    }
-
-    pub(crate) fn has_only_appends_since(&self, opened: &Self) -> bool {
-        let Some((latest, first)) = self.current.as_ref().zip(opened.current.as_ref()) else { return false };
-        let is_serializable = latest.properties().iter().any(|(key, level)| {
-            key.ends_with(".isolation-level") && level.eq_ignore_ascii_case("serializable")
-        });
-        let mut id = latest.current_snapshot_id();
-        for _ in 0..latest.snapshots().len() {
-            let Some(snapshot) =
-                id.filter(|_| id != first.current_snapshot_id()).and_then(|id| latest.snapshot_by_id(id))
-            else {
+        let mut id = table.current_snapshot_id();
+        for _ in 0..table.snapshots().len() {
+            let Some(snapshot) = id.filter(|_| id != read).and_then(|id| table.snapshot_by_id(id)) else {
                 break;
             };
             let summary = snapshot.summary();
-            if is_serializable
+            if is_serializable(table, operation)
                 || summary.operation != Operation::Append
                 || summary.additional_properties.contains_key(READS_TABLE_KEY)
             {
@@ -123,14 +143,14 @@ impl IcebergWriter {
             }
             id = snapshot.parent_snapshot_id();
         }
-        latest.uuid() == first.uuid() && id == first.current_snapshot_id()
+        id == read
     }
 
-    pub(crate) fn send_swap(&self, swap: &FileSwap) -> Result<Attempt, Failure> {
+    fn send_swap(&self, swap: &FileSwap, opened: &Self) -> Result<Reply, Failure> {
         let table = self.metadata();
         let record = format!("{}={}", swap.id, swap.digest);
         let mut snapshot = NewSnapshot::new(table, self.location_of("metadata"), &self.allowed)
-            .write(swap, &self.data_location())?;
+            .write(swap, &opened.data_location())?;
         snapshot["summary"][COMMITS_KEY] = record.as_str().into();
         if swap.reads_table {
             snapshot["summary"][READS_TABLE_KEY] = "true".into();
@@ -162,11 +182,36 @@ impl IcebergWriter {
                 Vec::from_iter([record.as_str()].into_iter().chain(earlier).take(MAX_REMEMBERED_REQUESTS));
             updates.push(json!({"action": "set-properties", "updates": {COMMITS_KEY: records.join(",")}}));
         }
-        self.catalog.commit(&json!({"requirements": requirements, "updates": updates}))
+        let sent = |may_be_in_flight| SentCommit {
+            table: self.uuid(),
+            position: table.next_sequence_number(),
+            may_be_in_flight,
+        };
+        Ok(match self.catalog.commit(&json!({"requirements": requirements, "updates": updates}), id)? {
+            CommitReply::Confirmed => Reply::Confirmed,
+            CommitReply::Conflict => Reply::Conflict(sent(false)),
+            CommitReply::Unconfirmed(failure) => Reply::Failed(sent(true), failure),
+        })
     }
+}
 
-    fn refuse(&self, why: &str) -> Failure {
-        Failure::invalid(format!("the Iceberg table {} {why}", self.catalog.name))
+fn digest_in(properties: &HashMap<String, String>, id: &str) -> Option<i64> {
+    let mut records = properties.get(COMMITS_KEY)?.split(',');
+    records.find_map(|record| record.strip_prefix(id)?.strip_prefix('=')?.parse().ok())
+}
+
+/// DELETE, UPDATE and MERGE each have a level of isolation, which is serializable by default. The other operations have none,
+/// and are serializable if the table asks for that by name.
+fn is_serializable(table: &TableMetadata, operation: TableOperation) -> bool {
+    let setting = |command: &str| {
+        let level = table.properties().get(&format!("write.{command}.isolation-level"));
+        level.map(|level| !level.eq_ignore_ascii_case("snapshot"))
+    };
+    match operation {
+        TableOperation::Delete => setting("delete").unwrap_or(true),
+        TableOperation::Update => setting("update").unwrap_or(true),
+        TableOperation::Merge => setting("merge").unwrap_or(true),
+        _ => ["delete", "update", "merge"].map(setting).contains(&Some(true)),
     }
 }
 

@@ -15,8 +15,8 @@ use arrow::datatypes::Schema;
 use tidewater_control::protocol::RequestFingerprint;
 use tidewater_datasource::{RECEIPT_PREFIX, table_format_above};
 use tidewater_export::{STAGING_PREFIX, StagedFile, check_partition_columns};
-use tidewater_lake::delta::{CommitError, CommitOutcome, DataFile, DeltaCommit, DeltaWriter, LOG_FOLDER};
-use tidewater_lake::{LakeLayout, WrittenStatistics};
+use tidewater_lake::delta::{DataFile, DeltaCommit, DeltaWriter, LOG_FOLDER};
+use tidewater_lake::{CommitOutcome, LakeLayout, Rejection, WrittenStatistics};
 use tidewater_s3::{S3Error, S3Url};
 use tidewater_types::Failure;
 
@@ -241,14 +241,17 @@ impl DeltaTable {
             older_versions: older_versions(&self.path, &self.owner, &receipts),
             if_partition_changed: self.replaces_own_input.then(|| super::changed_meanwhile(&self.path)),
         });
-        if matches!(outcome, Ok(CommitOutcome::Skipped { .. }) | Err(CommitError::Failed(_))) {
+        if matches!(outcome, CommitOutcome::NotApplied(_)) {
             clean_up();
         }
         match outcome {
-            Ok(CommitOutcome::Committed) => {}
-            Ok(CommitOutcome::Skipped { transaction_version }) => self.check_request(transaction_version)?,
-            Err(CommitError::Failed(failure)) => return Err(failure.into()),
-            Err(CommitError::Unknown(failure)) => {
+            CommitOutcome::Applied => {}
+            CommitOutcome::NotApplied(Rejection::Recorded(version)) => self.check_request(version)?,
+            CommitOutcome::NotApplied(Rejection::Failed(failure)) => return Err(failure.into()),
+            CommitOutcome::NotApplied(Rejection::Overtaken | Rejection::Redefined) => {
+                return Err(super::changed_meanwhile(&self.path).into());
+            }
+            CommitOutcome::Unknown(failure) => {
                 return Err(Error::CommitUnknown(format!("{failure}. {}", self.how_to_repeat())));
             }
         }

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_control::protocol::change_conflict;
-use tidewater_datasource::{AllowedPaths, PathOpener};
+use tidewater_datasource::{AllowedPaths, LakeVersion, PathOpener};
 use tidewater_export::check_partition_columns;
-use tidewater_lake::delta::CommitError;
-use tidewater_lake::{ChangeIntent, FileSwap, LakeLayout, LakeWriter, SwapOutcome, WrittenStatistics};
+use tidewater_lake::{
+    ChangeIntent, CommitOutcome, FileSwap, LakeLayout, LakeWriter, Rejection, WrittenStatistics,
+};
 use tidewater_types::{Failure, JobId, TableOperation};
 
 use super::delta::{check_free_for_table, data_files, new_data_folder, remove_folder, transaction_id};
@@ -32,6 +33,7 @@ pub(crate) struct LakeTarget {
 /// Files that no reader sees yet.
 pub(crate) struct WrittenSwap {
     pub swap: Arc<FileSwap>,
+    read: Option<LakeVersion>,
     pub export: Option<ExportSummary>,
     folder: PathBuf,
 }
@@ -119,18 +121,18 @@ impl LakeTarget {
             }
             let statistics =
                 WrittenStatistics::read(&root, &added, &layout).inspect_err(|_| remove_folder(&folder))?;
-            let ChangeEffect { removed_files: removed, reads_table, .. } = effect;
+            let ChangeEffect { removed_files: removed, read, .. } = effect;
             let swap = FileSwap {
                 intent,
                 layout,
                 id: commit_id(job),
                 digest,
-                reads_table,
+                reads_table: read.is_some(),
                 removed,
                 added,
                 statistics,
             };
-            Ok(WrittenSwap { swap: swap.into(), export, folder })
+            Ok(WrittenSwap { swap: swap.into(), read, export, folder })
         })
         .await
     }
@@ -138,7 +140,7 @@ impl LakeTarget {
     /// Returns the digest that another attempt has recorded, if one was faster. `planner` has the statement.
     pub async fn commit(
         &self,
-        WrittenSwap { swap, folder, .. }: &WrittenSwap,
+        WrittenSwap { swap, read, folder, .. }: &WrittenSwap,
         planner: &Planner,
         record: &PublicationRecord,
     ) -> Result<Option<i64>> {
@@ -148,40 +150,36 @@ impl LakeTarget {
         if swap.added.is_empty() && swap.removed.is_empty() && swap.digest == 0 && !defines_table {
             return Ok(None);
         }
-        let mut writer = self.writer.clone();
-        let mut outcome = Err(change_conflict(&self.name).into());
-        let mut was_sent = false;
-        for _ in 0..MAX_REVALIDATIONS {
+        let mut read = read.clone();
+        let mut revalidations = 0;
+        let rejection = loop {
             let pending = record.begin()?;
-            let sent = swap.clone();
-            let committed;
-            (committed, was_sent) =
-                run_blocking(move || Ok((writer.commit(&sent, &mut was_sent), was_sent))).await?;
-            let committed = match committed {
-                Ok(outcome) => Ok(outcome),
-                Err(CommitError::Failed(failure)) => Err(failure),
-                Err(CommitError::Unknown(failure)) => return Err(unknown(&failure, swap)),
-            };
-            pending.settle(matches!(committed, Ok(SwapOutcome::Committed)));
-            match committed {
-                Ok(SwapOutcome::Committed) => return Ok(None),
-                // The planner opens the table after `latest` was, so the next try looks at every commit that it has not.
-                Ok(SwapOutcome::Overtaken(latest)) if planner.is_change_valid().await.unwrap_or(false) => {
-                    writer = latest;
-                    continue;
+            let (writer, sent) = (self.writer.clone(), swap.clone());
+            let rejection = match run_blocking(move || Ok(writer.commit(&sent, read.as_ref()))).await? {
+                CommitOutcome::Applied => {
+                    pending.settle(true);
+                    return Ok(None);
                 }
-                Ok(SwapOutcome::Overtaken(_) | SwapOutcome::Redefined) => {}
-                Ok(SwapOutcome::Recorded(digest)) => outcome = Ok(Some(digest)),
-                Err(failure) => outcome = Err(failure.into()),
+                CommitOutcome::NotApplied(rejection) => rejection,
+                CommitOutcome::Unknown(failure) => return Err(unknown(&failure, swap)),
+            };
+            pending.settle(false);
+            if rejection != Rejection::Overtaken || revalidations == MAX_REVALIDATIONS {
+                break rejection;
             }
-            break;
+            revalidations += 1;
+            read = planner.revalidate_change().await.unwrap_or(None);
+            if read.is_none() {
+                break rejection;
+            }
+        };
+        let folder = folder.clone();
+        _ = tokio::task::spawn_blocking(move || remove_folder(&folder)).await;
+        match rejection {
+            Rejection::Recorded(digest) => Ok(Some(digest)),
+            Rejection::Overtaken | Rejection::Redefined => Err(change_conflict(&self.name).into()),
+            Rejection::Failed(failure) => Err(failure.into()),
         }
-        // A commit that seemed to lose its race may have won, in a table that forgets ids.
-        if !was_sent {
-            let folder = folder.clone();
-            _ = tokio::task::spawn_blocking(move || remove_folder(&folder)).await;
-        }
-        outcome
     }
 }
 
@@ -192,7 +190,7 @@ fn unknown(failure: &Failure, swap: &FileSwap) -> Error {
     Error::CommitUnknown(match swap.digest {
         0 => format!(
             "{failure}. Without --request-id, running the statement again could apply it twice. It was applied if the table's \
-             history has \"{}\"",
+             history has \"{}\". If some of that history has expired, look at the rows",
             swap.id
         ),
         _ => format!("{failure}. Repeating it is safe"),

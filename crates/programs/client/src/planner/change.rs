@@ -8,9 +8,8 @@ use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Field, Int64Type};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_datasource::{AllowedPaths, InputTable};
+use tidewater_datasource::LakeVersion;
 use tidewater_expr::TableRead;
 use tidewater_expr::relation::Relation;
 use tidewater_sql::change::{
@@ -19,10 +18,10 @@ use tidewater_sql::change::{
 use tidewater_sql::{PlanningCatalog, StatementKind, StatementPlan, TableInfo};
 use tidewater_types::{ByteCount, Failure, FileLocation, FilePositions, InputFile, TableOperation};
 
-use super::protocol::{BindRequest, JobRequest, TableSource};
-use super::session::{BoundTable, prune};
+use super::lake_reads::{FilesRead, LakeReads, OpenTables};
+use super::protocol::{BindRequest, JobRequest};
+use super::session::BoundTable;
 use super::tiny::Batches;
-use crate::fingerprint::is_same_lake_table;
 
 /// OPTIMIZE makes files of about this size, from those that have less than half of it.
 const COMPACTED_FILE_SIZE: ByteCount = ByteCount::mib(64);
@@ -36,23 +35,21 @@ pub struct ChangeEffect {
     pub removed_files: BTreeSet<String>,
     /// How many rows it deletes, updates or inserts. It is `None` if those are the rows of its last job.
     pub rows: Option<u64>,
-    /// Whether that depends on the rows that the table has.
-    pub reads_table: bool,
+    /// The version of a lake table on whose rows that depends.
+    pub read: Option<LakeVersion>,
 }
 
 pub(super) struct PendingChange {
     sql: String,
-    /// The path of a lake table, and where its files may be.
-    pub lake: Option<(String, AllowedPaths)>,
+    /// It is `None` if the target is a cluster table.
+    pub lake: Option<LakeReads>,
     operation: TableOperation,
     updates_matches: bool,
-    /// The position of the target among the statement's own tables, followed by those of its other spellings.
-    targets: Vec<usize>,
+    /// The position of the target among the statement's own tables.
+    pub target: usize,
     own_tables: usize,
     /// The first is being run.
     steps: VecDeque<ChangeStep>,
-    /// The scans that decide which of the target's files matter.
-    reads: Vec<TableRead>,
     /// These two are positions among the target's files.
     matched: BTreeSet<u32>,
     affected: BTreeSet<u32>,
@@ -62,37 +59,36 @@ pub(super) struct PendingChange {
 
 impl PendingChange {
     /// Returns `None` unless the statement is a change. An INSERT into a lake table is one that has only its last step.
-    pub fn of(BindRequest { sql, kind, tables, allowed, .. }: &BindRequest) -> Option<Self> {
+    pub fn of(request: &BindRequest, opened: &mut OpenTables) -> Result<Option<Self>, Failure> {
         use ChangeStep::*;
-        let target = tables.iter().position(|(name, _)| Some(name.as_str()) == kind.target())?;
-        let path_of =
-            |table: usize| if let TableSource::Path(path) = &tables[table].1 { Some(path) } else { None };
-        let path = path_of(target);
-        let spellings = (0..tables.len()).filter(|&table| path.is_some() && path_of(table) == path);
+        let BindRequest { sql, kind, tables, allowed, .. } = request;
+        let Some(target) = tables.iter().position(|(name, _)| Some(name.as_str()) == kind.target()) else {
+            return Ok(None);
+        };
+        let paths = request.paths();
         let (operation, has_one_step, updates_matches) = match *kind {
             StatementKind::Change { operation, takes_all_files, updates_matches, .. } => {
                 (operation, takes_all_files, updates_matches)
             }
-            StatementKind::Insert { .. } if path.is_some() => (TableOperation::Insert, true, false),
-            _ => return None,
+            StatementKind::Insert { .. } if paths[target].is_some() => (TableOperation::Insert, true, false),
+            _ => return Ok(None),
         };
-        Some(Self {
+        Ok(Some(Self {
             sql: sql.into(),
-            lake: path.map(|path| (path.clone(), allowed.clone())),
+            lake: LakeReads::new(&paths, target, opened, allowed)?,
             operation,
             updates_matches,
-            targets: [target].into_iter().chain(spellings).collect(),
+            target,
             own_tables: tables.len(),
             steps: match operation {
                 TableOperation::Merge => [Source, Find, Count, Rewrite].into(),
                 _ if has_one_step => [Rewrite].into(),
                 _ => [Find, Rewrite].into(),
             },
-            reads: Vec::new(),
             matched: BTreeSet::new(),
             affected: BTreeSet::new(),
             totals: BTreeMap::new(),
-        })
+        }))
     }
 
     /// Adds the tables that the steps read.
@@ -128,9 +124,6 @@ impl PendingChange {
                 if read.table >= self.own_tables {
                     table.check_columns(&read.columns, &**opener)?;
                 }
-                if read.table == self.own_tables || self.targets.contains(&read.table) {
-                    self.reads.push(read);
-                }
             }
             // Any other source is stored, since it is dear to compute, and may break ties differently each time.
             let is_scan = |it: &Relation| {
@@ -149,9 +142,34 @@ impl PendingChange {
             }
         }
         if self.steps.len() == 1 && self.operation != TableOperation::Insert {
-            self.affected.extend(0..tables[self.targets[0]].table.files.len() as u32);
+            self.affected.extend(0..tables[self.target].table.files.len() as u32);
+            if self.operation != TableOperation::Optimize {
+                self.record(self.target, FilesRead::All);
+            }
+        }
+        for (table, info) in catalog.tables.iter().enumerate() {
+            if catalog.partitions.iter().any(|(name, _)| *name == info.name) {
+                self.record(table, FilesRead::All);
+            }
         }
         self.plan_step(catalog, tables)
+    }
+
+    /// Notes the scans of a plan that is about to run. The later subsets are parts of what the scan of [`ALL_FILES`] has read.
+    pub fn record_scans(&mut self, scans: Vec<TableRead>) {
+        // OPTIMIZE changes no row, so it depends only on the files that it replaces.
+        if self.operation != TableOperation::Optimize {
+            for scan in scans {
+                let table = if scan.table == self.own_tables { self.target } else { scan.table };
+                self.record(table, FilesRead::Scan(scan));
+            }
+        }
+    }
+
+    fn record(&mut self, table: usize, files: FilesRead) {
+        if let Some(lake) = &mut self.lake {
+            lake.record(table, files);
+        }
     }
 
     pub fn step(&self) -> ChangeStep {
@@ -210,9 +228,12 @@ impl PendingChange {
         catalog: &mut PlanningCatalog,
         tables: &mut [BoundTable],
     ) -> Result<StatementPlan, Failure> {
-        let files = &tables[self.targets[0]].table.files;
+        let files = &tables[self.target].table.files;
         if self.is_compacting() {
             self.affected = worth_compacting(files, &self.affected);
+        }
+        if self.step() == ChangeStep::Rewrite && self.operation != TableOperation::Insert {
+            self.record(self.target, FilesRead::Named(self.removed_files(tables)));
         }
         let all = BTreeSet::from_iter((0..files.len() as u32).filter(|_| self.step() == ChangeStep::Find));
         for ((name, files), position) in
@@ -232,7 +253,7 @@ impl PendingChange {
         catalog: &PlanningCatalog,
         tables: &[BoundTable],
     ) -> (TableInfo, BoundTable) {
-        let mut subset = tables[self.targets[0]].clone();
+        let mut subset = tables[self.target].clone();
         let mut files =
             Vec::from_iter(positions.into_iter().map(|at| (subset.table.files[at as usize].clone(), at)));
         // A split joins only adjacent files, and only those that list the same holders.
@@ -250,7 +271,7 @@ impl PendingChange {
             let column = Arc::new(Field::new(FILE_COLUMN, DataType::Int64, true));
             subset.table.add_partition_column(column, positions.iter().map(u32::to_string));
         }
-        let whole = &catalog.tables[self.targets[0]];
+        let whole = &catalog.tables[self.target];
         let share = subset.table.size().0 as f64 / whole.size.0.max(1) as f64;
         let rows = whole.rows.map(|rows| (rows as f64 * share) as u64);
         (TableInfo { rows, ..subset.info(name.into(), false) }, subset)
@@ -271,7 +292,7 @@ impl PendingChange {
     pub fn table_in_parent(&self, table: usize) -> usize {
         match table.checked_sub(self.own_tables) {
             None => table,
-            Some(added) if added < SUBSETS.len() => self.targets[0],
+            Some(added) if added < SUBSETS.len() => self.target,
             Some(_) => self.own_tables,
         }
     }
@@ -280,62 +301,22 @@ impl PendingChange {
         self.affected.iter().copied().collect()
     }
 
+    fn removed_files(&self, tables: &[BoundTable]) -> BTreeSet<String> {
+        self.affected.iter().map(|&at| tables[self.target].table.files[at as usize].name()).collect()
+    }
+
     pub fn effect(&self, tables: &[BoundTable]) -> ChangeEffect {
-        let files = &tables[self.targets[0]].table.files;
+        let reads_lake_table = self.lake.as_ref().is_some_and(|reads| !reads.is_empty());
         let changed =
             [Tally::MatchedRows, Tally::UnmatchedRows, Tally::InsertedRows].map(|it| self.total(it));
         ChangeEffect {
-            removed_files: self.affected.iter().map(|&at| files[at as usize].name()).collect(),
+            removed_files: self.removed_files(tables),
             rows: match self.operation {
                 TableOperation::Insert | TableOperation::Overwrite => None,
                 TableOperation::Optimize => Some(0),
                 _ => Some(changed.iter().sum()),
             },
-            reads_table: self.operation != TableOperation::Insert || !self.reads.is_empty(),
-        }
-    }
-
-    /// Whether the change would have read the same rows in the `latest` state of its table.
-    pub fn is_valid_on(&self, latest: &InputTable, tables: &[BoundTable]) -> bool {
-        let read = &tables[self.targets[0]].table;
-        let identity = |file: &InputFile| (file.name(), file.deletes.clone());
-        let relevant = |table: &InputTable| -> BTreeSet<(String, Bytes)> {
-            if self.operation == TableOperation::Optimize || self.is_whole_overwrite() {
-                return table.files.iter().map(identity).collect();
-            }
-            let unpruned = |read| {
-                let mut table = table.clone();
-                prune(&mut table, read);
-                table.files
-            };
-            self.reads.iter().flat_map(unpruned).map(|file| identity(&file)).collect()
-        };
-        let now = relevant(latest);
-        read.schema == latest.schema
-            && match self.operation {
-                TableOperation::Optimize => {
-                    self.affected.iter().all(|&at| now.contains(&identity(&read.files[at as usize])))
-                }
-                _ => relevant(read) == now,
-            }
-    }
-
-    fn is_whole_overwrite(&self) -> bool {
-        self.operation == TableOperation::Overwrite
-            && self.reads.iter().all(|read| read.table != self.own_tables)
-    }
-}
-
-/// Gives every path that leads to a statement's target the target's own spelling, so that the commit checks what was read there.
-pub fn spell_like_target(BindRequest { kind, tables, .. }: &mut BindRequest) {
-    let target = tables.iter().find(|(name, _)| Some(name.as_str()) == kind.target());
-    let Some((_, TableSource::Path(target))) = target else { return };
-    let target = target.clone();
-    for (_, source) in tables {
-        if let TableSource::Path(path) = source
-            && is_same_lake_table(path, &target)
-        {
-            path.clone_from(&target);
+            read: if reads_lake_table { tables[self.target].table.lake.clone() } else { None },
         }
     }
 }

@@ -91,7 +91,7 @@ fn run_step(
         PlannerStep::Advance(request) => reply(bound.and_then(|session| session.advance(&request, memory))),
         PlannerStep::AddResult(result) => reply(bound.and_then(|session| session.add_result(&result))),
         PlannerStep::ChangeEffect => reply(bound.map(|session| session.change_effect())),
-        PlannerStep::IsChangeValid => reply(bound.and_then(|session| session.is_change_valid())),
+        PlannerStep::RevalidateChange => reply(bound.and_then(|session| session.revalidate_change())),
         PlannerStep::Reset => {
             *session = None;
             reply(Ok(()))

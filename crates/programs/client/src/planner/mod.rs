@@ -11,6 +11,7 @@
 
 mod change;
 mod child;
+mod lake_reads;
 mod parameters;
 mod partitions;
 mod pool;
@@ -171,9 +172,9 @@ impl Planner {
         self.run(PlannerStep::ChangeEffect).await
     }
 
-    /// Returns whether the statement would read the same rows of its lake table now.
-    pub(crate) async fn is_change_valid(&self) -> Result<bool> {
-        self.run(PlannerStep::IsChangeValid).await
+    /// Returns the latest version of its lake table, if the statement would read the same rows there.
+    pub(crate) async fn revalidate_change(&self) -> Result<Option<tidewater_datasource::LakeVersion>> {
+        self.run(PlannerStep::RevalidateChange).await
     }
 
     /// Returns the next batch of the statement's rows, or `None` after the last.

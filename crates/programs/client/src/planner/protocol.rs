@@ -69,7 +69,7 @@ pub enum PlannerStep {
     Advance(Box<JobRequest>),
     AddResult(StoredTable),
     ChangeEffect,
-    IsChangeValid,
+    RevalidateChange,
     NextRows,
     /// Forgets the statement, so that the process can take another.
     Reset,
@@ -85,6 +85,16 @@ pub struct BindRequest {
     /// The names that SHOW TABLES lists.
     pub listing: Vec<String>,
     pub time_zone: Option<String>,
+}
+
+impl BindRequest {
+    /// The path of each table that has one.
+    pub(super) fn paths(&self) -> Vec<Option<String>> {
+        Vec::from_iter(self.tables.iter().map(|(_, source)| match source {
+            TableSource::Path(path) => Some(path.clone()),
+            TableSource::Stored(_) => None,
+        }))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,6 +121,8 @@ pub struct BoundStatement {
     pub declarations: u32,
     /// A digest of the columns of lake tables that the statement reads, or zero if it reads no such table.
     pub lake_columns: u64,
+    /// The positions of the tables that have the UUID and the version of the lake table that it changes.
+    pub target_names: Vec<usize>,
     /// One for each table that is given by a path.
     pub path_inputs: Vec<PathInput>,
     /// Whether the child can run it without a job.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tidewater_datasource::{
-    AllowedPaths, FileOpener, InputTable, PathOpener, ReadAt, decode_schema, encode_schema,
+    AllowedPaths, FileOpener, InputTable, LakeVersion, PathOpener, ReadAt, decode_schema, encode_schema,
 };
 use tidewater_expr::TableRead;
 use tidewater_expr::relation::RelationalPlan;
@@ -18,7 +18,8 @@ use tidewater_types::{
     ByteCount, Failure, FileLocation, InputFile, InputFormat, OutputDestination, TaskError,
 };
 
-use super::change::{ChangeEffect, PendingChange, spell_like_target};
+use super::change::{ChangeEffect, PendingChange};
+use super::lake_reads::OpenTables;
 use super::protocol::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
     encode_batch, should_be_split,
@@ -63,12 +64,18 @@ pub struct PlannerSession {
 impl PlannerSession {
     /// Opens a statement's tables and plans it. `stored_files` reads the files of cluster tables.
     pub fn bind(
-        mut request: BindRequest,
+        request: BindRequest,
         stored_files: Arc<dyn FileOpener>,
     ) -> Result<(Self, BoundStatement), Failure> {
-        spell_like_target(&mut request);
-        let change = PendingChange::of(&request);
-        let BindRequest { sql, tables, allowed, listing, time_zone, .. } = request;
+        let paths = request.paths();
+        let mut opened = OpenTables::new();
+        for path in paths.iter().flatten() {
+            if !opened.contains_key(path) {
+                opened.insert(path.clone(), open_path(path, request.allowed.clone())?);
+            }
+        }
+        let change = PendingChange::of(&request, &mut opened)?;
+        let BindRequest { sql, tables, listing, time_zone, .. } = request;
         let mut inputs = Vec::new();
         let mut path_inputs = Vec::new();
         let now = Some(std::time::SystemTime::now());
@@ -76,18 +83,13 @@ impl PlannerSession {
         let own_tables = tables.len();
         let listed = tidewater_sql::listed_partitions(&sql);
         let may_join = tables.len() > 1;
-        // All names of a path share one listing. Otherwise a change could read an older version than the one that its commit checks.
-        let paths = Vec::from_iter(tables.iter().map(|(_, source)| match source {
-            TableSource::Path(path) => Some(path.clone()),
-            TableSource::Stored(_) => None,
-        }));
-        for (name, source) in tables {
+        for (position, (name, source)) in tables.into_iter().enumerate() {
             let mut input = match source {
                 TableSource::Path(path) => {
-                    let first = paths.iter().position(|it| it.as_ref() == Some(&path));
-                    let input = match first.and_then(|at| inputs.get(at)) {
-                        Some(opened) => BoundTable::clone(opened),
-                        None => open_path(&path, allowed.clone())?,
+                    // A listing may be large, so its last name takes it without a copy.
+                    let input = match paths[position + 1..].iter().flatten().any(|later| *later == path) {
+                        true => opened[&path].clone(),
+                        false => opened.remove(&path).expect("every path has been opened"),
                     };
                     path_inputs.push(PathInput::new(&path, &input.table.files));
                     input
@@ -127,6 +129,10 @@ impl PlannerSession {
             let mut bound = session.describe();
             bound.fingerprints.truncate(own_tables);
             bound.has_prerequisite = true;
+            let version = |table: usize| session.tables[table].table.lake.as_ref();
+            let is_target =
+                |&table: &usize| version(table).is_some() && version(table) == version(change.target);
+            bound.target_names = (0..own_tables).filter(is_target).collect();
             session.plan = change.start(&mut session.catalog, &mut session.tables)?;
             return Ok((Self { change: Some(change), ..session }, bound));
         }
@@ -152,6 +158,7 @@ impl PlannerSession {
                 .iter()
                 .fold(0, |all, it| all.rotate_left(1) ^ it.table.declaration_digest),
             lake_columns: self.digest_lake_columns(&reads),
+            target_names: Vec::new(),
             path_inputs: self.path_inputs.clone(),
             is_tiny: self.tiny_inputs.is_some(),
             has_prerequisite: self.plan.prerequisite().is_some(),
@@ -225,7 +232,8 @@ impl PlannerSession {
         }
         let mut planned = self.planned.take().map_or_else(|| self.plan_next_job(request), Ok)?;
         let is_final = self.is_at_last_job();
-        if let Some(change) = &self.change {
+        if let Some(change) = &mut self.change {
+            change.record_scans(self.plan.prerequisite().unwrap_or(self.plan.plan()).table_reads());
             planned.tables.iter_mut().for_each(|table| *table = change.table_in_parent(*table));
             if change.lake.is_none() {
                 planned.plan.destination.removed_files = change.affected_files();
@@ -258,10 +266,9 @@ impl PlannerSession {
         self.change.as_ref().map(|change| change.effect(&self.tables)).unwrap_or_default()
     }
 
-    pub fn is_change_valid(&self) -> Result<bool, Failure> {
-        let change = self.change.as_ref().ok_or_else(out_of_order)?;
-        let (path, allowed) = change.lake.as_ref().ok_or_else(out_of_order)?;
-        Ok(change.is_valid_on(&open_path(path, allowed.clone())?.table, &self.tables))
+    pub fn revalidate_change(&self) -> Result<Option<LakeVersion>, Failure> {
+        let reads = self.change.as_ref().and_then(|change| change.lake.as_ref()).ok_or_else(out_of_order)?;
+        reads.revalidate(&self.tables, self.catalog.time_zone.as_deref())
     }
 
     fn supply(&mut self, mut rows: Batches) -> Result<(), Failure> {
@@ -401,7 +408,7 @@ pub fn describe_path(path: &str, allowed: AllowedPaths) -> Result<Bytes, Failure
     Ok(encode_schema(&open_path(path, allowed)?.table.schema))
 }
 
-fn open_path(path: &str, allowed: AllowedPaths) -> Result<BoundTable, Failure> {
+pub(super) fn open_path(path: &str, allowed: AllowedPaths) -> Result<BoundTable, Failure> {
     let opener = allowed.clone().wrap(Arc::new(PathOpener));
     let table = open_table(path, &allowed, &opener)?;
     Ok(BoundTable { table, opener })

@@ -16,7 +16,7 @@ use tidewater_types::{Failure, FailureKind, TableOperation};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::CheckedQuery;
-use crate::fingerprint::{FoundInput, is_same_lake_table};
+use crate::fingerprint::FoundInput;
 use crate::output::{LakeTarget, commit_id, open_lake_table};
 use crate::table_names::find_path;
 use crate::{Client, Error, JobIdentity, Result, TableSnapshot, run_blocking};
@@ -196,9 +196,7 @@ impl CheckedQuery {
             return 0;
         }
         let inputs = if self.bound.is_some() { self.found_inputs() } else { Vec::new() };
-        let is_target =
-            |path: &str| self.changed_path().is_some_and(|target| is_same_lake_table(path, target));
-        let others = inputs.iter().zip(self.sources()).filter(|(_, (_, path))| !path.is_some_and(is_target));
+        let others = inputs.iter().zip(0..).filter(|(_, table)| !self.bound().target_names.contains(table));
         let (listed, read): (Vec<_>, Vec<_>) = others
             .map(|(input, _)| match *input {
                 FoundInput::Other(InputFingerprint::Files { listed, read }) => ((listed, 0), (read, 0)),

@@ -1,0 +1,266 @@
+//! The one loop that commits to a Delta or an Iceberg table, and decides whether that has happened.
+//!
+//! A commit is sent for one position in the table's history: a version of Delta, or a sequence number of Iceberg. Only one commit
+//! can take a position. Unless the reply confirms the commit, the history says who has taken it, and nothing is sent for a later
+//! position before that is known. A recorded id is no substitute, because a table may forget ids.
+
+use std::time::Duration;
+
+use tidewater_types::{Failure, FailureKind};
+
+/// A lost race means that another writer has made progress, so many are tolerated.
+const MAX_LOST_RACES: u32 = 100;
+/// Each failure of the storage has already been retried by its client.
+const MAX_STORAGE_FAILURES: u32 = 3;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[must_use]
+#[derive(Debug, PartialEq)]
+pub enum CommitOutcome {
+    /// The table has the change, and may refer to the added files.
+    Applied,
+    /// The table does not refer to the added files, and never will. Only this outcome allows a statement to start again.
+    NotApplied(Rejection),
+    /// The commit may have taken effect, or may yet.
+    Unknown(Failure),
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Rejection {
+    /// Another attempt has recorded the id, with this digest.
+    Recorded(i64),
+    /// Rows have changed since the version that was read.
+    Overtaken,
+    /// The table has been created, dropped, replaced or altered.
+    Redefined,
+    Failed(Failure),
+}
+
+impl From<Failure> for Rejection {
+    fn from(failure: Failure) -> Self {
+        Self::Failed(failure)
+    }
+}
+
+/// What a commit records in its table. It is skipped if the table has the id already.
+#[derive(Clone, Copy)]
+pub(crate) struct CommitRecord<'a> {
+    pub id: &'a str,
+    pub digest: i64,
+}
+
+/// The reply to a commit that was sent.
+pub(crate) enum Reply {
+    Confirmed,
+    /// Its position is taken, which may be by this very commit if something on the way has sent it twice.
+    Conflict(SentCommit),
+    Failed(SentCommit, Failure),
+}
+
+#[derive(Clone)]
+pub(crate) struct SentCommit {
+    /// The UUID of the table that it was built on. It is `None` if it creates the table.
+    pub table: Option<String>,
+    pub position: i64,
+    /// Whether it may take effect after its reply, as a request that has timed out may.
+    pub may_be_in_flight: bool,
+}
+
+/// What a table's history has at a position.
+pub(crate) enum Position {
+    Free,
+    OwnCommit,
+    OtherCommit,
+    /// A commit was made there, and has expired.
+    Forgotten,
+}
+
+/// One version of a table that may not exist.
+pub(crate) trait TableHistory: Sized {
+    /// Returns the latest version of whichever table has this one's name.
+    fn reopened(&self) -> Result<Self, Failure>;
+
+    fn uuid(&self) -> Option<String>;
+
+    /// Returns the digest that was recorded with this id, if the table still has it.
+    fn recorded(&self, id: &str) -> Result<Option<i64>, Failure>;
+
+    fn commit_at(&self, position: i64, record: CommitRecord) -> Result<Position, Failure>;
+}
+
+/// `send` builds the commit on the table's latest version, and sends it once. It fails only if that has had no effect.
+pub(crate) fn commit<T: TableHistory>(
+    table: &T,
+    record: CommitRecord,
+    mut send: impl FnMut(T) -> Result<Reply, Rejection>,
+) -> CommitOutcome {
+    let mut tries = Tries::default();
+    loop {
+        let is_last_look = tries.final_failure.is_some();
+        let reply = table.reopened().map_err(Rejection::from).and_then(|latest| {
+            if tries.settle(&latest, record)? {
+                return Ok(Reply::Confirmed);
+            }
+            tries.final_failure.take().map_or_else(|| send(latest), |failure| Err(failure.into()))
+        });
+        match reply {
+            Ok(Reply::Confirmed) => return CommitOutcome::Applied,
+            Ok(Reply::Conflict(sent)) => {
+                tries.add(sent);
+                tries.count_lost_race();
+            }
+            Ok(Reply::Failed(sent, failure)) => {
+                tries.add(sent);
+                tries.count_failure(Failure::new(FailureKind::Faults, failure.message));
+            }
+            Err(Rejection::Failed(failure))
+                if failure.kind == FailureKind::Faults
+                    && !is_last_look
+                    && tries.storage_failures + 1 < MAX_STORAGE_FAILURES =>
+            {
+                tries.count_failure(failure)
+            }
+            Err(rejection) => return tries.outcome_of(rejection),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Tries {
+    /// What has been sent, and is not known to have failed for good. All such tries are for the same position.
+    unsettled: Option<SentCommit>,
+    was_sent: bool,
+    lost_races: u32,
+    storage_failures: u32,
+    /// Once this is set nothing more is sent, and the table is looked at one last time.
+    final_failure: Option<Failure>,
+}
+
+impl Tries {
+    fn add(&mut self, mut sent: SentCommit) {
+        sent.may_be_in_flight |= self.unsettled.is_some();
+        self.unsettled = Some(sent);
+        self.was_sent = true;
+    }
+
+    fn count_lost_race(&mut self) {
+        self.lost_races += 1;
+        if self.lost_races > MAX_LOST_RACES {
+            self.final_failure =
+                Some(Failure::new(FailureKind::Faults, "other writers keep changing the table"));
+        }
+    }
+
+    fn count_failure(&mut self, failure: Failure) {
+        self.storage_failures += 1;
+        match self.storage_failures < MAX_STORAGE_FAILURES {
+            true => std::thread::sleep(RETRY_DELAY),
+            false => self.final_failure = Some(failure),
+        }
+    }
+
+    /// Returns whether a try has been applied. It fails if the commit must not be sent to `latest`.
+    fn settle(&mut self, latest: &impl TableHistory, record: CommitRecord) -> Result<bool, Rejection> {
+        let recorded = latest.recorded(record.id)?;
+        if self.was_sent && recorded == Some(record.digest) {
+            return Ok(true);
+        }
+        if let Some(sent) = &self.unsettled {
+            let is_replaced = sent.table.is_some() && sent.table != latest.uuid();
+            let position = match is_replaced {
+                true if sent.may_be_in_flight => return Err(Rejection::Redefined),
+                true => Position::OtherCommit,
+                false => latest.commit_at(sent.position, record)?,
+            };
+            match position {
+                Position::OwnCommit => return Ok(true),
+                Position::Free if sent.may_be_in_flight => {}
+                Position::Free | Position::OtherCommit => self.unsettled = None,
+                Position::Forgotten => {
+                    let why = "it was not confirmed, and that part of the table's history has expired since";
+                    return Err(Failure::data(why).into());
+                }
+            }
+        }
+        recorded.map_or(Ok(false), |digest| Err(Rejection::Recorded(digest)))
+    }
+
+    fn outcome_of(self, rejection: Rejection) -> CommitOutcome {
+        match (self.unsettled, rejection) {
+            (None, rejection) => CommitOutcome::NotApplied(rejection),
+            (Some(_), Rejection::Failed(failure)) => CommitOutcome::Unknown(failure),
+            (Some(_), _) => CommitOutcome::Unknown(Failure::data(
+                "it got no reply, and another writer has changed the table since",
+            )),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    const RECORD: CommitRecord = CommitRecord { id: "own", digest: 0 };
+
+    /// A table that forgets every id at once. Its history has the author of each commit.
+    impl TableHistory for &RefCell<Vec<&'static str>> {
+        fn reopened(&self) -> Result<Self, Failure> {
+            Ok(self)
+        }
+
+        fn uuid(&self) -> Option<String> {
+            Some(self.borrow().contains(&"replaced").to_string())
+        }
+
+        fn recorded(&self, _: &str) -> Result<Option<i64>, Failure> {
+            Ok(None)
+        }
+
+        fn commit_at(&self, position: i64, _: CommitRecord) -> Result<Position, Failure> {
+            Ok(match self.borrow().get(position as usize) {
+                None => Position::Free,
+                Some(&"own") => Position::OwnCommit,
+                Some(&"expired") => Position::Forgotten,
+                Some(_) => Position::OtherCommit,
+            })
+        }
+    }
+
+    /// The first try fails, and leaves the history `after`. A second would find that it has been overtaken.
+    fn outcome(after: &[&'static str], may_be_in_flight: bool) -> CommitOutcome {
+        let history = RefCell::new(Vec::new());
+        let mut is_first = true;
+        commit(&&history, RECORD, |table| {
+            if !std::mem::take(&mut is_first) {
+                return Err(Rejection::Overtaken);
+            }
+            let sent = SentCommit { table: table.uuid(), position: 0, may_be_in_flight };
+            table.borrow_mut().extend(after);
+            Ok(Reply::Failed(sent, Failure::data("no reply")))
+        })
+    }
+
+    #[test]
+    fn only_the_history_can_show_that_a_sent_commit_was_not_applied() {
+        let not_applied = CommitOutcome::NotApplied(Rejection::Overtaken);
+        assert_eq!(outcome(&["own", "other"], true), CommitOutcome::Applied);
+        assert_eq!(outcome(&["other"], true), not_applied);
+        assert_eq!(outcome(&[], false), not_applied);
+        for after in [&[][..], &["expired", "other"], &["replaced"]] {
+            assert!(matches!(outcome(after, true), CommitOutcome::Unknown(_)), "{after:?}");
+        }
+    }
+
+    #[test]
+    fn the_last_try_is_looked_for_too() {
+        let history = RefCell::new(Vec::new());
+        let outcome = commit(&&history, RECORD, |table| {
+            let position = table.borrow().len() as i64;
+            table.borrow_mut().push(if position == i64::from(MAX_LOST_RACES) { "own" } else { "other" });
+            Ok(Reply::Conflict(SentCommit { table: table.uuid(), position, may_be_in_flight: true }))
+        });
+        assert_eq!(outcome, CommitOutcome::Applied);
+    }
+}

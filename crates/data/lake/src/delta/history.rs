@@ -1,0 +1,39 @@
+//! Looks for a commit in a Delta table's log. A commit's id is in its `txn` action, whose version is the digest.
+
+use serde_json::Value;
+use tidewater_types::Failure;
+
+use super::DeltaWriter;
+use super::features::without_unused_features;
+use super::read::{read_commit, uuid_of};
+use crate::commit::{CommitRecord, Position, TableHistory};
+
+impl TableHistory for DeltaWriter {
+    fn reopened(&self) -> Result<Self, Failure> {
+        let snapshot = self.table.latest_snapshot()?.map(without_unused_features).transpose();
+        Ok(Self { snapshot: snapshot.map_err(|error| self.table.failure(error))?, ..self.clone() })
+    }
+
+    fn uuid(&self) -> Option<String> {
+        self.snapshot.as_ref().map(uuid_of)
+    }
+
+    fn recorded(&self, id: &str) -> Result<Option<i64>, Failure> {
+        self.transaction_version(id)
+    }
+
+    fn commit_at(&self, position: i64, record: CommitRecord) -> Result<Position, Failure> {
+        if self.next_version() <= position {
+            return Ok(Position::Free);
+        }
+        let commit = read_commit(&self.table, position as u64)?;
+        for action in serde_json::Deserializer::from_slice(&commit).into_iter::<Value>() {
+            let action =
+                action.map_err(|error| self.refuse(&format!("has a damaged commit {position}: {error}")))?;
+            if action["txn"]["appId"] == record.id && action["txn"]["version"] == record.digest {
+                return Ok(Position::OwnCommit);
+            }
+        }
+        Ok(Position::OtherCommit)
+    }
+}
