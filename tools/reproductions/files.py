@@ -15,18 +15,11 @@ from fixtures.services import SLOW, SLOW_ROWS, answer, beside_slow_job, slow_inp
 from harness import expect, local_cluster, main, ok, open_bug, sh, tidewater
 
 
-@open_bug
+@case
 def long_ids_in_json_strings_match_only_themselves(folder):
     """A DELETE by a JSON list of tracking numbers, which are strings of 22 digits, removes only the listed parcels.
 
     Bug: 761
-    Class: LOSS
-    Promise: 1.1, 12.16. Spark, DuckDB and release 0.2.1 keep such strings as text, and match one row.
-    Takes: plain use
-    Cause: confirmed. `Conventions::infer` (datasource/src/text/verdict.rs) makes quoted digits DECIMAL(38,0), and a decimal
-        beside a string is compared as DOUBLE. Each step is documented, but together they merge ids. The guard in
-        `TextDoubts::settle` sees only literals such as '0123' (`is_code`, sql/src/column_uses.rs), and no join.
-    Fix: leave quoted digits as text, or refuse, wherever the bound plan compares them with a string.
     """
     def left_after_deleting_one(prefix, cluster):
         ids = [f"{prefix}94001118992233445566{n:02}" for n in range(50)]
@@ -41,17 +34,11 @@ def long_ids_in_json_strings_match_only_themselves(folder):
     expect((code, left) in [(0, 49), (1, 50), (2, 50)], f"expected 49 of 50 parcels to be left, got {left} with exit code {code}")
 
 
-@open_bug
+@case
 def an_empty_csv_file_does_not_round_the_rows_beside_it(folder):
     """On a day when a partner's CSV file has only its header, a UNION ALL with it stores the other source's numbers unchanged.
 
     Bug: 762
-    Class: LOSS
-    Promise: 1.1, 12.16
-    Takes: plain use: an empty day, or a CSV or JSON column that is empty in every row, beside a decimal of over 15 digits.
-    Cause: confirmed. crates/programs/client/src/planner/session.rs:363 plans a column without values as text, and calls
-        `untype_empty_columns` only if planning fails. Text beside a decimal is planned as DOUBLE. DuckDB keeps the digits.
-    Fix: always give such a column the null type, and make it text only where it reaches a result.
     """
     ours = ["9400111899223197428490", "9400111899223197428491"]
     values = ", ".join(f"('{number}')" for number in ours)
@@ -69,18 +56,11 @@ def an_empty_csv_file_does_not_round_the_rows_beside_it(folder):
     expect(found in [(0, ours), (2, [])], f"expected exit 0 and {ours}, and got {found}")
 
 
-@open_bug
+@case
 def a_late_json_key_in_a_subquery_is_not_the_outer_tables_column(folder):
     """`DELETE … WHERE customer IN (SELECT customer FROM events …)` does not empty the table if only a late event has that key.
 
     Bug: 763
-    Class: LOSS
-    Promise: 1.1, 12.18. The manual says that such a key "is not a column", but also that doubts after the sample fail the job.
-    Takes: plain use: a JSON file of 50 MB in which a rare key is outside the sample. The subquery alone is refused, and in a smaller
-        file, or with `sample_rows=all`, the statement deletes one row.
-    Cause: confirmed by those controls. The name is bound to the enclosing query, since the sampled schema lacks it, and the scan
-        (crates/data/datasource/src/text/) fails on an unknown key only for `SELECT *`.
-    Fix: whenever a name is looked up in a sampled schema and not found, make the scan fail if it meets a key of that name.
     """
     with local_cluster(folder) as cluster:
 
@@ -97,17 +77,11 @@ def a_late_json_key_in_a_subquery_is_not_the_outer_tables_column(folder):
         expect(left == (["1", "2", "3"] if code else ["1", "3"]), f"expected the customers 1 and 3 or a failure, and got exit {code} and {left}")
 
 
-@open_bug
+@case
 def a_text_function_elsewhere_does_not_change_a_sum(folder):
     """The sum of a CSV column does not change when the query uses `replace` on another table's column of that name.
 
     Bug: 764
-    Class: WRONG
-    Promise: 1.1, 12.16 (a column has one notation)
-    Takes: plain use
-    Cause: confirmed. `column_uses` (sql/src/column_uses.rs) counts bare names over all tables, and `TextDoubts::settle`
-        (datasource/src/text/doubts.rs) then turns the whole column back into text, so CAST reads `1.200` as 1.2.
-    Fix: give a column one type, whatever the statement is. Decide on bound columns, and refuse a use as text.
     """
     sales = text(folder / "sales.csv", "id;amount;kg\n1;1.200;2,5\n2;950;1,25\n3;2.000;3\n")
     fees = text(folder / "fees.csv", "id,amount,fee\n1,$5,$5\n2,$6,$6\n3,$7,$7\n")
@@ -117,17 +91,11 @@ def a_text_function_elsewhere_does_not_change_a_sum(folder):
     expect(got in (4150, REFUSED), f"expected a sum of 4150, got {got}")
 
 
-@open_bug
+@case
 def every_text_function_sees_a_field_as_it_is_written(folder):
     """A query that treats `31.01.2027` as text gets that text or a refusal, whichever function it uses.
 
     Bug: 765
-    Class: WRONG
-    Promise: 1.1, 12.16. Release 0.2.1 gives the right answers.
-    Takes: plain use
-    Cause: confirmed. `text_argument` and `source_of_text` (sql/src/column_uses.rs) know 21 spellings of functions, and few
-        ways for a column to reach one. Any other gets the DATE or the number, cast back to other text.
-    Fix: look for casts to text in the bound plan, and not for names in the syntax.
     """
     t = text(folder / "t.csv", "id;day\n1;31.01.2027\n2;01.02.2027\n3;15.12.2026\n")
     def count(condition):
@@ -138,16 +106,11 @@ def every_text_function_sees_a_field_as_it_is_written(folder):
     expect(all(it in (2, REFUSED) for it in got.values()), f"expected 2 rows for each condition, got {got}")
 
 
-@open_bug
+@case
 def versions_and_shelf_codes_are_not_dates(folder):
     """The version `6.1.7601` and the shelf `14-03-0045` do not become days of the years 7601 and 45.
 
     Bug: 766
-    Class: WRONG
-    Promise: 12.16 (an inferred type preserves all sampled values). Release 0.2.1 keeps them. DuckDB errs alike in CSV.
-    Takes: plain use, in CSV and in JSON strings
-    Cause: confirmed. `date` (datasource/src/text/notation.rs) takes any four digits for a year.
-    Fix: infer a date that has to be rewritten only if the column has likely years. Otherwise it is text, or a doubt.
     """
     def read(version, shelf):
         rows = [{"version": "6.1.7601", "shelf": "14-03-0045"}, {"version": version, "shelf": shelf}]
@@ -160,16 +123,11 @@ def versions_and_shelf_codes_are_not_dates(folder):
     expect(got in (wanted, REFUSED), f"expected {wanted}, got {got}")
 
 
-@open_bug
+@case
 def a_stated_type_does_not_guess_the_decimal_mark(folder):
     """`1.200` beside `950` between semicolons stays ambiguous when `types` says only that the column is a DECIMAL.
 
     Bug: 767
-    Class: WRONG
-    Promise: 12.12, and csv-and-json.md: "unless semicolons or whole numbers such as 950 beside it make that doubtful"
-    Takes: plain use. The error for a late `1.200` among integers even advises `types=NAME:DOUBLE`.
-    Cause: confirmed. `Conventions::choose` (datasource/src/text/verdict.rs) has `!suggests_thousands || is_stated`.
-    Fix: let only `decimal` and `thousands` settle a notation, also for values after the sample.
     """
     t = text(folder / "t.csv", "depot;price\nOslo;950\nBergen;1.200\nAlta;2.500\n")
     assert value("SELECT sum(price) FROM t", t=t) in (4650, REFUSED)
@@ -178,18 +136,11 @@ def a_stated_type_does_not_guess_the_decimal_mark(folder):
     expect(got in (4650, REFUSED), f"expected 4650 or a refusal, got {got}")
 
 
-@open_bug
+@case
 def try_cast_of_a_doubtful_column_keeps_the_stated_notation(folder):
     """With `decimal=,&thousands=.`, TRY_CAST reads `1.200` as 1200, also if another row has `#REF!`.
 
     Bug: 768
-    Class: WRONG
-    Promise: 1.1, 12.16 (a column has one notation), and csv-and-json.md: "Mixed columns and ambiguous dates need no option if the query
-        only converts them, as with TRY_CAST"
-    Takes: plain use. One bad cell turns the other rows into 1.2 and NULL, and every date of a stated `date_format` into NULL.
-    Cause: confirmed. `infer` (crates/data/datasource/src/text/infer.rs) makes a doubtful column text with the standard notation, and
-        `TextDoubts::settle` (text/doubts.rs) drops the doubt for any conversion, although a cast knows only the standard notation.
-    Fix: let a cast settle a doubt only if the column's readable values have the standard notation. Otherwise refuse, or apply the notation.
     """
     rows = "id;kg;day\n1;1.200;24.03.2027\n2;2.300,5;25.03.2027\n3;950;26.03.2027\n"
     sql = "SELECT sum(TRY_CAST(kg AS DOUBLE)), count(TRY_CAST(day AS DATE)) FROM t"
@@ -304,17 +255,11 @@ def a_star_of_a_struct_omits_no_late_field(folder):
     expect(got == REFUSED or "crushed" in str(got), f"expected the field damage or a failure, got {got}")
 
 
-@open_bug
+@case
 def pivot_does_not_ignore_a_key_after_the_sample(folder):
     """PIVOT groups by a JSON key that first comes after the sample, or fails, as it does over `SELECT *` of the same file.
 
     Bug: 773
-    Class: WRONG
-    Promise: 12.8, 12.18, and docs/reference/sql.md: "PIVOT groups by all the other columns of its table"
-    Takes: plain use. PIVOT directly on a table whose schema comes from a sample that lacks a column.
-    Cause: confirmed. `WildcardFinder` in crates/query/sql/src/wildcards.rs knows that `*` and NATURAL JOIN need every column,
-        but not that PIVOT does. So the late column is left out, and its groups are merged.
-    Fix: always plan again with the extra column when a table is sampled, without first searching the syntax.
     """
     early = json.dumps({"depot": "Oslo", "via": "air", "kg": 1}) + "\n"
     late = json.dumps({"depot": "Oslo", "via": "air", "kg": 1000, "unit": "lb"}) + "\n"

@@ -1,29 +1,46 @@
-//! What a statement's text says about the columns that it reads. That settles some doubts about a text file.
+//! What a bound statement does with the columns of one table. That settles some doubts about a text file.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-/// All names are in lower case, and may belong to any of the statement's tables. The default is a plain copy of a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ColumnUse {
+    /// Its values reach the result unchanged.
+    Returned,
+    /// The statement has a cast of it.
+    Cast,
+    /// It is given to a function that takes text apart, such as `replace` or `strptime`.
+    Parsed,
+    /// It is compared with a string such as `'0123'`, which a BIGINT would not keep.
+    ComparedWithCode,
+    /// The statement names it for anything else, such as a sum or an order.
+    Computed,
+    /// Its values become text, with or without a cast in the statement.
+    Printed,
+    /// Its values are given another type than text, and the statement fails for those that do not fit.
+    Converted,
+    /// Strings become numbers without a cast, in order to be compared or combined with it.
+    BesideText,
+    /// It is tested for equality as a floating-point number.
+    MatchedAsFloat,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct ColumnUses {
-    /// The names that the statement refers to columns by.
+    /// The names, in lower case, by which the statement refers to the columns of any table.
     pub named: HashSet<String>,
-    /// Those that occur only as the argument of a cast, or of a function that parses or edits text.
-    pub only_converted: HashSet<String>,
-    /// Those that occur anywhere as the argument of a function or an operator that takes text.
-    pub used_as_text: HashSet<String>,
-    /// Those of them that get there through an alias or another expression, as in `split_part(lower(a), ...)`.
-    pub indirectly_used_as_text: HashSet<String>,
-    /// Those that are compared with a string such as `'0123'`, which a number would not keep.
-    pub compared_with_codes: HashSet<String>,
-    /// Those that occur only as whole items of a select list.
-    pub only_selected: HashSet<String>,
-    /// Whether it may compare or rename columns without naming them, as DISTINCT and `GROUP BY 1` do.
-    pub has_unnamed_uses: bool,
+    pub by_column: HashMap<String, BTreeSet<ColumnUse>>,
 }
 
 impl ColumnUses {
-    /// Whether the statement does nothing with this column's values but return them.
-    pub fn only_copies(&self, name: &str) -> bool {
-        !self.has_unnamed_uses && (self.only_selected.contains(name) || !self.named.contains(name))
+    /// Those of a plain copy of these columns.
+    pub fn of_copy<'a>(columns: impl IntoIterator<Item = &'a String>) -> Self {
+        let returned = |name: &String| (name.clone(), BTreeSet::from([ColumnUse::Returned]));
+        Self { named: HashSet::new(), by_column: columns.into_iter().map(returned).collect() }
+    }
+
+    /// A use of a struct is a use of each of its fields.
+    pub fn of(&self, column: &str) -> BTreeSet<ColumnUse> {
+        let names = column.match_indices('.').map(|(dot, _)| &column[..dot]).chain([column]);
+        names.filter_map(|name| self.by_column.get(name)).flatten().copied().collect()
     }
 }

@@ -36,7 +36,7 @@ mod units;
 mod wave;
 pub mod zone_rules;
 
-pub use column_uses::ColumnUses;
+pub use column_uses::{ColumnUse, ColumnUses};
 pub use coverage::{Coverage, CoverageOverlap};
 pub use definitions::{Definition, NameAction, NameChange, Namespace, ObjectKind, TEMPORARY_PREFIX};
 pub use error::{Failure, FailureKind, TaskError, ensure_valid};

@@ -164,7 +164,17 @@ impl InputTable {
         }
     }
 
-    /// Drops the doubts about text files that the statement which reads them settles.
+    /// Accepts the first lines of CSV files that have a name which the statement uses.
+    pub fn settle_headers(&mut self, uses: &ColumnUses) {
+        Arc::make_mut(&mut self.checks).text.settle_named_headers(uses);
+    }
+
+    /// Makes a doubt of each conversion that would show that inference has changed a value.
+    pub fn doubt_conversions(&mut self, uses: &ColumnUses) {
+        Arc::make_mut(&mut self.checks).text.doubt_conversions(uses);
+    }
+
+    /// Drops the doubts about columns that their uses settle. A statement that only parses a column gets its original text.
     pub fn settle_doubts(&mut self, uses: &ColumnUses) {
         let parsed = Arc::make_mut(&mut self.checks).text.settle(uses);
         self.set_types(|field| parsed.contains(field.name()), &DataType::Utf8);
@@ -182,8 +192,9 @@ impl InputTable {
 
     /// Gives the null type, which suits any operation, to the columns that are text only because they have no values.
     /// Returns whether there are any.
-    pub fn untype_empty_columns(&mut self) -> bool {
-        let untyped = self.checks.untyped_columns.clone();
+    pub fn untype_empty_columns(&mut self, is_wanted: impl Fn(&str) -> bool) -> bool {
+        let mut untyped = self.checks.untyped_columns.clone();
+        untyped.retain(|name| is_wanted(name));
         self.set_types(|it| *it.data_type() == DataType::Utf8 && untyped.contains(it.name()), &DataType::Null)
     }
 

@@ -115,7 +115,9 @@ async fn upload_declared(
         table.char_columns.retain(|column| !column.is_field);
         let copies_files = table.has_self_contained_files();
         table.refuse_other_columns();
-        table.settle_doubts(&tidewater_types::ColumnUses::default());
+        table.settle_doubts(&tidewater_types::ColumnUses::of_copy(
+            table.schema.fields().iter().map(|it| it.name()),
+        ));
         table.check_columns(&schema, &PathOpener)?;
         Ok((build_input(&table, FILE_SIZE, &PathOpener)?, schema, copies_files, table.char_columns))
     })

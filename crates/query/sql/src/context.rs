@@ -113,6 +113,10 @@ pub struct Context {
     pub now: ScalarValue,
     /// The bound aggregates that were written in subqueries, and belong to enclosing queries.
     pub outer_aggregates: RefCell<Vec<ast::Expr>>,
+    /// The names without a table that were found in an enclosing query, because no nearer table has such a column.
+    pub outer_names: RefCell<std::collections::BTreeSet<String>>,
+    /// The casts of strings that the statement spells out, as they were lowered.
+    pub written_casts: RefCell<std::collections::HashSet<tidewater_expr::ScalarExpr>>,
 }
 
 impl Context {
@@ -133,6 +137,8 @@ impl Context {
             deferred: RefCell::default(),
             next_id: Cell::new(0),
             outer_aggregates: RefCell::default(),
+            outer_names: RefCell::default(),
+            written_casts: RefCell::default(),
             char_lengths: RefCell::default(),
             functions: RefCell::default(),
             options,

@@ -54,7 +54,7 @@ use tidewater_expr::AggregateQuery;
 use tidewater_expr::relation::{Node, Relation, RelationalPlan};
 use tidewater_types::{ByteCount, Failure};
 
-pub use self::column_uses::column_uses;
+pub use self::column_uses::column_names;
 pub use self::declared::{DeclaredTimestamp, declare_char, declare_like};
 pub use self::define::{INFORMATION_SCHEMA, defines_names};
 pub use self::expand::expand;
@@ -66,7 +66,7 @@ pub use self::partitions::listed_partitions;
 pub use self::statement::{
     ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
-pub use self::statement_plan::StatementPlan;
+pub use self::statement_plan::{StatementPlan, add_written_uses};
 pub use self::text::{Placeholders, is_complete_script, split_script, statements_of};
 pub use self::wildcards::tables_read_whole;
 

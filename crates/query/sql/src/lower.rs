@@ -66,7 +66,13 @@ impl<'a> ExprLowerer<'a> {
             Expr::IsFalse(value) => is(value, Operator::IsNotDistinctFrom, false),
             Expr::IsNotTrue(value) => is(value, Operator::IsDistinctFrom, true),
             Expr::IsNotFalse(value) => is(value, Operator::IsDistinctFrom, false),
-            Expr::Cast(to) => cast(self.lower(&to.expr)?, &to.field, OnFailure::Error),
+            Expr::Cast(to) => {
+                let operand = self.lower(&to.expr)?;
+                let is_of_text = operand.storage.is_string();
+                let result = cast(operand, &to.field, OnFailure::Error)?;
+                self.context.written_casts.borrow_mut().extend(is_of_text.then(|| result.scalar.clone()));
+                Ok(result)
+            }
             Expr::TryCast(to) => cast(self.lower(&to.expr)?, &to.field, OnFailure::Null),
             Expr::Negative(value) => negative(self.lower(value)?),
             Expr::Between(Between { expr, negated, low, high }) => {

@@ -5,10 +5,11 @@ use datafusion_common::{DataFusionError, Result, ScalarValue};
 use datafusion_expr::{LogicalPlan, LogicalPlanBuilder, Subquery, lit};
 use tidewater_expr::compile::root_cause;
 use tidewater_expr::relation::RelationalPlan;
-use tidewater_types::Failure;
+use tidewater_types::{ColumnUses, Failure};
 
-use crate::algebra::Columns;
+use crate::algebra::{Columns, Plan};
 use crate::change::{AFFECTED_FILES, ChangeStep};
+use crate::column_uses::{implied, written};
 use crate::context::Context;
 use crate::declared::{self, DeclaredTimestamp};
 use crate::emit::emit;
@@ -17,7 +18,7 @@ use crate::optimize::{Estimator, optimize};
 use crate::origins::{self, ColumnOrigins};
 use crate::parse::{ParsedStatement, parse};
 use crate::statement::{PlanningCatalog, StatementKind};
-use crate::translate::{Purpose, Translator};
+use crate::translate::{Output, Purpose, Translator};
 use crate::{bind, deferred, insert, time_zone};
 
 pub struct StatementPlan {
@@ -102,6 +103,20 @@ impl StatementPlan {
         }
     }
 
+    /// Adds the conversions that the columns' types imply to the uses of each of the catalog's tables.
+    pub fn add_implied_uses(&self, tables: &mut [ColumnUses]) -> Result<(), Failure> {
+        let UntypedStatement { context, plan, result_names, .. } = &self.statement;
+        let translated = self.statement.translate(plan, Purpose::Result(result_names));
+        let (plan, output, _) = translated.map_err(|error| planning_failure(&error))?;
+        implied::add_uses(context, &plan, &output.rel, tables);
+        Ok(())
+    }
+
+    /// See [`Context::outer_names`].
+    pub(crate) fn outer_names(&self) -> Vec<String> {
+        self.statement.context.outer_names.borrow().iter().cloned().collect()
+    }
+
     fn update(&mut self) -> Result<()> {
         let statement = &self.statement;
         let purpose = if statement.is_stored_source { Purpose::StoredSource } else { Purpose::Result };
@@ -117,6 +132,18 @@ impl StatementPlan {
         }
         Ok(())
     }
+}
+
+/// Binds a statement, and adds what it says of their columns to the uses of each of the catalog's tables. The calling thread
+/// must be fit for [`StatementPlan::new`].
+pub fn add_written_uses(
+    sql: &str,
+    catalog: PlanningCatalog,
+    tables: &mut [ColumnUses],
+) -> Result<(), Failure> {
+    UntypedStatement::new(sql, catalog)
+        .and_then(|statement| written::add_uses(&statement.context, &statement.plan, tables))
+        .map_err(|error| planning_failure(&error))
 }
 
 impl UntypedStatement {
@@ -201,6 +228,18 @@ impl UntypedStatement {
         query: &LogicalPlan,
         purpose: Purpose,
     ) -> Result<(RelationalPlan, Option<Subquery>)> {
+        let (mut plan, mut output, needed) = self.translate(query, purpose)?;
+        let estimator = Estimator::new(self.context.tables());
+        let returned = Columns::from_iter(
+            output.columns.iter().copied().chain(output.order.iter().map(|key| key.column)),
+        );
+        optimize(&mut plan, &estimator, &mut output.rel, &returned);
+        let emitted = emit(&mut plan, self.context.tables(), &Estimator::new(self.context.tables()), output)?;
+        emitted.check().map_err(|failure| DataFusionError::Internal(failure.to_string()))?;
+        Ok((emitted, needed))
+    }
+
+    fn translate(&self, query: &LogicalPlan, purpose: Purpose) -> Result<(Plan, Output, Option<Subquery>)> {
         let known = |subquery: &Subquery| {
             self.known_values.iter().find(|it| it.0 == *subquery).map(|it| it.1.clone())
         };
@@ -213,16 +252,7 @@ impl UntypedStatement {
             translator = Translator::new(&self.context, &or_null);
             translated = translator.statement(query, purpose);
         }
-        let mut output = translated?;
-        let mut plan = translator.plan;
-        let estimator = Estimator::new(self.context.tables());
-        let returned = Columns::from_iter(
-            output.columns.iter().copied().chain(output.order.iter().map(|key| key.column)),
-        );
-        optimize(&mut plan, &estimator, &mut output.rel, &returned);
-        let emitted = emit(&mut plan, self.context.tables(), &Estimator::new(self.context.tables()), output)?;
-        emitted.check().map_err(|failure| DataFusionError::Internal(failure.to_string()))?;
-        Ok((emitted, needed))
+        Ok((translator.plan, translated?, needed))
     }
 }
 

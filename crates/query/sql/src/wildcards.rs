@@ -3,6 +3,7 @@
 //!
 //! A wildcard alone proves nothing, since it may cover the result of an aggregation, or a subquery of which only some
 //! columns are used. So the statement is planned again with one more column in each such table, to see if that is read.
+//! A name that a subquery takes from an enclosing query is tried in the same way, since a nearer table may have it after all.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -24,7 +25,8 @@ const EXTRA_COLUMN: &str = "tidewater_unsampled_column";
 /// The calling thread must be fit for [`StatementPlan::new`].
 pub fn tables_read_whole(
     sql: &str,
-    catalog: PlanningCatalog,
+    plan: &StatementPlan,
+    catalog: &PlanningCatalog,
     mut sampled: Vec<usize>,
 ) -> Result<Vec<usize>, Failure> {
     if sampled.is_empty() {
@@ -36,28 +38,39 @@ pub fn tables_read_whole(
     if finder.has_natural_join {
         return Ok(sampled);
     }
-    if !finder.has_wildcard {
+    let wildcard = finder.has_wildcard.then(|| EXTRA_COLUMN.to_owned());
+    let extra = Vec::from_iter(wildcard.into_iter().chain(plan.outer_names()));
+    if extra.is_empty() {
         return Ok(Vec::new());
     }
     // If another column makes the statement invalid, as in `INSERT INTO u SELECT * FROM t`, it needs them all too.
-    if let Ok(readers) = readers_of_extra_column(sql, catalog, &sampled) {
+    if let Ok(readers) = readers_of_extra_columns(sql, catalog, &sampled, &extra) {
         sampled.retain(|table| readers.contains(table));
     }
     Ok(sampled)
 }
 
-fn readers_of_extra_column(
+fn readers_of_extra_columns(
     sql: &str,
-    mut catalog: PlanningCatalog,
+    known: &PlanningCatalog,
     sampled: &[usize],
+    extra: &[String],
 ) -> Result<Vec<usize>, Failure> {
+    let is_extra = |table: usize, name: &String| {
+        extra.contains(name)
+            && known.tables[table].schema.fields().iter().all(|it| it.name().to_lowercase() != *name)
+    };
+    let mut catalog = known.clone();
     for &table in sampled {
         let schema = &mut catalog.tables[table].schema;
-        let extra = Arc::new(Field::new(EXTRA_COLUMN, DataType::Utf8, true));
-        *schema = Schema::new(Vec::from_iter(schema.fields().iter().cloned().chain([extra]))).into();
+        let added = extra.iter().filter(|name| is_extra(table, name));
+        let added = added.map(|name| Arc::new(Field::new(name, DataType::Utf8, true)));
+        *schema = Schema::new(Vec::from_iter(schema.fields().iter().cloned().chain(added))).into();
     }
     let reader = |node: &Node| match &node.relation {
-        Relation::Scan { table, columns, .. } if columns.iter().any(|it| it.name == EXTRA_COLUMN) => {
+        Relation::Scan { table, columns, .. }
+            if sampled.contains(table) && columns.iter().any(|it| is_extra(*table, &it.name)) =>
+        {
             Some(*table)
         }
         _ => None,
@@ -95,6 +108,8 @@ impl Visitor for WildcardFinder {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+        // PIVOT groups by all the columns that it does not name.
+        self.has_wildcard |= matches!(factor, TableFactor::Pivot { .. });
         if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
             self.add_joins(table_with_joins);
         }

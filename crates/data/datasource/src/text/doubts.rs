@@ -3,6 +3,9 @@
 
 use std::collections::HashSet;
 
+use tidewater_types::ColumnUse::{
+    self, BesideText, Cast, ComparedWithCode, MatchedAsFloat, Parsed, Printed, Returned,
+};
 use tidewater_types::{ColumnUses, Failure};
 
 use super::verdict::{Doubt, DoubtKind};
@@ -14,6 +17,8 @@ pub(crate) struct TextDoubts {
     pub(super) rewritten_columns: Vec<String>,
     /// The columns of numbers that JSON has as strings.
     pub(super) quoted_numbers: Vec<String>,
+    /// The columns of whole numbers that are too long for a BIGINT, as tracking numbers are.
+    pub(super) long_numbers: Vec<String>,
     pub(super) headers: Vec<DoubtfulHeader>,
 }
 
@@ -43,41 +48,47 @@ impl DoubtfulHeader {
 }
 
 impl TextDoubts {
-    /// Returns the typed columns that must be read as text, because the statement parses them itself.
+    /// Returns the typed columns that must be read as text, because the statement does nothing but parse them.
     pub fn settle(&mut self, uses: &ColumnUses) -> Vec<String> {
+        self.columns.retain(|(name, doubt)| {
+            let harmless: &[ColumnUse] = match doubt.kind {
+                DoubtKind::Ambiguous => &[],
+                DoubtKind::Nonstandard => &[Parsed],
+                DoubtKind::Unreadable => &[Parsed, Cast],
+                DoubtKind::Nested => &[Parsed, Cast, Returned],
+            };
+            uses.of(name).iter().any(|kind| !harmless.contains(kind))
+        });
+        self.rewritten_columns.extract_if(.., |name| uses.of(name).into_iter().eq([Parsed])).collect()
+    }
+
+    pub fn doubt_conversions(&mut self, uses: &ColumnUses) {
+        let mut doubt = |names: &[String], harmful: &[ColumnUse], problem: &str| {
+            for name in names.iter().filter(|name| uses.of(name).iter().any(|it| harmful.contains(it))) {
+                let message = format!(
+                    "column \"{name}\" {problem}. To read it as it is written, give PATH#types={name}:VARCHAR, or else \
+                     state its type there"
+                );
+                self.columns.push((name.clone(), Doubt { kind: DoubtKind::Ambiguous, message }));
+            }
+        };
+        doubt(&self.rewritten_columns, &[Printed], "has numbers or dates, but the query uses it as text");
+        doubt(
+            &self.quoted_numbers,
+            &[ComparedWithCode, BesideText],
+            "has numbers in quotes, but the query matches it with strings, and different strings can be one number",
+        );
+        doubt(
+            &self.long_numbers,
+            &[ComparedWithCode, BesideText, MatchedAsFloat],
+            "has long numbers, which the query would round in order to match them with strings or doubles",
+        );
+    }
+
+    pub fn settle_named_headers(&mut self, uses: &ColumnUses) {
         let named = self.headers.extract_if(.., |it| it.names.iter().any(|name| uses.named.contains(name)));
         let names = named.flat_map(|header| header.names).collect();
         self.settle_headers(names);
-        self.columns.retain(|(name, doubt)| {
-            let name = name.to_lowercase();
-            match doubt.kind {
-                DoubtKind::Ambiguous => true,
-                DoubtKind::Unreadable => !uses.only_converted.contains(&name),
-                DoubtKind::Nested => !uses.only_converted.contains(&name) && !uses.only_copies(&name),
-            }
-        });
-        let only_parsed = &uses.only_converted - &uses.indirectly_used_as_text;
-        let as_text =
-            self.rewritten_columns.extract_if(.., |name| uses.used_as_text.contains(&name.to_lowercase()));
-        let (parsed, mixed): (Vec<_>, Vec<_>) =
-            as_text.partition(|name| only_parsed.contains(&name.to_lowercase()));
-        for name in mixed {
-            let message = format!(
-                "column \"{name}\" has numbers or dates, but the query uses it as text. To read it as it is written, \
-                 give PATH#types={name}:VARCHAR"
-            );
-            self.columns.push((name, Doubt { kind: DoubtKind::Ambiguous, message }));
-        }
-        for name in
-            self.quoted_numbers.extract_if(.., |it| uses.compared_with_codes.contains(&it.to_lowercase()))
-        {
-            let message = format!(
-                "column \"{name}\" has numbers in quotes, but the query compares it with a string that is spelled \
-                 otherwise than its number. Give PATH#types={name}:VARCHAR or PATH#types={name}:BIGINT"
-            );
-            self.columns.push((name, Doubt { kind: DoubtKind::Ambiguous, message }));
-        }
-        parsed
     }
 
     /// Accepts the first lines that agree with these names, which are known to be those of columns.

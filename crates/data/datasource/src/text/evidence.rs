@@ -6,6 +6,7 @@ use tidewater_types::{Notation, ValueOptions};
 use super::json::nested::NestedEvidence;
 use super::notation::{NULL_MARKERS, is_missing, standardize};
 use super::shape::Shape;
+use super::spellings::Spellings;
 use super::types::TypeEvidence;
 use super::values;
 use crate::merge::ColumnType;
@@ -78,6 +79,7 @@ pub(super) struct ColumnEvidence {
     pub has_bare_values: bool,
     /// Whether even the standard notation has to rewrite a value, as it does `31.01.2027`.
     pub has_rewritten_dates: bool,
+    pub spellings: Spellings,
     /// What its JSON arrays and objects hold, and how many of them there are.
     pub containers: Option<Box<(NestedEvidence, usize)>>,
     /// Whether a fraction ends in a zero, as `1.200` does.
@@ -124,6 +126,7 @@ impl ColumnEvidence {
         }
         let shape = Shape::of(text);
         self.shapes[shape as usize] += 1;
+        self.spellings.observe(text, shape, options.date_format.as_deref());
         self.has_padded_fractions |= shape == Shape::Fraction && text.ends_with('0');
         self.has_whole_numbers |= shape == Shape::Digits && text != "0";
         self.triples += usize::from(
@@ -206,6 +209,7 @@ impl ColumnEvidence {
         self.has_padded_fractions |= other.has_padded_fractions;
         self.has_whole_numbers |= other.has_whole_numbers;
         self.triples += other.triples;
+        self.spellings.add(other.spellings);
         self.has_fields |= other.has_fields;
         self.has_rewritten_dates |= other.has_rewritten_dates;
         let first_words = self.first_word.as_ref().zip(other.first_word.as_ref());

@@ -150,6 +150,9 @@ impl TextInference {
             if !evidence.has_bare_values && stated.is_none() && data_type.is_numeric() {
                 checks.text.quoted_numbers.push(name.clone());
             }
+            if stated.is_none() && matches!(data_type, DataType::Decimal128(_, 0)) {
+                checks.text.long_numbers.push(name.clone());
+            }
             if notation != Notation::Standard {
                 options.values.notations.push((name.clone(), notation));
             }

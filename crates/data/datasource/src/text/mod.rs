@@ -14,6 +14,7 @@ mod notation;
 mod rows;
 mod shape;
 mod sniff;
+mod spellings;
 mod stream;
 mod types;
 mod values;

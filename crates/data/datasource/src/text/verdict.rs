@@ -9,11 +9,14 @@ use tidewater_types::Notation::{self, American, European, Standard};
 use super::evidence::ColumnEvidence;
 use super::notation::NULL_MARKERS;
 use super::shape::Shape;
+use super::spellings::Spellings;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum DoubtKind {
     /// Numbers or dates that are not all readable. A statement that converts the text itself may have it.
     Unreadable,
+    /// As `Unreadable`, but a cast would misread the values that are readable, because it knows only the standard notation.
+    Nonstandard,
     /// A cast would guess at the meaning too, so only an option settles it.
     Ambiguous,
     /// JSON arrays or objects of no one type. Their text may be copied or converted, but says little when it is compared.
@@ -60,7 +63,11 @@ impl Conventions {
     /// Returns the type and the notation of a column whose type is not stated.
     pub fn infer(&self, name: &str, column: &ColumnEvidence) -> Result<(DataType, Notation), Doubt> {
         let doubt = |kind, problem: String| Doubt {
-            kind,
+            kind: if kind == DoubtKind::Unreadable && self.is_nonstandard(column) {
+                DoubtKind::Nonstandard
+            } else {
+                kind
+            },
             message: format!(
                 "column \"{name}\" {problem}. To read it as text, give PATH#types={name}:VARCHAR"
             ),
@@ -72,6 +79,13 @@ impl Conventions {
             let problem =
                 "has JSON arrays or objects of no one type, which a query can return but cannot compute with";
             return Err(doubt(DoubtKind::Nested, problem.into()));
+        }
+        if column.spellings.has_unlikely_years && !column.spellings.has_likely_years {
+            return Ok((DataType::Utf8, Standard));
+        }
+        if column.spellings.has_unlikely_years && column.is_typed() {
+            let problem = "seems to have dates, but some years are unlikely. If they are dates, give the option date_format";
+            return Err(doubt(DoubtKind::Unreadable, problem.into()));
         }
         let notation = self.choose(column, false).map_err(|(kind, problem)| doubt(kind, problem))?;
         match notation.and_then(|it| Some((column.type_in(it)?, it))) {
@@ -118,6 +132,26 @@ impl Conventions {
         }
     }
 
+    /// Whether some values may mean something else than a cast would make of their text.
+    fn is_nonstandard(&self, column: &ColumnEvidence) -> bool {
+        let notations = self.stated_numbers.map_or(vec![American, European], |stated| vec![stated]);
+        let may_be_european = match (self.stated_numbers, &self.numbers[..]) {
+            (Some(stated), _) => stated == European,
+            (None, []) => self.delimiter.is_some() && self.suggests_thousands(column),
+            (None, shown) => shown.contains(&European),
+        };
+        let Spellings { has_local_dates, has_local_numbers, may_have_thousands_points, .. } =
+            column.spellings;
+        has_local_dates
+            || notations.into_iter().any(|it| has_local_numbers[it as usize])
+            || may_have_thousands_points && may_be_european
+    }
+
+    /// Semicolons are what spreadsheets write where the comma is the decimal mark.
+    fn suggests_thousands(&self, column: &ColumnEvidence) -> bool {
+        self.delimiter == Some(b';') || column.is_unevenly_padded()
+    }
+
     /// Returns the notation in which a type holds every value, if there is one.
     fn choose(
         &self,
@@ -146,8 +180,6 @@ impl Conventions {
             return Ok(None);
         }
         let with_points = simplest.filter(|it| *it != European);
-        // Semicolons are what spreadsheets write where the comma is the decimal mark.
-        let suggests_thousands = self.delimiter == Some(b';') || column.is_unevenly_padded();
         match (self.stated_numbers, self.delimiter, ambiguous, &self.numbers[..]) {
             (_, None, ..) => Ok(Some(Standard).filter(fits)),
             (Some(stated), ..) => Ok([stated, Standard].into_iter().find(fits)),
@@ -169,7 +201,7 @@ impl Conventions {
             (_, _, None, _) => Ok(simplest),
             (_, _, Some(_), [American]) => Ok(with_points),
             (_, Some(delimiter), Some(_), [European]) if delimiter != b',' => Ok(Some(European)),
-            (_, _, Some(_), []) if fits(&Standard) && (!suggests_thousands || is_stated) => Ok(with_points),
+            (_, _, Some(_), []) if fits(&Standard) && !self.suggests_thousands(column) => Ok(with_points),
             (_, Some(b','), Some(_), [_, _]) if fits(&Standard) => Ok(with_points),
             (_, _, Some(example), _) => Err((
                 DoubtKind::Ambiguous,

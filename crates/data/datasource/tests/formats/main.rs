@@ -32,7 +32,9 @@ fn batches(path: &Path, split_size: u64) -> Result<Vec<RecordBatch>, TaskError> 
     let mut source = resolve_table(path.to_str().unwrap())?;
     // These are the uses of a query that selects each column by its name.
     let named = HashSet::from_iter(source.schema.fields().iter().map(|field| field.name().to_lowercase()));
-    source.settle_doubts(&ColumnUses { only_selected: named.clone(), named, ..ColumnUses::default() });
+    let uses = ColumnUses { named, ..ColumnUses::of_copy(source.schema.fields().iter().map(|it| it.name())) };
+    source.settle_headers(&uses);
+    source.settle_doubts(&uses);
     source.check_columns(&source.schema, &PathOpener)?;
     let input = build_input(&source, ByteCount(split_size), &PathOpener)?;
     let splits = InputSplits::new(&input);

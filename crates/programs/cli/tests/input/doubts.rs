@@ -23,7 +23,19 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         ("tags.json", "{\"tags\":[1],\"to\":{\"n\":1}}\n{\"tags\":[ 1 ],\"to\":{\"n\":2}}\n{\"tags\":{}}\n");
     let times = ("times.csv", "n,seen\n1,2027-01-01 10:00:00+01:00\n2,2027-01-01 23:30:00\n");
     let ids = ("ids.json", "{\"id\":\"123\"}\n{\"id\":\"45\"}\n");
+    let long = ("long.csv", "n,id\n1,9400111899223344556607\n2,9400111899223344556608\n");
+    let days = ("days.csv", "n;day;kg\n1;31.01.2027;1,5\n2;01.02.2027;2\n");
+    let local_cell = ("local.csv", "n;kg\n1;1.200\n2;950\n3;#REF!\n");
+    let cases = ("cases.json", "{\"city\":\"Oslo\",\"n\":1}\n{\"City\":\"Oslo\",\"N\":2}\n");
     for (file, sql, rows) in [
+        (cases, "SELECT city, sum(n) FROM t GROUP BY city", "Oslo,3\n"),
+        (ids, "SELECT count(*) FROM t JOIN (VALUES ('0123')) v(s) ON id = CAST(s AS BIGINT)", "1\n"),
+        (long, "SELECT n FROM t WHERE id = 9400111899223344556608", "2\n"),
+        (days, "SELECT max(strptime(day, '%d.%m.%Y'))::DATE, sum(kg) FROM t", "2027-02-01,3.5\n"),
+        (bad_cell, "SELECT max(r) FROM (SELECT row_number() OVER (ORDER BY depot) AS r FROM t)", "3\n"),
+        (bad_cell, "WITH u AS (SELECT kg AS w FROM t) SELECT sum(TRY_CAST(w AS INT)) FROM u", "34\n"),
+        (holiday, "SELECT kg FROM t UNION ALL SELECT 9400111899223344556607", "9400111899223344556607\n"),
+        (commas, "SELECT split_part(b, ',', 2) FROM (SELECT a AS b FROM (SELECT kg AS a FROM t))", "5\n"),
         (ids, "SELECT count(*) FROM t WHERE id = '123'", "1\n"),
         (words, "SELECT count(City) FROM t", "2\n"),
         (words, "SELECT count(*) FROM t JOIN t AS u USING (city)", "2\n"),
@@ -40,6 +52,20 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         assert_eq!(query(&cluster, file, sql).succeeded().stdout.split_once('\n').unwrap().1, rows, "{sql}");
     }
     for (file, sql, message) in [
+        (ids, "SELECT count(*) FROM t JOIN (VALUES ('0123')) v(s) ON id = trim(s)", "types=id:VARCHAR"),
+        (long, "SELECT n FROM t WHERE id = '9400111899223344556608'", "types=id:VARCHAR"),
+        (long, "SELECT s NOT IN (SELECT id FROM t) FROM (VALUES ('1')) v(s)", "types=id:VARCHAR"),
+        (long, "SELECT s FROM (VALUES ('1')) v(s) EXCEPT SELECT id FROM t", "types=id:VARCHAR"),
+        (long, "SELECT s FROM (VALUES ('1')) v(s) UNION ALL SELECT id FROM t", "types=id:VARCHAR"),
+        (days, "SELECT n FROM t WHERE endswith(day, '2027')", "uses it as text"),
+        (days, "SELECT day || '' FROM t", "uses it as text"),
+        (days, "SELECT lpad(d, 3, ' ') FROM (SELECT day AS d FROM t GROUP BY day)", "uses it as text"),
+        (local_cell, "SELECT sum(TRY_CAST(kg AS DOUBLE)) FROM t", "#REF!"),
+        (bad_cell, "SELECT count(*) FROM (SELECT kg FROM t INTERSECT ALL SELECT '9')", "#REF!"),
+        (bad_cell, "SELECT '9' IN (SELECT kg FROM t)", "#REF!"),
+        (bad_cell, "SELECT '9' > ALL (SELECT kg FROM t)", "#REF!"),
+        (bad_cell, "SELECT count(*) FROM t JOIN t AS u USING (kg)", "#REF!"),
+        (bad_cell, "SELECT count(*) FROM t WHERE EXISTS (SELECT 1 WHERE kg > '3')", "#REF!"),
         (ids, "SELECT count(*) FROM t WHERE id = '0123'", "types=id:VARCHAR"),
         (ids, "SELECT count(*) FROM (SELECT id AS k FROM t) WHERE k IN ('45', '0123')", "types=id:VARCHAR"),
         (words, "SELECT count(*) AS n FROM t ORDER BY n", "header=true"),
@@ -52,11 +78,7 @@ fn a_statement_fails_only_for_the_doubts_that_it_leaves_open() {
         (commas, "SELECT sum(kg) FROM t WHERE kg LIKE '%,5'", "uses it as text"),
         (commas, "SELECT split_part(kg::VARCHAR, ',', 2) FROM t", "uses it as text"),
         (commas, "SELECT split_part(lower((kg)), ',', 2) FROM t", "uses it as text"),
-        (
-            commas,
-            "SELECT split_part(b, ',', 2) FROM (SELECT a AS b FROM (SELECT kg AS a FROM t))",
-            "uses it as text",
-        ),
+        (commas, "SELECT right(b, 2) FROM (SELECT a AS b FROM (SELECT kg AS a FROM t))", "uses it as text"),
         (tags, "SELECT count(DISTINCT tags) FROM t", "JSON arrays"),
         (tags, "SELECT DISTINCT * FROM t", "JSON arrays"),
         (tags, "SELECT tags, count(*) FROM t GROUP BY 1", "JSON arrays"),

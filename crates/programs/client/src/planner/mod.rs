@@ -19,6 +19,7 @@ mod process;
 mod protocol;
 mod session;
 mod tail_cache;
+mod text_tables;
 mod tiny;
 
 use std::sync::Arc;

@@ -24,6 +24,7 @@ use super::protocol::{
     BindRequest, BoundStatement, Explanation, JobRequest, PlannerProgress, StoredTable, TableSource,
     encode_batch, should_be_split,
 };
+use super::text_tables::plan_over;
 use super::tiny::{self, Batches};
 use crate::InputFingerprint;
 use crate::environment::job_text;
@@ -109,7 +110,7 @@ impl PlannerSession {
         let plan = plan_over(&sql, &mut catalog, &mut inputs)?;
         let job_text = job_text(&sql, catalog.time_zone.as_deref(), &plan.result_schema());
         let sampled = (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
-        for table in tidewater_sql::tables_read_whole(&sql, catalog.clone(), sampled)? {
+        for table in tidewater_sql::tables_read_whole(&sql, &plan, &catalog, sampled)? {
             inputs[table].table.refuse_other_columns();
         }
         let mut session = Self {
@@ -351,42 +352,6 @@ impl BoundTable {
         let table = Some(&self.table).filter(|table| table.format == InputFormat::Parquet)?;
         Some(tidewater_planner::cached_sample(table, &no_columns, 1, &*self.opener).ok()?.estimated_rows)
     }
-}
-
-/// Plans a statement, and lets it settle what its text files leave open.
-fn plan_over(
-    sql: &str,
-    catalog: &mut PlanningCatalog,
-    inputs: &mut [BoundTable],
-) -> Result<StatementPlan, Failure> {
-    if inputs.iter().all(|input| input.table.format == InputFormat::Parquet) {
-        return StatementPlan::new(sql, catalog.clone());
-    }
-    let uses = tidewater_sql::column_uses(sql)?;
-    for (input, info) in inputs.iter_mut().zip(&mut catalog.tables) {
-        input.table.settle_doubts(&uses);
-        info.schema = input.table.schema.clone();
-    }
-    StatementPlan::new(sql, catalog.clone()).or_else(|mut failure| {
-        // A column with no values is text unless the statement needs it to be something else, as `sum` does.
-        let mut has_changed = false;
-        for (input, info) in inputs.iter_mut().zip(&mut catalog.tables) {
-            has_changed |= input.table.untype_empty_columns();
-            info.schema = input.table.schema.clone();
-        }
-        let likely_cause =
-            |BoundTable { table, .. }: &BoundTable| match failure.message.contains("unknown column") {
-                _ if table.schema.fields().is_empty() && !table.files.is_empty() => Err(Failure::invalid(
-                    format!("{} is empty, so its table has no columns", table.files[0].name()),
-                )),
-                true => table.check_headers(),
-                false => table.check_named_columns(&uses),
-            };
-        if let Err(doubt) = inputs.iter().try_for_each(likely_cause) {
-            failure.message = format!("{failure}\n{doubt}");
-        }
-        has_changed.then(|| StatementPlan::new(sql, catalog.clone()).ok()).flatten().ok_or(failure)
-    })
 }
 
 /// Opens the files of a job that may read both cluster tables and paths.

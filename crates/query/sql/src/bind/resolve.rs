@@ -115,6 +115,9 @@ impl<'a> ExprBinder<'a> {
                 alias = Some(item);
             }
             let Some((reading, is_typed)) = own else { continue };
+            if depth > 0 {
+                self.context.outer_names.borrow_mut().insert(first.to_lowercase());
+            }
             readings.push(reading);
             if is_typed || !names_table {
                 break;

@@ -4,6 +4,7 @@
 //! keys is a column too, named like `address.city`. An array is a list. `serde_json` checks the syntax, but numbers
 //! stay text until they are parsed as their column's type, so none is rounded on the way.
 
+mod key_cases;
 mod keys;
 pub(super) mod nested;
 mod objects;
@@ -18,6 +19,7 @@ use tidewater_nested::json::text_of;
 use tidewater_parquet::ambiguous_name;
 use tidewater_types::{AllowedColumns, ReadOptions, RowPolicy};
 
+use self::key_cases::KeyCases;
 use self::keys::NestedKeys;
 use self::objects::ObjectReader;
 use super::evidence::{ColumnEvidence, Sampling, Syntax};
@@ -38,6 +40,7 @@ pub(super) fn sample(file: &OpenFile, sampling: &Sampling, budget: &ScanMemory) 
     let mut columns: Vec<(String, ColumnEvidence)> = Vec::new();
     let mut positions = HashMap::new();
     let mut nested_columns = 0;
+    let mut cases = KeyCases::default();
     let mut row = 0;
     while sampling.covers(row, objects.stream.position()) {
         match objects.advance() {
@@ -56,8 +59,10 @@ pub(super) fn sample(file: &OpenFile, sampling: &Sampling, budget: &ScanMemory) 
                 nested_columns += usize::from(depth > 0);
                 positions.insert(name.to_owned(), columns.len());
                 columns.push((name.into(), ColumnEvidence::default()));
+                cases.add_column(name);
             }
             let Some(&position) = positions.get(name) else { return Ok(false) };
+            cases.observe(position, row);
             columns[position].1.observe_depth(depth);
             if let Some(text) = text_of(value)? {
                 columns[position].1.observe(text.as_bytes(), syntax_of(value), row, sampling);
@@ -69,7 +74,7 @@ pub(super) fn sample(file: &OpenFile, sampling: &Sampling, budget: &ScanMemory) 
             Err(error) => objects.read_again(error)?,
         }
     }
-    Ok(FileSample { columns, header: None, empty_rows: RowPolicy::Keep })
+    Ok(FileSample { columns: cases.merge(columns), header: None, empty_rows: RowPolicy::Keep })
 }
 
 /// A file is divided only if its first object has a line of its own. A split point is then found by reading only the line

@@ -1,0 +1,59 @@
+//! How a column's numbers and dates are spelled, whether or not one type holds them all.
+
+use std::ops::RangeInclusive;
+
+use tidewater_types::Notation::{American, European};
+
+use super::notation::{date_and_time, number};
+use super::shape::Shape;
+
+/// Outside these years, `6.1.7601` is more likely a version or a shelf than a date.
+const LIKELY_YEARS: RangeInclusive<&str> = "1800"..="2199";
+/// Databases write these for "since always" and "for ever".
+const END_DATES: [&str; 5] = ["0001-01-01", "1753-01-01", "2999-12-31", "4712-12-31", "9999-12-31"];
+
+/// A *local* number or date is one that a cast cannot read, as `2,5` and `31.01.2027` are.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spellings {
+    pub has_local_dates: bool,
+    /// These two describe the local dates, unless an option gives their format.
+    pub has_likely_years: bool,
+    pub has_unlikely_years: bool,
+    /// It has an entry for each notation.
+    pub has_local_numbers: [bool; 3],
+    /// Whether it has a value like `1.200`, which a cast reads as a fraction.
+    pub may_have_thousands_points: bool,
+}
+
+impl Spellings {
+    /// The field must be trimmed.
+    pub fn observe(&mut self, text: &str, shape: Shape, date_format: Option<&str>) {
+        if shape == Shape::Digits || !shape.is_quantity() && date_format.is_none() {
+            return;
+        }
+        for notation in [American, European] {
+            if number(text, notation).is_some_and(|standard| standard != text) {
+                match text.parse::<f64>() {
+                    Ok(_) => self.may_have_thousands_points = true,
+                    Err(_) => self.has_local_numbers[notation as usize] = true,
+                }
+            } else if let Some(standard) = date_and_time(text, notation, date_format)
+                && let Some(date) = standard.split(' ').next().filter(|date| !text.starts_with(date))
+            {
+                let is_likely =
+                    date_format.is_some() || LIKELY_YEARS.contains(&&date[..4]) || END_DATES.contains(&date);
+                self.has_local_dates = true;
+                self.has_likely_years |= is_likely;
+                self.has_unlikely_years |= !is_likely;
+            }
+        }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.has_local_dates |= other.has_local_dates;
+        self.has_likely_years |= other.has_likely_years;
+        self.has_unlikely_years |= other.has_unlikely_years;
+        self.has_local_numbers.iter_mut().zip(other.has_local_numbers).for_each(|(own, other)| *own |= other);
+        self.may_have_thousands_points |= other.may_have_thousands_points;
+    }
+}

@@ -1,0 +1,120 @@
+//! The uses of columns that a statement spells out. They are the same whatever the columns' types are.
+
+use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion_common::{Column, Result};
+use datafusion_expr::{Distinct, Expr, LogicalPlan};
+use tidewater_types::{ColumnUse, ColumnUses};
+
+use super::Flow;
+use crate::context::Context;
+
+/// Whoever passes a column to one of these with a pattern, or to its `try_` form, knows what its text holds.
+const PARSERS: [&str; 8] = [
+    "regexp_extract",
+    "regexp_replace",
+    "replace",
+    "split_part",
+    "strptime",
+    "to_date",
+    "to_timestamp",
+    "translate",
+];
+
+pub fn add_uses(context: &Context, plan: &LogicalPlan, tables: &mut [ColumnUses]) -> Result<()> {
+    let mut flow = Flow::new();
+    flow.add(plan.schema().columns(), ColumnUse::Returned);
+    plan.apply_with_subqueries(|node| flow.add_node(context, node).map(|()| TreeNodeRecursion::Continue))?;
+    flow.add_to(tables);
+    Ok(())
+}
+
+impl Flow<Column> {
+    fn add_node(&mut self, context: &Context, node: &LogicalPlan) -> Result<()> {
+        match node {
+            LogicalPlan::TableScan(scan) => {
+                if let Some(table) = context.tables().iter().position(|it| it.name == scan.table_name.table())
+                {
+                    self.scanned
+                        .extend(node.schema().columns().into_iter().map(|it| (it.clone(), table, it.name)));
+                }
+            }
+            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+                for input in node.inputs() {
+                    for (from, to) in input.schema().columns().into_iter().zip(node.schema().columns()) {
+                        self.copy(from, to);
+                    }
+                }
+            }
+            LogicalPlan::Projection(projection) => {
+                for (expr, output) in projection.expr.iter().zip(node.schema().columns()) {
+                    match as_column(expr) {
+                        Some(column) => self.copy(column, output),
+                        None => self.add_expr(expr, ColumnUse::Computed)?,
+                    }
+                }
+            }
+            LogicalPlan::Distinct(Distinct::All(input)) => {
+                self.add(input.schema().columns(), ColumnUse::Computed)
+            }
+            _ => node.expressions().iter().try_for_each(|expr| self.add_expr(expr, ColumnUse::Computed))?,
+        }
+        Ok(())
+    }
+
+    /// `kind` is the use that is made of the expression's value.
+    fn add_expr(&mut self, expr: &Expr, kind: ColumnUse) -> Result<()> {
+        if let Some(column) = as_column(expr) {
+            self.add([column], kind);
+            return Ok(());
+        }
+        let subquery = match expr {
+            Expr::ScalarSubquery(subquery) => Some(subquery),
+            Expr::InSubquery(test) => Some(&test.subquery),
+            Expr::SetComparison(test) => Some(&test.subquery),
+            _ => None,
+        };
+        self.add(subquery.iter().flat_map(|it| it.subquery.schema().columns()), ColumnUse::Computed);
+        let mut operands = Vec::new();
+        expr.apply_children(|operand| {
+            operands.push(operand);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let is_comparison = match expr {
+            Expr::BinaryExpr(binary) => binary.op.negate().is_some(),
+            Expr::Case(case) => case.expr.is_some(),
+            _ => matches!(expr, Expr::InList(_) | Expr::Between(_)),
+        };
+        if is_comparison && operands.iter().any(|it| is_code(it)) {
+            self.add(operands.iter().flat_map(|it| it.column_refs()).cloned(), ColumnUse::ComparedWithCode);
+        }
+        let of_first = match expr {
+            Expr::Cast(_) | Expr::TryCast(_) => ColumnUse::Cast,
+            Expr::ScalarFunction(call) if PARSERS.contains(&call.name().trim_start_matches("try_")) => {
+                if operands.len() > 1 {
+                    ColumnUse::Parsed
+                } else {
+                    ColumnUse::Cast
+                }
+            }
+            _ => ColumnUse::Computed,
+        };
+        let kinds = [of_first].into_iter().chain(std::iter::repeat(ColumnUse::Computed));
+        operands.into_iter().zip(kinds).try_for_each(|(operand, kind)| self.add_expr(operand, kind))
+    }
+}
+
+fn as_column(expr: &Expr) -> Option<Column> {
+    match expr {
+        Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => Some(column.clone()),
+        Expr::Alias(alias) => as_column(&alias.expr),
+        _ => None,
+    }
+}
+
+/// Whether it is a string that converts to a number, but is not how a BIGINT is printed.
+fn is_code(expr: &Expr) -> bool {
+    let text = expr.as_literal().and_then(|value| value.try_as_str()?);
+    text.is_some_and(|text| {
+        text.trim().parse::<f64>().is_ok() && !text.parse().is_ok_and(|it: i64| it.to_string() == text)
+    })
+}
