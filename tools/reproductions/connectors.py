@@ -1,7 +1,10 @@
 """The shell, dbt, Python and Flight SQL."""
 
 import concurrent.futures
+import decimal
 import os
+import re
+import signal
 import subprocess
 import sys
 import time
@@ -11,21 +14,14 @@ from fixtures import connecting, services
 from fixtures.connecting import SLOW_COUNT, SLOW_TABLES, dbt, jobs, package_variables, pause_during_the_first_job, rows, settle, terminal
 from fixtures.retrying import run
 from fixtures.services import TOKEN, gateway, parquet
-from harness import expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
 
 
-@open_bug
+@case
 def the_shell_keeps_the_lines_that_are_typed_while_a_statement_runs(folder):
     """A DELETE that is typed while the previous statement still runs must keep its WHERE line.
 
     Bug: 851
-    Class: LOSS
-    Promise: 20.3 (and 7.1: rows that the user's statement does not match are deleted)
-    Takes: plain use: typing or pasting at the terminal before the prompt is back
-    Cause: crates/programs/cli/src/commands/shell.rs, `read_statements`. Each `editor.readline` reads all the pending input
-        into a buffer of its own, returns the first line, and drops the rest. That the lines vanish is confirmed. It is suspected
-        that it is because rustyline is built without its feature `buffer-redux` (crates/programs/cli/Cargo.toml).
-    Fix: keep unread input from one `readline` to the next, or read the terminal a byte at a time.
     """
     with local_cluster(folder, memory="256MiB") as cluster:
         rows(cluster, SLOW_TABLES)
@@ -225,17 +221,11 @@ def to_pandas_keeps_nested_integers_beside_a_null(folder):
     expect(found == expected, f"expected the id {expected[0]} in the struct and in the array, and got {found}")
 
 
-@open_bug
+@case
 def the_shell_runs_its_standard_input_unchanged(folder):
     """A script on the shell's standard input must store the strings that it has, as it does with `run -f -`.
 
     Bug: 865
-    Class: WRONG
-    Promise: 20.3, 1.1
-    Takes: plain use: a string with a Windows line break (or a backspace) in `tidewater shell < dump.sql`
-    Cause: crates/programs/cli/src/commands/shell.rs, `read_statements`, reads a pipe through the line editor, which drops each
-        CR before an LF and applies backspaces. Confirmed by its effects.
-    Fix: use the editor only on a terminal, and otherwise keep each line's bytes.
     """
     with local_cluster(folder) as cluster:
 
@@ -286,17 +276,11 @@ def python_calls_an_unknown_write_retryable_only_with_a_request_id(folder):
                                       f"the table has {rows(cluster, 'SELECT * FROM t')} for one INSERT of one row")
 
 
-@open_bug
+@case
 def the_shell_exits_with_4_if_a_write_may_have_been_made(folder):
     """A shell whose only statement has changed a table must not exit with 1, 2 or 3.
 
     Bug: 867
-    Class: MISREPORT
-    Promise: 5.3
-    Takes: an ordinary fault: no leader answers for longer than `--leader-timeout` during `tidewater shell < insert.sql`
-    Cause: crates/programs/cli/src/commands/shell.rs, `read_statements`, turns every exit code of the statement's process, 4
-        and signals too, into `Failure::data`. Confirmed.
-    Fix: exit with the statement's own code, and with 4 if its process was killed.
     """
     with local_cluster(folder, memory="256MiB") as cluster:
 
@@ -449,6 +433,53 @@ def flight_returns_the_uuids_of_a_small_table(folder):
         expected, found = query("SELECT DISTINCT n, id FROM t"), query("SELECT n, id FROM t")
         assert isinstance(expected, list) and len(expected) == 1, expected
         expect(found == expected, f"expected {expected}, and got: {found}")
+
+
+@case
+def ctrl_c_stops_the_shells_later_statements(folder):
+    """After Ctrl-C, the shell does not go on to a DROP TABLE that comes 30 statements later.
+
+    Bug: 900
+    """
+    (script := folder / "script.sql").write_text("INSERT INTO log VALUES (1);\n" * 30 + "DROP TABLE scans;\n")
+    with local_cluster(folder) as cluster:
+        rows(cluster, "CREATE TABLE log (n BIGINT)")
+
+        def interrupted(*words):
+            rows(cluster, "CREATE OR REPLACE TABLE scans AS SELECT 1 AS id")
+            with script.open() as text:
+                child = subprocess.Popen([options.binary, *words, *map(str, cluster)], stdin=text, stderr=-1, text=True, process_group=0,
+                                         preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
+            assert child.stderr.readline()
+            os.killpg(child.pid, signal.SIGINT)
+            child.communicate(timeout=60)
+            return child.returncode, "scans" in rows(cluster, "SHOW TABLES")
+
+        assert all(code != 0 and is_kept for code, is_kept in (interrupted("run", "-f", "-") for _ in range(10)))
+        codes = [code for code, is_kept in (interrupted("shell") for _ in range(10)) if not is_kept]
+        expect(not codes, f"`run -f -` always stops. In {len(codes)} of 10 tries the shell went on, dropped the table, and exited with {set(codes)}")
+
+
+@case
+def the_shell_keeps_a_long_paste_and_drops_pending_lines_at_ctrl_c(folder):
+    """Text that is pasted during a statement arrives whole, and Ctrl-C drops the lines that wait behind the statement.
+
+    Bug: 851, 900
+    """
+    text = "a\tb" + "c" * 6000
+    with local_cluster(folder, memory="256MiB") as cluster, terminal(folder, *cluster) as shell:
+        rows(cluster, SLOW_TABLES)
+        shell.send(f"{SLOW_COUNT};\rDROP TABLE t;\r")
+        shell.expect("Job [0-9a-f]+")
+        shell.sendintr()
+        shell.expect("tidewater> ")
+        shell.send(SLOW_COUNT + ";\r")
+        shell.expect("Job [0-9a-f]+")
+        assert shell.before.rfind("\x1b[?2004h") > shell.before.rfind("\x1b[?2004l"), "a terminal would not mark the paste"
+        shell.send(f"\x1b[200~CREATE TABLE pasted AS SELECT '{text}' AS s;\x1b[201~\rexit\r")
+        shell.read()
+        expect(sorted(rows(cluster, "SHOW TABLES")) == ["n", "pasted", "t"], "the DROP ran, or the CREATE did not")
+        expect(rows(cluster, f"SELECT s = '{text}' FROM pasted") == ["true"], "the pasted text was changed")
 
 
 if __name__ == "__main__":

@@ -24,6 +24,9 @@ pub enum Error {
     /// A requested change may or may not have been made, or the command failed after it was made.
     #[error("{0}")]
     Unknown(String),
+    /// A statement of the shell has reported its own error, and exited with this code.
+    #[error("a statement {}, so the rest of the input was not run", if *.code == 4 { "has an unknown outcome" } else { "failed" })]
+    Statement { code: u8 },
     /// An error on standard output, or another error of the operating system.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -42,7 +45,8 @@ impl Error {
     /// Turns a failure into an unknown outcome, if the command has sent or published a change.
     pub fn considering_publication(self) -> Self {
         match (&self, PUBLICATION.close()) {
-            (Self::Unknown(_) | Self::NotExported(_), _) | (_, PublicationState::NothingSent) => self,
+            (Self::Unknown(_) | Self::NotExported(_) | Self::Statement { .. }, _)
+            | (_, PublicationState::NothingSent) => self,
             (_, PublicationState::Sent) => Self::Unknown(format!("{self}, after the change was sent")),
             (_, PublicationState::Published) => {
                 Self::Unknown(format!("{self}, after the change was published"))
@@ -56,13 +60,14 @@ impl Error {
             Self::Failed(Failure { kind: FailureKind::Invalid, .. }) => 2,
             Self::Failed(Failure { kind: FailureKind::Refused, .. }) => 3,
             Self::Unknown(_) => 4,
+            Self::Statement { code } => *code,
             Self::Failed(_) | Self::NotExported(_) | Self::Io(_) => 1,
         };
         if events::is_enabled() {
             let kind = match self {
                 Self::Failed(failure) | Self::NotExported(failure) => Some(failure.kind),
                 Self::Io(_) => Some(FailureKind::Faults),
-                Self::Unknown(_) => None,
+                Self::Unknown(_) | Self::Statement { .. } => None,
             };
             Event::Error { kind, message: &self.to_string() }.emit();
             return ExitCode::from(code);

@@ -3,33 +3,39 @@
 //! Each statement is a `tidewater run` of its own, on the same terminal. So it shows progress and takes Ctrl-C as that
 //! command does, and an interrupted one leaves nothing running in the shell.
 
+mod input;
+
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::{self, IsTerminal, Write};
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Output, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustyline::completion::Completer;
-use rustyline::error::ReadlineError;
-use rustyline::history::FileHistory;
-use rustyline::{CompletionType, Config, Editor, Helper, Highlighter, Hinter, Validator};
+use rustyline::{Helper, Highlighter, Hinter, Validator};
+use signal_hook::consts::SIGINT;
 use tidewater_client::{ScalarFunction, TemporarySchema, is_complete_script, statements_of};
-use tidewater_types::Failure;
+use tidewater_types::{Failure, FailureKind};
 
+use self::input::{Input, Line, TypeAheadMode};
 use super::ClusterLocation;
 use crate::args::{ShellArgs, settings};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
 use crate::local::TemporaryCluster;
 
-const HISTORY_FILE: &str = ".tidewater_history";
 const KEYWORDS: &str = "ALTER ANALYZE BETWEEN CASE CAST CREATE CUBE DELETE DESCRIBE DISTINCT DROP EXISTS EXPLAIN FROM GROUP \
     HAVING INSERT INTERVAL JOIN LIMIT LOCATION MERGE OPTIMIZE ORDER OVER PARTITION QUALIFY ROLLUP SCHEMA SELECT SHOW TABLE \
     TEMPORARY UNION UPDATE USING VALUES VIEW WHERE WITH";
 const NAMES_QUERY: &str = "SELECT table_schema, table_name, column_name FROM information_schema.columns";
 
 pub async fn shell(args: ShellArgs) -> Result<()> {
-    let _interrupts = Interrupts::listen()?;
+    let interrupts = Interrupts::listen()?;
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(SIGINT, is_interrupted.clone())?;
     let mut flags = settings::words()?.split_off(1);
     flags.remove(flags.iter().position(|word| word == "shell").expect("it is the command"));
     let (cluster, _workers) = match args.cluster {
@@ -44,75 +50,104 @@ pub async fn shell(args: ShellArgs) -> Result<()> {
     let temporary = TemporarySchema::new(None);
     temporary.keep_alive(&client);
     flags.push(format!("--session={}", temporary.id).into());
-    let outcome = tokio::task::block_in_place(|| read_statements(Session { flags, words: OnceCell::new() }));
+    let outcome = tokio::task::block_in_place(|| {
+        read_statements(interrupts, Session { flags, is_interrupted, words: OnceCell::new() })
+    });
     temporary.close().await;
     outcome
 }
 
-fn read_statements(session: Session) -> Result<()> {
+fn read_statements(interrupts: Interrupts, session: Session) -> Result<()> {
     let is_interactive = io::stdin().is_terminal();
-    let history = std::env::home_dir().filter(|_| is_interactive).map(|home| home.join(HISTORY_FILE));
-    let config = Config::builder().completion_type(CompletionType::List).build();
-    let mut editor = Editor::<_, FileHistory>::with_config(config).map_err(io::Error::other)?;
-    editor.set_helper(Some(session));
-    history.iter().for_each(|path| _ = editor.load_history(path));
+    let mut input = Input::new(session, is_interactive, interrupts)?;
     let (mut script, mut setting) = (String::new(), String::new());
     loop {
-        match editor.readline(if script.is_empty() { "tidewater> " } else { "        -> " }) {
-            Ok(line) if script.is_empty() && matches!(line.trim_matches([' ', ';']), "exit" | "quit") => {
-                break;
-            }
-            Ok(line) => script.extend([&line, "\n"]),
-            Err(ReadlineError::Interrupted) => script.clear(),
-            Err(ReadlineError::Eof) if is_interactive || script.is_empty() => break,
-            Err(ReadlineError::Eof) if !script.ends_with(';') => script.push(';'),
-            Err(ReadlineError::Eof) => {
-                return Err(Failure::invalid("the input ends inside a quote or a comment").into());
-            }
-            Err(error) => return Err(io::Error::other(error).into()),
+        match input.read(if script.is_empty() { "tidewater> " } else { "        -> " })? {
+            Line::Text(line) if script.is_empty() && is_exit_command(&line) => break,
+            Line::Text(line) => script.extend([&line, "\n"]),
+            Line::Interrupted if is_interactive => script.clear(),
+            Line::Interrupted => return Err(cancelled()),
+            Line::End if is_interactive || script.is_empty() => break,
+            Line::End if !script.ends_with(';') => script.push(';'),
+            Line::End => return Err(Failure::invalid("the input ends inside a quote or a comment").into()),
         }
         if !is_complete_script(&script) {
             continue;
         }
         let script = std::mem::take(&mut script);
-        _ = editor.add_history_entry(script.trim());
-        history.iter().for_each(|path| _ = editor.append_history(path));
-        let session = editor.helper_mut().expect("it was set");
+        input.remember(&script);
+        let _type_ahead = is_interactive.then(TypeAheadMode::enter).transpose()?;
+        let session = input.session();
         session.words.take();
         for statement in statements_of(&script)? {
-            if !session.run(&format!("{setting}{statement}"), None)?.status.success() {
-                if is_interactive {
+            match session.execute(&format!("{setting}{statement}")) {
+                Ok(()) => {}
+                Err(Error::Statement { .. }) if is_interactive => break,
+                Err(error) if is_interactive => {
+                    error.report();
                     break;
                 }
-                return Err(Failure::data("a statement failed, so the rest of the input was not run").into());
+                Err(error) => return Err(error),
             }
             if statement.get(..3).is_some_and(|word| word.eq_ignore_ascii_case("SET")) {
                 setting = format!("{statement}\n;");
             }
         }
+        if is_interactive && session.is_interrupted.swap(false, Ordering::SeqCst) {
+            input.discard_pending()?;
+        }
     }
     Ok(())
 }
 
-#[derive(Helper, Highlighter, Hinter, Validator)]
+fn is_exit_command(line: &str) -> bool {
+    matches!(line.trim_matches([' ', ';', '\r']), "exit" | "quit")
+}
+
+fn cancelled() -> Error {
+    Failure::new(FailureKind::Cancelled, "cancelled by Ctrl-C, so the rest of the input was not run").into()
+}
+
+#[derive(Clone, Helper, Highlighter, Hinter, Validator)]
 struct Session {
     flags: Vec<OsString>,
+    /// No statement starts while this is set. The signal handler sets it, whereas [`Interrupts`] counts a moment later.
+    is_interrupted: Arc<AtomicBool>,
     /// The words to complete, once they have been needed since the last statement.
     words: OnceCell<BTreeSet<String>>,
 }
 
 impl Session {
+    fn execute(&self, sql: &str) -> Result<()> {
+        let status = self.run(sql, None)?.status;
+        match status.code() {
+            Some(0) => Ok(()),
+            Some(code @ 1..=4) => Err(Error::Statement { code: code as u8 }),
+            // `run` handles this signal from before it reads its statement.
+            _ if status.signal() == Some(SIGINT) => Err(cancelled()),
+            _ => Err(Error::Unknown(format!(
+                "the statement's process ended with {status}, so its outcome is unknown"
+            ))),
+        }
+    }
+
     /// With a `format`, the rows are returned and not shown.
-    fn run(&self, sql: &str, format: Option<&str>) -> io::Result<Output> {
+    fn run(&self, sql: &str, format: Option<&str>) -> Result<Output> {
         let mut command = Command::new("/proc/self/exe");
         command.args(["run", "--file=-"]).args(&self.flags).stdin(Stdio::piped());
         if let Some(format) = format {
             command.args(["--format", format]).stdout(Stdio::piped()).stderr(Stdio::null());
         }
         let mut child = command.spawn()?;
+        // Any later Ctrl-C reaches the child too.
+        if self.is_interrupted.load(Ordering::SeqCst) {
+            child.kill()?;
+            child.wait()?;
+            return Err(cancelled());
+        }
         // A child that refuses its flags reads nothing, and says why.
         _ = child.stdin.take().expect("it is piped").write_all(sql.as_bytes());
-        child.wait_with_output()
+        Ok(child.wait_with_output()?)
     }
 
     fn find_words(&self) -> BTreeSet<String> {
