@@ -48,18 +48,11 @@ def the_shell_keeps_the_lines_that_are_typed_while_a_statement_runs(folder):
         expect(left in (["9"], ["10"]), f"`DELETE FROM scans / WHERE x = 1;` must leave 9 of 10 rows (or not run), and left {left}")
 
 
-@open_bug
+@case
 def a_dbt_model_that_fails_keeps_its_old_table(folder):
     """A dbt run that fails must leave the model's existing table, also if the model's materialization has changed.
 
     Bug: 852
-    Class: LOSS
-    Promise: 19.1 (a view or table model runs as CREATE OR REPLACE), 14.1
-    Takes: plain use: an edit that loses a model's `config` line (the default is a view) and has a mistake. dbt's own
-        materializations build the new relation first, and keep the old one if that fails
-    Cause: dbt-adapter/dbt/include/tidewater/macros/materializations.sql, `tidewater_build`, drops a relation of the other
-        kind before it builds. Confirmed.
-    Fix: build under another name and then swap, or let CREATE OR REPLACE replace a relation of the other kind.
     """
     incremental = "{{ config(materialized='incremental') }}\n"
     with local_cluster(folder) as cluster:
@@ -73,17 +66,11 @@ def a_dbt_model_that_fails_keeps_its_old_table(folder):
         expect(done.stdout.split()[1:] == ["1", "2"], f"after the failed run, expected the days 1 and 2, and got {done.stdout + done.stderr!r}")
 
 
-@open_bug
+@case
 def a_dbt_seed_that_fails_leaves_no_part_of_its_rows(folder):
     """A seed must be replaced as a whole, so one that fails must keep its old rows.
 
     Bug: 853
-    Class: LOSS
-    Promise: B5 (readers never see partial output), 14.1
-    Takes: plain use: one bad cell after row 500. A `dbt seed` that is killed, or a reader beside one, meets the same
-    Cause: the adapter has no seed materialization, so dbt's default runs `tidewater__truncate_relation` and then one INSERT
-        for each 500 rows (dbt-adapter/dbt/include/tidewater/macros/catalog.sql). It counts on a transaction. Confirmed.
-    Fix: load the rows on the side, and publish them with one CREATE OR REPLACE.
     """
     seed = "depot,docks\n" + "".join(f"D{n},{n}\n" for n in range(1000))
     with local_cluster(folder) as cluster:
@@ -95,17 +82,11 @@ def a_dbt_seed_that_fails_leaves_no_part_of_its_rows(folder):
         expect(left == ["1000"], f"dbt exited with {done.returncode}: expected the 1000 old or the 1000 new rows, and found {left}")
 
 
-@open_bug
+@case
 def a_dbt_seed_that_is_edited_keeps_its_digits(folder):
     """After `dbt seed` succeeds, the table must have the numbers that the file has.
 
     Bug: 860
-    Class: WRONG
-    Promise: 1.1, 19.1
-    Takes: plain use: a seed's value is edited to one with more decimal places, and `dbt seed` runs again
-    Cause: dbt-adapter/dbt/adapters/tidewater/adapter.py, `convert_number_type`, gives the column just the places that the
-        first version had. A reload keeps the table, and INSERT rounds to that type. Confirmed.
-    Fix: replace the table, with types inferred anew, on every load.
     """
     with local_cluster(folder) as cluster:
 
@@ -118,17 +99,11 @@ def a_dbt_seed_that_is_edited_keeps_its_digits(folder):
         expect(found in ([1.25, 0.04], None), f"expected the rates [1.25, 0.04] or a refusal, and dbt succeeded with {found}")
 
 
-@open_bug
+@case
 def dbt_applies_or_refuses_a_models_predicates(folder):
     """`predicates`, which is dbt's other name for `incremental_predicates`, must be applied or refused.
 
     Bug: 861
-    Class: WRONG (the MERGE overwrites rows that the model protects)
-    Promise: 19.3
-    Takes: plain use
-    Cause: dbt-adapter/dbt/include/tidewater/macros/materializations.sql, `tidewater_build`, refuses only one of the two names
-        that dbt's incremental materialization reads, and passes neither to `get_merge_sql`. Confirmed.
-    Fix: pass both to `get_merge_sql`, or refuse every setting that dbt's materialization reads and this one does not.
     """
     model = "{{ config(materialized='incremental', unique_key='id', %s=['DBT_INTERNAL_DEST.day > 5']) }} select * from today"
     with local_cluster(folder) as cluster:
@@ -144,17 +119,11 @@ def dbt_applies_or_refuses_a_models_predicates(folder):
         expect(found in right, f"expected a refusal, or the days 1 and 9, and got (succeeded, days) = {found}")
 
 
-@open_bug
+@case
 def a_dbt_seed_keeps_its_local_times_in_any_zone(folder):
     """A seed's time without a zone, in a column without a zone, must be stored as it is written.
 
     Bug: 862
-    Class: WRONG
-    Promise: 1.1, and reference/sql.md: timestamps without a zone "are local times, and it does not change them"
-    Takes: plain use: a profile with `time_zone`, and a time (in UTC, say) that the clocks of that zone skip
-    Cause: dbt-adapter/dbt/adapters/tidewater/connections.py, `literal`, writes `TIMESTAMP '…'`, which is an instant in the
-        profile's zone, while the column is dbt's default, `timestamp without time zone`. Confirmed.
-    Fix: write TIMESTAMP_NTZ for times without an offset, and give those with one a TIMESTAMPTZ column.
     """
     seed = {"seeds/departures.csv": "id,utc_time\n1,2027-03-28 02:30:00\n2,2027-03-28 03:30:00\n"}
     with local_cluster(folder) as cluster:
@@ -168,17 +137,11 @@ def a_dbt_seed_keeps_its_local_times_in_any_zone(folder):
         expect(found == ["2", "3"], f"the file has the hours 2 and 3, and the table has {found}")
 
 
-@open_bug
+@case
 def dbts_datediff_counts_the_boundaries_that_are_crossed(folder):
     """`dbt.datediff` must give what it gives on dbt's other adapters, or be refused.
 
     Bug: 863
-    Class: WRONG
-    Promise: 1.1, 19.1. The reference is dbt's own test of adapters, in which 23:59:59 to 00:00:00 is one day
-    Takes: plain use: dbt's portable macro, or one that is built on it, such as `dbt.date_spine`
-    Cause: the adapter has no `tidewater__datediff`, so dbt's default sends Snowflake's `datediff(day, a, b)`. Tidewater takes
-        that for Spark's, which counts whole elapsed units. Confirmed.
-    Fix: define the macro over `date_trunc`, and run the portable macros' tests from dbt-tests-adapter.
     """
     model = """select {{ dbt.datediff("timestamp '2027-01-31 %s'", "timestamp '2027-02-01 09:00:00'", 'day') }} as days"""
     with local_cluster(folder) as cluster:
@@ -461,6 +424,42 @@ def ctrl_c_stops_the_shells_later_statements(folder):
 
 
 @case
+def a_new_dbt_seed_keeps_its_digits(folder):
+    """The first `dbt seed` of a file stores its numbers, or fails, although the column has both large and small ones.
+
+    Bug: 901
+    """
+    seeds = {"control": ["1234567.5", "0.000012345678901"], "mixed": ["1234567890123.5", "1.2345678901234e-09"], "tiny": ["0.5", "3.2e-30"]}
+    with local_cluster(folder) as cluster:
+        files = {f"seeds/{name}.csv": "id,x\n" + "".join(f"{n},{x}\n" for n, x in enumerate(values)) for name, values in seeds.items()}
+        done = dbt(folder, cluster, files, "seed")
+
+        def changed(name):
+            stored = rows(cluster, f"SELECT x FROM {name} ORDER BY id")
+            return [pair for pair in zip(seeds[name], stored, strict=True) if decimal.Decimal(pair[0]) != decimal.Decimal(pair[1])]
+
+        assert not changed("control")
+        wrong = [] if done.returncode else changed("mixed") + changed("tiny")
+        expect(not wrong, f"dbt succeeded, and these numbers of the files were stored as others: {wrong}")
+
+
+@case
+def a_dbt_seed_runs_a_hook_outside_the_transaction(folder):
+    """A seed's `after_commit` hook runs, as a model's does.
+
+    Bug: 904
+    """
+    with local_cluster(folder) as cluster:
+        def seed(transaction):
+            config = f"seeds:\n- name: s\n  config: {{post_hook: {{sql: SELECT 1, transaction: {transaction}}}}}\n"
+            return dbt(folder, cluster, {"seeds/s.csv": "a\n1\n", "seeds/s.yml": config}, "seed")
+
+        ok(seed("true"))
+        done = seed("false")
+        expect(done.returncode == 0, f"dbt exited with {done.returncode}: {re.findall('not supported.*', done.stdout)[:1]}")
+
+
+@case
 def the_shell_keeps_a_long_paste_and_drops_pending_lines_at_ctrl_c(folder):
     """Text that is pasted during a statement arrives whole, and Ctrl-C drops the lines that wait behind the statement.
 
@@ -480,6 +479,40 @@ def the_shell_keeps_a_long_paste_and_drops_pending_lines_at_ctrl_c(folder):
         shell.read()
         expect(sorted(rows(cluster, "SHOW TABLES")) == ["n", "pasted", "t"], "the DROP ran, or the CREATE did not")
         expect(rows(cluster, f"SELECT s = '{text}' FROM pasted") == ["true"], "the pasted text was changed")
+
+
+@case
+def a_dbt_model_changes_between_a_table_and_a_view(folder):
+    """A change of materialization leaves just the new relation, or just the old one if the new one cannot be read.
+
+    Bug: 852
+    """
+    with local_cluster(folder) as cluster:
+        for kind, sql, code, left in [("view", "select 1 as n", 0, "1"), ("table", "select cast('x' as int) as n", 1, "1"),
+                                      ("table", "select 2 as n", 0, "2"), ("view", "select n from {{ this }}", 1, "2"),
+                                      ("view", "select 3 as n", 0, "3"), ("incremental", "select 4 as n", 0, "4")]:
+            done = dbt(folder, cluster, {"models/m.sql": f"{{{{ config(materialized='{kind}', schema='s') }}}} {sql}"}, "run")
+            found = done.returncode, rows(cluster, "SELECT n FROM public_s.m"), rows(cluster, "SELECT table_name FROM information_schema.tables")
+            expect(found == (code, [left], ["m"]), f"the {kind} `{sql}` gave {found}: {done.stdout}")
+
+
+@case
+def a_dbt_seed_is_stored_exactly_or_not_at_all(folder):
+    """A seed keeps values of every type, and one that cannot be stored leaves the old rows.
+
+    Bug: 853, 862, 901
+    """
+    header = "whole,long,huge,flag,day,instant,note,nothing\n"
+    row = "1.0,1234567890123456789012345678901.2345,1e300,true,2027-01-02,2027-01-02T03:00:00+02:00,it's 100%s; \\n,\n"
+    check = """SELECT count(*) FROM s WHERE whole = 1 AND CAST("long" AS STRING) = '1234567890123456789012345678901.2345' AND huge = 1e300
+        AND flag AND day = DATE '2027-01-02' AND hour(instant) = 1 AND note = 'it''s 100%s; ' || chr(92) || 'n' AND "nothing" IS NULL"""
+    with local_cluster(folder) as cluster:
+        ok(dbt(folder, cluster, {"seeds/s.csv": header + row * 1200, "seeds/empty.csv": "a,b\n"}, "seed"))
+        typed = {"seeds/s.csv": "a\n" + "1\n" * 700 + "one\n", "seeds/s.yml": "seeds:\n- name: s\n  config: {column_types: {a: int}}\n"}
+        for files in ({"seeds/s.csv": "a\n" + "1234567890" * 4}, typed):
+            expect(dbt(folder, cluster, files, "seed", "--full-refresh").returncode == 1, "a seed that does not fit was accepted")
+            found = rows(cluster, check), sorted(rows(cluster, "SHOW TABLES"))
+            expect(found == (["1200"], ["empty", "s"]), f"expected the first seed's rows and no other table, and found {found}")
 
 
 if __name__ == "__main__":

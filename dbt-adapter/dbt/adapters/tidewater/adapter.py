@@ -1,8 +1,15 @@
-"""Tells dbt the types of a seed's columns, and what an incremental model can do."""
+"""The types of a seed's columns, the steps that publish a relation, and what an incremental model can do."""
+
+import decimal
+from collections.abc import Callable, Mapping
+from typing import Any
 
 import agate
+from dbt.adapters.base import BaseRelation, available
 from dbt.adapters.sql import SQLAdapter
+from dbt_common.exceptions import DbtDatabaseError
 
+from . import seeds
 from .connections import TidewaterConnections
 
 
@@ -15,8 +22,12 @@ class TidewaterAdapter(SQLAdapter):
 
     @classmethod
     def convert_number_type(cls, table: agate.Table, column: int) -> str:
-        digits = table.aggregate(agate.MaxPrecision(column))
-        return f"DECIMAL(38, {digits})" if digits else "BIGINT"
+        return seeds.number_type(table.column_names[column], table.columns[column].values_without_nulls())
+
+    @classmethod
+    def convert_datetime_type(cls, table: agate.Table, column: int) -> str:
+        has_offsets = any(time.tzinfo for time in table.columns[column].values_without_nulls())
+        return "TIMESTAMPTZ" if has_offsets else "TIMESTAMP_NTZ"
 
     @classmethod
     def convert_integer_type(cls, table: agate.Table, column: int) -> str:
@@ -24,3 +35,35 @@ class TidewaterAdapter(SQLAdapter):
 
     def valid_incremental_strategies(self) -> list[str]:
         return ["append", "merge"]
+
+    @available
+    def read_seed(self, load: Callable[[], agate.Table]) -> agate.Table:
+        """agate rounds each number to the precision of the decimal context, which is 28 digits by default."""
+        with decimal.localcontext(decimal.Context(prec=decimal.MAX_PREC)):
+            return load()
+
+    @available
+    def publish_seed(self, target: BaseRelation, table: agate.Table, config: Mapping[str, Any]) -> None:
+        types, quotes = config.get("column_types", {}), config.get("quote_columns")
+        columns = [
+            f"{self.quote_seed_column(name, quotes)} {types.get(name) or self.convert_type(table, position)}"
+            for position, name in enumerate(table.column_names)
+        ]
+        script = seeds.load_script(str(target), self.quote(f"{target.identifier}__dbt_tmp"), columns, table.rows)
+        self.add_query(script, abridge_sql_log=True)
+
+    @available
+    def swap_relation(self, old: BaseRelation, new: BaseRelation, backup: BaseRelation) -> None:
+        """Gives a table's name to a view, or the reverse. The old one is dropped last, once the new one can be read."""
+        try:
+            self.execute(
+                f"ALTER {old.type} {old} RENAME TO {backup}; ALTER {new.type} {new} RENAME TO {old};"
+                f"SELECT * FROM {old} LIMIT 0; DROP {old.type} {backup}"
+            )
+        except DbtDatabaseError:
+            names = [relation.identifier.lower() for relation in self.list_relations_without_caching(old)]
+            if backup.identifier.lower() in names:
+                self.execute(f"DROP {new.type} IF EXISTS {old}; ALTER {old.type} {backup} RENAME TO {old}")
+            self.execute(f"DROP {new.type} IF EXISTS {new}")
+            raise
+        self.cache_dropped(old)

@@ -1,7 +1,5 @@
 """Gives dbt a cursor over the Python package. Every statement commits at once, so there are no transactions."""
 
-import datetime
-import decimal
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -34,17 +32,6 @@ class TidewaterCredentials(Credentials):
         return ("cluster", "database", "schema", "priority", "time_zone")
 
 
-def literal(value: object) -> str:
-    if value is None:
-        return "NULL"
-    if isinstance(value, (bool, int)):
-        return str(value)
-    if isinstance(value, decimal.Decimal):
-        return f"{value:f}"
-    kind = "TIMESTAMP " if isinstance(value, datetime.datetime) else "DATE " if isinstance(value, datetime.date) else ""
-    return kind + "'" + str(value).replace("'", "''") + "'"
-
-
 class Cursor:
     """It is also its own connection."""
 
@@ -58,9 +45,7 @@ class Cursor:
 
     def execute(self, sql: str, values: Sequence[object] | None = None) -> None:
         if values:
-            # Only seeds have values. Their placeholders come after all names, which may have a % too.
-            first, *rest = sql.rsplit("%s", len(values))
-            sql = first + "".join(literal(value) + text for value, text in zip(values, rest, strict=True))
+            raise DbtDatabaseError("Tidewater does not support bindings")
         self.table = self.cluster.sql(sql, progress=self.check_cancelled, **self.options).to_arrow()
         self.description = [(field.name, field.type) for field in self.table.schema] or None
 

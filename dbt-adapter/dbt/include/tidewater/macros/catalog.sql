@@ -34,5 +34,12 @@
 
 {% macro tidewater__current_timestamp() %} now() {% endmacro %}
 
-{# The rows of a seed that one statement inserts. #}
-{% macro tidewater__get_batch_size() %} {{ return(500) }} {% endmacro %}
+{# dbt counts the boundaries that are crossed. So does the SQL function if its unit is quoted, except for weeks. #}
+{% macro tidewater__datediff(first_date, second_date, datepart) %}
+  {% set unit = datepart | trim(" '") | lower %}
+  {% if unit == 'week' %}
+    date_diff('week', date_trunc('week', {{ first_date }}), date_trunc('week', {{ second_date }}))
+  {% else %}
+    date_diff('{{ unit }}', {{ first_date }}, {{ second_date }})
+  {% endif %}
+{% endmacro %}

@@ -1,4 +1,4 @@
-{# Each statement is atomic, so a model needs no table on the side. #}
+{# Each statement is atomic, so a model is built on the side only if it changes between a table and a view. #}
 
 {% macro tidewater__create_table_as(temporary, relation, sql) %}
   CREATE OR REPLACE TABLE {{ relation }} AS {{ sql }}
@@ -8,36 +8,74 @@
   CREATE OR REPLACE VIEW {{ relation }} AS {{ sql }}
 {% endmacro %}
 
-{# dbt's own macro sends COMMIT before a hook that is outside the transaction. #}
-{% macro tidewater_run_hooks(hooks) %}
-  {% for hook in hooks %}
+{# dbt's own macro sends COMMIT before a hook that is outside the transaction. Such hooks run first or last. #}
+{% macro tidewater_run_hooks(hooks, is_after=false) %}
+  {% for hook in hooks | sort(attribute='transaction', reverse=is_after) %}
     {{ run_hooks([{'sql': hook.sql, 'transaction': true}]) }}
   {% endfor %}
 {% endmacro %}
 
-{% macro tidewater_build(kind, build) %}
-  {% for option in ['grants', 'incremental_predicates', 'sql_header'] if config.get(option) %}
+{% macro tidewater_begin() %}
+  {% for option in ['grants', 'incremental_predicates', 'predicates', 'sql_header'] if config.get(option) %}
     {% do exceptions.raise_compiler_error("Tidewater does not support " ~ option) %}
   {% endfor %}
+  {% if config.persist_relation_docs() or config.persist_column_docs() %}
+    {% do exceptions.raise_compiler_error("Tidewater does not support persist_docs") %}
+  {% endif %}
   {% if config.get('contract').enforced %}
     {% do exceptions.raise_compiler_error("Tidewater does not support contracts") %}
   {% endif %}
-  {% set existing = load_cached_relation(this) %}
   {{ tidewater_run_hooks(pre_hooks) }}
-  {% if existing and existing.type != kind %}
-    {% do adapter.drop_relation(existing) %}
-  {% endif %}
-  {% call statement('main') %} {{ build }} {% endcall %}
-  {{ tidewater_run_hooks(post_hooks) }}
+{% endmacro %}
+
+{% macro tidewater_end(kind) %}
+  {{ tidewater_run_hooks(post_hooks, is_after=true) }}
   {{ return({'relations': [this.incorporate(type=kind)]}) }}
 {% endmacro %}
 
+{% macro tidewater_replace(kind) %}
+  {% set existing, target = load_cached_relation(this), this.incorporate(type=kind) %}
+  {{ tidewater_begin() }}
+  {% set changes_kind = existing and existing.type != kind %}
+  {% if changes_kind %}
+    {% set target, backup = make_intermediate_relation(target), make_backup_relation(target, existing.type) %}
+    {% do drop_relation_if_exists(load_cached_relation(target)) %}
+    {% do drop_relation_if_exists(load_cached_relation(backup)) %}
+  {% endif %}
+  {% call statement('main') %}
+    {{ create_view_as(target, sql) if kind == 'view' else create_table_as(false, target, sql) }}
+  {% endcall %}
+  {% if changes_kind %}
+    {% do adapter.swap_relation(existing, target, backup) %}
+  {% endif %}
+  {{ return(tidewater_end(kind)) }}
+{% endmacro %}
+
+{% macro tidewater_change(change) %}
+  {{ tidewater_begin() }}
+  {% call statement('main') %} {{ change }} {% endcall %}
+  {{ return(tidewater_end('table')) }}
+{% endmacro %}
+
 {% materialization table, adapter='tidewater' %}
-  {{ return(tidewater_build('table', create_table_as(false, this, sql))) }}
+  {{ return(tidewater_replace('table')) }}
 {% endmaterialization %}
 
 {% materialization view, adapter='tidewater' %}
-  {{ return(tidewater_build('view', create_view_as(this, sql))) }}
+  {{ return(tidewater_replace('view')) }}
+{% endmaterialization %}
+
+{% materialization seed, adapter='tidewater' %}
+  {% set existing, rows = load_cached_relation(this), adapter.read_seed(load_agate_table) %}
+  {% if existing and existing.is_view %}
+    {% do exceptions.raise_compiler_error("Cannot seed to " ~ this ~ ", which is a view") %}
+  {% endif %}
+  {% do store_result('agate_table', response='OK', agate_table=rows) %}
+  {{ tidewater_begin() }}
+  {% do adapter.publish_seed(this, rows, model['config']) %}
+  {% set code, count = 'CREATE' if should_full_refresh() else 'INSERT', rows | length %}
+  {% do store_raw_result('main', code ~ ' ' ~ count, code, count) %}
+  {{ return(tidewater_end('table')) }}
 {% endmaterialization %}
 
 {% materialization incremental, adapter='tidewater' %}
@@ -47,16 +85,20 @@
     {% do exceptions.raise_compiler_error("Tidewater supports the strategies append and merge, without on_schema_change") %}
   {% endif %}
   {% if not existing or not existing.is_table or should_full_refresh() %}
-    {{ return(tidewater_build('table', create_table_as(false, this, sql))) }}
+    {{ return(tidewater_replace('table')) }}
   {% endif %}
   {% set columns = adapter.get_columns_in_relation(this) %}
   {% set names, source = get_quoted_csv(columns | map(attribute='name')), "(" ~ sql ~ "\n)" %}
   {% if key and strategy == 'merge' %}
-    {{ return(tidewater_build('table', get_merge_sql(this, source, key, columns))) }}
+    {{ return(tidewater_change(get_merge_sql(this, source, key, columns))) }}
   {% endif %}
-  {{ return(tidewater_build('table', "INSERT INTO " ~ this ~ " (" ~ names ~ ") SELECT " ~ names ~ " FROM " ~ source)) }}
+  {{ return(tidewater_change("INSERT INTO " ~ this ~ " (" ~ names ~ ") SELECT " ~ names ~ " FROM " ~ source)) }}
 {% endmaterialization %}
 
 {% materialization snapshot, adapter='tidewater' %}
   {% do exceptions.raise_compiler_error("Tidewater does not support snapshots") %}
+{% endmaterialization %}
+
+{% materialization materialized_view, adapter='tidewater' %}
+  {% do exceptions.raise_compiler_error("Tidewater does not support materialized views") %}
 {% endmaterialization %}
