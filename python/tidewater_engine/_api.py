@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Union
 
 from . import _process
-from ._errors import InvalidQueryError
+from ._errors import InvalidQueryError, OutcomeUnknownError
 from ._progress import Progress
 from ._result import Result
 
@@ -76,7 +76,12 @@ def connect(cluster: StrPath | Sequence[str], **options: Unpack[ClusterOptions])
     `cluster` is the addresses of one or more of its workers, or the folder of a local cluster.
     """
     connection = Connection(cluster, **options)
-    connection.sql("SHOW TABLES", progress=False)
+    try:
+        connection.sql("SHOW TABLES", progress=False)
+    except OutcomeUnknownError as error:
+        # This statement writes nothing.
+        error.retryable = True
+        raise
     return connection
 
 

@@ -36,8 +36,6 @@ class FaultError(Error):
 class OutcomeUnknownError(Error):
     """Contact with the cluster was lost, so the query may have succeeded. Retry a write with the same `request_id`."""
 
-    retryable = True
-
 
 class CancelledError(Error):
     """Someone else cancelled the job, for example with `tidewater job cancel`."""

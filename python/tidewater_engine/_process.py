@@ -53,6 +53,10 @@ def run(query: str, arguments: list[str], progress: bool | Callable[[Progress], 
         # The code is always 0 if SIGCHLD is ignored, or if something else in this process has reaped the child.
         if code != 0 or not events.has_succeeded:
             error = events.error or _errors.from_exit(code, "".join(events.other_lines).strip())
+            # Only a request id stops a retry from repeating a write that was, or may have been, made.
+            has_request_id = any(argument.startswith("--request-id=") for argument in arguments)
+            if isinstance(error, _errors.OutcomeUnknownError) or (events.has_saved and error.retryable):
+                error.retryable = has_request_id
             raise _errors.after_change(error) if events.has_changed_a_table else error
         return read_result(stdout, json.load(report), events.plan, wants_rows)
 
@@ -111,6 +115,7 @@ class _Events:
     has_succeeded: bool = False
     plan: str | None = None
     has_changed_a_table: bool = False
+    has_saved: bool = False
     other_lines: list[str] = dataclasses.field(default_factory=list)
 
     def follow(self, stderr: IO[bytes]) -> None:
@@ -125,6 +130,7 @@ class _Events:
                 self.on_progress(Progress(**{field.name: event[field.name] for field in dataclasses.fields(Progress)}))
             elif kind == "error":
                 self.error = _errors.from_event(event["kind"], event["message"])
+                self.has_saved = event.get("saved", False)
             elif kind == "succeeded":
                 self.has_succeeded = True
                 self.plan = event.get("plan")

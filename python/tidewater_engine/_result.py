@@ -42,6 +42,10 @@ class Result:
             # Unless an option says otherwise, pyarrow makes the column DOUBLE, which rounds integers above 2^53.
             if frame.dtypes.iloc[position] == "float64":
                 frame.isetitem(position, integers)
+        # It does the same to the integers inside a nested value.
+        for position, column in enumerate(self._table.columns):
+            if pa.types.is_nested(column.type) and frame.dtypes.iloc[position] == "object":
+                frame.isetitem(position, column.to_pandas(**{"integer_object_nulls": True, **options}))
         return frame
 
     def to_polars(self) -> polars.DataFrame:

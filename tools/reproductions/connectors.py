@@ -156,17 +156,11 @@ def dbts_datediff_counts_the_boundaries_that_are_crossed(folder):
         expect(found in (["1"], None), f"from 31 January 17:00 to 1 February 09:00, expected 1 day, and got {found}")
 
 
-@open_bug
+@case
 def to_pandas_keeps_nested_integers_beside_a_null(folder):
     """`to_pandas` must not round the integers of a struct, an array or a map because one of them is NULL.
 
     Bug: 864
-    Class: WRONG
-    Promise: 17.2
-    Takes: plain use: ids above 2^53 in a nested value, and one NULL in any row
-    Cause: python/tidewater_engine/_result.py, `Result.to_pandas`, repairs only top-level columns, and pyarrow makes the nested
-        integers DOUBLE. Confirmed.
-    Fix: convert nested columns with `integer_object_nulls=True`, or through `to_pylist`.
     """
     script = """if True:
         import sys, tidewater_engine as tw
@@ -202,17 +196,11 @@ def the_shell_runs_its_standard_input_unchanged(folder):
         expect(found in (["610D0A62"], None), f"expected the bytes 610D0A62, and the table has {found}")
 
 
-@open_bug
+@case
 def python_calls_an_unknown_write_retryable_only_with_a_request_id(folder):
     """A program that repeats a write whenever its error is `retryable` must not apply it twice.
 
     Bug: 866
-    Class: MISREPORT (and the rows count twice)
-    Promise: 17.5
-    Takes: an ordinary fault: no leader answers for longer than `leader_timeout` during an INSERT without a request id
-    Cause: python/tidewater_engine/_errors.py: `OutcomeUnknownError.retryable` is always True, and nothing looks at the
-        request id. Confirmed.
-    Fix: in `_process.run`, make it retryable only if the call had a `request_id`.
     """
     script = """if True:
         import sys, tidewater_engine as tw
@@ -260,16 +248,11 @@ def the_shell_exits_with_4_if_a_write_may_have_been_made(folder):
         expect(code in (0, 4) or not found, f"the row {found} was inserted, so expected exit code 4 as from `run`, and got {code}")
 
 
-@open_bug
+@case
 def python_does_not_call_an_export_of_a_bad_value_retryable(folder):
     """A value that does not fit its Delta column raises DataError, and not the retryable FaultError of failed machines.
 
     Bug: 868
-    Class: MISREPORT
-    Promise: 17.4, 17.5
-    Takes: plain use. A loop on `retryable` runs the whole job again and again, and with `save` each try saves the table.
-    Cause: confirmed. crates/programs/cli/src/commands/monitor.rs:544 and 548 give every failure after the job the kind `Faults`.
-    Fix: keep the cause's kind when adding to its message.
     """
     script = """if True:
         import sys, tidewater_engine as tw
@@ -441,6 +424,38 @@ def a_new_dbt_seed_keeps_its_digits(folder):
         assert not changed("control")
         wrong = [] if done.returncode else changed("mixed") + changed("tiny")
         expect(not wrong, f"dbt succeeded, and these numbers of the files were stored as others: {wrong}")
+
+
+@case
+def python_does_not_call_a_statement_retryable_that_has_saved_its_table(folder):
+    """A program that repeats a query whenever its error is `retryable` does not apply it twice if only its export has failed.
+
+    Bug: 903
+    """
+    program = """if True:
+        import subprocess, sys, tidewater_engine as tw
+        for _ in range(2):
+            try:
+                tw.connect(sys.argv[1]).sql("SELECT n + 1 AS n, s FROM t", save="t", output=sys.argv[2])
+                break
+            except tw.Error as error:
+                print(type(error).__name__, error.retryable, error)
+                if not error.retryable:
+                    break
+                subprocess.run(["mount", "-o", "remount,size=32m", sys.argv[3]], check=True)
+    """
+    with services.tmpfs(small := folder / "small", "64k"):
+        with local_cluster(folder) as cluster:
+            def increment(output):
+                rows(cluster, "CREATE OR REPLACE TABLE t AS SELECT 0 AS n, md5(CAST(x AS STRING)) AS s FROM generate_series(1, 50000) g(x)")
+                done = ok(subprocess.run([sys.executable, "-c", program, *map(str, [cluster[1], output, small])],
+                                         env=package_variables(folder), capture_output=True, text=True, timeout=120))
+                return done.stdout.strip(), rows(cluster, "SELECT max(n) FROM t")
+
+            assert increment(folder / "out") == ("", ["1"])
+            error, found = increment(small / "out")
+            assert error
+            expect(found != ["2"], f"one increment of 0 left {found}, after {error}")
 
 
 @case

@@ -69,12 +69,22 @@ impl Error {
                 Self::Io(_) => Some(FailureKind::Faults),
                 Self::Unknown(_) | Self::Statement { .. } => None,
             };
-            Event::Error { kind, message: &self.to_string() }.emit();
+            Event::Error { kind, message: &self.to_string(), saved: matches!(self, Self::NotExported(_)) }
+                .emit();
             return ExitCode::from(code);
         }
         // The message is not wrapped, because it may contain a command to copy.
         let _ = writeln!(io::stderr(), "{} {self}", console::style("error:").for_stderr().red().bold());
         ExitCode::from(code)
+    }
+}
+
+/// The kind of a failure to deliver a job's result. `Invalid` and `Refused` would say that the statement did not run.
+pub fn kind_after_job(cause: FailureKind) -> FailureKind {
+    match cause {
+        FailureKind::Invalid => FailureKind::Data,
+        FailureKind::Refused => FailureKind::Faults,
+        other => other,
     }
 }
 

@@ -26,7 +26,7 @@ use super::outcome::state_after;
 use super::{export, print_batches, print_rows, warn_of_quorum_risk};
 use crate::args::DeliveryArgs;
 use crate::args::deadline::Deadline;
-use crate::error::{Error, PUBLICATION, Result, invalid_path};
+use crate::error::{Error, PUBLICATION, Result, invalid_path, kind_after_job};
 use crate::interrupt::Interrupts;
 use crate::terminal::progress::{Progress, margin};
 use crate::terminal::rows::Format;
@@ -560,11 +560,11 @@ impl JobMonitor {
                     "the table was saved".into()
                 };
                 let message = format!("{done}, but its result was not delivered: {cause}");
-                Error::NotExported(Failure::new(FailureKind::Faults, message))
+                Error::NotExported(Failure::new(kind_after_job(cause.kind), message))
             }
             Error::Failed(cause) if self.report.state == JobState::Succeeded => {
                 let message = format!("job {id} succeeded, but its result was not delivered: {cause}");
-                Failure::new(FailureKind::Faults, message).into()
+                Failure::new(kind_after_job(cause.kind), message).into()
             }
             // The cluster never accepted the job, so the client fills in the report.
             Error::Failed(cause) if self.report.state == JobState::Queued => {

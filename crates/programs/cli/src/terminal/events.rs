@@ -30,6 +30,9 @@ pub enum Event<'a> {
     Error {
         kind: Option<FailureKind>,
         message: &'a str,
+        /// Whether the statement has saved its table, and only its export has failed.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        saved: bool,
     },
     /// The command has done and delivered everything. This is for a parent that cannot learn its exit code.
     Succeeded {
