@@ -35,20 +35,20 @@ number_ids() {
 }
 
 save_state() {
-    local day=$1 version=$2 rows="SELECT $key, day, $id AS n FROM scans" parts
+    local day=$1 version=$2 rows="SELECT scans.$key AS rollup_key, day, $id AS n FROM scans" parts
     echo "Reading the scans of $day"
     if [[ $are_sequential != true ]]; then
         [[ -e $folder/ids/part=0/is_new=1 ]] ||
             run --output "$folder/ids/part=0/is_new=1" "SELECT $id AS id, 0 AS n FROM scans LIMIT 0"
         parts=("$folder"/ids/part=*)
         number_ids "$day" "${#parts[@]}"
-        rows="SELECT $key, day, ids.n FROM scans LEFT JOIN ids ON ids.id = scans.$id AND ids.part = ${#parts[@]}"
+        rows="SELECT scans.$key AS rollup_key, day, ids.n FROM scans LEFT JOIN ids ON ids.id = scans.$id AND ids.part = ${#parts[@]}"
     fi
     # A state that is half deleted must not be taken for a whole one.
     rm -rf "$folder/outdated"
     [[ ! -e $folder/states/day=$day ]] || mv "$folder/states/day=$day" "$folder/outdated"
     run --table "ids=$folder/ids" --output "$folder/states/day=$day/version=$version" "
-        SELECT $key, bitmap_bucket_number(n) AS bucket, sparse_bitmap_agg(bitmap_bit_position(n)) AS bitmap, count(*) AS scans
+        SELECT rollup_key, bitmap_bucket_number(n) AS bucket, sparse_bitmap_agg(bitmap_bit_position(n)) AS bitmap, count(*) AS scans
         FROM ($rows)
         WHERE day = DATE '$day'
           AND assert_true('$version' IN (SELECT _version FROM partitions(scans)), '$day has just changed: run this again') IS NULL
@@ -62,9 +62,9 @@ while IFS=, read -r day version; do
 done < <(tail -n +2 <<<"$days")
 
 run --table "states=$folder/states" "${@:5}" -- "
-    SELECT $key, CAST(sum(scans) AS BIGINT) AS scans, CAST(sum(ids) AS BIGINT) AS shipments
-    FROM (SELECT $key, sum(scans) AS scans, sparse_bitmap_or_count(bitmap) AS ids FROM states WHERE $in_range GROUP BY $key, bucket)
-    GROUP BY $key
+    SELECT rollup_key AS $key, CAST(sum(scans) AS BIGINT) AS scans, CAST(sum(ids) AS BIGINT) AS shipments
+    FROM (SELECT rollup_key, sum(scans) AS scans, sparse_bitmap_or_count(bitmap) AS ids FROM states WHERE $in_range GROUP BY rollup_key, bucket)
+    GROUP BY rollup_key
     HAVING assert_true(
         (SELECT list(_version) FROM partitions(scans) WHERE $in_range) = (SELECT list(version) FROM partitions(states) WHERE $in_range),
         'a day has just changed, or is gone but still has a state') IS NULL"

@@ -226,6 +226,15 @@ pub fn narrow_literal(operand: TypedExpr, other: &TypedExpr) -> Result<TypedExpr
 
 /// Casts alternatives, such as the branches of a CASE, to their common type.
 pub fn unify(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    let mut nested = values.iter().map(|it| &it.storage).filter(|it| it.is_nested());
+    if let Some(first) = nested.next()
+        && let Some([one, other]) =
+            nested.find_map(|it| rules::renamed_field(it, first).and(rules::renamed_field(first, it)))
+    {
+        return plan_err!(
+            "one struct has the field \"{one}\" where another has \"{other}\", so they have no common type: cast one of them"
+        );
+    }
     let fits = |it: &TypedExpr| is_length_of_time(&it.storage) || it.is_days() || it.storage.is_null();
     match values.iter().find(|it| may_have_months(it)).map(|it| it.storage.clone()) {
         // A duration would take a month for 30 days.

@@ -3,7 +3,8 @@
 use std::any::TypeId;
 
 use datafusion_sql::sqlparser::ast::{
-    DataType, Expr, LambdaFunction, LambdaFunctionParameter, LambdaSyntax, OneOrManyWithParens,
+    BinaryOperator, DataType, Expr, LambdaFunction, LambdaFunctionParameter, LambdaSyntax,
+    OneOrManyWithParens,
 };
 use datafusion_sql::sqlparser::dialect::{Dialect, GenericDialect, Precedence};
 use datafusion_sql::sqlparser::keywords::Keyword;
@@ -72,6 +73,35 @@ impl Dialect for SqlDialect {
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         let is_arrow = matches!(parser.peek_token_ref().token, Token::Arrow | Token::LongArrow);
         is_arrow.then(|| Ok(self.prec_value(Precedence::AtTz) + 1))
+    }
+
+    /// DuckDB takes `doc ->> n - 1` for the element at `n - 1`, and the precedence above would subtract from the element.
+    fn parse_infix(
+        &self,
+        parser: &mut Parser,
+        left: &Expr,
+        precedence: u8,
+    ) -> Option<Result<Expr, ParserError>> {
+        let op = match parser.peek_token_ref().token {
+            Token::Arrow => BinaryOperator::Arrow,
+            Token::LongArrow => BinaryOperator::LongArrow,
+            _ => return None,
+        };
+        // Each arrow of a chain copies all that is before it.
+        if crate::parse::count_nodes(left).is_err() {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        parser.advance_token();
+        Some(parser.parse_subexpr(precedence).and_then(|right| {
+            use Token::{Div, DuckIntDiv, Minus, Mod, Mul, Plus};
+            let is_key = matches!(&right, Expr::Value(it) if it.clone().into_string().is_some());
+            if !is_key && matches!(parser.peek_token_ref().token, Plus | Minus | Mul | Div | DuckIntDiv | Mod) {
+                return Err(ParserError::ParserError(format!(
+                    "arithmetic after {op} {right} needs parentheses, around the index or around the extracted value"
+                )));
+            }
+            Ok(Expr::BinaryOp { left: left.clone().into(), op, right: right.into() })
+        }))
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {

@@ -8,7 +8,7 @@ use std::ops::{ControlFlow, Range};
 
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Spanned, Visit};
-use datafusion_sql::sqlparser::keywords::ALL_KEYWORDS;
+use datafusion_sql::sqlparser::keywords::{ALL_KEYWORDS, Keyword};
 use datafusion_sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use tidewater_types::{Definition, Failure};
 
@@ -18,6 +18,9 @@ use crate::text::{Offsets, tokenize};
 
 /// A view becomes `((query) SETTINGS tidewater_view = 'schema')`. The schema is NULL if the view has an alias.
 const VIEW_MARKER: &str = "tidewater_view";
+
+/// The identity.
+pub(crate) const MACRO_VALUE: &str = "value_of_macro";
 
 type Edit = (Range<usize>, String);
 
@@ -141,14 +144,14 @@ fn macro_edits(
             }
             let values = uses.iter().map(|(range, at)| (range.clone(), format!("({})", arguments[*at])));
             let text = apply(body, values.collect())?;
-            let sign = if in_keys.0.contains(&call.name.span()) && is_number(&text) { "+" } else { "" };
-            edits.push((start..end, format!("({sign}{text})")));
+            let is_key = in_keys.0.contains(&call.name.span());
+            edits.push((start..end, if is_key { as_key(&text) } else { format!("({text})") }));
         }
     }
     Ok(edits)
 }
 
-/// The names of the calls in ORDER BY and GROUP BY, where a number without a sign would be a position.
+/// The names of the calls in ORDER BY, GROUP BY and DISTINCT ON.
 struct CallsInKeys(Vec<Span>);
 
 impl ast::Visitor for CallsInKeys {
@@ -160,15 +163,29 @@ impl ast::Visitor for CallsInKeys {
     }
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-        self.0.extend(calls(&select.group_by).iter().map(|(_, call)| call.name.span()));
+        self.0.extend(
+            [calls(&select.group_by), calls(&select.distinct)]
+                .concat()
+                .iter()
+                .map(|(_, call)| call.name.span()),
+        );
         ControlFlow::Continue(())
     }
 }
 
-fn is_number(text: &str) -> bool {
-    let is_part =
-        |it: &Token| matches!(it, Token::Number(..) | Token::LParen | Token::RParen | Token::Whitespace(_));
-    tokenize(text).is_ok_and(|tokens| tokens.iter().all(|(token, _)| is_part(token)))
+/// Keeps what a macro gives from being taken for a position, or for the name of a result.
+fn as_key(text: &str) -> String {
+    let mut tokens = Vec::from_iter(tokenize(text).into_iter().flatten().map(|(token, _)| token));
+    tokens.retain(|it| !matches!(it, Token::LParen | Token::RParen | Token::Whitespace(_)));
+    match tokens[..] {
+        [Token::Number(..)] | [Token::Minus, Token::Number(..)] => format!("(+ {text})"),
+        [Token::Word(ref word)]
+            if ![Keyword::TRUE, Keyword::FALSE, Keyword::NULL].contains(&word.keyword) =>
+        {
+            format!("{MACRO_VALUE}({text})")
+        }
+        _ => format!("({text})"),
+    }
 }
 
 /// Returns the text of each argument in the parentheses that the tokens begin with, and the offset after them.
@@ -247,8 +264,11 @@ pub(crate) fn parameter_uses(parameters: &[String], body: &str) -> Result<Vec<(R
     }
     let mut uses = Vec::new();
     let mut visit = |expr: &ast::Expr| match expr {
-        ast::Expr::Identifier(name)
-            if let Some(at) = parameters.iter().position(|it| *it == name.value.to_lowercase()) =>
+        _ if let Some(name) = if let ast::Expr::Identifier(name) = expr {
+            Some(name)
+        } else {
+            crate::parse::bare_call(expr)
+        } && let Some(at) = parameters.iter().position(|it| *it == name.value.to_lowercase()) =>
         {
             let range = offsets.range(name.span)?;
             uses.push((range.start - BEFORE.len()..range.end - BEFORE.len(), at));

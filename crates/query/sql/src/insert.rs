@@ -6,13 +6,13 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion_common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion_expr::{Case, Cast, Expr, LogicalPlan, Operator, Projection, Values, lit};
 use tidewater_expr::Operation;
-use tidewater_nested::children;
 use tidewater_parquet::StoredAs;
 
 use crate::coerce::{self, OnFailure};
 use crate::context::{Context, WITHOUT_ZONE};
 use crate::declared::DeclaredTimestamp;
 use crate::names::column;
+use crate::rules::renamed_field;
 use crate::typed::TypedExpr;
 use crate::{origins, time_zone};
 
@@ -170,19 +170,6 @@ pub fn lower_cast(value: TypedExpr, target: &Field, to: &DataType) -> Result<Typ
         Some(_) => coerce::cast_exactly(value, to, OnFailure::Error),
         None => to_undeclared(value, to),
     }
-}
-
-/// Finds a field whose name is not that of the field in its place. One that is named after its position, as in `row(1, 2)`, fits any.
-fn renamed_field<'a>(from: &'a DataType, to: &'a DataType) -> Option<[&'a str; 2]> {
-    let are_structs = matches!((from, to), (DataType::Struct(_), DataType::Struct(_)));
-    (1..).zip(children(from).iter().zip(children(to))).find_map(|(number, (found, wanted))| {
-        let fits =
-            [wanted.name().to_lowercase(), format!("col{number}")].contains(&found.name().to_lowercase());
-        match are_structs && !fits {
-            true => Some([found.name().as_str(), wanted.name()]),
-            false => renamed_field(found.data_type(), wanted.data_type()),
-        }
-    })
 }
 
 /// A timestamp without a zone may have been declared as TIMESTAMP, which applies a string's offset from UTC, or as

@@ -245,7 +245,13 @@ fn literal(value: &ScalarValue) -> Result<TypedExpr> {
     })
 }
 
-fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
+fn cast(mut operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
+    if operand.is_json && !to.data_type().is_string() {
+        operand = TypedExpr::call(
+            tidewater_expr::kernels::json::EXTRACT_STRING.name(),
+            vec![operand, TypedExpr::constant("$")?],
+        )?;
+    }
     let cast = |operand, data_type: &DataType| match to.name().as_str() {
         _ if insert::column_of(to).is_some() => insert::lower_cast(operand, to, data_type),
         WITHOUT_ZONE => coerce::cast_exactly(operand, data_type, on_failure),

@@ -289,6 +289,10 @@ fn added_columns(alter: &ast::AlterTable) -> Option<Vec<ast::ColumnDef>> {
 }
 
 fn query_without_rows(columns: &[ast::ColumnDef]) -> Result<ast::Query> {
+    refuse(&[(
+        columns.iter().any(|it| it.data_type == ast::DataType::Uuid),
+        "a column of type UUID; declare it as STRING or BINARY",
+    )])?;
     let nulls = columns.iter().map(|column| format!("CAST(NULL AS {}) AS {}", column.data_type, column.name));
     parse_query(&format!("SELECT {} LIMIT 0", Vec::from_iter(nulls).join(", ")))
 }

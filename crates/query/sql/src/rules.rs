@@ -6,7 +6,7 @@ use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, TimeUnit};
 use datafusion_expr::Operator;
 use datafusion_expr::type_coercion::binary::comparison_coercion;
-use tidewater_nested::{combine, depth, map_leaves};
+use tidewater_nested::{children, combine, depth, map_leaves};
 
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 const MAX_PRECISION: i32 = DECIMAL128_MAX_PRECISION as i32;
@@ -70,6 +70,19 @@ pub fn wider_type(left: &DataType, right: &DataType) -> Option<DataType> {
     }
     // The types that Spark lacks, such as TIME, follow DataFusion.
     in_order(left, right).or_else(|| in_order(right, left)).or_else(|| comparison_coercion(left, right))
+}
+
+/// Finds a field whose name is not that of the field in its place. One that is named after its position, as in `row(1, 2)`, fits any.
+pub fn renamed_field<'a>(from: &'a DataType, to: &'a DataType) -> Option<[&'a str; 2]> {
+    let are_structs = matches!((from, to), (DataType::Struct(_), DataType::Struct(_)));
+    (1..).zip(children(from).iter().zip(children(to))).find_map(|(number, (found, wanted))| {
+        let fits =
+            [wanted.name().to_lowercase(), format!("col{number}")].contains(&found.name().to_lowercase());
+        match are_structs && !fits {
+            true => Some([found.name().as_str(), wanted.name()]),
+            false => renamed_field(found.data_type(), wanted.data_type()),
+        }
+    })
 }
 
 /// The digits of an integer or a decimal. An intermediate result may have more than a decimal allows.

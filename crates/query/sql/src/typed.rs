@@ -57,6 +57,8 @@ pub struct TypedExpr {
     pub had_hours: bool,
     /// Whether this number is computed from `extract(second FROM t)`, which has six decimal places in Spark and none here.
     pub has_seconds: bool,
+    /// Whether this string is of DuckDB's type JSON, whose casts read its content.
+    pub is_json: bool,
     /// Read it through [`Clock::of`].
     pub clock: Option<Clock>,
     /// Only a [`MIXED_DURATION`] has this. A column keeps it only if it is [tagged](Self::tagged).
@@ -73,6 +75,7 @@ impl TypedExpr {
             literal_digits: None,
             had_hours: false,
             has_seconds: false,
+            is_json: false,
             clock: None,
             kind: None,
             nodes,

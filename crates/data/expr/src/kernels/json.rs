@@ -14,6 +14,7 @@ use tidewater_nested::json::{
 use tidewater_nested::list_of;
 
 use super::Kernel;
+use super::json_text::{canonical, with_quoted_nans};
 use super::operands::Texts;
 use crate::{Engine, casts};
 
@@ -34,7 +35,7 @@ pub const EXTRACT: Kernel = Kernel::of_rows(
     "json_extract",
     2,
     |_| DataType::Utf8,
-    |it, rows| extract(it, rows, Engine::DuckDb, |value| Some(compact(value))),
+    |it, rows| extract(it, rows, Engine::DuckDb, |value, engine| Some(canonical(value.get(), engine))),
 );
 const ARRAY_LENGTH: Kernel = Kernel::of_rows("json_array_length", 1, |_| DataType::Int32, array_length);
 const OBJECT_KEYS: Kernel = Kernel::of_rows("json_object_keys", 1, |_| list_of(DataType::Utf8), object_keys);
@@ -113,30 +114,20 @@ fn parse(text: &str) -> Option<&RawValue> {
     serde_json::from_str(text).ok()
 }
 
-/// A value without the spaces between its tokens.
-fn compact(value: &RawValue) -> Cow<'_, str> {
-    if !value.get().contains(|it: char| it.is_ascii_whitespace()) {
-        return value.get().into();
-    }
-    let [mut is_in_string, mut is_escaped] = [false; 2];
-    let is_kept = |&character: &char| {
-        is_in_string ^= character == '"' && !is_escaped;
-        is_escaped = character == '\\' && !is_escaped;
-        is_in_string || !character.is_ascii_whitespace()
-    };
-    value.get().chars().filter(is_kept).collect()
-}
-
 /// A string without its quotes, or `None` for null.
-fn content(value: &RawValue) -> Option<Cow<'_, str>> {
-    if value.get().starts_with(['[', '{']) { Some(compact(value)) } else { text_of(value).ok()? }
+fn content(value: &RawValue, engine: Engine) -> Option<Cow<'_, str>> {
+    if value.get().starts_with(['"', 'n']) {
+        text_of(value).ok()?
+    } else {
+        Some(canonical(value.get(), engine))
+    }
 }
 
 fn extract(
     operands: &[ArrayRef],
     rows: usize,
     engine: Engine,
-    text: fn(&RawValue) -> Option<Cow<str>>,
+    text: fn(&RawValue, Engine) -> Option<Cow<str>>,
 ) -> Result<ArrayRef> {
     let [documents, paths] = [Texts::of(&operands[0])?, Texts::of(&operands[1])?];
     let mut results = StringBuilder::with_capacity(rows, 0);
@@ -149,26 +140,33 @@ fn extract(
         if last.0 != path {
             last = (path, Path::parse(path, engine)?);
         }
-        let found = match last.1.find(document) {
+        let document = with_quoted_nans(document);
+        let found = match last.1.find(&document) {
             Err(error) if engine == Engine::DuckDb => {
                 return Err(exec_datafusion_err!("'{document:.100}' is not JSON: {error}"));
             }
             found => found.ok().flatten(),
         };
-        results.append_option(found.and_then(text));
+        results.append_option(found.and_then(|value| text(value, engine)));
     }
     Ok(Arc::new(results.finish()))
 }
 
 fn array_length(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
     let texts = Texts::of(&operands[0])?;
-    let length = |row| Some(elements(parse(texts.at(row)?)?)?.len() as i32);
+    let length = |row| Some(elements(parse(&with_quoted_nans(texts.at(row)?))?)?.len() as i32);
     Ok(Arc::new(Int32Array::from_iter((0..rows).map(length))))
 }
 
 fn object_keys(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
     let texts = Texts::of(&operands[0])?;
-    let keys = |row| Some(members(parse(texts.at(row)?)?)?.into_iter().map(|(key, _)| content(key)));
+    let keys = |row| {
+        let text = with_quoted_nans(texts.at(row)?);
+        let keys = members(parse(&text)?)?
+            .into_iter()
+            .map(|(key, _)| content(key, Engine::Spark).map(Cow::into_owned));
+        Some(Vec::from_iter(keys))
+    };
     let mut results = ListBuilder::with_capacity(StringBuilder::new(), rows);
     results.extend((0..rows).map(keys));
     Ok(Arc::new(results.finish()))
@@ -177,14 +175,24 @@ fn object_keys(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
 fn is_valid(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
     let texts = Texts::of(&operands[0])?;
     Ok(Arc::new(BooleanArray::from_iter(
-        (0..rows).map(|row| texts.at(row).map(|text| parse(text).is_some())),
+        (0..rows).map(|row| texts.at(row).map(|text| parse(&with_quoted_nans(text)).is_some())),
     )))
 }
 
 /// A part that does not fit its type is NULL.
 fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
     let texts = Texts::of(&operands[0])?;
+    let texts = Vec::from_iter((0..rows).map(|row| texts.at(row).map(with_quoted_nans)));
     let data_type = operands[1].data_type();
+    // As in Spark, one object is an array of one struct.
+    let takes_structs =
+        matches!(data_type, DataType::List(it) if matches!(it.data_type(), DataType::Struct(_)));
+    let texts = Vec::from_iter(texts.into_iter().map(|text| match text {
+        Some(object) if takes_structs && object.trim_ascii().starts_with('{') => {
+            Some(format!("[{object}]").into())
+        }
+        other => other,
+    }));
     let leaf = |values: &[Option<&RawValue>], to: &DataType| {
         let fits = |value: &&RawValue| match value.get().as_bytes()[0] {
             _ if *to == DataType::Utf8 => true,
@@ -196,11 +204,20 @@ fn from_json(operands: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
             b't' | b'f' => *to == DataType::Boolean,
             _ => to.is_numeric(),
         };
-        let texts = StringArray::from_iter(values.iter().map(|value| content(value.filter(fits)?)));
+        let texts = StringArray::from_iter(values.iter().map(|&value| match (to, value?.get().parse()) {
+            (DataType::Timestamp(_, Some(_)), Ok(seconds)) => {
+                Some(chrono::DateTime::from_timestamp(seconds, 0)?.to_rfc3339().into())
+            }
+            (DataType::Utf8, _) => content(value?, Engine::Spark),
+            (DataType::Decimal128(..), _) => {
+                Some(text_of(value.filter(fits)?).ok()??.replace(',', "").into())
+            }
+            _ => text_of(value.filter(fits)?).ok()?,
+        }));
         casts::apply(&(Arc::new(texts) as ArrayRef), to, false).map_err(|_| Misfit(0))
     };
     // Spark gives a struct of NULLs for any text but a blank one.
-    let value = |row| match texts.at(row)?.trim_ascii() {
+    let value = |row: usize| match texts[row].as_deref()?.trim_ascii() {
         text if matches!(data_type, DataType::Struct(_)) && !text.is_empty() => {
             parse(text).filter(|_| text.starts_with('{')).or_else(|| parse("{}"))
         }

@@ -6,6 +6,7 @@ mod dates;
 mod decimal;
 mod hash;
 pub mod json;
+mod json_text;
 pub mod nested;
 mod numbers;
 pub(crate) mod operands;

@@ -89,6 +89,10 @@ fn round_half_up(value: f64, places: i32) -> f64 {
     if scaled.is_nan() || scaled >= MIN_ALWAYS_WHOLE {
         return value;
     }
+    // With about 16 digits, the midpoint below is itself rounded, and may equal a value that needs no rounding.
+    if [scaled.floor(), scaled.ceil()].map(unscaled).contains(&value.abs()) {
+        return value + 0.0;
+    }
     let below = scaled.floor();
     let rounded = if value.abs() >= unscaled(below + 0.5) { below + 1.0 } else { below };
     // Adding 0 turns -0 into 0.

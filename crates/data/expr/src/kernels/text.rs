@@ -87,13 +87,11 @@ fn cut_each(
 
 /// As in Spark, only a space starts a word.
 pub fn initcap(text: &str, out: &mut String) -> Result<()> {
-    let mut starts_word = true;
-    for character in text.chars() {
-        match starts_word {
-            true => out.extend(character.to_uppercase()),
-            false => out.extend(character.to_lowercase()),
-        }
-        starts_word = character == ' ';
+    for word in text.split_inclusive(' ') {
+        let first = word.chars().next().expect("no piece is empty");
+        out.extend(first.to_uppercase());
+        // The lower case of a sigma depends on its place in the word.
+        out.extend(word.to_lowercase().chars().skip(first.to_lowercase().len()));
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ element_at(m, 'b'); element_at(array(n, 7), 2); try_element_at(stops, 1); slice(
 array_contains(a, n); array_contains(w, 'a'); array_contains(a, 1.0); array_contains(f, 0e0); array_contains(grid, a)
 array_position(a, n); array_remove(a, n); array_append(a, n); array_prepend(w, s); array_compact(a); array_distinct(a)
 array_distinct(grid); array_min(a); array_max(w); array_max(f); array_min(f); array_min(grid); array_sort(a); array_sort(grid)
-sort_array(a); sort_array(w, false); sort_array(f); sort_array(stops); flatten(grid); reverse(a); concat(a, b); a || b
+sort_array(a); sort_array(w, false); sort_array(f); sort_array(stops); flatten(grid); reverse(a); a || b
 array_union(a, b); array_intersect(a, b); array_except(a, b); arrays_overlap(a, b); array_repeat(s, CAST(n AS INT)); array_repeat(a, 2)
 array_join(w, '-'); array_join(w, s, '?'); concat_ws('|', w, s, w); sequence(1, n); sequence(n, 20, 7); sequence(9, n, -2)
 sequence(d, d + 3); sequence(d, DATE '2024-06-30', INTERVAL 1 MONTH); sequence(ts, ts + INTERVAL 1 DAY, INTERVAL 7 HOUR)
@@ -33,6 +33,7 @@ trunc(d, 'MM'); trunc(ts, 'year'); trunc(d, 'week'); trunc('2024-05-05', 'quarte
 """
 
 DUCKDB_EXPRESSIONS = r"""
+concat(a, b); contains(a, n)
 [n, 2]; {'a': n, 'b': [s]}; MAP {'k': n}; a[-1]; len(a); list_value(n); list_contains(a, 1); list_sort(a); list_max(a)
 string_split(s || '.b', '.'); generate_series(n, 3); range(n); range(5, n, -2); row(n, 1) = row(n, 1)
 list_filter(stops, lambda x: x.city > s); list_transform(a, lambda x: x + n)

@@ -83,6 +83,7 @@ files! {
     guards,
     join_guards,
     literals,
+    meanings,
     nested_queries,
     numbers,
     patterns,

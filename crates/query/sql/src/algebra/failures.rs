@@ -81,6 +81,10 @@ fn is_total_cast(from: &DataType, to: &DataType) -> bool {
         (Some(_), Some(_)) if to.is_unsigned_integer() => false,
         // An integer type holds only some of the numbers that have as many digits as its greatest.
         (Some(from_digits), Some(to_digits)) if to.is_integer() => from_digits < to_digits,
+        // Rounding to fewer places may carry into another digit.
+        (Some(from_digits), Some(to_digits)) if matches!((from, to), (DataType::Decimal128(_, own), DataType::Decimal128(_, fewer)) if fewer < own) => {
+            from_digits < to_digits
+        }
         (Some(from_digits), Some(to_digits)) => from_digits <= to_digits,
         _ if to.is_floating() || to.is_string() => from.is_numeric() || from.is_string() && to.is_string(),
         // Nanoseconds reach only from 1677 to 2262.

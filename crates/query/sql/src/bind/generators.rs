@@ -203,6 +203,14 @@ fn replace_selected(select: &mut ast::Select) -> Result<()> {
             "a generator and a window function in one SELECT; move one of them to a subquery"
         );
     }
+    let seen = std::cell::Cell::new(false);
+    if find_node(&select.projection, |node| Generator::in_select(node).filter(|_| seen.replace(true)))
+        .is_some()
+    {
+        return not_impl_err!(
+            "two generators in one select list, which Spark crosses and DuckDB zips; put them in FROM"
+        );
+    }
     for mut item in std::mem::take(&mut select.projection) {
         let whole = match &item {
             SelectItem::UnnamedExpr(expr) => Generator::in_select(expr).zip(Some(&[][..])),
@@ -248,9 +256,6 @@ impl VisitorMut for WithinExpression {
             return ControlFlow::Continue(());
         };
         control_flow(generator.selected_columns(&[]).and_then(|mut columns| match columns.len() {
-            _ if find_node(&generator.arguments, Generator::in_select).is_some() => {
-                not_impl_err!("a generator inside another")
-            }
             1 => {
                 *expr = columns.remove(0).1;
                 Ok(())
@@ -280,7 +285,12 @@ impl Binder<'_> {
         match &join.join_operator {
             Join(on) | Inner(on) | CrossJoin(on) if always_holds(on) => {}
             Left(on) | LeftOuter(on) if always_holds(on) => generator.is_outer = true,
-            _ => return Ok(None),
+            _ if self.columns_read(left, &generator.arguments)?.is_empty() => return Ok(None),
+            _ => {
+                return not_impl_err!(
+                    "a generator that reads the other side of a join with a condition; write CROSS JOIN and WHERE"
+                );
+            }
         }
         let names =
             Vec::from_iter(alias.iter().flat_map(|alias| &alias.columns).map(|column| column.name.clone()));

@@ -66,14 +66,20 @@ pub fn bind(context: &Context, query: &mut ast::Query) -> Result<Vec<(String, Op
     Ok(columns.iter().map(|column| (names.claim(&column.name), column.char_length)).collect())
 }
 
-/// Wraps each test of a subquery in a deferred function, which it shares only with its copies.
+/// Wraps each test of a subquery, and each FILTER with one, in a deferred function, which it shares only with its copies.
 fn name_tests(context: &Context, query: &mut ast::Query) -> Result<()> {
     use ast::Expr::{AllOp, AnyOp, Exists, Identifier, InSubquery};
     let mut numbers = HashMap::new();
     let visit = ast::visit_expressions_mut(query, |node| {
-        if !matches!(node, InSubquery { .. } | Exists { .. } | AnyOp { .. } | AllOp { .. }) {
-            return ControlFlow::Continue(());
-        }
+        let node = match node {
+            InSubquery { .. } | Exists { .. } | AnyOp { .. } | AllOp { .. } => node,
+            ast::Expr::Function(ast::Function { filter: Some(filter), .. })
+                if hidden_aliases::has_subquery(filter) =>
+            {
+                filter
+            }
+            _ => return ControlFlow::Continue(()),
+        };
         let next = numbers.len();
         let role = Role::Test(*numbers.entry(node.clone()).or_insert(next));
         control_flow(
@@ -129,6 +135,19 @@ impl BindSubquery for SharedSubqueries<'_> {
 impl Binder<'_> {
     fn expressions<'s>(&'s self, scope: &'s Scope) -> ExprBinder<'s> {
         ExprBinder::new(self.context, scope, &self.outer, self)
+    }
+
+    /// The columns of a scope that some written expressions read, in whole or in part.
+    fn columns_read(&self, scope: &Scope, written: &[ast::Expr]) -> Result<Vec<ast::Expr>> {
+        let whole = Scope { columns: scope.columns.iter().filter(|it| !it.is_field).cloned().collect() };
+        let mut read = Vec::new();
+        for expr in written {
+            let _ = ast::visit_expressions(&self.expressions(&whole).bind(expr)?, |node| {
+                read.extend(whole.column_of(node).map(|_| node.clone()));
+                ControlFlow::<()>::Continue(())
+            });
+        }
+        Ok(read)
     }
 
     fn query(mut self, query: &mut ast::Query) -> Result<Vec<OutputColumn>> {
@@ -261,7 +280,7 @@ impl Binder<'_> {
     fn relation(&self, factor: &mut TableFactor) -> Result<Scope> {
         if let TableFactor::Pivot { table, .. } = factor {
             let input = self.relation(&mut table.clone())?;
-            *factor = pivot::as_subquery(factor, &input)?;
+            *factor = pivot::as_subquery(self, factor, &input)?;
         }
         generators::enclose(factor)?;
         if let Some(table) = crate::partitions::table_of(factor).as_deref().map(crate::partitions::name_for)
@@ -340,6 +359,14 @@ impl Binder<'_> {
         if let Some(scope) = self.join_generator(&left, join)? {
             return Ok(scope);
         }
+        let has_no_condition = matches!(
+            crate::wildcards::join_constraint(join),
+            Some(JoinConstraint::None | JoinConstraint::Natural)
+        );
+        refuse(&[(
+            has_no_condition && matches!(join.relation, TableFactor::Pivot { .. }),
+            "PIVOT after a join; put the join, or the table with its PIVOT, in a subquery",
+        )])?;
         let right = self.relation(&mut join.relation)?;
         let (side, constraint) = match &mut join.join_operator {
             Join(on) | Inner(on) | CrossJoin(on) | Left(on) | LeftOuter(on) => (JoinOutput::Left, on),

@@ -47,7 +47,9 @@ pub fn as_calls(expr: &mut Expr) -> Result<()> {
             return not_impl_err!("a position in {}: use transform or filter, which count from 0", call.name);
         }
         Expr::Function(call) if let Some(percentiles) = for_each_fraction(call) => {
-            call_of("array", percentiles)
+            let null = Expr::value(ast::Value::Null);
+            let list = call_of("array", &percentiles);
+            percentiles.first().map_or(list.clone(), |first| call_of("nvl2", [first, &list, &null]))
         }
         _ => return Ok(()),
     };
@@ -61,13 +63,26 @@ fn counts_from_one(call: &ast::Function) -> bool {
         && call.name.to_string().to_lowercase().contains("list_")
 }
 
-/// As in Spark, a field is named after its column, or else by its position.
+/// As in Spark, a field is named after its column, its field or its constant key, or else by its position.
 fn named_field((number, value): (usize, &Expr)) -> [Expr; 2] {
-    match value {
+    match super::select::without_parentheses(value) {
         Expr::Named { expr, name } => [string(&name.value), *expr.clone()],
         Expr::Identifier(name) => [string(&name.value), value.clone()],
         Expr::CompoundIdentifier(parts) => [string(&parts[parts.len() - 1].value), value.clone()],
+        Expr::CompoundFieldAccess { access_chain, .. }
+            if let Some(name) = access_chain.last().and_then(name_of_step) =>
+        {
+            [string(&name), value.clone()]
+        }
         _ => [string(&format!("col{number}")), value.clone()],
+    }
+}
+
+fn name_of_step(step: &AccessExpr) -> Option<String> {
+    match step {
+        AccessExpr::Dot(Expr::Identifier(name)) => Some(name.value.clone()),
+        AccessExpr::Subscript(Subscript::Index { index: Expr::Value(key) }) => key.clone().into_string(),
+        _ => None,
     }
 }
 

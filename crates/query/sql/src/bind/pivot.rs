@@ -5,11 +5,13 @@ use std::ops::ControlFlow;
 use datafusion_common::{Result, not_impl_err, plan_err};
 use datafusion_sql::sqlparser::ast::{self, Expr, PivotValueSource, SelectItem, SetExpr, TableFactor};
 
-use super::scope::{Scope, is_same_name, quoted};
-use super::search::{find_aggregate, find_node, is_aggregate};
+use super::Binder;
+use super::rewrite::call_of;
+use super::scope::{Scope, quoted};
+use super::search::{find_aggregate, is_aggregate};
 use crate::parse::parse_query;
 
-pub fn as_subquery(pivot: &TableFactor, input: &Scope) -> Result<TableFactor> {
+pub(super) fn as_subquery(binder: &Binder, pivot: &TableFactor, input: &Scope) -> Result<TableFactor> {
     let TableFactor::Pivot {
         table,
         aggregate_functions: measures,
@@ -21,17 +23,9 @@ pub fn as_subquery(pivot: &TableFactor, input: &Scope) -> Result<TableFactor> {
     else {
         return not_impl_err!("PIVOT without a list of values, or with a default");
     };
-    let is_read = |name: &str| {
-        let names_it = |node: &Expr| match node {
-            Expr::Identifier(part) => is_same_name(&part.value, name).then_some(()),
-            Expr::CompoundIdentifier(parts) => {
-                parts.iter().find(|part| is_same_name(&part.value, name)).map(drop)
-            }
-            _ => None,
-        };
-        find_node(measures, names_it).or_else(|| find_node(keys, names_it)).is_some()
-    };
-    let groups = input.visible(&[]).filter(|(_, column)| !column.is_hidden && !is_read(&column.name));
+    let operands = Vec::from_iter(measures.iter().map(|it| &it.expr).chain(keys).cloned());
+    let read = binder.columns_read(input, &operands)?;
+    let groups = input.visible(&[]).filter(|(_, column)| !column.is_hidden && !read.contains(&column.expr));
     let groups = Vec::from_iter(groups.map(|(_, column)| Expr::Identifier(quoted(&column.name))));
     let mut query = parse_query("SELECT 1 FROM input")?;
     let SetExpr::Select(select) = &mut *query.body else { unreachable!("it is a SELECT") };
@@ -44,8 +38,13 @@ pub fn as_subquery(pivot: &TableFactor, input: &Scope) -> Result<TableFactor> {
         if parts.len() != keys.len() {
             return plan_err!("PIVOT compares {} columns with {}", keys.len(), value.expr);
         }
-        let is_same =
-            |(key, part): (&Expr, &Expr)| Expr::IsNotDistinctFrom(key.clone().into(), part.clone().into());
+        let is_same = |(key, part): (&Expr, &Expr)| {
+            // Only a bare constant is padded for a `CHAR`.
+            let is_char =
+                binder.expressions(input).bind(key).is_ok_and(|it| binder.context.char_length(&it).is_some());
+            let part = if is_char { part.clone() } else { call_of("listed_value", [part, key]) };
+            Expr::IsNotDistinctFrom(key.clone().into(), part.into())
+        };
         let condition = keys.iter().zip(parts).map(is_same).reduce(and);
         let label = value
             .alias

@@ -14,9 +14,10 @@ use super::constant_keys::{WrittenItem, WrittenKeys};
 use super::enclosed::open_ungrouped;
 use super::expr::{ExprBinder, Item};
 use super::grouping_sets;
-use super::rewrite::number;
+use super::rewrite::{boolean, call_of, number};
 use super::scope::{OutputColumn, dotted, is_same_name, parts_of, quoted};
 use super::search::{find_aggregate, find_node, refuse_aggregates};
+use crate::context::CHOOSE;
 use crate::parse::{bare_call, refuse};
 
 pub struct SelectBinder<'a> {
@@ -74,6 +75,7 @@ impl<'a> SelectBinder<'a> {
         for condition in select.having.iter_mut().chain(&mut select.qualify) {
             *condition = binder.with_aliases().untyped(condition)?;
         }
+        select.qualify = select.qualify.take().map(|it| binder.with_a_window(it)).transpose()?;
         binder.named_windows(select)?;
         if let Some(ast::Distinct::On(keys)) = &mut select.distinct {
             for key in keys {
@@ -246,6 +248,45 @@ impl<'a> SelectBinder<'a> {
         Ok(())
     }
 
+    /// Spark and DuckDB take a column and its alias for two keys, which here would be one.
+    fn refuse_column_beside_alias(
+        &self,
+        entries: &[ast::Expr],
+        modifiers: &[ast::GroupByWithModifier],
+    ) -> Result<()> {
+        let spellings = std::cell::RefCell::new(HashMap::new());
+        let check = |entry: &ast::Expr| {
+            let key = self.entry(entry)?;
+            let Some(column) = self.expressions.scope.column_of(&key) else { return Ok(key) };
+            let is_alias = self
+                .item_named_by(entry, &key)
+                .is_some_and(|at| !is_same_name(&self.items[at].name, &column.name));
+            if *spellings.borrow_mut().entry(key.clone()).or_insert(is_alias) != is_alias {
+                return plan_err!(
+                    "the grouping sets have both \"{}\" and an alias of it: write it in one way",
+                    column.name
+                );
+            }
+            Ok(key)
+        };
+        grouping_sets::expand(entries, modifiers, &check).map(drop)
+    }
+
+    /// DataFusion wants a window in the condition of QUALIFY itself. So one of the select list goes in a branch that is dropped.
+    fn with_a_window(&self, condition: ast::Expr) -> Result<ast::Expr> {
+        let window_in = |expr: &ast::Expr| {
+            find_node(expr, |node| {
+                matches!(node, ast::Expr::Function(call) if call.over.is_some()).then(|| node.clone())
+            })
+        };
+        match self.items.iter().find_map(|item| window_in(&item.expr)) {
+            Some(window) if window_in(&condition).is_none() => {
+                self.expressions.defer(call_of(CHOOSE, [boolean(true), condition, window]))
+            }
+            _ => Ok(condition),
+        }
+    }
+
     /// Replaces GROUP BY with one list of grouping sets, even if there is only one set.
     ///
     /// From a plain list of keys, DataFusion infers which columns determine others, and gets that wrong after a join.
@@ -261,6 +302,7 @@ impl<'a> SelectBinder<'a> {
                 let sets = grouping_sets::expand(entries, modifiers, &|entry| finish(self.entry(entry)?))?;
                 if sets.len() > 1 {
                     self.refuse_parted_items(entries, modifiers)?;
+                    self.refuse_column_beside_alias(entries, modifiers)?;
                 }
                 sets
             }

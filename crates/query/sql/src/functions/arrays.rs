@@ -84,6 +84,20 @@ pub fn concat(arrays: Vec<TypedExpr>) -> Result<TypedExpr> {
     null_where_null(&arrays, by_library("array_concat", arrays.clone())?)
 }
 
+/// DuckDB's `concat`.
+pub(super) fn concat_skipping_nulls(call: Call) -> Result<TypedExpr> {
+    let or_empty = |list: TypedExpr| {
+        TypedExpr::case(vec![is_null(list.clone())?, of(Vec::new())?.cast(&list.storage)?, list])
+    };
+    by_library("array_concat", unify(call.args)?.into_iter().map(or_empty).collect::<Result<_>>()?)
+}
+
+/// As in DuckDB, an element that is NULL does not make the outcome unknown.
+pub(super) fn contains(call: Call) -> Result<TypedExpr> {
+    let [list, value] = &call.args[..] else { return call.mismatch() };
+    with_value(call.with(vec![kept_where(list.clone(), |it| is_null(it)?.negated_if(true))?, value.clone()]))
+}
+
 pub fn kept_where(list: TypedExpr, test: impl FnOnce(TypedExpr) -> Result<TypedExpr>) -> Result<TypedExpr> {
     let (list, _) = as_array(list)?;
     TypedExpr::call(

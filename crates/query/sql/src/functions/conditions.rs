@@ -25,6 +25,15 @@ pub(super) fn choose(call: Call) -> Result<TypedExpr> {
     TypedExpr::case(vec![condition, then, otherwise])
 }
 
+/// Takes a value that PIVOT lists, and its key. A float or a string is matched in its own type, and not in a wider one.
+pub(super) fn listed_value(call: Call) -> Result<TypedExpr> {
+    let [value, key] = &call.args[..] else { return call.mismatch() };
+    match key.storage.is_floating() || key.storage.is_string() {
+        true => coerce::cast(value.clone(), &key.storage, coerce::OnFailure::Error),
+        false => Ok(value.clone()),
+    }
+}
+
 pub(super) fn nullif(call: Call) -> Result<TypedExpr> {
     let [value, other] = &call.args[..] else { return call.mismatch() };
     let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;

@@ -6,7 +6,7 @@ use datafusion_expr::Operator::StringConcat;
 use datafusion_sql::sqlparser::parser::Parser;
 use datafusion_sql::sqlparser::tokenizer::Token;
 use tidewater_expr::Engine;
-use tidewater_expr::kernels::json::{FROM_JSON, GET_OBJECT, Path, TO_JSON};
+use tidewater_expr::kernels::json::{EXTRACT, FROM_JSON, GET_OBJECT, Path, TO_JSON};
 use tidewater_nested::children;
 
 use super::Call;
@@ -45,6 +45,10 @@ pub(super) fn of_text(call: Call) -> Result<TypedExpr> {
 /// A bad constant is refused before anything runs. A number stands for the path to that element.
 pub(super) fn extract(call: Call) -> Result<TypedExpr> {
     let [document, written] = &call.args[..] else { return call.mismatch() };
+    // Spark's `to_json` would cut a time to milliseconds.
+    let as_text =
+        |leaf: &DataType| if matches!(leaf, DataType::Timestamp(..)) { DataType::Utf8 } else { leaf.clone() };
+    let document = &document.clone().cast(&tidewater_nested::map_leaves(&document.storage, &as_text))?;
     let mut path = argument(written.clone(), Parameter::Text)?.cast(&DataType::Utf8)?;
     if written.storage.is_integer() {
         path = TypedExpr::constant("$[")?
@@ -54,7 +58,10 @@ pub(super) fn extract(call: Call) -> Result<TypedExpr> {
     if let Some(path) = path.text() {
         Path::parse(&path, if call.name == GET_OBJECT.name() { Engine::Spark } else { Engine::DuckDb })?;
     }
-    TypedExpr::call(call.name, vec![text(document)?, path])
+    Ok(TypedExpr {
+        is_json: call.name == EXTRACT.name(),
+        ..TypedExpr::call(call.name, vec![text(document)?, path])?
+    })
 }
 
 pub(super) fn to_json(call: Call) -> Result<TypedExpr> {

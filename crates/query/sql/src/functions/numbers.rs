@@ -124,6 +124,7 @@ pub(super) fn width_bucket(mut call: Call) -> Result<TypedExpr> {
 
 /// `round`, `ceil`, `floor` or `trunc`.
 pub(super) fn round(call: Call) -> Result<TypedExpr> {
+    let call = Call { args: call.args.into_iter().map(TypedExpr::days_as_number).collect(), ..call };
     match call.args.first().map(|value| &value.storage) {
         Some(storage) if storage.is_floating() => round_float(call),
         Some(storage) if let Some(digits) = Digits::of(storage) => round_exact(call, digits),
@@ -142,7 +143,8 @@ fn round_float(mut call: Call) -> Result<TypedExpr> {
         // DataFusion scales by a power of ten. As in DuckDB, the value is kept if that overflows.
         ("trunc", 2) if call.args[1].storage == DataType::Int64 => {
             call.args[1] = call.args[1].clone().cast(&DataType::Int32)?;
-            let truncated = call.by_kernel()?;
+            call.args[0] = value.clone().cast(&DataType::Float64)?;
+            let truncated = call.by_kernel()?.cast(&value.storage)?;
             let infinity = TypedExpr::constant(f64::INFINITY)?.cast(&truncated.storage)?;
             let overflows =
                 TypedExpr::call("abs", vec![truncated.clone()])?.binary(Operator::GtEq, infinity)?;

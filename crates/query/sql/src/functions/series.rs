@@ -143,7 +143,13 @@ pub(super) fn value(call: Call) -> Result<TypedExpr> {
 }
 
 /// `sequence`, or `generate_series` or `range` outside FROM.
-pub(super) fn array(call: Call) -> Result<TypedExpr> {
+pub(super) fn array(mut call: Call) -> Result<TypedExpr> {
+    // Only Spark takes 24 hours for a day of the calendar.
+    if let ("sequence", [start, _, step]) = (call.name, &mut call.args[..])
+        && start.storage != DataType::Date32
+    {
+        *step = crate::operators::with_balanced_days(step.clone())?;
+    }
     let mut series = Series::new(&call.args)?;
     let list = |series: &Series| {
         transform(series.length(call.name != "range")?.through(POSITIONS)?, |at, _| series.value(at))

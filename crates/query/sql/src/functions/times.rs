@@ -133,10 +133,9 @@ pub(super) fn shifted(call: Call, kernel: Kernel) -> Result<TypedExpr> {
 }
 
 pub(super) fn from_unixtime(call: Call) -> Result<TypedExpr> {
-    let zone = call.args.get(1).and_then(TypedExpr::text).unwrap_or_default();
-    if ["yy", "MM", "dd", "HH", "%"].iter().any(|field| zone.contains(field)) {
+    if call.args.len() > 1 {
         return plan_err!(
-            "the second argument of from_unixtime is a time zone: write date_format(from_unixtime(x), pattern)"
+            "from_unixtime takes one argument: write date_format(from_unixtime(x), pattern), or from_utc_timestamp for a time zone"
         );
     }
     converted(call, TimeUnit::Second)
@@ -219,8 +218,36 @@ fn date_part_of(name: &TypedExpr) -> Option<DatePart> {
     DatePart::from_str(name.text()?.trim_matches(['\'', '"'])).ok()
 }
 
+/// As in DuckDB, bins start from Monday, 2000-01-03, or from that month's first day. Local times have local bins.
+pub(super) fn date_bin(mut call: Call) -> Result<TypedExpr> {
+    const DAYS_BEFORE_2000: i64 = 10_957;
+    if let [stride, time] = &call.args[..]
+        && matches!(time.storage, DataType::Timestamp(..) | DataType::Date32 | DataType::Utf8)
+    {
+        let days = DAYS_BEFORE_2000 + if has_months(stride) { 0 } else { 2 };
+        let origin = TypedExpr::constant(ScalarValue::TimestampMicrosecond(
+            Some(days * coerce::MICROSECONDS_PER_DAY),
+            None,
+        ))?;
+        let in_utc = || origin.clone().cast(&time_zone::utc(TimeUnit::Microsecond));
+        if is_instant(&time.storage) {
+            return call.with(vec![stride.clone(), time.clone(), in_utc()?.cast(&time.storage)?]).by_kernel();
+        }
+        call.args.push(origin);
+    }
+    if !time_zone::is_utc()
+        && let [stride, time, origin] = &call.args[..]
+        && matches!(time.storage, DataType::Timestamp(_, None) | DataType::Date32)
+        && Clock::of_all([origin]) == Clock::Local
+    {
+        let local = |it: &TypedExpr| it.clone().cast(&DataType::Timestamp(call.finest_unit(), None));
+        return giving_local_time(call.with(vec![stride.clone(), local(time)?, local(origin)?]));
+    }
+    bin_of_instants(call)
+}
+
 /// Beside an instant, DataFusion would read any other time in UTC.
-pub(super) fn date_bin(call: Call) -> Result<TypedExpr> {
+fn bin_of_instants(call: Call) -> Result<TypedExpr> {
     let ([stride, time, origin], true) = (&call.args[..], call.types().iter().any(is_instant)) else {
         return call.by_kernel();
     };

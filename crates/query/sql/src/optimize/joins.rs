@@ -42,6 +42,10 @@ pub fn push(pushdown: &mut Pushdown, mut join: Join, mut terms: Vec<Term>) -> Re
             let Some((left_key, _, right_key)) = scalars::as_key(&key.scalar, &left, &right) else {
                 continue;
             };
+            // A bare float matches one with other bits, which a term could tell from it.
+            if scalars::as_column(left_key).is_some_and(|it| pushdown.plan.has_floats(it)) {
+                continue;
+            }
             on_right.extend(
                 on_left.iter().chain(own_filter).filter_map(|it| transferred(it, left_key, right_key)),
             );

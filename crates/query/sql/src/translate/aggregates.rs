@@ -189,6 +189,7 @@ fn plain_call(
     for (argument, to) in arguments.iter_mut().zip(&coerced) {
         *argument = storable(argument)?.map(|typed| match typed.storage {
             DataType::Boolean => typed.cast(to),
+            _ if name == "sum" && typed.is_days() => Ok(typed.days_as_number()),
             _ if matches!(name, "count" | "approx_count_distinct") => packed_if_interval(typed),
             DataType::Interval(_) => not_impl_err!(
                 "{name} of {}, which may have months: add the interval to a date or a timestamp first",
@@ -250,6 +251,10 @@ fn percentile(call: &WrittenCall, written: &[Value], filtered: &Value) -> Result
         }
         _ => return plan_err!("a percentile needs a constant from 0 to 1, unlike {}", fraction.name),
     };
+    // A double such as 5 / 6 may have been rounded up, which must not select the next row.
+    let precision = i128::from(Percentile::ONE) / 10_i128.pow(f64::DIGITS);
+    let is_rounded = !is_continuous && fraction.typed.storage == DataType::Float64 && units % precision != 0;
+    let units = if is_rounded { (units - precision / 4).max(0) } else { units };
     let is_descending = is_descending.typed.value() == Some(true.into());
     let percentile = Percentile { value: 0, fraction: units as u64, is_continuous, is_descending };
     // As in `sum` and `avg`, a difference of dates becomes a number of days.

@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType;
 use datafusion_common::{Result, internal_err, not_impl_err};
 use datafusion_expr::{Expr, LogicalPlan, lit};
-use tidewater_expr::relation::GenerateSpec;
+use tidewater_expr::relation::{GenerateSpec, SortColumn};
 
 use super::{Rows, Translator, Value};
 use crate::algebra::Rel;
@@ -15,7 +15,7 @@ impl Translator<'_> {
     pub(super) fn joined_generator(&mut self, join: &datafusion_expr::Join) -> Result<Option<Rows>> {
         match &join.filter {
             Some(Expr::ScalarFunction(call)) if call.name() == GENERATOR => {
-                self.generate(&join.left, &call.args).map(Some)
+                self.generate(&join.left, &call.args).map(|rows| Some(Rows::unordered(rows.rel, rows.values)))
             }
             _ => Ok(None),
         }
@@ -33,11 +33,6 @@ impl Translator<'_> {
         let Some(parts) = window.window_expr.iter().map(part_of).collect::<Option<Vec<_>>>() else {
             return Ok(None);
         };
-        if parts.iter().any(|(_, arguments)| *arguments != parts[0].1) {
-            return not_impl_err!(
-                "two generators in one select list, which Spark crosses and DuckDB zips; put them in FROM"
-            );
-        }
         let mut rows = self.generate(&window.input, &parts[0].1)?;
         let generated = rows.values.split_off(rows.values.len() - 2);
         rows.values.extend(parts.iter().map(|&(part, _)| generated[part].clone()));
@@ -47,7 +42,7 @@ impl Translator<'_> {
     /// The rows have the values of the input, an element and its position.
     fn generate(&mut self, input: &LogicalPlan, arguments: &[Expr]) -> Result<Rows> {
         let [source, is_outer] = arguments else { return internal_err!("a generator is not bound") };
-        let (Rows { mut rel, mut values, .. }, scope) = self.input(input)?;
+        let (Rows { mut rel, mut values, mut order }, scope) = self.input(input)?;
         let source = self.value(&mut rel, &scope, source)?;
         let (column, source) = self.store(&mut rel, &source)?;
         let Some(element) = GenerateSpec::element_type(&source.typed.storage) else {
@@ -60,6 +55,9 @@ impl Translator<'_> {
             column
         });
         let spec = GenerateSpec { source: column, is_outer: *is_outer == lit(true) };
-        Ok(Rows::unordered(Rel::Generate { input: rel.into(), spec, columns }, values))
+        if !order.is_empty() {
+            order.push(SortColumn { column: columns[1], descending: false, nulls_first: false });
+        }
+        Ok(Rows { rel: Rel::Generate { input: rel.into(), spec, columns }, values, order })
     }
 }

@@ -128,7 +128,12 @@ impl Value {
             nominal => stored.with_nominal(nominal.clone()).untagged()?,
         };
         Ok(Self {
-            typed: TypedExpr { has_seconds: self.typed.has_seconds, clock: self.typed.clock, ..typed },
+            typed: TypedExpr {
+                has_seconds: self.typed.has_seconds,
+                is_json: self.typed.is_json,
+                clock: self.typed.clock,
+                ..typed
+            },
             name: self.name.clone(),
         })
     }

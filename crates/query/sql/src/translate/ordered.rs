@@ -106,6 +106,16 @@ impl Translator<'_> {
                 keys.extend(shared.ties.iter().cloned());
             }
         }
+        if call.is_distinct && keys.is_empty() {
+            // Equal values must have equal keys, so only an order by the value itself can be followed.
+            let unfiltered = self.lower(scope, written, &mut Default::default(), None)?.typed.scalar;
+            let of_input = shared.of_input.first().filter(|(key, _)| key.scalar == unfiltered).map(|it| it.1);
+            let before_cast = (call.name == "string_agg" && !value.typed.storage.is_string())
+                .then(|| direction(false, false));
+            if let Some(direction) = of_input.or(before_cast) {
+                keys.push((by_length(value.typed.clone())?, direction));
+            }
+        }
         let mut key = sort_key(keys)?;
         let skips_nulls = call.name == "string_agg" || constant.value() == Some(true.into());
         let presence =

@@ -3,7 +3,7 @@
 use arrow::datatypes::{DataType, Schema};
 use datafusion_common::{Result, ScalarValue, internal_err, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_expr::expr::{NullTreatment, WindowFunctionParams};
-use datafusion_expr::{DistinctOn, Expr, WindowFunctionDefinition};
+use datafusion_expr::{DistinctOn, Expr, LogicalPlan, WindowFunctionDefinition};
 use tidewater_aggregate::AggregateExpr;
 use tidewater_expr::compile::{compile, root_cause};
 use tidewater_expr::relation::{
@@ -52,10 +52,22 @@ impl Translator<'_> {
         if let Some(rows) = self.selected_generator(window)? {
             return Ok(rows);
         }
-        let (mut rows, scope) = self.input(&window.input)?;
+        let (mut rows, has_own_order) = self.windows_of_select(window)?;
+        if has_own_order {
+            rows.order.clear();
+        }
+        Ok(rows)
+    }
+
+    /// DataFusion stacks the windows of one SELECT, and each needs the order of its FROM. Also returns whether one has its own.
+    fn windows_of_select(&mut self, window: &datafusion_expr::Window) -> Result<(Rows, bool)> {
+        let (mut rows, mut has_own_order) = match &*window.input {
+            LogicalPlan::Window(sibling) => self.windows_of_select(sibling)?,
+            input => (self.rows(input)?, false),
+        };
+        let scope = Scope { schema: window.input.schema().clone(), values: rows.values.clone() };
         let ties = self.tie_columns(&window.input, &rows);
         let mut windows: Vec<(WindowSpec, Vec<ColumnId>)> = Vec::new();
-        let mut has_own_order = false;
         for expr in &window.window_expr {
             let Expr::WindowFunction(written) = expr.clone().unalias() else {
                 return internal_err!("{expr} is not a window function");
@@ -86,10 +98,7 @@ impl Translator<'_> {
             let ties = if spec.calls.iter().any(tells_peers_apart) { ties.clone() } else { Vec::new() };
             rows.rel = Rel::Window(Window { input: rows.rel, spec, columns, ties }.into());
         }
-        if has_own_order {
-            rows.order.clear();
-        }
-        Ok(rows)
+        Ok((rows, has_own_order))
     }
 
     fn partition_keys(&mut self, rel: &mut Rel, scope: &Scope, keys: &[Expr]) -> Result<Vec<ColumnId>> {
@@ -161,24 +170,28 @@ impl Translator<'_> {
         let ignore_nulls = params.null_treatment == Some(NullTreatment::IgnoreNulls);
         let number = TypedExpr::null(&DataType::Int64)?.with_nominal(DataType::Int32);
         let fraction = TypedExpr::null(&DataType::Float64)?;
-        // A typed NULL stands for a subquery that has yet to be evaluated.
-        let positive = |count| {
-            Ok::<_, datafusion_common::DataFusionError>(
-                offset_of(name, count, 1)?.map_or(1, i64::unsigned_abs),
-            )
-        };
+        let positive = |count| offset_of(name, count, 1).map(|count| count.map(i64::unsigned_abs));
         let (function, typed) = match (name, &arguments[..]) {
             ("row_number", []) => (WindowFunction::Ranking(Ranking::RowNumber), number),
             ("rank", []) => (WindowFunction::Ranking(Ranking::Rank), number),
             ("dense_rank", []) => (WindowFunction::Ranking(Ranking::DenseRank), number),
             ("percent_rank", []) => (WindowFunction::PercentRank, fraction),
             ("cume_dist", []) => (WindowFunction::CumeDist, fraction),
-            ("ntile", [tiles]) => (WindowFunction::Ntile(positive(tiles)?), number),
+            ("ntile", [tiles]) => match positive(tiles)? {
+                Some(tiles) => (WindowFunction::Ntile(tiles), number),
+                // As in DuckDB, a count that is NULL gives NULL, as such an offset of `lead` does.
+                None => {
+                    self.shift(rel, name, &Value { typed: number, name: name.into() }, &arguments, false)?
+                }
+            },
+            ("nth_value", [value, count]) if positive(count)?.is_none() => {
+                self.shift(rel, name, value, &arguments[1..], false)?
+            }
             ("lag" | "lead", [value, rest @ ..]) => self.shift(rel, name, value, rest, ignore_nulls)?,
             ("first_value" | "last_value" | "nth_value", [value, rest @ ..]) => {
                 let row = match rest.first() {
                     _ if name == "last_value" => FrameRow::Last,
-                    number => FrameRow::Nth(number.map_or(Ok(1), positive)?),
+                    number => FrameRow::Nth(number.map_or(Ok(None), positive)?.unwrap_or(1)),
                 };
                 let value = tagged(&storable(value)?)?;
                 (WindowFunction::Value { value: self.define(rel, &value), row, ignore_nulls }, value.typed)
@@ -304,6 +317,7 @@ fn default_as(value: &DataType, default: &Value) -> Result<Value> {
         (to, from) if to.is_integer() && from.is_integer() => return Ok(default.clone()),
         (to, from) if to.is_numeric() && (from.is_numeric() || from.is_string()) => to.clone(),
         (to, _) if to.is_string() => to.clone(),
+        (to, from) if to.is_nested() && from.is_nested() => to.clone(),
         (DataType::Date32, DataType::Timestamp(..)) => DataType::Date32,
         (DataType::Timestamp(_, None), DataType::Timestamp(unit, Some(_))) => {
             DataType::Timestamp(*unit, None)

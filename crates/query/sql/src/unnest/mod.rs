@@ -58,7 +58,12 @@ fn without_empty_group(left: &Rel, mut right: &Rel, value: &ScalarExpr) -> Optio
         right = input;
     }
     let Rel::Aggregate(aggregate) = right else { return None };
-    if !right.has_at_most_one_row() || outer_columns(left, right).is_empty() {
+    // A bitmap of no rows is empty, and not NULL. The general method computes it.
+    let is_bitmap = |call: &crate::algebra::Call| matches!(call.function, Function::Plain(it) if it.name().contains("bitmap") && !it.name().contains("count"));
+    if aggregate.calls.iter().any(is_bitmap)
+        || !right.has_at_most_one_row()
+        || outer_columns(left, right).is_empty()
+    {
         return None;
     }
     let mut value = scalars::inline(value, &definitions)?;
