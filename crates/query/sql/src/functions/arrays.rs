@@ -95,7 +95,10 @@ pub(super) fn concat_skipping_nulls(call: Call) -> Result<TypedExpr> {
 /// As in DuckDB, an element that is NULL does not make the outcome unknown.
 pub(super) fn contains(call: Call) -> Result<TypedExpr> {
     let [list, value] = &call.args[..] else { return call.mismatch() };
-    with_value(call.with(vec![kept_where(list.clone(), |it| is_null(it)?.negated_if(true))?, value.clone()]))
+    let is_it = |element, _| {
+        null_where_null(&call.args[1..], binary(element, Operator::IsNotDistinctFrom, value.clone())?)
+    };
+    transform(list.clone(), is_it)?.through(kernels::ANY_TRUE)
 }
 
 pub fn kept_where(list: TypedExpr, test: impl FnOnce(TypedExpr) -> Result<TypedExpr>) -> Result<TypedExpr> {
