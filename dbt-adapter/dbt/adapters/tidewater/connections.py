@@ -56,6 +56,9 @@ class Cursor:
     def fetchmany(self, count: int | None) -> list[tuple[Any, ...]]:
         return list(zip(*(column.to_pylist() for column in self.table.slice(0, count).columns), strict=True))
 
+    def fetchone(self) -> tuple[Any, ...] | None:
+        return next(iter(self.fetchmany(1)), None)
+
     def fetchall(self) -> list[tuple[Any, ...]]:
         return self.fetchmany(None)
 
