@@ -11,22 +11,14 @@ from fixtures import computing, filling, retrying
 from fixtures.retrying import last_line
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, said, spark
 from fixtures.sharing import file_of_ids, is_refused, rest_catalog, rows, run, spark_session
-from harness import expect, local_cluster, main, ok, open_bug, tidewater
+from harness import case, expect, local_cluster, main, ok, open_bug, tidewater
 
 
-@open_bug
+@case
 def spark_can_read_an_imported_iceberg_table_after_a_change(folder):
     """Spark can still read and change a table of version 2 that `add_files`, `migrate` or `snapshot` has filled, after Tidewater has changed it.
 
     Bug: 733
-    Class: LOSS (Spark can no longer read, change or compact the table, until it is rolled back)
-    Promise: 7.1, 7.15, 2.11
-    Takes: plain use: any DELETE, UPDATE, MERGE or OPTIMIZE that keeps some imported files. Up to Iceberg 1.10, those procedures append a
-        manifest of version 1 to a table of version 2. The case makes the same calls, and the real `add_files` of 1.10.0 gives the same result.
-    Cause: confirmed. `without_files` (crates/data/lake/src/iceberg/manifest_file.rs) keeps the old Avro schema, which has no sequence numbers,
-        and `Record::set` silently skips them. The entries become EXISTING, which inherit none, in a manifest whose own number is not 0
-        (`remove_from`, new_snapshot.rs).
-    Fix: always write a rewritten manifest as version 2, with every inherited number spelled out, and fail if a field cannot be set.
     """
     files = [file_of_ids(folder / "a.parquet", 1, 2), file_of_ids(folder / "b.parquet", 3)]
     with rest_catalog(folder) as (url, _), spark_session(folder, url) as spark:
@@ -45,18 +37,11 @@ def spark_can_read_an_imported_iceberg_table_after_a_change(folder):
     expect(found == [[2], [3]], f"after Tidewater's DELETE, expected [[2], [3]], and Spark's SELECT {found}")
 
 
-@open_bug
+@case
 def an_equality_delete_spares_rows_that_were_imported_later(folder):
     """An Iceberg equality delete does not apply to rows that `add_files` has imported after it, and OPTIMIZE keeps them.
 
     Bug: 734
-    Class: LOSS (a query misses the rows, and OPTIMIZE or any other rewrite then drops them for every engine)
-    Promise: 8.4, 7.5, 1.1
-    Takes: plain use: equality deletes, as Flink's upserts write, and a later import by `add_files` of Iceberg 1.10 or older, which appends a
-        manifest of version 1. The case makes the same calls.
-    Cause: confirmed. `live_entries` (crates/data/lake/src/iceberg/manifest_file.rs) gives the number 0 to every entry of such a manifest.
-        Java and PyIceberg let an ADDED entry inherit the number from the manifest list, which is 0 only if the table was of version 1 then.
-    Fix: always inherit a missing number from the manifest list.
     """
     with rest_catalog(folder) as (url, _), spark_session(folder, url) as spark:
 
@@ -76,19 +61,11 @@ def an_equality_delete_spares_rows_that_were_imported_later(folder):
     expect(found == wanted, f"Spark read {wanted[1]}. Tidewater reads {found[0]}, and after its OPTIMIZE Spark reads {found[1]}")
 
 
-@open_bug
+@case
 def optimize_keeps_the_times_of_partitions_without_an_offset(folder):
     """OPTIMIZE, DELETE, UPDATE and MERGE do not move the timestamps of the rows that they only copy.
 
     Bug: 735
-    Class: LOSS
-    Promise: 7.5 ("the rows stay the same"), 2.11
-    Takes: plain use, with default flags: a Delta table partitioned by a TIMESTAMP, written by a Spark outside UTC without offsets, as
-        Delta did before 3.3. The setting below selects that form.
-    Cause: confirmed. In UTC, the default, `list_files` (crates/data/lake/src/delta/read.rs) takes the writer's local time for UTC, and
-        `partition_values` (delta/add_actions.rs) then logs that guess with a Z. Its writer now reads another instant, for good.
-        `check_local_times` (delta/write.rs) guards only exports outside UTC.
-    Fix: refuse to copy rows whose partition value is in an unknown zone, in any session, or log the value as it was spelled.
     """
     with spark_session(folder, **{"spark.sql.session.timeZone": "America/Chicago"}) as spark:
 
@@ -106,19 +83,11 @@ def optimize_keeps_the_times_of_partitions_without_an_offset(folder):
     expect(found == wanted, f"Spark read {wanted} before Tidewater's OPTIMIZE, and reads {found} after it")
 
 
-@open_bug
+@case
 def a_checkpoint_keeps_the_removed_files_of_the_retention_period(folder):
     """After a commit by Tidewater, a plain VACUUM still spares the versions within the table's `delta.deletedFileRetentionDuration`.
 
     Bug: 736
-    Class: LOSS
-    Promise: 11.23 (checkpoints; "deletes no replaced Delta file"), 8.2
-    Takes: plain use: a retention that is spelled '30 days', as Spark allows, and a file that was removed over 7 days ago. The case
-        backdates Spark's removal by ten days instead of waiting.
-    Cause: confirmed. `write_checkpoint_if_due` (crates/data/lake/src/delta/checkpoint.rs) lets the kernel expire `remove` actions. The kernel
-        parses only 'interval N unit' in lower case, and silently takes anything else for the default of 7 days. VACUUM then finds no
-        record of the file, and deletes it. `check_settings` covers other settings of this kind, but not this one.
-    Fix: write no checkpoint while a `delta.` setting that it depends on is not understood in full, or parse those as Spark does.
     """
     day = 86_400
     with spark_session(folder) as spark:
@@ -147,17 +116,11 @@ def a_checkpoint_keeps_the_removed_files_of_the_retention_period(folder):
     expect(found == [[1]], f"the version of ten days ago, in a table that keeps 30 days: expected [[1]], and Spark {found}")
 
 
-@open_bug
+@case
 def vacuum_spares_a_delta_table_of_the_previous_release_that_this_one_has_changed(folder):
     """After 0.3 has written to a Delta table of 0.2 without a warning, Spark's VACUUM deletes none of its live files.
 
     Bug: 737
-    Class: LOSS
-    Promise: 27.1, 11.23 (the manual says to run VACUUM in Spark)
-    Takes: plain use: a partition value such as Tromsø that 0.2 wrote, nightly appends by 0.3, and a VACUUM.
-    Cause: confirmed. 0.2 escaped more of a path than Spark does, and VACUUM compares them as text. 0.3 (crates/data/lake/src/delta/) spells
-        only its own files rightly, and neither repairs nor mentions the old entries, although each statement reads them.
-    Fix: with the next commit, remove and add such entries with `dataChange: false`, under a new name for the file. At least warn.
     """
     (source := folder / "t.csv").write_text("city,n\nTromsø,1\nOslo,2\n")
     write = ("run", "SELECT city, sum(n) AS n FROM t GROUP BY city", "--table", f"t={source}", "--output-format", "delta", "--partition-by", "city")
@@ -165,25 +128,22 @@ def vacuum_spares_a_delta_table_of_the_previous_release_that_this_one_has_change
     ok(old_release(*write, "--output", folder / "old", *ONE_WORKER))
     source.write_text("city,n\nBergen,4\n")
     appends = {name: tidewater(*write, "--output", folder / name, *ONE_WORKER) for name in ("new", "old")}
+    if appends["old"].returncode != 0:
+        rewrite = "INSERT OVERWRITE t SELECT * FROM t"
+        assert rewrite in appends["old"].stderr and answer("SELECT sum(n) FROM t", folder / "old") == ["3"]
+        ok(tidewater("run", rewrite, "--table", f"t={folder / 'old'}", *ONE_WORKER))
+        ok(tidewater(*write, "--output", folder / "old", *ONE_WORKER))
     spark(folder, *(f"VACUUM delta.`{folder / name}` RETAIN 0 HOURS" for name in appends))
     assert answer("SELECT sum(n) FROM t", folder / "new") == ["7"]
     found = answer("SELECT sum(n) FROM t", folder / "old")
-    expect(found == ["7"] or "VACUUM" in appends["old"].stderr, f"the append gave no warning. After VACUUM, expected the sum 7, and the query was {found}")
+    expect(found == ["7"], f"after an append and VACUUM, expected the sum 7, and the query was {found}")
 
 
-@open_bug
+@case
 def deltalake_can_change_a_partition_with_a_non_ascii_value(folder):
     """After `deltalake` deletes, overwrites or compacts rows that Tidewater wrote, no row comes back or counts twice.
 
     Bug: 738
-    Class: WRONG
-    Promise: 2.11 and 11.23 (other engines go on changing the table), 1.1
-    Takes: plain use: a partition value such as Tromsø, and then any change by `deltalake`. New in 0.3: a table of 0.2.1 passes.
-        Spark's own files suffer the same, so `deltalake` shares the blame.
-    Cause: confirmed. The value is in the folder's name (`folder_name`, crates/data/export/src/partition.rs), and `uri_reference`
-        (crates/data/lake/src/delta/add_actions.rs) leaves its letters unescaped in `add.path`, to suit Spark's VACUUM. The protocol asks
-        for RFC 2396, so `deltalake` spells its `remove` with %C3%B8. No reader pairs the two, and the old file stays live beside the new one.
-    Fix: no spelling suits both engines, so keep values out of a lake table's paths, or reduce them to [A-Za-z0-9._-]. The log has the values.
     """
     from deltalake import DeltaTable, write_deltalake
 
@@ -202,18 +162,11 @@ def deltalake_can_change_a_partition_with_a_non_ascii_value(folder):
     expect(found == ["2"], f"after deltalake has deleted id 1 of the ids 1 and 2, expected ['2'], and the table has {found}")
 
 
-@open_bug
+@case
 def a_renamed_iceberg_column_does_not_get_a_dropped_ones_values(folder):
     """In an imported Iceberg file, a column that was renamed to a dropped column's name keeps its own values, as in Spark and PyIceberg.
 
     Bug: 739
-    Class: WRONG (and LOSS after any rewrite)
-    Promise: 8.4, 1.1
-    Takes: plain use: `add_files`, and then the usual migration: drop `kg`, and rename `kg_new` to `kg`.
-    Cause: confirmed. The name mapping then has both names for the field, and the file has both columns. `find_file_column`
-        (crates/data/parquet/src/reader/projection.rs) silently takes the first name of the mapping, whose order is that of a hash set.
-        Java and PyIceberg take the last column of the file.
-    Fix: refuse a file in which several columns map to one field, or choose as they do.
     """
     names = ["kg", "price", "depot", "route"]
     pq.write_table(pa.table({name: [-1] for name in names} | {f"{name}_new": [7] for name in names}), file := folder / "a.parquet")
@@ -234,18 +187,11 @@ def a_renamed_iceberg_column_does_not_get_a_dropped_ones_values(folder):
     expect(is_refused(done) or found == ["7,7,7,7"], f"Spark and PyIceberg read 7,7,7,7, and Tidewater {found}")
 
 
-@open_bug
+@case
 def an_added_iceberg_column_is_read_from_files_imported_later(folder):
     """A column that ALTER TABLE has added has its values in Parquet files that are imported afterwards.
 
     Bug: 740
-    Class: WRONG
-    Promise: 8.4 and 1.1, and ALTER TABLE in guide/changes.md
-    Takes: plain use: an Iceberg table that is fed by `add_files`. A later DELETE or OPTIMIZE makes the NULLs permanent.
-    Cause: confirmed. `send_swap` (crates/data/lake/src/iceberg/write.rs) adds the schema, and leaves the property
-        `schema.name-mapping.default` without the new column. Java and PyIceberg extend it in the same commit, and `add_files` never does.
-        Tidewater and Spark then read NULL, and PyIceberg cannot read the table.
-    Fix: if the table has a name mapping, add the new fields, nested ones too, with `set-properties` in the same commit.
     """
     from pyiceberg.types import StringType
 
@@ -298,17 +244,11 @@ def a_delta_file_that_spark_has_removed_is_not_read(folder):
     expect(is_refused(done) or done.stdout.split()[1:] == ["1", "3"], f"Spark reads [1, 3], and Tidewater {done.stdout.split()[1:]}")
 
 
-@open_bug
+@case
 def spark_replaces_a_timestamp_partition_of_tidewater(folder):
     """Spark's dynamic partition overwrite replaces the rows that Tidewater has put into a TIMESTAMP partition of a Delta table.
 
     Bug: 742
-    Class: WRONG (the old rows stay beside the new ones)
-    Promise: 2.11, 7.5 (OPTIMIZE respells a partition too)
-    Takes: plain use with Delta 4.0.0, where it was confirmed. That compares partition values as text, as the setting below makes 4.4 do.
-    Cause: confirmed. `partition_values` (crates/data/lake/src/delta/add_actions.rs) writes `06:00:00Z`, with only as many decimals as it
-        needs. Spark and the protocol's example always have six.
-    Fix: spell every type's partition value exactly as Spark does.
     """
     settings = {"spark.sql.sources.partitionOverwriteMode": "dynamic", "spark.databricks.delta.dynamicPartitionOverwrite.parsePartitionValues": "false"}
     hour = "TIMESTAMP '2027-01-01 06:00:00'"
@@ -326,18 +266,11 @@ def spark_replaces_a_timestamp_partition_of_tidewater(folder):
     expect(found == ["2"], f"after Spark has overwritten the partition, expected ['2'], and the table has {found}")
 
 
-@open_bug
+@case
 def a_checkpoint_keeps_the_bounds_of_remote_timestamps(folder):
     """After Tidewater has written a Delta checkpoint, Spark's filters still find a row with a timestamp such as 9999-12-31.
 
     Bug: 743
-    Class: WRONG (in Spark's SELECT, and so in its DELETE, UPDATE and MERGE; later checkpoints inherit the false bounds)
-    Promise: 11.23, 2.11
-    Takes: plain use: a table with `writeStatsAsJson` off and `writeStatsAsStruct` on, a checkpoint by Spark, a timestamp outside the
-        years 1677 to 2262, and any commit by Tidewater that is due for a checkpoint.
-    Cause: confirmed. Spark stores `add.stats_parsed` as INT96. In `write_checkpoint_if_due` (crates/data/lake/src/delta/checkpoint.rs) the
-        kernel's default engine reads that as nanoseconds, which wrap, and the new checkpoint says 1816 for 9999.
-    Fix: give the kernel a Parquet handler that reads INT96 as microseconds, or never copy parsed statistics from another's checkpoint.
     """
     settings = "'delta.checkpoint.writeStatsAsJson' = 'false', 'delta.checkpoint.writeStatsAsStruct' = 'true', 'delta.checkpointInterval' = '1'"
     with spark_session(folder) as spark:
@@ -410,16 +343,11 @@ def a_nested_iceberg_uuid_keeps_its_type(folder):
     expect(found == wanted, f"after Tidewater's DELETE, expected {wanted}, and PyIceberg gives {found}")
 
 
-@open_bug
+@case
 def an_insert_honors_an_iceberg_columns_write_default(folder):
     """An INSERT that leaves out an Iceberg column with a write default stores that default, as Spark does, or is refused.
 
     Bug: 746
-    Class: WRONG
-    Promise: 7.1, 7.15 (7.14 refuses the same for Delta)
-    Takes: plain use: a default that PyIceberg's `set_default_value` has set. Iceberg's own catalog accepts that in a table of version 2.
-    Cause: confirmed. `IcebergWriter::prepare` (crates/data/lake/src/iceberg/write.rs) never looks at `needs_defaults`, so NULL is stored.
-    Fix: refuse it as for Delta, for MERGE and INSERT OVERWRITE too, or store the default.
     """
     with rest_catalog(folder) as (url, catalog):
         path = f"db.t#catalog={url}"
@@ -432,17 +360,11 @@ def an_insert_honors_an_iceberg_columns_write_default(folder):
             expect(rows(path) == ["1,7", "2,7", "3,7"], f"expected ['1,7', '2,7', '3,7'], and the table has {rows(path)}")
 
 
-@open_bug
+@case
 def full_iceberg_bounds_are_values_of_the_file(folder):
     """If an Iceberg table's metrics mode is `full`, a new file's bounds of a string are its true extremes, or absent.
 
     Bug: 747
-    Class: WRONG (in Spark with Iceberg 1.10.0, where `SELECT min(url), max(url)` returns these bounds, which no row has. 1.12 scans instead)
-    Promise: 7.1, 1.1
-    Takes: plain use: `write.metadata.metrics.default` = `full`, and strings of over 64 bytes.
-    Cause: confirmed. `add_metrics` (crates/data/lake/src/iceberg/new_snapshot.rs) copies the footer's bounds, which the Parquet writer cuts to
-        64 bytes, and treats `full` like `truncate(n)`.
-    Fix: under `full`, record a bound only if the footer marks it as exact.
     """
     with rest_catalog(folder) as (url, catalog):
 
@@ -554,17 +476,11 @@ def a_null_struct_does_not_pass_not_null_of_its_delta_field(folder):
     expect(isinstance(found, list), f"expected a refusal, as in Spark. The INSERT exits with 0, and Spark's next OPTIMIZE {found}")
 
 
-@open_bug
+@case
 def delta_files_have_partition_columns_if_the_table_requires_it(folder):
     """In a Delta table with the writer feature `materializePartitionColumns`, every new file has the partition columns.
 
     Bug: 752
-    Class: PROMISE
-    Promise: 11.22 (a feature that is not honored is refused)
-    Takes: plain use of such a table.
-    Cause: confirmed. `check_features` (crates/data/lake/src/delta/write.rs) accepts whatever the kernel supports. The kernel supports this
-        feature through its own write context, which Tidewater does not use, and `PartitionedWriter` always leaves those columns out.
-    Fix: accept only a list of writer features that Tidewater itself honors, so that a newer kernel cannot widen it.
     """
     table = folder / "table"
     def columns():
@@ -577,16 +493,11 @@ def delta_files_have_partition_columns_if_the_table_requires_it(folder):
         expect(columns() == [["id", "p"]] * 2, f"expected the columns id and p in both files, and they have {columns()}")
 
 
-@open_bug
+@case
 def a_change_feed_under_its_older_name_takes_only_inserts(folder):
     """A DELETE from a Delta table whose change feed is set by `delta.enableChangeDataCapture` is refused, or reports only its own rows.
 
     Bug: 753
-    Class: PROMISE
-    Promise: 7.14
-    Takes: plain use of that older name, which Spark still honors.
-    Cause: confirmed. `check_features` (crates/data/lake/src/delta/write.rs) knows only `delta.enableChangeDataFeed`.
-    Fix: refuse removals if the protocol has `changeDataFeed` and either name is on.
     """
     with spark_session(folder) as spark:
 
@@ -701,17 +612,11 @@ def equality_deletes_that_outgrow_a_task_are_applied(folder):
         expect(done.stdout.split()[1:] == ["1000000"], f"expected 1000000, got {said(done)}")
 
 
-@open_bug
+@case
 def a_delta_table_with_a_widened_partition_column_can_be_changed(folder):
     """DELETE, UPDATE, MERGE, OPTIMIZE and `--replace-partitions` work after a Delta partition column's type has been widened.
 
     Bug: 757
-    Class: REFUSAL
-    Promise: 7.1, 8.3; 11.22 does not list it
-    Takes: plain use: DATE to TIMESTAMP_NTZ, an integer to a decimal, or a decimal to more places. SELECT and INSERT work.
-    Cause: suspected. After the jobs have run, `select_files` (crates/data/lake/src/delta/write.rs) scans with the kernel's row transforms,
-        and `partition_key` uses its parser, which takes only the new type's own spelling.
-    Fix: scan without row transforms, and parse partition values as the reader does. A refusal that names the widening would also do.
     """
     table = folder / "table"
     with spark_session(folder) as spark:
@@ -750,17 +655,11 @@ def an_upgraded_iceberg_table_without_its_old_partition_column_can_be_changed(fo
     expect(found == [[1]], f"expected [[1]], and got {found}")
 
 
-@open_bug
+@case
 def a_delta_partition_column_may_start_with_an_underscore(folder):
     """A Delta table whose partition column is named like `_day` can be changed.
 
     Bug: 759
-    Class: REFUSAL
-    Promise: 7.1; 11.22 does not list it
-    Takes: plain use of such a table, which Spark and `deltalake` create.
-    Cause: confirmed. `LakeTarget::prepare` (crates/programs/client/src/output/lake.rs) applies `check_partition_columns`, whose rules are
-        for the names of a plain folder's partitions. A lake table's readers list no folders.
-    Fix: keep partition names and values out of a lake table's paths, and apply those rules only to plain folders.
     """
     from deltalake import write_deltalake
 

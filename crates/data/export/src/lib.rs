@@ -41,6 +41,7 @@ pub use crate::direct::{DirectOutput, DirectWriter, Listing, MAX_LISTING_SIZE, R
 pub use crate::local_time::with_time_zone;
 pub use crate::partition::{
     PartitionValues, check_partition_columns, has_offset_in_names, with_offset_in_names,
+    with_plain_folder_names,
 };
 pub use crate::staging::{ATTEMPT_PREFIX, STAGING_PREFIX, StagedData, StagingArea, StagingLimits};
 use crate::staging::{Place, Stager};

@@ -11,12 +11,16 @@ use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use tidewater_datasource::HIVE_NULL;
 use tidewater_types::Failure;
+use xxhash_rust::xxh3::xxh3_128;
 
 const ESCAPED: &str = "\"#%'*/:=?\\{[]^";
 /// The longest name that Linux's file systems allow.
 const MAX_FOLDER_NAME_BYTES: usize = 255;
 /// A key in a column's metadata. A lake table's columns lack it, and so do those of a folder whose names have no offset.
 const OFFSET_IN_NAMES: &str = "tidewater.offset_in_names";
+/// A key in a schema's metadata.
+const PLAIN_NAMES: &str = "tidewater.plain_folder_names";
+const MAX_PLAIN_LETTERS: usize = 64;
 
 /// The value of each partition column as text, or `None` for NULL.
 pub type PartitionValues = Vec<Option<String>>;
@@ -36,7 +40,7 @@ pub fn check_partition_columns(schema: &Schema, names: &[String]) -> Result<Vec<
         let data_type = schema.field(position).data_type();
         if !has_exact_text(data_type) {
             return Err(refuse(&format!("a folder's name cannot hold a {data_type}. Cast it in the query")));
-        } else if name.is_empty() || name.starts_with(['_', '.']) {
+        } else if name.is_empty() || name.starts_with(['_', '.']) && !has_plain_folder_names(schema) {
             return Err(refuse("readers skip folders whose names start with _ or a dot. Rename it with AS"));
         } else if positions.contains(&position) {
             return Err(refuse("it is given twice"));
@@ -76,6 +80,36 @@ pub fn has_offset_in_names(column: &Field) -> bool {
     column.metadata().contains_key(OFFSET_IN_NAMES)
 }
 
+/// Keeps whatever a URI might escape out of the names of folders. A Delta table needs that, because its engines escape differently
+/// and compare paths as text. Its readers get the values from the log.
+pub fn with_plain_folder_names(mut schema: Schema) -> Schema {
+    schema.metadata.insert(PLAIN_NAMES, "true");
+    schema
+}
+
+pub(crate) fn has_plain_folder_names(schema: &Schema) -> bool {
+    schema.metadata().contains_key(PLAIN_NAMES)
+}
+
+/// If anything had to be left out, a hash keeps the names of different values apart.
+pub(crate) fn plain_folder_name(column: &str, value: Option<&str>) -> String {
+    let plain = |text: &str| -> String {
+        let letter = |it: char| if it.is_ascii_alphanumeric() || ".-".contains(it) { it } else { '_' };
+        text.chars().map(letter).take(MAX_PLAIN_LETTERS).collect()
+    };
+    let mut name = format!("{}={}", plain(column), plain(value.unwrap_or(HIVE_NULL)));
+    if name.starts_with(['_', '.']) {
+        // VACUUM would skip a hidden folder.
+        name.insert(0, 'p');
+    }
+    match value {
+        Some(text) if text == HIVE_NULL || plain(text) != text => {
+            format!("{name}={:032x}", xxh3_128(text.as_bytes()))
+        }
+        _ => name,
+    }
+}
+
 pub(crate) fn folder_name(column: &Field, value: Option<&str>) -> Result<String, Failure> {
     let offset = if has_offset_in_names(column) { "Z" } else { "" };
     let column = column.name();
@@ -108,6 +142,19 @@ fn escape(text: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn plain_names_differ_and_need_no_escapes() {
+        let long = ["a", "b"].map(|last| "ø".repeat(300) + last);
+        let values = [HIVE_NULL, "", "Troms_", "Tromsø", "Tromsö", "a/b %2F", &long[0], &long[1]];
+        let names = values.map(Some).into_iter().chain([None]).map(|value| plain_folder_name("år", value));
+        let names = std::collections::BTreeSet::from_iter(names);
+        assert_eq!(names.len(), values.len() + 1);
+        for name in names {
+            assert!(name.starts_with("p_r=") && name.len() <= MAX_FOLDER_NAME_BYTES, "{name}");
+            assert!(name.chars().all(|it| it.is_ascii_alphanumeric() || "._-=".contains(it)), "{name}");
+        }
+    }
 
     #[test]
     fn every_value_comes_back_from_its_folders_name() {

@@ -12,7 +12,9 @@ use tidewater_datasource::ResultWriter;
 use tidewater_types::{ByteCount, Failure, TaskError};
 
 use crate::StagedFile;
-use crate::partition::{PartitionValues, folder_name, format_value};
+use crate::partition::{
+    PartitionValues, folder_name, format_value, has_plain_folder_names, plain_folder_name,
+};
 use crate::staging::{StagedWriter, Stager};
 
 /// With less memory than this for each file, row groups would be too short to read quickly.
@@ -144,7 +146,11 @@ impl PartitionedWriter {
             let value = format_value(row.column(column), 0).map_err(|error| {
                 Failure::data(format!("a partition value cannot be written as text: {error}"))
             })?;
-            path += &folder_name(row.schema_ref().field(column), value.as_deref())?;
+            let field = row.schema_ref().field(column);
+            path += &match has_plain_folder_names(row.schema_ref()) {
+                true => plain_folder_name(field.name(), value.as_deref()),
+                false => folder_name(field, value.as_deref())?,
+            };
             path.push('/');
             partition.push(value);
         }

@@ -11,10 +11,11 @@ use arrow::compute::kernels::temporal::{DatePart, date_part};
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, Int32Type};
 use delta_kernel::expressions::ColumnName;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
 use super::DataFile;
 use super::layout::find_column;
+use super::local_times::LocalTimes;
 use crate::LakeLayout;
 use crate::written_statistics::{ColumnStatistics, WrittenStatistics, has_bounds};
 
@@ -22,6 +23,7 @@ pub(super) struct NewFiles<'a> {
     pub layout: &'a LakeLayout,
     pub files: &'a [DataFile],
     pub statistics: &'a WrittenStatistics,
+    pub local_times: LocalTimes,
 }
 
 impl NewFiles<'_> {
@@ -58,8 +60,10 @@ impl NewFiles<'_> {
                             "could not be read with the partition {name}={time}, whose year is not from 0 to 9999"
                         ));
                     }
-                    // Without a zone, a reader would assume its own.
-                    (Some(time), DataType::Timestamp(_, Some(_))) => Some(time.replacen(' ', "T", 1) + "Z"),
+                    (Some(time), DataType::Timestamp(_, zone)) => Some(match self.local_times.spelling(name, time) {
+                        Some(local_time) => local_time.clone(),
+                        None => logged_time(time, zone.is_some()),
+                    }),
                     _ => value.clone(),
                 });
             }
@@ -90,6 +94,24 @@ impl NewFiles<'_> {
         ];
         struct_of(parts.into_iter().filter_map(|(name, part)| Some((name, part?)))).expect("there is a part")
     }
+}
+
+/// Spells a time as Spark does, some releases of which compare partition values as text.
+fn logged_time(time: &str, is_instant: bool) -> String {
+    let (seconds, decimals) = time.split_once('.').unwrap_or((time, ""));
+    match decimals.trim_end_matches('0') {
+        // Without a zone, a reader would assume its own.
+        decimals if is_instant => format!("{}.{decimals:0<6}Z", seconds.replacen(' ', "T", 1)),
+        "" => seconds.into(),
+        decimals => format!("{seconds}.{decimals}"),
+    }
+}
+
+/// Whether a path in the log is that of one of our files, and is escaped otherwise than [`uri_reference`] does.
+pub(super) fn is_lost_by_vacuum(logged: &str) -> bool {
+    logged.starts_with("tidewater-")
+        && logged.contains('%')
+        && uri_reference(&percent_decode_str(logged).decode_utf8_lossy()) != logged
 }
 
 /// Escapes exactly what Java's `URI` does. Spark's VACUUM compares paths as text, and deletes a file that is spelled otherwise.

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use delta_kernel::checkpoint::LastCheckpointHintStats;
 use delta_kernel::engine::arrow_data::EngineDataArrowExt;
+use delta_kernel::table_configuration::TableConfiguration;
 use delta_kernel::transaction::CommittedTransaction;
-use delta_kernel::{KernelError, KernelResult};
+use delta_kernel::{KernelError, KernelResult, Snapshot};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -14,6 +15,9 @@ use super::engine::DeltaEngine;
 
 /// The commits from one checkpoint to the next, unless the table sets `delta.checkpointInterval`.
 const DEFAULT_INTERVAL: u64 = 100;
+/// These say which actions are too old for a checkpoint.
+const RETENTION_SETTINGS: [&str; 2] =
+    ["delta.deletedFileRetentionDuration", "delta.setTransactionRetentionDuration"];
 
 impl DeltaEngine {
     /// The file appears by one put, so no reader sees a part of it. Nothing is removed from the log.
@@ -26,7 +30,10 @@ impl DeltaEngine {
         let engine = &*self.engine;
         // The commit's own snapshot may lack some of the protocol's [features](super::features).
         let snapshot = self.snapshot_at(commit.commit_version()).map_err(KernelError::generic)?;
-        let checkpoint = snapshot.create_checkpoint_writer(engine)?;
+        if may_copy_int96(&snapshot) {
+            return Ok(());
+        }
+        let checkpoint = with_plain_retention(&snapshot)?.create_checkpoint_writer(engine)?;
         let actions = checkpoint.checkpoint_data(engine)?;
         let state = actions.state();
         let mut batches = actions.map(|it| it?.apply_selection_vector()?.try_into_record_batch());
@@ -43,4 +50,65 @@ impl DeltaEngine {
         engine.storage_handler().put(&checkpoint.checkpoint_path()?, bytes.into(), false)?;
         checkpoint.finalize(engine, &hint)
     }
+}
+
+/// Whether the kernel would copy parsed timestamps from the last checkpoint. Spark stores them as INT96, which the kernel reads as
+/// nanoseconds, so those outside the years 1677 to 2262 would wrap around.
+fn may_copy_int96(snapshot: &Snapshot) -> bool {
+    let is_set = |key: &str, wanted: &str| {
+        snapshot.metadata_configuration().get(key).is_some_and(|value| value.eq_ignore_ascii_case(wanted))
+    };
+    (is_set("delta.checkpoint.writeStatsAsStruct", "true")
+        || is_set("delta.checkpoint.writeStatsAsJson", "false"))
+        && snapshot.log_segment().checkpoint_version.is_some()
+        && snapshot.table_configuration().metadata().schema_string().contains("\"timestamp\"")
+}
+
+/// Respells the periods of retention for the kernel. It understands only `interval N unit`, and takes its default for anything else.
+fn with_plain_retention(snapshot: &Snapshot) -> KernelResult<Arc<Snapshot>> {
+    let table = snapshot.table_configuration();
+    let mut metadata = serde_json::to_value(table.metadata())?;
+    for (key, value) in snapshot.metadata_configuration() {
+        if let Some(key) = RETENTION_SETTINGS.iter().find(|it| it.eq_ignore_ascii_case(key)) {
+            let seconds = interval_seconds(value)
+                .ok_or_else(|| KernelError::generic(format!("{key} is not understood")))?;
+            metadata["configuration"][key] = format!("interval {seconds} seconds").into();
+        }
+    }
+    let metadata = serde_json::from_value(metadata)?;
+    let table = TableConfiguration::try_new(
+        metadata,
+        table.protocol().clone(),
+        table.table_root().clone(),
+        table.version(),
+    )?;
+    Snapshot::new(snapshot.log_segment().clone(), table).map(Arc::new)
+}
+
+/// Parses an interval such as `30 days` or `INTERVAL 1 WEEK 12 HOURS`, and rounds it up.
+fn interval_seconds(text: &str) -> Option<u64> {
+    let text = text.trim().to_lowercase();
+    let words = Vec::from_iter(text.strip_prefix("interval ").unwrap_or(&text).split_whitespace());
+    let part = |part: &[&str]| {
+        let unit = match part.get(1)?.trim_end_matches('s') {
+            "microsecond" => 1e-6,
+            "millisecond" => 1e-3,
+            "second" => 1.0,
+            "minute" => 60.0,
+            "hour" => 3600.0,
+            "day" => 86_400.0,
+            "week" => 604_800.0,
+            _ => return None,
+        };
+        Some(part[0].parse::<f64>().ok()? * unit)
+    };
+    let seconds: f64 = words.chunks(2).map(part).sum::<Option<_>>()?;
+    (!words.is_empty() && seconds >= 0.0).then_some(seconds.ceil() as u64)
+}
+
+#[test]
+fn an_interval_is_understood_in_full_or_not_at_all() {
+    let understood = ["30 days", "INTERVAL 1 WEEK 12 Hours", "interval 1.5 seconds", "1 day -1 hour"];
+    assert_eq!(understood.map(interval_seconds), [2_592_000, 648_000, 2, 82_800].map(Some));
+    assert_eq!(["", "30", "1 month", "1 day 2", "-1 day"].map(interval_seconds), [None; 5]);
 }

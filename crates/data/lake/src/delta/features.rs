@@ -25,6 +25,38 @@ const IMPLIED: [TableFeature; 7] = [
     IdentityColumns,
 ];
 
+/// The features whose rules this writer keeps, or whose use it refuses. The kernel accepts more, and leaves their rules to its caller.
+const HONORED: [&str; 21] = [
+    "appendOnly",
+    "changeDataFeed",
+    "checkConstraints",
+    "clustering",
+    "columnMapping",
+    "deletionVectors",
+    "domainMetadata",
+    "generatedColumns",
+    "identityColumns",
+    "inCommitTimestamp",
+    "invariants",
+    "rowTracking",
+    "timestampNtz",
+    "typeWidening",
+    "typeWidening-preview",
+    "v2Checkpoint",
+    "vacuumProtocolCheck",
+    "variantShredding",
+    "variantShredding-preview",
+    "variantType",
+    "variantType-preview",
+];
+
+pub(super) fn unsupported_feature(snapshot: &Snapshot) -> Option<String> {
+    let features = snapshot.table_configuration().protocol().writer_features()?;
+    let mut names =
+        features.iter().filter_map(|feature| serde_json::json!(feature).as_str().map(String::from));
+    names.find(|name| !HONORED.contains(&name.as_str()))
+}
+
 pub(super) fn without_unused_features(snapshot: SnapshotRef) -> KernelResult<SnapshotRef> {
     let table = snapshot.table_configuration();
     let protocol = table.protocol();

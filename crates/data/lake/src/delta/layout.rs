@@ -5,6 +5,7 @@ use delta_kernel::KernelResult;
 use delta_kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use delta_kernel::schema::StructType;
 use tidewater_datasource::{DECLARED_TYPE, StoredAs, StringLength};
+use tidewater_export::with_plain_folder_names;
 use tidewater_types::Failure;
 
 use super::committer::CountingCommitter;
@@ -77,7 +78,7 @@ impl DeltaWriter {
             };
             return Err(self.refuse(&format!("is partitioned by ({}), {advice}", existing.join(", "))));
         }
-        Ok(LakeLayout { schema: Schema::new(fields), partition_by: existing })
+        Ok(LakeLayout { schema: with_plain_folder_names(Schema::new(fields)), partition_by: existing })
     }
 
     /// It also serves for the columns that an existing table gains.
@@ -97,7 +98,8 @@ impl DeltaWriter {
             return Err(self.refuse(&format!("has no type for the {lacking} \"{name}\". Cast it to {plain}")));
         }
         let field = |field: &FieldRef| Field::new(field.name(), delta_type(field.data_type()), true);
-        let schema = Schema::new(result.fields().iter().map(field).collect::<Vec<_>>());
+        let schema =
+            with_plain_folder_names(Schema::new(result.fields().iter().map(field).collect::<Vec<_>>()));
         let spelled = |name: &String| find_column(&schema, name).map_or(name, |column| column.name()).clone();
         let layout = LakeLayout { partition_by: partition_by.iter().map(spelled).collect(), schema };
         // Without column mapping, other readers reject such names.

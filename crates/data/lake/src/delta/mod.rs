@@ -8,6 +8,7 @@ mod escaped_listing;
 mod features;
 mod history;
 mod layout;
+mod local_times;
 mod read;
 mod restricted_store;
 mod statistics;

@@ -1,6 +1,7 @@
 //! Delta's part of a [swap of files](crate::change).
 
 use arrow::datatypes::Schema;
+use delta_kernel::scan::state::ScanFile;
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::transaction::UpdateTableOperation;
 use serde_json::Value;
@@ -65,13 +66,19 @@ impl SwapTarget for DeltaWriter {
     }
 
     fn send_swap(&self, swap: &FileSwap, _: &Self) -> Result<Reply, Failure> {
-        let added = NewFiles { layout: &swap.layout, files: &swap.added, statistics: &swap.statistics };
+        let mut added = NewFiles {
+            layout: &swap.layout,
+            files: &swap.added,
+            statistics: &swap.statistics,
+            local_times: Default::default(),
+        };
         let Some(snapshot) = &self.snapshot else { return self.send_creation(swap.record(), &added) };
         let committer = CountingCommitter::default();
         let kind = update_kind(swap, &swap.layout.schema);
         let mut update =
             self.begin_update(snapshot, kind, &committer).map_err(|error| self.table.failure(error))?;
-        self.remove_files(snapshot, swap, &mut update)?;
+        let removed = self.remove_files(snapshot, swap, &mut update)?;
+        added.local_times = self.local_times_to_keep(snapshot, swap, &removed)?;
         self.send(update, &committer, swap.record(), &added)
     }
 }
@@ -82,19 +89,22 @@ impl DeltaWriter {
         snapshot: &SnapshotRef,
         swap: &FileSwap,
         update: &mut delta_kernel::transaction::Transaction,
-    ) -> Result<(), Failure> {
-        if swap.removed.is_empty() {
-            return Ok(());
+    ) -> Result<Vec<ScanFile>, Failure> {
+        let mut removed = Vec::new();
+        let is_removed = |file: &ScanFile| {
+            let is_removed = self.table.locate(&file.path).is_ok_and(|name| swap.removed.contains(&name));
+            removed.extend(is_removed.then(|| file.clone()));
+            Ok(is_removed)
+        };
+        let found = match swap.removed.is_empty() {
+            true => Ok(Default::default()),
+            false => self.select_files(snapshot, is_removed, |entries| update.remove_files(entries)),
+        };
+        let found = found.map_err(|error| self.table.failure(error))?;
+        if found.len() != swap.removed.len() {
+            return Err(self.refuse("no longer has a file that this statement has rewritten"));
         }
-        let found = self.select_files(
-            snapshot,
-            |file| Ok(self.table.locate(&file.path).is_ok_and(|name| swap.removed.contains(&name))),
-            |entries| update.remove_files(entries),
-        );
-        match found.map_err(|error| self.table.failure(error))?.len() == swap.removed.len() {
-            true => Ok(()),
-            false => Err(self.refuse("no longer has a file that this statement has rewritten")),
-        }
+        self.check_kept_paths(snapshot, &found).map(|()| removed)
     }
 }
 

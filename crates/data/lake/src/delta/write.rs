@@ -4,16 +4,14 @@
 //! built again on the new snapshot. That is serializable if what it writes does not depend on the table's rows.
 //! Otherwise it fails if the partitions that it replaces have changed.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::Schema;
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine_data::FilteredEngineData;
-use delta_kernel::expressions::Scalar;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
-use delta_kernel::schema::{PrimitiveType, StructField};
+use delta_kernel::schema::StructField;
 use delta_kernel::snapshot::SnapshotRef;
 use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::transaction::create_table::{CreateTableTransaction, create_table};
@@ -24,17 +22,15 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_datasource::{DECLARED_TYPE, StringLength};
 use tidewater_types::Failure;
 
-use super::add_actions::NewFiles;
+use super::add_actions::{NewFiles, is_lost_by_vacuum};
 use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
-use super::layout::{find_column, kernel_schema};
-use super::read::{is_from_delta_rs, is_in_unknown_zone};
+use super::features::unsupported_feature;
+use super::layout::kernel_schema;
 use crate::commit::{self, CommitOutcome, CommitRecord, Reply, SentCommit, TableHistory};
 use crate::{LakeLayout, WrittenStatistics};
 
 const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
-/// No time zone is further from UTC.
-const MAX_OFFSET_US: i64 = 18 * 3600 * 1_000_000;
 /// The settings that change what any commit must contain.
 const COMMIT_SETTINGS: [&str; 6] = [
     super::COLUMN_MAPPING_SETTING,
@@ -44,11 +40,13 @@ const COMMIT_SETTINGS: [&str; 6] = [
     "delta.enableIcebergCompatV2",
     "delta.enableIcebergCompatV3",
 ];
+/// Spark honors the older name too.
+const CHANGE_FEED_SETTINGS: [&str; 2] = ["delta.enableChangeDataFeed", "delta.enableChangeDataCapture"];
 /// The settings that forbid replacing partitions.
 const REMOVAL_SETTINGS: [&str; 2] = ["delta.appendOnly", "delta.enableChangeDataFeed"];
 
 /// The path of each data file, with its deletion vector and its modification time.
-type LiveFiles = BTreeMap<String, (DvInfo, i64)>;
+pub(super) type LiveFiles = BTreeMap<String, (DvInfo, i64)>;
 
 pub struct DataFile {
     /// The path relative to the table, as it is in the storage.
@@ -141,8 +139,13 @@ impl DeltaWriter {
         let Some(snapshot) = self.snapshot.as_ref().filter(|_| self.removes_files) else { return Ok(()) };
         let rehearse = || {
             let mut update = self.begin_update(snapshot, UpdateKind::WRITE, &CountingCommitter::dry_run())?;
-            for metadata in
-                snapshot.clone().scan_builder().build()?.scan_metadata(&*self.table.engine)?.take(1)
+            for metadata in snapshot
+                .clone()
+                .scan_builder()
+                .without_row_transforms()
+                .build()?
+                .scan_metadata(&*self.table.engine)?
+                .take(1)
             {
                 update.remove_files(metadata?.scan_files);
             }
@@ -158,11 +161,17 @@ impl DeltaWriter {
             self.table.check_settings(snapshot, &REMOVAL_SETTINGS)?;
         }
         let properties = snapshot.table_properties();
-        if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
+        let has_change_feed = snapshot.metadata_configuration().iter().any(|(key, value)| {
+            CHANGE_FEED_SETTINGS.iter().any(|it| it.eq_ignore_ascii_case(key))
+                && value.eq_ignore_ascii_case("true")
+        });
+        if let Some(feature) = unsupported_feature(snapshot) {
+            return Err(self.refuse(&format!("has the writer feature {feature}, which is not supported")));
+        } else if snapshot.table_configuration().column_mapping_mode() != ColumnMappingMode::None {
             return Err(self.refuse("uses column mapping, which Tidewater cannot write"));
         } else if self.removes_files && properties.append_only == Some(true) {
             return Err(self.refuse("is append-only, so none of its rows can be replaced or deleted"));
-        } else if self.removes_files && properties.enable_change_data_feed == Some(true) {
+        } else if self.removes_files && has_change_feed {
             return Err(self.refuse("has a change data feed, to which Tidewater can only append"));
         }
         let failure = |error| self.table.failure(error);
@@ -203,7 +212,12 @@ impl DeltaWriter {
         if latest.layout(&commit.layout.schema, &commit.layout.partition_by)? != *commit.layout {
             return Err(self.refuse("changed its columns or its partitioning while the job was running"));
         }
-        let added = NewFiles { layout: commit.layout, files: commit.files, statistics: commit.statistics };
+        let added = NewFiles {
+            layout: commit.layout,
+            files: commit.files,
+            statistics: commit.statistics,
+            local_times: Default::default(),
+        };
         let failure = |error| self.table.failure(error);
         let Some(snapshot) = &latest.snapshot else { return latest.send_creation(record, &added) };
         let committer = &CountingCommitter::default();
@@ -212,9 +226,10 @@ impl DeltaWriter {
         let mut update = self.begin_update(snapshot, kind, committer).map_err(failure)?;
         let if_partition_exists =
             commit.if_partition_exists.as_ref().filter(|_| snapshot.version() >= commit.older_versions);
+        let mut removed = LiveFiles::new();
         if self.removes_files || if_partition_exists.is_some() {
             self.check_local_times(snapshot, commit)?;
-            let removed =
+            removed =
                 self.files_in_partitions(snapshot, commit, |it| update.remove_files(it)).map_err(failure)?;
             if let (Some(failure), false) = (if_partition_exists, removed.is_empty()) {
                 return Err(failure.clone());
@@ -229,7 +244,28 @@ impl DeltaWriter {
                 return Err(changed.clone());
             }
         }
+        self.check_kept_paths(snapshot, &removed)?;
         latest.send(update, committer, record, &added)
+    }
+
+    /// Refuses a commit after which the table would still have a file that Spark's VACUUM deletes.
+    pub(super) fn check_kept_paths(
+        &self,
+        snapshot: &SnapshotRef,
+        removed: &LiveFiles,
+    ) -> Result<(), Failure> {
+        if snapshot.table_configuration().logical_partition_columns().is_empty() {
+            return Ok(());
+        }
+        let is_at_risk =
+            |file: &ScanFile| Ok(is_lost_by_vacuum(&file.path) && !removed.contains_key(&file.path));
+        let at_risk =
+            self.select_files(snapshot, is_at_risk, drop).map_err(|error| self.table.failure(error))?;
+        let Some(path) = at_risk.keys().next() else { return Ok(()) };
+        Err(self.refuse(&format!(
+            "has live files that Spark's VACUUM would delete, because of how release 0.2 escaped their paths, such as \
+             {path}. First rewrite it, here or in Spark: INSERT OVERWRITE t SELECT * FROM t"
+        )))
     }
 
     pub(super) fn send_creation(&self, record: CommitRecord, added: &NewFiles) -> Result<Reply, Failure> {
@@ -311,41 +347,6 @@ impl DeltaWriter {
         builder.build(&*self.table.engine, Box::new(committer.clone()))
     }
 
-    /// Outside UTC, refuses a commit that may or may not replace a partition, depending on the zone of its writer.
-    fn check_local_times(&self, snapshot: &SnapshotRef, commit: &DeltaCommit) -> Result<(), Failure> {
-        for (position, name) in commit.layout.partition_by.iter().enumerate() {
-            let data_type = find_column(&commit.layout.schema, name).map(|column| column.data_type());
-            if commit.is_in_utc || !matches!(data_type, Some(DataType::Timestamp(_, Some(_)))) {
-                continue;
-            }
-            let replaced = commit.files.iter().filter_map(|file| file.partition[position].as_deref());
-            let replaced = BTreeSet::from_iter(replaced.filter_map(microseconds));
-            let is_near = |time| replaced.range(time - MAX_OFFSET_US..=time + MAX_OFFSET_US).next().is_some();
-            let local_times = self.local_times(snapshot, name).map_err(|error| self.table.failure(error))?;
-            if let Some(time) = local_times.iter().find(|time| microseconds(time).is_some_and(is_near)) {
-                return Err(self.refuse(&format!(
-                    "has the partition {name}={time}, and the log does not say in which time zone that was written, \
-                     so it may or may not be one to replace. Run the statement in UTC, where partitions keep the date \
-                     and the hour that their writer saw, or rewrite the table with offsets"
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the values of a partition column of instants whose zone is not known.
-    fn local_times(&self, snapshot: &SnapshotRef, column: &str) -> KernelResult<BTreeSet<String>> {
-        let is_from_delta_rs = LazyCell::new(|| is_from_delta_rs(&self.table, snapshot));
-        let mut times = BTreeSet::new();
-        for metadata in snapshot.clone().scan_builder().build()?.scan_metadata(&*self.table.engine)? {
-            let files =
-                metadata?.visit_scan_files(Vec::new(), |files: &mut Vec<ScanFile>, file| files.push(file))?;
-            let values = files.into_iter().filter_map(|mut file| file.partition_values.remove(column));
-            times.extend(values.filter(|value| is_in_unknown_zone(value, || *is_from_delta_rs)));
-        }
-        Ok(times)
-    }
-
     /// Whether another table has taken the place of the one that was opened. A snapshot reads its log only when it is
     /// scanned, so the old one would then list the new table's files.
     fn is_replaced_by(&self, latest: &Self) -> bool {
@@ -416,11 +417,11 @@ impl DeltaWriter {
     pub(super) fn select_files(
         &self,
         snapshot: &SnapshotRef,
-        wanted: impl Fn(&ScanFile) -> KernelResult<bool>,
+        mut wanted: impl FnMut(&ScanFile) -> KernelResult<bool>,
         mut visit: impl FnMut(FilteredEngineData),
     ) -> KernelResult<LiveFiles> {
         let mut found = LiveFiles::new();
-        let scan = snapshot.clone().scan_builder().build()?;
+        let scan = snapshot.clone().scan_builder().without_row_transforms().build()?;
         for metadata in scan.scan_metadata(&*self.table.engine)? {
             let metadata = metadata?;
             let files =
@@ -445,14 +446,6 @@ impl DeltaWriter {
 
     pub(super) fn refuse(&self, why: &str) -> Failure {
         Failure::invalid(format!("the Delta table {} {why}", self.table.name))
-    }
-}
-
-/// Parses the partition value of an instant, as if a missing offset were zero.
-fn microseconds(value: &str) -> Option<i64> {
-    match PrimitiveType::Timestamp.parse_scalar(value) {
-        Ok(Scalar::Timestamp(microseconds)) => Some(microseconds),
-        _ => None,
     }
 }
 

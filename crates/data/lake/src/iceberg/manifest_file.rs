@@ -12,20 +12,24 @@ use apache_avro::{Codec, Reader, Schema, Writer, from_avro_datum, to_avro_datum}
 use iceberg::spec::{
     DataContentType, DataFileFormat, ManifestFile, ManifestStatus, PartitionSpec, PrimitiveLiteral, Transform,
 };
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const AVRO_MAGIC: &[u8] = b"Obj\x01";
 const AVRO_SCHEMA_KEY: &str = "avro.schema";
+/// The names and ids of the fields that version 2 has added to an entry.
+const SEQUENCE_NUMBER_FIELDS: [(&str, i32); 2] = [("sequence_number", 3), ("file_sequence_number", 4)];
+const CONTENT_FIELD_ID: i32 = 134;
+/// Version 1 requires this field of a file, and version 2 forbids it.
+const VERSION_1_FIELD: &str = "block_size_in_bytes";
 
 /// A value for each field of a partition spec, or `None` for NULL.
 pub(super) type Partition = Vec<Option<PrimitiveLiteral>>;
 
 /// An entry whose file is part of the snapshot.
 pub(super) struct LiveEntry {
-    /// `None` if it is inherited from the manifest list.
-    pub sequence_number: Option<i64>,
+    pub sequence_number: i64,
     pub file: ContentFile,
 }
 
@@ -112,8 +116,8 @@ pub(super) struct EntryCount {
     pub rows: u64,
 }
 
-/// Returns the manifest as the snapshot `id` leaves it, or `None` if that removes none of its files. It keeps its Avro
-/// schema, and so whatever its writer has recorded of a file.
+/// Returns the manifest as the snapshot `id` leaves it, or `None` if that removes none of its files. It is of version 2,
+/// and keeps whatever its writer has recorded of a file.
 pub(super) fn without_files(
     bytes: &[u8],
     spec: &PartitionSpec,
@@ -122,14 +126,19 @@ pub(super) fn without_files(
     is_removed: impl Fn(&str) -> bool,
 ) -> Result<Option<RewrittenManifest>> {
     let OpenManifest { mut header, entries, .. } = OpenManifest::new(bytes, spec)?;
-    let schema = entries.writer_schema().clone();
+    let Some(Value::Bytes(encoded)) = header.get_mut(AVRO_SCHEMA_KEY) else { unreachable!("it was opened") };
+    let is_upgraded = upgrade_schema(encoded)?;
+    let mut prepared = encoded.clone();
+    prepare_schema(&mut prepared, spec)?;
+    let schema = Schema::parse_reader(&mut &prepared[..])?;
     let [mut kept, mut removed] = [(); 2].map(|()| EntryCount::default());
     let mut live = Vec::new();
     for entry in entries {
         let mut entry = Record::new(entry?)?;
         let mut fields = Record(entry.0.clone());
-        if ManifestStatus::try_from(fields.required("status", int)?)? == ManifestStatus::Deleted {
-            continue;
+        let Some(inherited) = inherited_sequence_number(&mut fields, listed)? else { continue };
+        if is_upgraded {
+            upgrade_entry(&mut entry)?;
         }
         let mut file = fields.required("data_file", Record::new)?;
         let (count, status, snapshot) = match is_removed(&file.required("file_path", string)?) {
@@ -138,18 +147,26 @@ pub(super) fn without_files(
         };
         count.files += 1;
         count.rows += u64::try_from(file.required("record_count", long)?)?;
-        entry.set("status", Value::Int(status as i32));
+        entry.set("status", Value::Int(status as i32))?;
         // What the entry has inherited from the old manifest must now be written out.
-        entry.set("snapshot_id", Value::Long(snapshot.unwrap_or(listed.added_snapshot_id)));
-        for name in ["sequence_number", "file_sequence_number"] {
-            entry.set(name, Value::Long(fields.optional(name, long)?.unwrap_or(listed.sequence_number)));
+        entry.set("snapshot_id", Value::Long(snapshot.unwrap_or(listed.added_snapshot_id)))?;
+        for (name, _) in SEQUENCE_NUMBER_FIELDS {
+            entry.set(name, Value::Long(fields.optional(name, long)?.unwrap_or(inherited)))?;
         }
         live.push(Value::Record(entry.0));
     }
     if removed.files == 0 {
         return Ok(None);
     }
-    header.insert("avro.codec".into(), Value::Bytes("deflate".into()));
+    let spec_id = listed.partition_spec_id.to_string();
+    for (key, value) in [
+        ("avro.codec", "deflate"),
+        ("format-version", "2"),
+        ("content", "data"),
+        ("partition-spec-id", &spec_id),
+    ] {
+        header.insert(key.into(), Value::Bytes(value.into()));
+    }
     let marker: [u8; 16] = rand::random();
     let start = [&encode_header(header)?[..], &marker].concat();
     let mut writer = Writer::append_to_with_codec(&schema, start, Codec::Deflate(Default::default()), marker);
@@ -157,17 +174,65 @@ pub(super) fn without_files(
     Ok(Some(RewrittenManifest { bytes: writer.into_inner()?, kept, removed }))
 }
 
-pub(super) fn live_entries(bytes: &[u8], spec: &PartitionSpec) -> Result<Vec<LiveEntry>> {
+/// Gives an entry's schema the fields of version 2, and returns whether it lacked any.
+fn upgrade_schema(encoded: &mut Vec<u8>) -> Result<bool> {
+    let old: Json = serde_json::from_slice(encoded)?;
+    let mut schema = old.clone();
+    let add = |record: &mut Json, field: Json| -> Result<()> {
+        let fields = record.get_mut("fields").and_then(Json::as_array_mut).ok_or("a record is expected")?;
+        fields.retain(|it| it["name"] != VERSION_1_FIELD);
+        if fields.iter().all(|it| it["name"] != field["name"]) {
+            fields.push(field);
+        }
+        Ok(())
+    };
+    for (name, id) in SEQUENCE_NUMBER_FIELDS {
+        add(&mut schema, json!({"name": name, "type": ["null", "long"], "default": null, "field-id": id}))?;
+    }
+    let file = field_type(&mut schema, "data_file").ok_or("it lists no files")?;
+    add(file, json!({"name": "content", "type": "int", "field-id": CONTENT_FIELD_ID}))?;
+    *encoded = serde_json::to_vec(&schema)?;
+    Ok(schema != old)
+}
+
+/// Makes an entry fit the schema that [`upgrade_schema`] returns.
+fn upgrade_entry(entry: &mut Record) -> Result<()> {
+    for (name, _) in SEQUENCE_NUMBER_FIELDS {
+        entry.add_if_missing(name, Value::Union(0, Value::Null.into()));
+    }
+    let mut file = entry.required("data_file", Record::new)?;
+    file.0.retain(|(name, _)| name != VERSION_1_FIELD);
+    file.add_if_missing("content", Value::Int(DataContentType::Data as i32));
+    entry.set("data_file", Value::Record(file.0))
+}
+
+/// Returns the sequence number that an entry has if it states none, or `None` if its file has been deleted.
+fn inherited_sequence_number(entry: &mut Record, listed: &ManifestFile) -> Result<Option<i64>> {
+    Ok(match ManifestStatus::try_from(entry.required("status", int)?)? {
+        ManifestStatus::Added => Some(listed.sequence_number),
+        // This is zero in a table that was of version 1. Where release 0.3.0 has rewritten an imported manifest, it is the import's.
+        ManifestStatus::Existing => Some(listed.min_sequence_number),
+        ManifestStatus::Deleted => None,
+    })
+}
+
+fn field_type<'a>(record: &'a mut Json, name: &str) -> Option<&'a mut Json> {
+    let mut fields = record.get_mut("fields")?.as_array_mut()?.iter_mut();
+    fields.find(|field| field["name"] == name)?.get_mut("type")
+}
+
+pub(super) fn live_entries(
+    bytes: &[u8],
+    spec: &PartitionSpec,
+    listed: &ManifestFile,
+) -> Result<Vec<LiveEntry>> {
     let OpenManifest { positions, entries: all, .. } = OpenManifest::new(bytes, spec)?;
     let mut entries = Vec::new();
     for entry in all {
         let mut entry = Record::new(entry?)?;
-        if ManifestStatus::try_from(entry.required("status", int)?)? == ManifestStatus::Deleted {
-            continue;
-        }
-        let is_version_1 = !entry.0.iter().any(|(name, _)| name == "sequence_number");
+        let Some(inherited) = inherited_sequence_number(&mut entry, listed)? else { continue };
         entries.push(LiveEntry {
-            sequence_number: if is_version_1 { Some(0) } else { entry.optional("sequence_number", long)? },
+            sequence_number: entry.optional("sequence_number", long)?.unwrap_or(inherited),
             file: content_file(entry.required("data_file", Record::new)?, &positions)?,
         });
     }
@@ -178,10 +243,6 @@ pub(super) fn live_entries(bytes: &[u8], spec: &PartitionSpec) -> Result<Vec<Liv
 ///
 /// It also rewrites that record's schema for the Avro library, which refuses some names that other libraries write.
 fn prepare_schema(encoded: &mut Vec<u8>, spec: &PartitionSpec) -> Result<Vec<Option<usize>>> {
-    fn field_type<'a>(record: &'a mut Json, name: &str) -> Option<&'a mut Json> {
-        let mut fields = record.get_mut("fields")?.as_array_mut()?.iter_mut();
-        fields.find(|field| field["name"] == name)?.get_mut("type")
-    }
     let mut schema: Json = serde_json::from_slice(encoded)?;
     let partition = field_type(&mut schema, "data_file").and_then(|file| field_type(file, "partition"));
     let fields =
@@ -297,15 +358,23 @@ impl Record {
         self.optional(name, convert)?.ok_or_else(|| format!("{name} is missing").into())
     }
 
-    /// Does nothing if the record has no such field. An optional one is a union of NULL and one other type.
-    fn set(&mut self, name: &str, value: Value) {
-        let Some((_, field)) = self.0.iter_mut().find(|(it, _)| it == name) else { return };
+    fn add_if_missing(&mut self, name: &str, value: Value) {
+        if self.0.iter().all(|(it, _)| it != name) {
+            self.0.push((name.into(), value));
+        }
+    }
+
+    /// An optional field is a union of NULL and one other type.
+    fn set(&mut self, name: &str, value: Value) -> Result<()> {
+        let (_, field) =
+            self.0.iter_mut().find(|(it, _)| it == name).ok_or_else(|| format!("{name} is missing"))?;
         *field = match field {
             Value::Union(branch, old) => {
                 Value::Union(*branch ^ u32::from(**old == Value::Null), value.into())
             }
             _ => value,
         };
+        Ok(())
     }
 
     /// Reads a map whose keys are field ids, which Avro holds as an array of pairs.
@@ -344,8 +413,6 @@ fn array(value: Value) -> Result<Vec<Value>> {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-
     use super::*;
 
     #[test]

@@ -83,7 +83,7 @@ impl Manifests {
         }
         let spec = self.specs.get(&listed.partition_spec_id);
         let spec = spec.ok_or_else(|| unreadable(location, "the table does not have its partition spec"))?;
-        let entries = live_entries(&storage::read(&self.allowed, location, None)?, spec)
+        let entries = live_entries(&storage::read(&self.allowed, location, None)?, spec, listed)
             .map_err(|error| unreadable(location, error))?;
         // An Avro file that is cut after a block is still valid. Its listed length is stale if its paths were rewritten.
         let counts = [listed.added_files_count, listed.existing_files_count];
@@ -98,7 +98,7 @@ impl Manifests {
         let files = entries.into_iter().map(|entry| LiveFile {
             file: entry.file,
             spec,
-            sequence_number: entry.sequence_number.unwrap_or(listed.sequence_number),
+            sequence_number: entry.sequence_number,
         });
         files.filter_map(|file| map(file).transpose()).collect()
     }

@@ -146,8 +146,7 @@ impl<'a> NewSnapshot<'a> {
             manifest_path: self.manifest_location(number),
             manifest_length: new.bytes.len() as i64,
             added_snapshot_id: self.id,
-            // The entries of a manifest of format version 1 have no sequence numbers, and inherit its zero.
-            sequence_number: if listed.sequence_number == 0 { 0 } else { self.sequence_number },
+            sequence_number: self.sequence_number,
             added_files_count: Some(0),
             added_rows_count: Some(0),
             existing_files_count: Some(new.kept.files),
@@ -206,9 +205,13 @@ impl<'a> NewSnapshot<'a> {
             let Some(field) = field.filter(|_| mode.as_deref() != Some("none")) else { continue };
             let nulls = column.null_counts.as_primitive::<Int64Type>();
             null_counts.extend(nulls.is_valid(file).then(|| (field.id, nulls.value(file) as u64)));
-            if let Some(kind) =
-                field.field_type.as_primitive_type().filter(|_| mode.as_deref() != Some("counts"))
-            {
+            let has_bounds = |kind: &&PrimitiveType| match mode.as_deref() {
+                Some("counts") => false,
+                // Readers then take bounds for values, and a footer cuts a long string short.
+                Some("full") => **kind != PrimitiveType::String,
+                _ => true,
+            };
+            if let Some(kind) = field.field_type.as_primitive_type().filter(has_bounds) {
                 minima.extend(bound(&column.minima, file, kind).map(|value| (field.id, value)));
                 maxima.extend(bound(&column.maxima, file, kind).map(|value| (field.id, value)));
             }

@@ -21,7 +21,7 @@ use super::manifest_file::ContentFile;
 use super::manifests::parquet_file;
 
 /// The table property that says which columns a file without field ids has.
-const NAME_MAPPING: &str = "schema.name-mapping.default";
+pub(super) const NAME_MAPPING: &str = "schema.name-mapping.default";
 
 /// A top-level column, or a field of a struct.
 #[derive(Debug)]

@@ -12,6 +12,7 @@ use tidewater_types::{Failure, TableOperation};
 
 use super::new_snapshot::NewSnapshot;
 use super::rest::{CommitReply, RestTable};
+use super::schema::NAME_MAPPING;
 use super::written_schema;
 use crate::change::SwapTarget;
 use crate::commit::{CommitRecord, Position, Reply, SentCommit, TableHistory};
@@ -122,7 +123,9 @@ impl SwapTarget for IcebergWriter {
             self.allowed.check(storage::normalize(&location)?)?;
         }
         if intent.operation == TableOperation::AddColumns {
-            written_schema::with_columns(table, &intent.columns).map_err(|why| self.refuse(&why))?;
+            written_schema::with_columns(table, &intent.columns)
+                .and_then(|schema| written_schema::extended_name_mapping(table, &schema))
+                .map_err(|why| self.refuse(&why))?;
         }
         written_schema::layout(table, intent).map_err(|why| self.refuse(&why))
     }
@@ -161,6 +164,11 @@ impl SwapTarget for IcebergWriter {
             let schema =
                 written_schema::with_columns(table, &swap.intent.columns).map_err(|why| self.refuse(&why))?;
             snapshot["schema-id"] = schema["schema-id"].clone();
+            if let Some(mapping) =
+                written_schema::extended_name_mapping(table, &schema).map_err(|why| self.refuse(&why))?
+            {
+                updates.push(json!({"action": "set-properties", "updates": {NAME_MAPPING: mapping}}));
+            }
             updates.extend([
                 json!({"action": "add-schema", "schema": schema}),
                 json!({"action": "set-current-schema", "schema-id": LAST_ADDED}),

@@ -9,7 +9,7 @@ use tidewater_datasource::StoredAs;
 use tidewater_export::computed_column;
 use tidewater_types::TableOperation;
 
-use super::schema::arrow_field;
+use super::schema::{NAME_MAPPING, arrow_field};
 use crate::delta::delta_type;
 use crate::{ChangeIntent, LakeLayout};
 
@@ -23,6 +23,14 @@ pub(super) fn layout(table: &TableMetadata, intent: &ChangeIntent) -> Result<Lak
         fields.iter().map(Field::name).eq(intent.columns.fields().iter().map(|it| it.name()));
     if intent.operation != TableOperation::AddColumns && !has_same_names {
         return Err("has just been given other columns: run the statement again".into());
+    }
+    if intent.needs_defaults
+        && let Some(column) = columns.iter().find(|column| column.write_default.is_some())
+    {
+        let name = &column.name;
+        return Err(format!(
+            "has a default for \"{name}\", which is not supported: give every column a value"
+        ));
     }
     let mut partition_by = Vec::new();
     for partition in
@@ -98,6 +106,39 @@ pub(super) fn with_columns(table: &TableMetadata, added: &Schema) -> Result<Valu
     fields.extend(iceberg_fields(added.fields(), &mut table.last_column_id())?);
     schema["schema-id"] = table.schemas_iter().map(|it| it.schema_id() + 1).max().into();
     Ok(schema)
+}
+
+/// If the table has a name mapping, returns it with the columns that only `schema` has.
+pub(super) fn extended_name_mapping(table: &TableMetadata, schema: &Value) -> Result<Option<String>, String> {
+    let Some(mapping) = table.properties().get(NAME_MAPPING) else { return Ok(None) };
+    let mut mapping: Vec<Value> =
+        serde_json::from_str(mapping).map_err(|error| format!("has an invalid {NAME_MAPPING}: {error}"))?;
+    let columns = schema["fields"].as_array().expect("a schema has fields");
+    for column in &columns[table.current_schema().as_struct().fields().len()..] {
+        let name = &column["name"];
+        if mapping.iter().filter_map(|entry| entry["names"].as_array()).any(|names| names.contains(name)) {
+            return Err(format!(
+                "had another column named {name}, which its imported files may still have. Choose another name, or take \
+                 this one out of {NAME_MAPPING}"
+            ));
+        }
+        mapping.push(mapped_field(name, &column["id"], &column["type"]));
+    }
+    Ok(Some(json!(mapping).to_string()))
+}
+
+fn mapped_field(name: &Value, id: &Value, field_type: &Value) -> Value {
+    let part = |name: &str| mapped_field(&name.into(), &field_type[format!("{name}-id")], &field_type[name]);
+    let fields = match field_type["type"].as_str() {
+        Some("list") => vec![part("element")],
+        Some("map") => vec![part("key"), part("value")],
+        Some(_) => {
+            let fields = field_type["fields"].as_array().into_iter().flatten();
+            fields.map(|field| mapped_field(&field["name"], &field["id"], &field["type"])).collect()
+        }
+        None => return json!({"field-id": id, "names": [name]}),
+    };
+    json!({"field-id": id, "names": [name], "fields": fields})
 }
 
 fn has_name(field: &Value, name: &str) -> bool {

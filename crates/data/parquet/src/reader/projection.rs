@@ -295,10 +295,13 @@ fn find_file_column<'a>(
     let has_ids = columns.iter().any(|it| it.field_id.is_some());
     match (mapping.field_id, &mapping.physical_names) {
         (Some(id), _) if has_ids => Ok(columns.iter().find(|column| column.field_id == Some(id))),
-        (_, Some(physical_names)) => physical_names
-            .iter()
-            .find_map(|name| find_by_name(columns, name, options).transpose())
-            .transpose(),
+        (_, Some(physical_names)) => {
+            let found =
+                physical_names.iter().filter_map(|name| find_by_name(columns, name, options).transpose());
+            // Of several columns with names of one field, Iceberg's own readers take the file's last.
+            let position = |column: &&FileColumn| columns.element_offset(column);
+            Ok(found.collect::<Result<Vec<_>>>()?.into_iter().max_by_key(position))
+        }
         (_, None) => Err(ScanError::InvalidData(
             "the file has no field ids, and its table has no name mapping to find the column by".into(),
         )),
