@@ -29,3 +29,9 @@ which names are checked, and each is opened through its own path. A commit betwe
 the target is opened.
 
 The writer is in the client and the reader in the planner process, so a table is still loaded twice. The commit compares their UUIDs.
+
+## Row counts
+
+Before a DELETE, UPDATE, MERGE or OPTIMIZE commits, its written rows must equal the live rows of the removed files, less those deleted, plus those
+inserted. The footers give those rows, at one read for each removed file. A MERGE tallies updates and deletions together, so it gets only a range.
+Files with equality deletes cannot be counted so. A cluster table is not checked, since its commit is the end of its job, whose plan would need the count.

@@ -44,6 +44,41 @@ def a_redirected_commit_is_not_taken_for_a_success(folder):
 
 
 @case
+def an_iceberg_merge_is_serializable_by_default(folder):
+    """A MERGE beside an append adds no key twice, unless its Iceberg table asks for snapshot isolation.
+
+    Bug: 882
+    """
+    merge = "MERGE INTO t USING (SELECT 2 AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *"
+    with database(folder) as db, Catalog(folder) as catalog:
+        def rows_with(name, properties):
+            own = db.having(t=catalog.table(name))
+            own.run("CREATE TABLE t AS SELECT 1 AS id")
+            catalog.post(f"namespaces/db/tables/{name}", requirements=[], updates=[{"action": "set-properties", "updates": properties}])
+            catalog.meanwhile = lambda: own.run("INSERT INTO t VALUES (2)")
+            own.run(merge)
+            return own.rows("SELECT * FROM t")
+
+        assert rows_with("a", {"write.merge.isolation-level": "snapshot"}) == ["1", "2", "2"]
+        found = rows_with("b", {"comment": "none"})
+        expect(found == ["1", "2"], f"expected the keys 1 and 2, got {found}")
+
+
+@case
+def an_export_notices_a_delete_of_the_rows_that_it_copies(folder):
+    """An `--output` that appends to the Delta table that it reads does not bring back rows that were deleted meanwhile.
+
+    Bug: 704
+    """
+    with database(folder) as db:
+        db = db.having(t="t#format=delta")
+        db.run("CREATE TABLE t AS SELECT 1 AS day, 7 AS customer")
+        done = beside(db, f"SELECT day + 1 AS day, customer FROM t WHERE {SLOW} > 0", lambda: db.run("DELETE FROM t WHERE customer = 7"), "--output", "t")
+        left = db.rows("SELECT * FROM t")
+        expect(left == [], f"after {said(done)}, expected no row of customer 7, got {left}")
+
+
+@case
 def a_commit_names_its_files_where_they_were_written(folder):
     """An UPDATE leaves its Iceberg table readable, although `write.data.path` is set while it runs.
 
@@ -252,17 +287,11 @@ def two_loads_of_the_missing_partitions_add_them_once(folder):
         expect(*expect_serial(catalog, db.having(t=catalog.table("b")), fill, load.format("partitions(t)"), serial))
 
 
-@open_bug
+@case
 def a_delete_notices_an_export_that_copied_its_rows(folder):
     """A DELETE, and an `--output` that appends rows computed from the same Delta table, end as if one ran after the other.
 
     Bug: 704
-    Class: WRONG
-    Promise: 2.11
-    Takes: plain use, by two clients at once. In either order the customer is gone, and here a copy of the row stays.
-    Cause: confirmed. `try_commit` (crates/data/lake/src/delta/write.rs) logs every appending export as `isBlindAppend`, even one that
-        read the table. So a change commits over it. The same query as an INSERT makes the DELETE restart.
-    Fix: commit an export as a `FileSwap`, with `reads_table`.
     """
     copy = "SELECT day + 1 AS day, customer FROM t"
     with database(folder) as db:

@@ -53,6 +53,15 @@ impl RowDeletes {
         }
         format::encode_oldest(&deletes).into_boxed_slice().into()
     }
+
+    /// Returns how many of a file's rows are deleted, unless only reading the file would tell.
+    pub fn count(file: &InputFile) -> Option<u64> {
+        if file.deletes.is_empty() {
+            return Some(0);
+        }
+        let deletes = format::decode::<Self>(&file.deletes).ok().filter(|it| it.equality.is_empty())?;
+        Some(RoaringTreemap::deserialize_from(&deletes.positions[..]).ok()?.len())
+    }
 }
 
 /// What is deleted from one file, ready to be applied.

@@ -9,6 +9,7 @@ mod change;
 mod commit;
 pub mod delta;
 mod iceberg;
+mod row_balance;
 mod storage;
 mod written_statistics;
 
@@ -19,6 +20,7 @@ use tidewater_types::Failure;
 
 pub use self::change::{ChangeIntent, FileSwap, LakeLayout, LakeWriter};
 pub use self::commit::{CommitOutcome, Rejection};
+pub use self::row_balance::RowBalance;
 pub use self::written_statistics::WrittenStatistics;
 
 /// Opens a table of any kind by its path and options. Whatever is not a lake table is left to [`open_files`].

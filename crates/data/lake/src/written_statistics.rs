@@ -66,7 +66,7 @@ impl WrittenStatistics {
     }
 }
 
-fn read_footer(path: &str, size: u64) -> Result<ParquetMetaData, Box<dyn Error>> {
+pub(crate) fn read_footer(path: &str, size: u64) -> Result<ParquetMetaData, Box<dyn Error>> {
     let tail = |bytes: u64| {
         storage::read(&AllowedPaths::unrestricted(), path, Some(size.saturating_sub(bytes)..size))
     };

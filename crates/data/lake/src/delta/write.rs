@@ -20,14 +20,15 @@ use delta_kernel::transaction::{CommitResult, Transaction, UpdateTableOperation}
 use delta_kernel::{KernelError, KernelResult};
 use tidewater_datasource::AllowedPaths;
 use tidewater_datasource::{DECLARED_TYPE, StringLength};
-use tidewater_types::Failure;
+use tidewater_types::{Failure, TableOperation};
 
 use super::add_actions::{NewFiles, is_lost_by_vacuum};
 use super::committer::CountingCommitter;
 use super::engine::DeltaEngine;
 use super::features::unsupported_feature;
 use super::layout::kernel_schema;
-use crate::commit::{self, CommitOutcome, CommitRecord, Reply, SentCommit, TableHistory};
+use crate::change::SwapTarget;
+use crate::commit::{self, CommitOutcome, CommitRecord, Rejection, Reply, SentCommit, TableHistory};
 use crate::{LakeLayout, WrittenStatistics};
 
 const ENGINE_INFO: &str = concat!("Tidewater/", env!("CARGO_PKG_VERSION"));
@@ -77,6 +78,8 @@ pub struct DeltaCommit<'a> {
     /// If the rows were computed from the table, this is how the commit fails if a partition that it replaces has
     /// changed since the table was opened.
     pub if_partition_changed: Option<Failure>,
+    /// Whether it appends rows that were computed from the table, since that was opened.
+    pub appends_to_input: bool,
 }
 
 /// A table that may not exist yet, with the snapshot that it had when it was opened.
@@ -196,7 +199,17 @@ impl DeltaWriter {
     /// Commits on the table's latest version, and creates the table if it has none.
     pub fn commit(&self, commit: &DeltaCommit) -> CommitOutcome {
         let record = CommitRecord { id: commit.transaction_id, digest: commit.transaction_version };
-        commit::commit(self, record, |latest| Ok(self.send_export(&latest, commit, record)?))
+        commit::commit(self, record, |latest| {
+            let read =
+                self.snapshot.as_ref().filter(|_| commit.appends_to_input).map(|it| it.version() as i64);
+            if read.is_some()
+                && (self.is_replaced_by(&latest)
+                    || !latest.has_only_appends_since(read, TableOperation::Insert))
+            {
+                return Err(Rejection::Overtaken);
+            }
+            Ok(self.send_export(&latest, commit, record)?)
+        })
     }
 
     fn send_export(
@@ -221,7 +234,7 @@ impl DeltaWriter {
         let failure = |error| self.table.failure(error);
         let Some(snapshot) = &latest.snapshot else { return latest.send_creation(record, &added) };
         let committer = &CountingCommitter::default();
-        let is_blind_append = !self.removes_files && !commit.files.is_empty();
+        let is_blind_append = !self.removes_files && !commit.appends_to_input && !commit.files.is_empty();
         let kind = UpdateKind { is_blind_append, columns: Some(&commit.layout.schema), ..UpdateKind::WRITE };
         let mut update = self.begin_update(snapshot, kind, committer).map_err(failure)?;
         let if_partition_exists =

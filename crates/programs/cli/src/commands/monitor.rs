@@ -198,15 +198,18 @@ impl JobMonitor {
         self.output.as_ref().is_some_and(OutputLocation::is_partly_written)
     }
 
-    /// If the query replaces partitions of an output that its script reads, keeps it from erasing what others write meanwhile.
+    /// If the query writes to an output that its script reads, keeps it from undoing what others write meanwhile.
     pub async fn protect_own_input(&mut self, query: &CheckedQuery, options: &JobOptions) -> Result<()> {
         self.has_listed_input = true;
         if let (Some(output), Some(given)) = (&mut self.output, self.delivery.output_options())
-            && given.replace_partitions
+            && (given.replace_partitions || output.is_delta())
             && (query.fingerprint_without(&given.path, options).await?.is_some()
                 || query.follows_reader_of(&given.path).await?)
         {
-            output.expect_unchanged_partitions()?;
+            match given.replace_partitions {
+                true => output.expect_unchanged_partitions()?,
+                false => output.expect_only_appends(),
+            }
         }
         Ok(())
     }

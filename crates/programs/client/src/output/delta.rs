@@ -45,6 +45,8 @@ pub(super) struct DeltaTable {
     committed_version: Option<i64>,
     /// Whether the result is computed from the table, and replaces partitions of it.
     pub replaces_own_input: bool,
+    /// Whether the result is computed from the table, and is appended to it.
+    pub appends_to_input: bool,
 }
 
 /// Lists the names in a local folder or in S3, or at least the first of them. A missing folder has none.
@@ -144,6 +146,7 @@ impl DeltaTable {
             owner,
             committed_version,
             replaces_own_input: false,
+            appends_to_input: false,
         })
     }
 
@@ -239,6 +242,7 @@ impl DeltaTable {
             if_table_exists: late_retry_failure(&self.path, &self.owner),
             if_partition_exists: rerun_failure(&self.path, &self.owner, &receipts),
             older_versions: older_versions(&self.path, &self.owner, &receipts),
+            appends_to_input: self.appends_to_input,
             if_partition_changed: self.replaces_own_input.then(|| super::changed_meanwhile(&self.path)),
         });
         if matches!(outcome, CommitOutcome::NotApplied(_)) {
@@ -249,7 +253,11 @@ impl DeltaTable {
             CommitOutcome::NotApplied(Rejection::Recorded(version)) => self.check_request(version)?,
             CommitOutcome::NotApplied(Rejection::Failed(failure)) => return Err(failure.into()),
             CommitOutcome::NotApplied(Rejection::Overtaken | Rejection::Redefined) => {
-                return Err(super::changed_meanwhile(&self.path).into());
+                return Err(Failure::invalid(format!(
+                    "the query reads {}, and another writer has changed its rows, so nothing was written. Run the \
+                     statement again, with a new request id if it has one, or use INSERT, which starts again by itself",
+                    self.path.display()
+                )).into());
             }
             CommitOutcome::Unknown(failure) => {
                 return Err(Error::CommitUnknown(format!("{failure}. {}", self.how_to_repeat())));
@@ -270,7 +278,11 @@ impl DeltaTable {
              table's log has the transaction \"{}\"{}",
             self.transaction_id,
             // That command would not notice what others have written since the query read the table.
-            if self.replaces_own_input { "" } else { ", which `job wait --output` checks" }
+            if self.replaces_own_input || self.appends_to_input {
+                ""
+            } else {
+                ", which `job wait --output` checks"
+            }
         )
     }
 }

@@ -119,6 +119,11 @@ impl LakeTarget {
             if added.is_empty() {
                 remove_folder(&folder);
             }
+            if let Some(balance) = &effect.balance {
+                balance
+                    .check(added.iter().map(|file| file.rows).sum())
+                    .inspect_err(|_| remove_folder(&folder))?;
+            }
             let statistics =
                 WrittenStatistics::read(&root, &added, &layout).inspect_err(|_| remove_folder(&folder))?;
             let ChangeEffect { removed_files: removed, read, .. } = effect;

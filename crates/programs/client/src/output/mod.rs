@@ -175,6 +175,14 @@ impl OutputLocation {
         Ok(())
     }
 
+    /// Call this if the result is appended to this output, and the query has read it since it was checked. A Delta commit then
+    /// passes only blind appends, and is not one itself.
+    pub fn expect_only_appends(&mut self) {
+        if let Storage::Delta(table) = &mut self.storage {
+            table.appends_to_input = true;
+        }
+    }
+
     /// Counts changes from the moment of an earlier check of the same place, `path`.
     pub fn backdate_to(&mut self, earlier: Self, path: &Path) -> Result<()> {
         match (&mut self.storage, earlier.storage) {
@@ -199,6 +207,10 @@ impl OutputLocation {
         });
         *self = protecting.await?;
         Ok(())
+    }
+
+    pub fn is_delta(&self) -> bool {
+        matches!(self.storage, Storage::Delta(_))
     }
 
     /// Returns whether the owner has already written all of the output.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_datasource::LakeVersion;
 use tidewater_expr::TableRead;
 use tidewater_expr::relation::Relation;
+use tidewater_lake::RowBalance;
 use tidewater_sql::change::{
     AFFECTED_FILES, ALL_FILES, ChangeStep, FILE_COLUMN, MATCHED_FILES, STORED_SOURCE, Tally,
 };
@@ -37,6 +38,8 @@ pub struct ChangeEffect {
     pub rows: Option<u64>,
     /// The version of a lake table on whose rows that depends.
     pub read: Option<LakeVersion>,
+    /// What the rows that it writes to a lake table must add up to, if that is known.
+    pub balance: Option<RowBalance>,
 }
 
 pub(super) struct PendingChange {
@@ -317,7 +320,21 @@ impl PendingChange {
                 _ => Some(changed.iter().sum()),
             },
             read: if reads_lake_table { tables[self.target].table.lake.clone() } else { None },
+            balance: self.lake.as_ref().and_then(|_| self.balance(&tables[self.target].table.files)),
         }
+    }
+
+    fn balance(&self, files: &[InputFile]) -> Option<RowBalance> {
+        let [matched, unmatched] = [Tally::MatchedRows, Tally::UnmatchedRows].map(|it| self.total(it));
+        let deleted = match self.operation {
+            TableOperation::Update | TableOperation::Optimize => 0..=0,
+            TableOperation::Delete => unmatched..=unmatched,
+            TableOperation::Merge if self.updates_matches => 0..=matched + unmatched,
+            TableOperation::Merge => matched..=matched + unmatched,
+            _ => return None,
+        };
+        let removed_files = self.affected.iter().map(|&at| files[at as usize].clone()).collect();
+        Some(RowBalance { removed_files, deleted, inserted: self.total(Tally::InsertedRows) })
     }
 }
 
