@@ -163,6 +163,13 @@ def interrupted_commits():
     threading.Thread(target=server.serve_forever, daemon=True).start()
     table = Table("iceberg", "t", f"http://127.0.0.1:{server.server_port}")
     direct.run("CREATE TABLE t PARTITIONED BY (day) AS SELECT * FROM (VALUES (1, 0), (2, 0)) v(day, n)")
+
+    def update_properties(update):
+        connection = http.client.HTTPConnection(catalog.removeprefix("http://"))
+        connection.request("POST", "/v1/namespaces/db/tables/t", json.dumps({"requirements": [], "updates": [update]}), {"Content-Type": "application/json"})
+        assert connection.getresponse().status == 200
+
+    update_properties({"action": "set-properties", "updates": {"write.update.isolation-level": "snapshot"}})
     for faults, code, jobs, rows in [
         ([(None, True, 500)], 0, 2, [(1, 1), (2, 0)]),
         ([(None, True, 409)], 0, 2, [(1, 2), (2, 0)]),
@@ -178,6 +185,13 @@ def interrupted_commits():
         earlier = len(harness.ask("job", "list"))
         table.run("UPDATE t SET n = n + 1 WHERE day = 1", code=code)
         assert (plans, len(harness.ask("job", "list")) - earlier, rows_of(read_back(table, catalog)[0])) == ([], jobs, rows), faults
+    # By default an UPDATE is serializable, so it runs again after an append, unless it prunes the new file.
+    update_properties({"action": "remove-properties", "removals": ["write.update.isolation-level"]})
+    for day, jobs, rows in [(2, 2 + 1, [(1, -3), (1, -49), (2, 7), (2, 8)]), (1, 4 + 1, [(1, -2), (1, -48), (1, 9), (2, 7), (2, 8)])]:
+        plans.append((f"INSERT INTO t VALUES ({day}, 8)", True, None))
+        earlier = len(harness.ask("job", "list"))
+        table.run("UPDATE t SET n = n + 1 WHERE day = 1")
+        assert (len(harness.ask("job", "list")) - earlier, sorted(table.rows())) == (jobs, sorted(rows)), day
     upsert = "MERGE INTO t USING (VALUES (3, 1)) s(day, n) ON t.day = s.day WHEN MATCHED THEN UPDATE SET n = t.n + 1 WHEN NOT MATCHED THEN INSERT *"
     plans.append((upsert, True, None))
     table.run(upsert)
