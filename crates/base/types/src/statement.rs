@@ -4,7 +4,7 @@
 //! also reached its destination, which is often the client's work. So the cluster records each [`Statement`] beside its
 //! jobs. Retries depend only on the job's outcome, which never changes. Whatever is displayed uses the statement's.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{Failure, FailureKind, JobId, JobMetadata, JobReport, JobState, Priority};
 
@@ -45,6 +45,60 @@ pub enum StatementState {
     Failed(Failure),
     /// The result may or may not have been delivered. The text says why nobody knows.
     Unknown(String),
+}
+
+/// How a statement has ended. Its exit code, its record in the cluster and its report all derive from this.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StatementOutcome {
+    /// Its result has reached its destination.
+    Applied,
+    /// Its result has not, and will not without a further attempt.
+    NotApplied(Failure),
+    /// The text says why nobody knows.
+    Unknown(String),
+}
+
+impl From<StatementOutcome> for StatementState {
+    fn from(outcome: StatementOutcome) -> Self {
+        match outcome {
+            StatementOutcome::Applied => Self::Succeeded,
+            StatementOutcome::NotApplied(failure) => Self::Failed(failure),
+            StatementOutcome::Unknown(cause) => Self::Unknown(cause),
+        }
+    }
+}
+
+/// The `state` of reports and lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DisplayedState {
+    Queued,
+    Running,
+    Succeeded,
+    Failed,
+    Unknown,
+}
+
+impl DisplayedState {
+    pub fn of(job: JobState, statement: Option<&Statement>) -> Self {
+        match (job, statement.map_or(Some(StatementOutcome::Applied), Statement::outcome)) {
+            (JobState::Queued, _) => Self::Queued,
+            (JobState::Running, _) | (JobState::Succeeded, None) => Self::Running,
+            (_, Some(StatementOutcome::Unknown(_))) => Self::Unknown,
+            (JobState::Failed, _) | (_, Some(StatementOutcome::NotApplied(_))) => Self::Failed,
+            (JobState::Succeeded, Some(StatementOutcome::Applied)) => Self::Succeeded,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Queued => "queued",
+            Self::Running => "running",
+            Self::Succeeded => "succeeded",
+            Self::Failed => "failed",
+            Self::Unknown => "unknown",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +164,16 @@ impl Statement {
         !matches!(self.state, StatementState::InJob | StatementState::InClient)
     }
 
+    /// Returns `None` until it has ended.
+    pub fn outcome(&self) -> Option<StatementOutcome> {
+        match &self.state {
+            StatementState::InJob | StatementState::InClient => None,
+            StatementState::Succeeded => Some(StatementOutcome::Applied),
+            StatementState::Failed(failure) => Some(StatementOutcome::NotApplied(failure.clone())),
+            StatementState::Unknown(cause) => Some(StatementOutcome::Unknown(cause.clone())),
+        }
+    }
+
     pub fn error(&self) -> Option<Failure> {
         match &self.state {
             StatementState::Failed(failure) => Some(failure.clone()),
@@ -141,13 +205,24 @@ impl Statement {
 }
 
 /// A job's report with the state and the error of its statement. This is the JSON of `job show` and `--report`.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct StatementReport {
-    #[serde(flatten)]
     pub report: JobReport,
+    /// In the JSON, this takes the place of the report's state, which cannot say that an outcome is unknown.
+    pub state: DisplayedState,
     /// The state of the workers' part alone. It is `None` if no job was accepted, so the request id is still unused.
     pub job_state: Option<JobState>,
     pub late_by_s: Option<f64>,
+}
+
+impl Serialize for StatementReport {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut json = serde_json::to_value(&self.report).map_err(serde::ser::Error::custom)?;
+        json["state"] = self.state.name().into();
+        json["job_state"] = serde_json::json!(self.job_state);
+        json["late_by_s"] = self.late_by_s.into();
+        json.serialize(serializer)
+    }
 }
 
 impl StatementReport {
@@ -157,7 +232,12 @@ impl StatementReport {
             (report.state, report.progress) = statement.displayed(job_state, report.progress);
             report.error = statement.error();
         }
-        Self { report, job_state: Some(job_state), late_by_s: statement.and_then(Statement::late_by_s) }
+        Self {
+            report,
+            state: DisplayedState::of(job_state, statement),
+            job_state: Some(job_state),
+            late_by_s: statement.and_then(Statement::late_by_s),
+        }
     }
 
     /// The report of a statement that has run no job.

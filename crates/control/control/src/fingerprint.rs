@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::format::OptionalSince;
-use tidewater_types::{Failure, JobId};
+use tidewater_types::{Failure, JobId, StatementOutcome};
 
 use crate::catalog::Outcome;
 use crate::version::CatalogVersion;
@@ -63,13 +63,15 @@ pub enum InputFingerprint {
 
 impl RequestFingerprint {
     /// Refuses `retry` unless it asks for the same as this request, which became `job`. `result` is the
-    /// version of the table that the job published, if that still exists. `outcome` is `None` while the job is open.
+    /// version of the table that the job published, if that still exists. `outcome` is `None` while the job is open,
+    /// and `delivery` while its statement is.
     pub(crate) fn check_retry(
         &self,
         retry: &Self,
         job: JobId,
         result: Option<CatalogVersion>,
         outcome: Option<Outcome>,
+        delivery: Option<StatementOutcome>,
     ) -> Result<(), Failure> {
         let difference = if self.sql != retry.sql {
             "had different SQL"
@@ -85,6 +87,12 @@ impl RequestFingerprint {
             return Ok(());
         };
         let advice = match outcome {
+            Some(Ok(())) if matches!(delivery, Some(StatementOutcome::NotApplied(_))) => {
+                "That job's result was not delivered. Use a new request id to run this request in its place"
+            }
+            Some(Ok(())) if delivery != Some(StatementOutcome::Applied) => {
+                "That job's result may or may not have been delivered. Look at its output before you use a new request id"
+            }
             Some(Ok(())) => {
                 "That job has succeeded, and whatever it saves has been published. Use a new request id only if this \
                  request should run in addition to it"

@@ -28,6 +28,9 @@ pub const WATCH_TIMEOUT: Duration = Duration::from_millis(200);
 /// After this long, the leader tells the client to try again, although the request's log entry may still commit.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How many outcomes of jobs without a request id, uploads and changes of names the cluster remembers. Each takes a log entry.
+pub const MAX_OTHER_OUTCOMES: usize = 4096;
+
 /// No request or reply is larger than this when encoded.
 pub const MAX_MESSAGE_BYTES: usize = WorkerBudget::CLIENT_FRAMES.0 as usize;
 
@@ -97,7 +100,6 @@ pub enum ClientRequest {
     Finalize(FormatVersion),
     /// Returns [`ClientReply::Fingerprint`] with the fingerprint of the request that became this job. It returns
     /// [`ClientReply::NotFound`] if the job is not known, or has no request id.
-    #[serde(serialize_with = "Since::<11>::variant")]
     Fingerprint(JobId),
     /// Records how far a statement has got, and renews its client's lease on it. Returns [`ClientReply::Done`].
     RecordStatement(Box<Statement>),
@@ -155,7 +157,6 @@ pub enum ClientReply {
     },
     Copysets(Vec<Vec<WorkerId>>),
     SaveConfirmed(Option<QuorumRisk>),
-    #[serde(serialize_with = "Since::<11>::variant")]
     Fingerprint(RequestFingerprint),
     Statement(Option<Box<Statement>>),
     Overview(Overview),

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use tidewater_client::{PublicationRecord, PublicationState};
-use tidewater_types::{Failure, FailureKind};
+use tidewater_types::{Failure, FailureKind, StatementOutcome};
 
 use crate::terminal::events::{self, Event};
 
@@ -54,21 +54,33 @@ impl Error {
         }
     }
 
+    /// The outcome of a statement that ends with this error. Nothing can be published after this call.
+    pub fn outcome(&self) -> StatementOutcome {
+        match (self, PUBLICATION.close()) {
+            (Self::NotExported(failure), _) | (Self::Failed(failure), PublicationState::NothingSent) => {
+                StatementOutcome::NotApplied(failure.clone())
+            }
+            (Self::Io(error), PublicationState::NothingSent) => {
+                StatementOutcome::NotApplied(Failure::new(FailureKind::Faults, error.to_string()))
+            }
+            _ => StatementOutcome::Unknown(self.to_string()),
+        }
+    }
+
     /// Prints the error, and returns the exit code.
     pub fn report(&self) -> ExitCode {
-        let code = match self {
-            Self::Failed(Failure { kind: FailureKind::Invalid, .. }) => 2,
-            Self::Failed(Failure { kind: FailureKind::Refused, .. }) => 3,
-            Self::Unknown(_) => 4,
-            Self::Statement { code } => *code,
-            Self::Failed(_) | Self::NotExported(_) | Self::Io(_) => 1,
+        let kind = match self.outcome() {
+            StatementOutcome::NotApplied(failure) => Some(failure.kind),
+            StatementOutcome::Applied | StatementOutcome::Unknown(_) => None,
+        };
+        let code = match kind {
+            _ if let Self::Statement { code } = self => *code,
+            Some(FailureKind::Invalid) => 2,
+            Some(FailureKind::Refused) => 3,
+            Some(_) => 1,
+            None => 4,
         };
         if events::is_enabled() {
-            let kind = match self {
-                Self::Failed(failure) | Self::NotExported(failure) => Some(failure.kind),
-                Self::Io(_) => Some(FailureKind::Faults),
-                Self::Unknown(_) | Self::Statement { .. } => None,
-            };
             Event::Error { kind, message: &self.to_string(), saved: matches!(self, Self::NotExported(_)) }
                 .emit();
             return ExitCode::from(code);

@@ -9,13 +9,17 @@ use tidewater_control::protocol::{
 use tidewater_rpc::Credentials;
 use tidewater_storage::ReplicaClient;
 use tidewater_types::format::FormatVersion;
-use tidewater_types::{ClusterId, JobId, JobReport, QuorumRisk, Statement, StatementReport, WorkerId};
+use tidewater_types::{
+    ClusterId, JobId, JobReport, QuorumRisk, Statement, StatementOutcome, StatementReport, WorkerId,
+};
 use tokio::runtime::Handle;
 
 use crate::error::{Error, Result, no_job, no_table, no_worker, unexpected_reply};
 use crate::leader::LeaderClient;
 use crate::publication::PublicationRecord;
+use crate::query::JobIdentity;
 use crate::table_files::ClusterFileOpener;
+use crate::tracker::request_label;
 
 /// A handle to a cluster. Clones share their connections and their knowledge of the members.
 #[derive(Clone)]
@@ -23,6 +27,13 @@ pub struct Client {
     pub(crate) leader: Arc<LeaderClient>,
     pub(crate) replicas: ReplicaClient,
     pub(crate) record: PublicationRecord,
+}
+
+/// Whether `id` is that of an attempt at a request that ends in its client, so that no job will have it.
+fn is_attempt_without_job(statement: &Statement, id: JobId) -> bool {
+    statement.id == id
+        && !statement.jobs.contains(&id)
+        && statement.request_id.as_deref().is_some_and(|request| JobIdentity::new(Some(request)).id != id)
 }
 
 impl Client {
@@ -132,7 +143,9 @@ impl Client {
     pub async fn statement_report(&self, id: JobId) -> Result<StatementReport> {
         match (self.find_job(id).await?, self.statement(id).await?) {
             (Some(report), statement) => Ok(StatementReport::new(report, statement.as_deref())),
-            (None, Some(statement)) if statement.jobs.is_empty() => {
+            (None, Some(statement))
+                if statement.jobs.is_empty() || is_attempt_without_job(&statement, id) =>
+            {
                 Ok(StatementReport::without_job(&statement))
             }
             (None, _) => Err(no_job(id)),
@@ -145,6 +158,31 @@ impl Client {
             ClientReply::Overview(overview) => Ok(overview),
             _ => Err(unexpected_reply()),
         }
+    }
+
+    /// Returns the listed statements that have this request id. Each attempt at a change to a lake table is one of its own.
+    pub async fn attempts(&self, request_id: &str) -> Result<Vec<Statement>> {
+        let statements = self.overview().await?.jobs.into_iter().filter_map(|job| job.metadata.statement);
+        let label = Some(request_label(request_id));
+        Ok(statements.filter(|it| it.request_id == label).map(|it| *it).collect())
+    }
+
+    /// Returns the id of a request's job. If it has none, this is the id of its most successful attempt at a lake table.
+    pub async fn id_of_request(&self, request_id: &str) -> Result<JobId> {
+        let id = JobIdentity::new(Some(request_id)).id;
+        if self.find_job(id).await?.is_some() {
+            return Ok(id);
+        }
+        let ranked =
+            self.attempts(request_id).await?.into_iter().filter(|it| it.output.is_some()).filter_map(|it| {
+                match it.outcome() {
+                    Some(StatementOutcome::Applied) => Some((0, it.id)),
+                    None => Some((1, it.id)),
+                    Some(StatementOutcome::Unknown(_)) => Some((2, it.id)),
+                    Some(StatementOutcome::NotApplied(_)) => None,
+                }
+            });
+        Ok(ranked.min().map_or(id, |(_, id)| id))
     }
 
     pub async fn dismiss_alerts(&self, job: JobId) -> Result<()> {

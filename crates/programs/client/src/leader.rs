@@ -9,7 +9,8 @@
 //! different: it is final only if no earlier attempt can still take effect. An attempt is *in doubt* if it was sent and
 //! got no answer, because it may still be in the network, or if the leader gave up waiting for its log entry. After a
 //! prompt [`ClientReply::NotLeader`] it is not. Either nothing was proposed, or the proposer was deposed, and the next
-//! leader settles its entries before it refuses anything.
+//! leader settles its entries before it refuses anything. That holds only while the cluster remembers their outcomes, so
+//! the attempt is in doubt after all if the log has grown by [`MAX_OTHER_OUTCOMES`] entries before the refusal.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -18,8 +19,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_control::protocol::{
-    ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, REQUEST_TIMEOUT, WATCH_TIMEOUT,
-    WorkerLiveness, is_upload_given_up,
+    CatalogVersion, ClientReply, ClientRequest, ClusterStatus, MAX_MESSAGE_BYTES, MAX_OTHER_OUTCOMES,
+    REQUEST_TIMEOUT, WATCH_TIMEOUT, WorkerLiveness, is_upload_given_up,
 };
 use tidewater_rpc::{Connection, Credentials, Dialer, NO_WORKER, NetError, NetErrorKind, PeerIdentity};
 use tidewater_types::{ByteCount, ClusterId, Failure, FailureKind};
@@ -64,6 +65,8 @@ struct LeaderState {
     addresses: Vec<String>,
     seeds: usize,
     members_listed_at: Option<Instant>,
+    /// The length of the log at that time.
+    as_of: CatalogVersion,
     /// The position in `addresses` of the next worker to probe.
     next: usize,
     leader: Option<String>,
@@ -98,6 +101,11 @@ impl LeaderState {
             None => self.last_error.take().unwrap_or_else(|| "no worker answered".into()),
         }
     }
+}
+
+/// Whether the cluster may have forgotten by `now` the outcome of a request that it accepted after `since`.
+pub(crate) fn may_have_forgotten(since: CatalogVersion, now: CatalogVersion) -> bool {
+    now.0.saturating_sub(since.0) >= MAX_OTHER_OUTCOMES as u64
 }
 
 impl LeaderClient {
@@ -171,7 +179,8 @@ impl LeaderClient {
 
     /// Returns the leader's reply. A refusal becomes an error.
     pub async fn call(&self, request: &ClientRequest) -> Result<ClientReply> {
-        self.call_noting_doubt(request, &mut false).await
+        // Starting in doubt saves the work of finding out.
+        self.call_noting_doubt(request, &mut true).await
     }
 
     /// Like [`LeaderClient::call`], for a request whose refusal must mean that nothing changes.
@@ -231,6 +240,7 @@ impl LeaderClient {
         if let Err(failure) = self.check_addresses().await {
             return ClientReply::Refused(failure);
         }
+        let mut first_redirected = None;
         loop {
             let remembered = self.state.lock().remembered_leader();
             let address = match remembered {
@@ -243,20 +253,33 @@ impl LeaderClient {
                 },
             };
             let started = Instant::now();
+            let as_of = self.state.lock().as_of;
             let mut was_sent = false;
             let answer = tokio::select! {
                 answer = self.exchange(&address, request, &mut was_sent) => Some(answer),
                 () = self.wait_for_new_leader(&address) => None,
             };
+            let was_answered = answer.is_some();
             match answer {
                 // The margin allows for clocks that run at different rates.
                 Some(Ok(ClientReply::NotLeader { .. })) => {
+                    first_redirected.get_or_insert(as_of);
                     *is_in_doubt |= started.elapsed() > REQUEST_TIMEOUT / 2
+                }
+                Some(Ok(refusal @ ClientReply::Refused(_)))
+                    if !*is_in_doubt && let Some(since) = first_redirected =>
+                {
+                    if let Ok(ClientReply::Cluster(cluster)) =
+                        self.exchange(&address, &ClientRequest::Cluster, &mut false).await
+                    {
+                        *is_in_doubt = may_have_forgotten(since, cluster.as_of);
+                        return refusal;
+                    }
                 }
                 Some(Ok(reply)) => return reply,
                 Some(Err(_)) | None => *is_in_doubt |= was_sent,
             }
-            if answer.is_some() {
+            if was_answered {
                 self.state.lock().leader = None;
                 sleep(SEARCH_BACKOFF[0]).await;
             }

@@ -65,7 +65,7 @@ pub use tidewater_sql::{
     ExplainMode, ScalarFunction, StatementKind, defines_names, is_complete_script, split_script,
     sql_type_name, statements_of,
 };
-pub use tracker::StatementTracker;
+pub use tracker::{StatementTracker, request_label};
 pub use upload::upload_files;
 
 use error::{no_table, unexpected_reply};

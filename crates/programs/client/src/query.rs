@@ -5,20 +5,23 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{
     CatalogVersion, ClientReply, ClientRequest, InputFingerprint, JobSubmission, RequestFingerprint,
-    is_queue_full, is_short_of_disk,
+    is_change_conflict, is_queue_full, is_short_of_disk,
 };
 use tidewater_planner::PlanOverrides;
-use tidewater_types::{ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan};
+use tidewater_types::{ByteCount, Failure, FailureKind, JobId, JobMetadata, JobPlan, SaveMode};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fingerprint::fingerprint;
+use crate::leader::may_have_forgotten;
 use crate::long_lists::store_long_lists;
 use crate::target::mode_to_send;
 use crate::{Client, Error, JobOptions, Result, StatementTracker, TableSnapshot, unexpected_reply};
 
 /// How often a client asks again while the queue is full.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a swap that is in doubt asks again while another swap of its table is open.
+const RIVAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a waiting submission renews its [`JobSubmission::as_of`].
 const VERSION_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -132,6 +135,7 @@ async fn submit_when_there_is_room(
     let started = Instant::now();
     let mut renewed = started;
     let mut is_in_doubt = false;
+    let mut is_overtaken = false;
     let refusal = loop {
         let request = as_request(submission.clone());
         match client.leader.call_noting_doubt(&request, &mut is_in_doubt).await {
@@ -143,6 +147,22 @@ async fn submit_when_there_is_room(
                 if is_short_of_disk(&refusal) && submission.plan.peak_disk > min_disk =>
             {
                 submission.plan.peak_disk = ByteCount(submission.plan.peak_disk.0 / 2).max(min_disk);
+                continue;
+            }
+            // No try of a swap can commit once the version that it read has gone, so the next refusal settles them all.
+            Err(Error::Failed(refusal)) if is_overtaken => {
+                is_in_doubt = may_have_forgotten(submission.as_of, client.cluster().await?.as_of);
+                break refusal;
+            }
+            Err(Error::Failed(refusal))
+                if is_in_doubt
+                    && is_change_conflict(&refusal)
+                    && let SaveMode::Swap(read) = submission.plan.destination.mode =>
+            {
+                is_overtaken = client.tables().await?.iter().all(|table| table.version.0 != read.version);
+                if !is_overtaken && timeout(RIVAL_POLL_INTERVAL, &mut cancelled).await.is_ok() {
+                    break refusal;
+                }
                 continue;
             }
             Err(Error::Failed(refusal)) => break refusal,

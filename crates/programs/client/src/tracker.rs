@@ -1,7 +1,7 @@
 //! Tells the cluster how a statement is going, so that its outcome can be shown to others.
 //!
 //! The statement travels with each of its jobs. While the client has work left it renews a lease, and the cluster takes
-//! its silence for a failure. So a statement is shown as a success only if its last job or its client has said so.
+//! its silence for an unknown outcome. So a statement is shown as a success only if its last job or its client has said so.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -47,7 +47,7 @@ impl StatementTracker {
         output: Option<&Path>,
     ) -> Self {
         let statement = Statement {
-            request_id: request_id.map(listed),
+            request_id: request_id.map(request_label),
             started_ms: unix_ms(SystemTime::now()),
             due_ms: due.map(unix_ms),
             output: output.map(name_of_output),
@@ -93,6 +93,11 @@ impl StatementTracker {
 
     pub fn set_output(&self, output: &Path) {
         self.0.lock().statement.output = Some(name_of_output(output));
+    }
+
+    /// Tells this attempt's record from those of other attempts at its request.
+    pub fn started_ms(&self) -> u64 {
+        self.0.lock().statement.started_ms
     }
 
     pub fn has_output_of(&self, other: &Statement) -> bool {
@@ -182,6 +187,16 @@ impl StatementTracker {
     fn current(&self) -> Statement {
         Statement { updated_ms: unix_ms(SystemTime::now()), ..self.0.lock().statement.clone() }
     }
+}
+
+/// A request id as lists show it. Those that are too long for that still differ.
+pub fn request_label(request_id: &str) -> String {
+    let label = listed(request_id);
+    if label == request_id {
+        return label;
+    }
+    let digest = format!(" ({:016x})", xxh3_64(request_id.as_bytes()));
+    abbreviated(request_id, label.len() - digest.len()) + &digest
 }
 
 fn open_state(needs_client: bool) -> StatementState {

@@ -25,11 +25,12 @@ use tidewater_types::{
 use super::past_writes::PastWrites;
 use super::{CommandChunk, JobCompletion, NewJob, refusal};
 use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
-use crate::protocol::{CatalogVersion, LEASE_DURATION, MAX_MESSAGE_BYTES, RequestFingerprint};
+use crate::protocol::{
+    CatalogVersion, LEASE_DURATION, MAX_MESSAGE_BYTES, MAX_OTHER_OUTCOMES, RequestFingerprint,
+};
 
 const MAX_NAMED_OUTCOMES: usize = 8192;
 const MAX_OLDER_WRITES: usize = 1024;
-const MAX_OTHER_OUTCOMES: usize = 4096;
 const MAX_REPORTS: usize = 256;
 const MAX_REPORT_BYTES: usize = 256 << 10;
 const MAX_OPEN_JOBS: usize = 256;

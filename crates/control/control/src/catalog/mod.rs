@@ -27,7 +27,7 @@ use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{FormatVersion, Since};
 use tidewater_types::{
     ByteCount, Failure, FailureKind, FileId, FileLocation, FilePositions, InputFile, JobId, JobPlan,
-    JobReport, OutputDestination, SaveMode, WorkerId,
+    JobReport, OutputDestination, SaveMode, StatementOutcome, WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
@@ -318,13 +318,32 @@ impl Catalog {
                 // Like an insert, a swap leaves it the same table to whoever saves to it.
                 let origin = |version| self.tables.origin_of(version);
                 let retry = retry.before_swaps(&first, origin);
-                first.check_retry(&retry, id, self.tables.made_by(id), self.jobs.outcome(id)).map(|()| true)
+                first
+                    .check_retry(
+                        &retry,
+                        id,
+                        self.tables.made_by(id),
+                        self.jobs.outcome(id),
+                        self.delivery_of(id),
+                    )
+                    .map(|()| true)
             }
             (None, None) => Ok(self.jobs.knows(id)),
             _ if self.jobs.knows(id) => {
                 Err(Failure::invalid(format!("the id {id} belongs to another request")))
             }
             _ => Ok(false),
+        }
+    }
+
+    /// Whether a job that has succeeded has also published something. It is `None` while its client still works.
+    fn delivery_of(&self, job: JobId) -> Option<StatementOutcome> {
+        match self.statements.find(job) {
+            Some(statement) if statement.table.is_none() => statement.outcome(),
+            None if self.jobs.is_undelivered(job) => {
+                Some(StatementOutcome::Unknown("its record is gone".into()))
+            }
+            _ => Some(StatementOutcome::Applied),
         }
     }
 

@@ -83,6 +83,10 @@ pub(super) fn read(path: &str, allowed: &AllowedPaths) -> Result<ExplicitList, F
         }
     }
     drop(paths);
+    // If a replacement ends meanwhile, a list of old and new files names some that are gone.
+    super::replacements::check_whole(
+        document.files.iter().map(|it| it.path.as_str()).filter(|it| !it.contains("://")),
+    )?;
     let started = ListingTime::default();
     let objects = document.objects()?;
     let file = |entry: &FileEntry, (): &mut ()| {

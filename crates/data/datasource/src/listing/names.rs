@@ -38,9 +38,9 @@ pub fn is_exported_path(path: &str) -> bool {
 }
 
 /// Returns the paths that an export has listed in [`SUCCESS_MARKER`]. Spark replaces the marker when it appends to a
-/// folder, usually with an empty one, so that is no list.
+/// folder, but not by a multipart upload.
 pub(super) fn exported_paths(marker: &str) -> Option<HashSet<&str>> {
-    (!marker.is_empty() && marker.lines().all(is_exported_path)).then(|| marker.lines().collect())
+    marker.lines().all(is_exported_path).then(|| marker.lines().collect())
 }
 
 /// As in Spark, the folder of a column whose name starts with `_` is not hidden.

@@ -32,7 +32,7 @@ pub(super) fn between_replacements(
     for _ in 0..MAX_LISTINGS {
         let found = list()?;
         let mut after = BTreeSet::new();
-        for root in possible_roots(&found) {
+        for root in possible_roots(found.iter().map(|it| it.path.as_str())) {
             wait_until_whole(&root)?;
             after.extend(receipts_in(&root)?);
         }
@@ -48,9 +48,14 @@ pub(super) fn between_replacements(
     ))
 }
 
+/// Refuses files that are named one by one, if their folder is half replaced.
+pub(super) fn check_whole<'a>(files: impl Iterator<Item = &'a str>) -> Result<(), Failure> {
+    possible_roots(files).iter().try_for_each(|root| wait_until_whole(root))
+}
+
 /// The folders that hold a partition which one of the files is in.
-fn possible_roots(found: &[ListedFile]) -> BTreeSet<PathBuf> {
-    let folders = HashSet::<_>::from_iter(found.iter().filter_map(|it| Path::new(&it.path).parent()));
+fn possible_roots<'a>(files: impl Iterator<Item = &'a str>) -> BTreeSet<PathBuf> {
+    let folders = HashSet::<_>::from_iter(files.filter_map(|it| Path::new(it).parent()));
     let mut roots = BTreeSet::new();
     for folder in folders.iter().map(|folder| Path::new(".").join(folder)) {
         // A link may lead into a table, or out of one.

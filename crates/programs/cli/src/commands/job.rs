@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_client::{Client, JobIdentity, JobSummary, StatementTracker, time_zone_of};
-use tidewater_types::{Failure, JobId, JobState, Priority, StatementReport};
+use tidewater_types::{DisplayedState, Failure, JobId, JobState, Priority, StatementReport};
 
 use super::monitor::JobMonitor;
 use super::other_attempts::OtherAttempts;
@@ -10,7 +10,7 @@ use super::{connect, outcome};
 use crate::args::{ClusterArgs, DeliveryArgs, JobArgs, JobCommand, JobSelector};
 use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
-use crate::terminal::report::{describe_statement, state_name, summary};
+use crate::terminal::report::{describe_statement, summary};
 use crate::terminal::text_table::TextTable;
 use crate::terminal::{duration, note, print, print_json, screen_width};
 
@@ -75,7 +75,14 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
     let following = async {
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, not an unknown outcome.
-        let job = client.job(id).await?;
+        let Some(job_state) = client.statement_report(id).await?.job_state else {
+            if monitor.delivers() {
+                return Err(Failure::invalid(format!("the cluster has no job {id}, and so no result")).into());
+            }
+            monitor.expect_no_final_job();
+            monitor.follow_statement(&client).await?;
+            return Ok(client);
+        };
         let statement = client.statement(id).await?;
         if monitor.delivers() && statement.as_ref().is_some_and(|statement| statement.id != id) {
             let message = format!(
@@ -86,7 +93,7 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
         match prepare_output(&mut monitor, &client).await {
             // The statement's own options for its output are known only once the job has a result.
             Err(Error::Failed(_))
-                if !job.state.has_ended() && statement.is_some_and(|it| tracker.has_output_of(&it)) => {}
+                if !job_state.has_ended() && statement.is_some_and(|it| tracker.has_output_of(&it)) => {}
             prepared => prepared?,
         }
         match client.cached_jobs().await?.into_iter().find(|job| job.id == id) {
@@ -98,13 +105,11 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
             tracker.follow_job(&client, true);
         }
         monitor.watch(&client).await?;
-        if !job.state.has_ended() {
+        if !job_state.has_ended() {
             prepare_output(&mut monitor, &client).await?;
         }
-        if !monitor.delivers()
-            && let Some(statement) = client.statement(id).await?
-        {
-            monitor.follow_statement(statement)?;
+        if !monitor.delivers() {
+            monitor.follow_statement(&client).await?;
         }
         let zone = time_zone_of(monitor.report()).map(String::from);
         monitor.set_time_zone(zone.as_deref());
@@ -123,7 +128,13 @@ async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Resul
                 Ok(())
             }
             Err(error) => {
-                let others = OtherAttempts { monitor: &monitor, cluster: None, new_request: None };
+                let others = OtherAttempts {
+                    monitor: &monitor,
+                    cluster: None,
+                    new_request: None,
+                    tracker: &tracker,
+                    earlier: None,
+                };
                 Err(others.consider(error, &interrupts).await)
             }
         },
@@ -157,7 +168,9 @@ async fn deliver(
 
 /// The start of an id names the one listed job or statement that has it.
 async fn id_of(JobSelector { id, request_id }: JobSelector, target: &ClusterArgs) -> Result<JobId> {
-    let Some(text) = id else { return Ok(JobIdentity::new(request_id.as_deref()).id) };
+    let Some(text) = id else {
+        return Ok(connect(target)?.id_of_request(&request_id.unwrap_or_default()).await?);
+    };
     let whole: JobId = text.parse().map_err(Failure::invalid)?;
     if text.len() >= whole.to_string().len() {
         return Ok(whole);
@@ -183,7 +196,8 @@ fn list(jobs: Vec<JobSummary>, as_json: bool) -> Result<()> {
     if as_json {
         let entry = |job: JobSummary| {
             let job_state = job.state;
-            let JobSummary { id, state, progress, seconds, sql, table, metadata } = job.displayed();
+            let state = DisplayedState::of(job_state, job.metadata.statement.as_deref());
+            let JobSummary { id, progress, seconds, sql, table, metadata, .. } = job.displayed();
             let statement = metadata.statement.as_deref();
             let has_job = statement.is_none_or(|it| !it.jobs.is_empty());
             json!({
@@ -199,10 +213,11 @@ fn list(jobs: Vec<JobSummary>, as_json: bool) -> Result<()> {
         };
         return Ok(print_json(&jobs.into_iter().map(entry).collect::<Vec<_>>())?);
     }
-    let jobs = Vec::from_iter(jobs.into_iter().map(JobSummary::displayed));
     let rows = jobs.iter().map(|job| {
+        let state = DisplayedState::of(job.state, job.metadata.statement.as_deref());
+        let job = job.clone().displayed();
         let is_late = job.metadata.statement.as_ref().is_some_and(|it| it.late_by_s().is_some());
-        let state = format!("{}{}", state_name(job.state), if is_late { " late" } else { "" });
+        let state = format!("{}{}", state.name(), if is_late { " late" } else { "" });
         let progress = format!("{:.0}%", job.progress * 100.0);
         let priority =
             Some(job.metadata.priority).filter(|&it| it != Priority::Normal).map(|it| format!("({it})"));

@@ -118,7 +118,11 @@ async fn print_batches(
         Ok(printer.finish()?)
     });
     match printing.await.map_err(io::Error::from)? {
-        Err(Error::Io(error)) => Ok(ignore_closed_pipe(Err(error))?),
+        Err(Error::Io(error)) => {
+            ignore_closed_pipe(Err(error))?;
+            outcome::HAS_LOST_READER.store(true, std::sync::atomic::Ordering::Relaxed);
+            Ok(())
+        }
         outcome => outcome,
     }
 }

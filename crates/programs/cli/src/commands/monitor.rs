@@ -17,7 +17,7 @@ use tidewater_client::{
     unix_ms,
 };
 use tidewater_types::{
-    Failure, FailureKind, JobId, JobReport, JobState, Statement, StatementReport, StatementState,
+    Failure, FailureKind, JobId, JobReport, JobState, Statement, StatementOutcome, StatementReport,
     TableManifest,
 };
 use tokio::time::timeout;
@@ -34,6 +34,7 @@ use crate::terminal::{events, note};
 
 /// Reports arrive five times a second, so the user is told about a silence of this length.
 const SILENCE_WARNING_DELAY: Duration = Duration::from_secs(2);
+const STATEMENT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const QUEUE_NOTE_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct JobMonitor {
@@ -125,14 +126,29 @@ impl JobMonitor {
         StatementReport::new(self.report.clone(), self.statement.as_deref())
     }
 
-    /// Takes on the outcome of a statement whose result another client delivers. It fails if that client has failed.
-    pub fn follow_statement(&mut self, statement: Box<Statement>) -> Result<()> {
-        match &self.statement.insert(statement).state {
-            StatementState::Failed(failure) => return Err(Error::NotExported(failure.clone())),
-            StatementState::Succeeded => {}
-            _ => note("warning: no client has confirmed that it has delivered this statement's result."),
+    /// Waits for the outcome of a statement that another client runs, and takes it on.
+    pub async fn follow_statement(&mut self, client: &Client) -> Result<()> {
+        while let Some(statement) = client.statement(self.id).await? {
+            if !self.has_final_job {
+                self.report = JobReport {
+                    state: JobState::Succeeded,
+                    ..StatementReport::without_job(&statement).report
+                };
+            }
+            match self.statement.insert(statement).outcome() {
+                None => tokio::time::sleep(STATEMENT_POLL_INTERVAL).await,
+                Some(StatementOutcome::Applied) => return Ok(()),
+                Some(StatementOutcome::NotApplied(failure)) if !self.has_final_job => {
+                    return Err(failure.into());
+                }
+                Some(StatementOutcome::NotApplied(failure)) => return Err(Error::NotExported(failure)),
+                Some(StatementOutcome::Unknown(cause)) => return Err(Error::Unknown(cause)),
+            }
         }
-        Ok(())
+        match self.statement {
+            Some(_) => Err(Error::Unknown("the cluster has forgotten the statement".into())),
+            None => Ok(()),
+        }
     }
 
     /// Whether this client exports or prints the result.
@@ -399,7 +415,20 @@ impl JobMonitor {
             warn_of_quorum_risk(interrupts.until_second(client.confirm_save()).await?);
             self.has_unconfirmed_save = false;
         }
-        self.deliver_stored(TableSnapshot::open(client, ReadTarget::Result(self.id)), interrupts).await
+        self.deliver_stored(self.open_result(client), interrupts).await
+    }
+
+    async fn open_result(&self, client: &Client) -> tidewater_client::Result<TableSnapshot> {
+        match TableSnapshot::open(client, ReadTarget::Result(self.id)).await {
+            Err(tidewater_client::Error::Failed(gone))
+                if gone.kind == FailureKind::Data && !self.may_be_unlogged =>
+            {
+                let advice = "If it is still needed, run the statement again, with a new request id if it has one. That \
+                              also repeats any save";
+                Err(Failure::data(format!("{gone}. {advice}")).into())
+            }
+            opened => opened,
+        }
     }
 
     /// Exports and prints a table that the statement has saved, as far as each was asked for.
@@ -491,7 +520,7 @@ impl JobMonitor {
         }
         match export(result, &output).await {
             Err(Error::Failed(_))
-                if result.is_exported_once() && matches!(self.is_written_now().await, Ok(true)) =>
+                if result.is_exported_once() && matches!(self.is_written_now(result).await, Ok(true)) =>
             {
                 PUBLICATION.record_published();
                 Ok(())
@@ -501,8 +530,11 @@ impl JobMonitor {
     }
 
     /// Whether another client has published this job's result since the output was checked.
-    async fn is_written_now(&self) -> Result<bool> {
+    async fn is_written_now(&self, result: &TableSnapshot) -> Result<bool> {
         let Some((options, owner)) = self.output_with_owner() else { return Ok(false) };
+        if !options.replace_partitions && result.is_published_in(&options.path).await? {
+            return Ok(true);
+        }
         let mut output = OutputLocation::check(options, owner, Default::default()).await?;
         self.request.map_or(Ok(()), |request| output.bind_to_request(request))?;
         Ok(output.is_complete())
@@ -515,7 +547,7 @@ impl JobMonitor {
                 self.statement.get_or_insert(Box::new(Statement {
                     due_ms: self.delivery.deadline.map(|due| unix_ms(due.into())),
                     updated_ms: unix_ms(std::time::SystemTime::now()),
-                    ..Statement::new(self.id, StatementState::Succeeded)
+                    ..Statement::new(self.id, state_after(Ok(&())))
                 }));
                 self.write_report()
             }
@@ -526,12 +558,7 @@ impl JobMonitor {
     /// Writes the report of a command that has failed, and returns the error to end it with.
     pub fn record_failure(&mut self, error: Error) -> Error {
         let id = self.id;
-        let state = match state_after(Err(&error)) {
-            // The table is saved, so "failed" would invite a second insert. Only its confirmation is missing.
-            StatementState::Unknown(_) if !self.delivers() => StatementState::InClient,
-            state => state,
-        };
-        self.statement = Some(Statement::new(id, state).into());
+        self.statement = Some(Statement::new(id, error.outcome().into()).into());
         if self.report.state == JobState::Queued
             && let Some(report) = self.intermediate_report.take()
         {
@@ -550,9 +577,9 @@ impl JobMonitor {
                     "job {id} succeeded and {cause}.\n`tidewater job wait {id}` confirms it."
                 ))
             }
-            Error::Unknown(cause) if self.report.state == JobState::Succeeded => {
-                Error::Unknown(format!("job {id} succeeded, but its result was not delivered: {cause}"))
-            }
+            Error::Unknown(cause) if self.report.state == JobState::Succeeded => Error::Unknown(format!(
+                "job {id} succeeded, but its result may not have been delivered: {cause}"
+            )),
             Error::Unknown(cause) => Error::Unknown(format!(
                 "{cause}.\nThe outcome of job {id} is unknown. Later, `tidewater job show {id}` will tell it."
             )),

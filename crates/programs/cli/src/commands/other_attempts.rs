@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use tidewater_client::{
     Client, JobIdentity, JobSummary, OutputLocation, OutputRequest, PublicationRecord, PublicationState,
-    RequestFingerprint, listed,
+    RequestFingerprint, StatementTracker, request_label,
 };
-use tidewater_types::{Failure, FailureKind, JobId, JobState};
+use tidewater_types::{Failure, FailureKind, JobId, JobState, Statement, StatementOutcome};
 use tokio::time::timeout;
 
 use super::monitor::JobMonitor;
@@ -26,6 +26,9 @@ pub struct OtherAttempts<'a> {
     pub cluster: Option<(Result<Client>, &'a str)>,
     /// The request, if the cluster did not know it when this attempt began.
     pub new_request: Option<RequestFingerprint>,
+    pub tracker: &'a StatementTracker,
+    /// The cluster's record of the request from before this attempt's jobs, which take that record over.
+    pub earlier: Option<&'a Statement>,
 }
 
 impl OtherAttempts<'_> {
@@ -63,7 +66,10 @@ impl OtherAttempts<'_> {
             return error;
         }
         let only = self.new_request.filter(|_| is_invalid);
-        match interrupts.until_second(self.find(only)).await {
+        // A failure that lies in the data would stop a silent attempt too, and would meet every retry.
+        let is_lasting =
+            matches!(error, Error::Failed(Failure { kind: FailureKind::Data | FailureKind::Internal, .. }));
+        match interrupts.until_second(self.find(only, is_lasting)).await {
             Ok(Some(found)) => {
                 Error::Unknown(format!("{error}.\nHowever, {found}, so repeat this command for the outcome"))
             }
@@ -75,16 +81,43 @@ impl OtherAttempts<'_> {
     }
 
     /// Describes an attempt that has published, or may yet. It must be for the request `only`, if that is given.
-    async fn find(self, only: Option<RequestFingerprint>) -> Result<Option<String>> {
+    async fn find(self, only: Option<RequestFingerprint>, is_lasting: bool) -> Result<Option<String>> {
         let is_written = timeout(MAX_OUTPUT_CHECK_TIME, is_written(self.monitor, only)).await;
         if matches!(is_written, Ok(Ok(true))) {
             return Ok(Some("the output has been written under this request id, wholly or in part".into()));
         }
         // The outcome of the final job is that of every attempt.
-        match self.cluster.filter(|_| !self.monitor.report().state.has_ended()) {
-            Some((client, request_id)) => find_job(&client?, request_id, only).await,
-            None => Ok(None),
-        }
+        let Some((client, request_id)) = self.cluster.filter(|_| !self.monitor.report().state.has_ended())
+        else {
+            return Ok(None);
+        };
+        let client = client?;
+        let id = JobIdentity::new(Some(request_id)).id;
+        // An attempt has no fingerprint before its final job. Such attempts are listed first, as they come first.
+        let mut attempts = match only {
+            Some(fingerprint) if !client.recognize(id, fingerprint).await? => return Ok(None),
+            Some(_) => Vec::new(),
+            None => [client.attempts(request_id).await?, Vec::from_iter(self.earlier.cloned())].concat(),
+        };
+        attempts.retain(|attempt| attempt.started_ms != self.tracker.started_ms());
+        let open = if only.is_none() { open_job(client.jobs().await?, request_id) } else { None };
+        let describe = |attempt: &Statement| match attempt.outcome() {
+            None => Some("another attempt with the same request id is still running".into()),
+            Some(StatementOutcome::Applied) if attempt.output.is_some() => {
+                Some("another attempt with the same request id has succeeded".into())
+            }
+            Some(StatementOutcome::Unknown(_)) if !is_lasting && !attempt.jobs.is_empty() => {
+                Some("another attempt with the same request id has an unknown outcome".into())
+            }
+            _ => None,
+        };
+        let is_running = |job| format!("job {job} has the same request id and is still running");
+        Ok(match client.find_job(id).await?.map(|report| report.state) {
+            Some(JobState::Succeeded) => Some(format!("job {id} has the same request id and has succeeded")),
+            Some(JobState::Failed) => None,
+            Some(JobState::Queued | JobState::Running) => Some(is_running(id)),
+            None => open.map(is_running).or_else(|| attempts.iter().find_map(describe)),
+        })
     }
 }
 
@@ -97,28 +130,7 @@ async fn is_written(monitor: &JobMonitor, only: Option<RequestFingerprint>) -> R
     Ok(output.is_complete() || output.is_partly_written())
 }
 
-async fn find_job(
-    client: &Client,
-    request_id: &str,
-    only: Option<RequestFingerprint>,
-) -> Result<Option<String>> {
-    let id = JobIdentity::new(Some(request_id)).id;
-    // A statement's earlier jobs have ids of their own, and no fingerprint. They are listed first, as they run first.
-    let earlier = match only {
-        Some(fingerprint) if !client.recognize(id, fingerprint).await? => return Ok(None),
-        Some(_) => None,
-        None => open_job(client.jobs().await?, request_id),
-    };
-    let is_running = |job| format!("job {job} has the same request id and is still running");
-    Ok(match client.find_job(id).await?.map(|report| report.state) {
-        Some(JobState::Succeeded) => Some(format!("job {id} has the same request id and has succeeded")),
-        Some(JobState::Failed) => None,
-        Some(JobState::Queued | JobState::Running) => Some(is_running(id)),
-        None => earlier.map(is_running),
-    })
-}
-
 fn open_job(jobs: Vec<JobSummary>, request_id: &str) -> Option<JobId> {
-    let label = Some(listed(request_id));
+    let label = Some(request_label(request_id));
     jobs.iter().find(|job| !job.state.has_ended() && job.metadata.request_id == label).map(|job| job.id)
 }

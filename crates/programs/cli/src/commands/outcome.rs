@@ -1,23 +1,32 @@
 //! Tells the cluster how a command's statement has ended.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use tidewater_client::{Client, PublicationState, StatementTracker};
-use tidewater_types::{Failure, FailureKind, StatementState};
+use tidewater_types::{Failure, FailureKind, StatementOutcome, StatementState};
 
 use crate::error::{Error, PUBLICATION, Result};
 use crate::interrupt::Interrupts;
 use crate::terminal::note;
 
-pub fn state_after(outcome: Result<&(), &Error>) -> StatementState {
-    let Err(error) = outcome else { return StatementState::Succeeded };
-    match (error, PUBLICATION.close()) {
-        (Error::NotExported(failure), _) | (Error::Failed(failure), PublicationState::NothingSent) => {
-            StatementState::Failed(failure.clone())
+/// Whether the reader of standard output has gone before it had all the rows.
+pub static HAS_LOST_READER: AtomicBool = AtomicBool::new(false);
+
+pub fn state_after(result: Result<&(), &Error>) -> StatementState {
+    StatementState::from(match result {
+        Err(error) => error.outcome(),
+        // The exit code is still 0, so that `| head` does not fail a pipeline.
+        Ok(())
+            if HAS_LOST_READER.load(Ordering::Relaxed)
+                && PUBLICATION.state() == PublicationState::NothingSent =>
+        {
+            StatementOutcome::NotApplied(Failure::new(
+                FailureKind::Cancelled,
+                "the reader of its rows closed the pipe",
+            ))
         }
-        (Error::Io(error), PublicationState::NothingSent) => {
-            StatementState::Failed(Failure::new(FailureKind::Faults, error.to_string()))
-        }
-        _ => StatementState::Unknown(error.to_string()),
-    }
+        Ok(()) => StatementOutcome::Applied,
+    })
 }
 
 /// This never changes the command's own outcome.
@@ -29,7 +38,7 @@ pub async fn record(
 ) {
     if let Err(error) = interrupts.until_second(tracker.end(client, state)).await {
         note(format!(
-            "warning: the cluster was not told the statement's outcome, and will show it as failed: {error}"
+            "warning: the cluster was not told the statement's outcome, and will show it as unknown: {error}"
         ));
     }
 }

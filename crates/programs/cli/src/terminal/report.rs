@@ -2,8 +2,8 @@
 
 use indicatif::HumanCount;
 use tidewater_types::{
-    ByteCount, CoverageReport, JobReport, JobState, PrunedReport, SlowWorkerReport, StatementReport,
-    WorkerReport,
+    ByteCount, CoverageReport, DisplayedState, JobReport, JobState, PrunedReport, SlowWorkerReport,
+    StatementReport, WorkerReport,
 };
 
 use super::text_table::TextTable;
@@ -11,15 +11,6 @@ use super::{count, duration, screen_width, wrap};
 
 /// The column in which details start, after their names.
 const DETAIL_COLUMN: usize = 10;
-
-pub fn state_name(state: JobState) -> &'static str {
-    match state {
-        JobState::Queued => "queued",
-        JobState::Running => "running",
-        JobState::Succeeded => "succeeded",
-        JobState::Failed => "failed",
-    }
-}
 
 /// Summarizes a successful job in one line.
 pub fn summary(report: &JobReport) -> String {
@@ -41,13 +32,18 @@ pub fn summary(report: &JobReport) -> String {
 }
 
 /// Formats a report as `job show` prints it.
-pub fn describe_statement(StatementReport { report, job_state, late_by_s }: &StatementReport) -> String {
+pub fn describe_statement(
+    StatementReport { report, state, job_state, late_by_s }: &StatementReport,
+) -> String {
     let text = match report.stages.is_empty() && report.state.has_ended() {
-        true => headline(report, screen_width()),
-        false => describe(report),
+        true => headline(report, *state, screen_width()),
+        false => describe_as(report, *state, screen_width()),
     };
     let remark = match (late_by_s, report.state) {
         (Some(seconds), _) => format!("\nIt missed its deadline by {}.", duration(*seconds)),
+        _ if *state == DisplayedState::Unknown => {
+            "\nRepeat its command with the same request id, or look at its destination.".into()
+        }
         (_, state) if job_state.is_none_or(|own| own == state) => String::new(),
         (_, JobState::Failed) => {
             "\nThe workers had finished this job, and its statement failed after that.".into()
@@ -63,7 +59,7 @@ pub fn describe(report: &JobReport) -> String {
     describe_within(report, screen_width())
 }
 
-fn headline(report: &JobReport, width: usize) -> String {
+fn headline(report: &JobReport, state: DisplayedState, width: usize) -> String {
     let state = match (&report.error, report.state) {
         (Some(error), _) if report.forgotten => {
             return wrap(&format!("Job {}: {error}", report.id), width, 2);
@@ -71,14 +67,18 @@ fn headline(report: &JobReport, width: usize) -> String {
         (None, _) if report.forgotten => return wrap(&summary(report), width, 2),
         (Some(error), _) => format!("failed after {}: {error}", duration(report.seconds)),
         (None, JobState::Succeeded) => format!("succeeded in {}", duration(report.seconds)),
-        (None, state) => format!("{}, {:.0}% done", state_name(state), report.progress * 100.0),
+        (None, _) => format!("{}, {:.0}% done", state.name(), report.progress * 100.0),
     };
     wrap(&format!("Job {} {state}", report.id), width, 2)
 }
 
 pub fn describe_within(report: &JobReport, width: usize) -> String {
+    describe_as(report, DisplayedState::of(report.state, None), width)
+}
+
+fn describe_as(report: &JobReport, state: DisplayedState, width: usize) -> String {
     if report.forgotten {
-        return headline(report, width);
+        return headline(report, state, width);
     }
     let mut lines = vec![headline(report, width)];
     let grids = [stages(report), hot_keys(report)];

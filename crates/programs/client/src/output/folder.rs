@@ -153,6 +153,13 @@ impl LocalFolder {
                 Ok(receipts) if receipts.has_finished(owner) && (receipts.has_data || files.is_empty()) => {
                     receipts.check_request(owner)
                 }
+                // Without a request id there is no receipt, but the names of a job's files are its own.
+                _ if owner.order.is_some()
+                    && !files.is_empty()
+                    && files.iter().all(|it| target.join(&it.path).is_file()) =>
+                {
+                    Ok(())
+                }
                 _ => Err(failed(error)),
             },
         }

@@ -374,6 +374,14 @@ impl TableSnapshot {
         Ok(ExportSummary { was_superseded, ..dispatcher.into_summary() })
     }
 
+    /// Whether the plain folder at `output` has the files that the job has staged itself.
+    pub async fn is_published_in(&self, output: &Path) -> Result<bool> {
+        let Some((_, files)) = ExportSources::of_snapshot(self).await?.staged else { return Ok(false) };
+        let output = output.to_owned();
+        run_blocking(move || Ok(!files.is_empty() && files.iter().all(|it| output.join(&it.path).is_file())))
+            .await
+    }
+
     /// Whether the first export that succeeds removes the rows, which another export may be in the middle of.
     pub fn is_exported_once(&self) -> bool {
         self.direct.is_some()

@@ -81,7 +81,7 @@ impl CheckedQuery {
         Ok(query)
     }
 
-    async fn parse(sql: String, environment: QueryEnvironment, planner: Planner) -> Result<Self> {
+    pub async fn parse(sql: String, environment: QueryEnvironment, planner: Planner) -> Result<Self> {
         let summary = planner.summarize(&sql).await?;
         let mut query = Self {
             expanded: sql.clone(),

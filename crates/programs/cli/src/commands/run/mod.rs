@@ -13,7 +13,7 @@ use tidewater_client::{
     RequestFingerprint, StatementKind, StatementTracker, TemporarySchema, UTC, check_table_names,
     defines_names, split_script,
 };
-use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination};
+use tidewater_types::{Failure, FailureKind, IoLimits, OutputDestination, Statement};
 
 use super::monitor::JobMonitor;
 use super::{ClusterLocation, outcome};
@@ -74,6 +74,8 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         temporary: None,
         is_retry: false,
         new_request: None,
+        earlier_attempt: None,
+        has_checked_lake: false,
         has_begun_rows: false,
         plan: None,
     };
@@ -81,6 +83,11 @@ pub async fn run(mut args: RunArgs) -> Result<()> {
         (Err(Error::Failed(failure)), _) if last.has_nothing_left_to_do() => {
             note(format!("warning: {failure}"));
             last.skip_published_request()
+        }
+        (Err(Error::Failed(failure)), Some(_)) if last.may_miss_lake_commit(&failure) => {
+            Err(Error::Unknown(format!(
+                "{failure}.\nWhether an earlier attempt at this request has published is not known yet, so repeat this command for the outcome"
+            )))
         }
         (Err(error), Some(id)) => Err(last.other_attempts(id).consider(error, &interrupts).await),
         (outcome, _) => outcome,
@@ -129,6 +136,10 @@ struct QueryRun<'a> {
     is_retry: bool,
     /// The request, if it has an id and the cluster had not accepted it.
     new_request: Option<RequestFingerprint>,
+    /// See [`OtherAttempts::earlier`](super::other_attempts::OtherAttempts::earlier).
+    earlier_attempt: Option<Box<Statement>>,
+    /// Whether the statement is known to change no lake table, or one that did not have its request id.
+    has_checked_lake: bool,
     /// Whether rows that are computed in the client may have been delivered.
     has_begun_rows: bool,
     /// What EXPLAIN has printed, if that is the script's latest result.
@@ -172,6 +183,8 @@ impl QueryRun<'_> {
                 temporary_schema: self.temporary_schema.clone(),
                 is_retry: false,
                 new_request: None,
+                earlier_attempt: None,
+                has_checked_lake: false,
                 has_begun_rows: false,
                 plan: self.plan.take(),
             };
@@ -205,7 +218,11 @@ impl QueryRun<'_> {
             .guard(async { Ok::<_, Error>(with_spinner("Looking at the input", checking).await) })
             .await?;
         // Invalid SQL is refused without a cluster, but a retry may come when its input has gone.
-        let mut query = if self.name.repeatable && self.args.cluster.is_some() { query } else { Ok(query?) };
+        let mut query = if self.name.repeatable && self.args.cluster.is_some() {
+            query
+        } else {
+            Ok(query.map_err(|error| self.unplanned(error.into()))?)
+        };
         if let Ok(query) = &mut query {
             // The table to change may be a remembered one. A mistake in the statement is reported when it is bound.
             if let (Some(cluster), Some(_), None) =
@@ -224,6 +241,7 @@ impl QueryRun<'_> {
             if query.changed_path().is_some() && interrupts.guard(self.is_lake_change_done(query)).await? {
                 return Ok(());
             }
+            self.has_checked_lake = true;
             // The cluster remembers request ids only for jobs, so it can neither recognize nor order what a client writes alone.
             let exports = self.monitor.has_output() && self.args.cluster.is_some();
             if self.args.detach || self.name.repeatable && (exports || self.changes_table(query)) {
@@ -247,7 +265,6 @@ impl QueryRun<'_> {
         };
         let client = self.client.take().map_or_else(|| self.connect(cluster), Ok)?;
         self.client = Some(client.clone());
-        let target = query.as_ref().ok().and_then(|query| query.kind().target()).map(String::from);
         let binding = async {
             let mut query = query?;
             query.bind(Some(&client)).await.map(|()| query)
@@ -256,7 +273,14 @@ impl QueryRun<'_> {
             Ok(query) => self.run_query(&client, query, interrupts).await,
             Err(Error::Failed(cause)) if self.name.repeatable && cause.kind != FailureKind::Cancelled => {
                 interrupts.guard(self.recognize_unplanned(&client, &sql, cause)).await?;
-                self.save = self.save.take().or(target);
+                let parsed =
+                    interrupts.guard(CheckedQuery::parse(sql, self.environment(), self.planner())).await?;
+                if let Some(target) = parsed.kind().target() {
+                    self.refuse_destination()?;
+                    self.monitor.print_nothing();
+                    self.save = Some(target.into());
+                }
+                self.has_checked_lake = true;
                 self.run_final_job(&client, None, false, interrupts).await
             }
             Err(error) => Err(error),

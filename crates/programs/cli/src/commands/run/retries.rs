@@ -33,7 +33,33 @@ impl QueryRun<'_> {
 
     pub(super) fn other_attempts<'a>(&'a self, request_id: &'a str) -> OtherAttempts<'a> {
         let cluster = self.args.cluster.as_ref().map(|cluster| (self.connect(cluster), request_id));
-        OtherAttempts { monitor: &self.monitor, cluster, new_request: self.new_request }
+        OtherAttempts {
+            monitor: &self.monitor,
+            cluster,
+            new_request: self.new_request,
+            tracker: &self.tracker,
+            earlier: self.earlier_attempt.as_deref(),
+        }
+    }
+
+    /// Whether a fault or Ctrl-C has kept this attempt from asking a lake table whether an earlier one has changed it.
+    pub(super) fn may_miss_lake_commit(&self, failure: &Failure) -> bool {
+        let may_be_change =
+            self.save.is_none() && self.monitor.output_with_owner().is_none() && !self.args.detach;
+        may_be_change
+            && !self.has_checked_lake
+            && matches!(failure.kind, FailureKind::Cancelled | FailureKind::Faults)
+    }
+
+    /// The error of a request that cannot be planned, and that no cluster knows.
+    pub(super) fn unplanned(&self, error: Error) -> Error {
+        match error {
+            Error::Failed(cause) if self.monitor.was_written_before() => Error::Unknown(format!(
+                "{cause}.\nThe output was written earlier under this request id, and stays. Whether that was for the same \
+                 request can no longer be told, and a new request id would write the output again"
+            )),
+            other => other,
+        }
     }
 
     /// Whether the command asks only for an output, and this very request had written that before it began.
@@ -76,7 +102,7 @@ impl QueryRun<'_> {
         let is_unreadable = fingerprint.input == InputFingerprint::Unreadable;
         match client.recognize(self.name.id, fingerprint).await {
             Ok(true) => self.is_retry = true,
-            Ok(false) => return Err(cause.into()),
+            Ok(false) => return Err(self.unplanned(cause.into())),
             // The input's storage is down or hangs, so this may be a retry of a job that has succeeded.
             Err(tidewater_client::Error::Failed(_))
                 if is_unreadable && matches!(cause.kind, FailureKind::Faults | FailureKind::Refused) =>

@@ -135,6 +135,12 @@ impl QueryRun<'_> {
         while !self.is_retry {
             match interrupts.guard(with_spinner(PLANNING, query.advance(client, &options))).await? {
                 QueryStep::IntermediateJob(job) => {
+                    if self.name.repeatable
+                        && let Some(record) = interrupts.guard(client.statement(self.name.id)).await?
+                        && record.started_ms != self.tracker.started_ms()
+                    {
+                        self.earlier_attempt = Some(record);
+                    }
                     self.run_intermediate_job(client, query, job, interrupts).await?
                 }
                 QueryStep::FinalJob(job) => {
