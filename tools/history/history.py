@@ -172,11 +172,11 @@ def give_up(lab, reason):
 def finish(lab, nemesis, client, bystanders):
     """Settles what is unknown, reads everything once more, and looks for what was left behind."""
     until(
-        lambda: (jobs := lab.ask("job", "list")[1]) is not None and all(job["state"] in ("succeeded", "failed") for job in jobs),
+        lambda: (jobs := lab.ask("job", "list")[1]) is not None and all(job["state"] in ("succeeded", "failed", "unknown") for job in jobs),
         CALM_LIMIT_S,
     )
     jobs = lab.ask("job", "list", timeout="30s")[1] or []
-    lab.record("leftovers", what="open jobs", names=[job for job in jobs if job["state"] not in ("succeeded", "failed")])
+    lab.record("leftovers", what="open jobs", names=[job for job in jobs if job["state"] not in ("succeeded", "failed", "unknown")])
     calls = [
         event
         for event in load(lab.folder / "history.jsonl")

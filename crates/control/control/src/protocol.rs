@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 pub use tidewater_consensus::{Affiliation, AffiliationState, FoundingRequest, MIN_MEMBERS_TO_RESIZE};
 use tidewater_memory::WorkerBudget;
-use tidewater_types::format::{Build, FormatVersion, Since};
+use tidewater_types::format::{Build, FormatVersion};
 use tidewater_types::{
     Alert, ByteCount, Definition, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan, JobReport,
     JobState, Member, NameChange, QuorumRisk, SaveMode, Slowdown, Statement, TableManifest, TableState,

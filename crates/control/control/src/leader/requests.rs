@@ -541,7 +541,11 @@ pub(super) fn check_submission(
                 plan.destination.table.as_deref().unwrap_or_default(),
             ));
         }
-        SaveMode::Swap(read) => catalog.tables.files_of(CatalogVersion(read.version)).len() as u32,
+        mode @ SaveMode::Swap(read) => {
+            // The version that another change has replaced may have been purged, and then has no files to count.
+            catalog.tables.check_save(plan.destination.table.as_deref(), mode)?;
+            catalog.tables.files_of(CatalogVersion(read.version)).len() as u32
+        }
         _ => 0,
     };
     ensure_valid(

@@ -65,6 +65,7 @@ fn headline(report: &JobReport, state: DisplayedState, width: usize) -> String {
             return wrap(&format!("Job {}: {error}", report.id), width, 2);
         }
         (None, _) if report.forgotten => return wrap(&summary(report), width, 2),
+        (Some(error), _) if state == DisplayedState::Unknown => format!("has an unknown outcome: {error}"),
         (Some(error), _) => format!("failed after {}: {error}", duration(report.seconds)),
         (None, JobState::Succeeded) => format!("succeeded in {}", duration(report.seconds)),
         (None, _) => format!("{}, {:.0}% done", state.name(), report.progress * 100.0),
@@ -80,7 +81,7 @@ fn describe_as(report: &JobReport, state: DisplayedState, width: usize) -> Strin
     if report.forgotten {
         return headline(report, state, width);
     }
-    let mut lines = vec![headline(report, width)];
+    let mut lines = vec![headline(report, state, width)];
     let grids = [stages(report), hot_keys(report)];
     lines.extend(grids.iter().filter(|grid| !grid.rows.is_empty()).map(|grid| grid.draw(width)));
     for (name, detail) in details(report) {

@@ -55,7 +55,7 @@ def a_failure_in_the_client_raises_an_alert_until_its_output_is_written(page):
     page.wait_for(".banner", "All is well")
 
 
-def a_killed_client_fails_its_statement_until_a_retry_delivers(page):
+def a_killed_client_leaves_its_outcome_unknown_until_a_retry_delivers(page):
     words = ["run", LONG_ROWS, TRIPS, "--format=csv", "--request-id=long"]
     with subprocess.Popen([BINARY, *words], stdout=subprocess.PIPE) as client:
         client.stdout.read(1)
@@ -63,10 +63,10 @@ def a_killed_client_fails_its_statement_until_a_retry_delivers(page):
         is_shown_as(job, "running")
         page.wait_for("a.job", "not delivered yet")
         client.kill()
-    is_shown_as(job, "failed")
-    page.wait_for(".banner", "long failed at")
-    tidewater("job", "wait", job)
-    is_shown_as(job, "failed")
+    is_shown_as(job, "unknown")
+    page.wait_for(".banner", "long ended with an unknown outcome at")
+    tidewater("job", "wait", job, code=4)
+    is_shown_as(job, "unknown")
     tidewater(*words)
     is_shown_as(job, "succeeded")
     page.wait_for(".banner", "All is well")
@@ -130,7 +130,7 @@ with Browser() as page:
     page.sign_in(TOKEN)
     page.wait_for(".banner", "All is well")
     a_failure_in_the_client_raises_an_alert_until_its_output_is_written(page)
-    a_killed_client_fails_its_statement_until_a_retry_delivers(page)
+    a_killed_client_leaves_its_outcome_unknown_until_a_retry_delivers(page)
     a_detached_job_needs_no_client(page)
     a_statement_without_a_job_has_a_row(page)
     a_missed_deadline_is_shown(page)

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidewater_client::{JobSummary, TableSummary, WorkerStatus, unix_ms};
 use tidewater_types::Alert;
+use tidewater_types::DisplayedState;
 
 use super::auth::header_contains;
 use super::poller::ClusterPoller;
@@ -85,7 +86,7 @@ fn job_summary(job: &JobView) -> Value {
     let report = job.report();
     json!({
         "id": id.to_string(),
-        "state": state,
+        "state": DisplayedState::of(*state, job.statement()),
         "progress": progress,
         "seconds": seconds,
         "seconds_left": job.seconds_left(),

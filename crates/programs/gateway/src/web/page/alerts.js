@@ -16,7 +16,7 @@ export function outlook(job, nowMs) {
   const endMs = isOpen(job) ? expected : job.submitted_ms + 1000 * job.seconds;
   const spare = job.due_ms == null ? null : (job.due_ms - (endMs ?? nowMs)) / 1000;
   const isLate = spare != null && spare < 0;
-  const margin = spare == null || job.state === 'failed' ? null
+  const margin = spare == null || ['failed', 'unknown'].includes(job.state) ? null
     : isLate ? `late by ${endMs ? '' : 'at least '}${duration(-spare)}`
     : endMs ? `${duration(spare)} to spare` : `due in ${duration(spare)}`;
   return { endMs, isLate, margin };
@@ -88,7 +88,7 @@ function failedJobs({ ended, now_ms }) {
     && isRecent(job, now_ms) && !isMadeGood(job, index);
   return ended.filter(matters).map(job => ({
     level: 'bad',
-    title: `${jobName(job)} failed at ${clock(outlook(job, now_ms).endMs, now_ms)}`,
+    title: `${jobName(job)} ${job.state === 'unknown' ? 'ended with an unknown outcome' : 'failed'} at ${clock(outlook(job, now_ms).endMs, now_ms)}`,
     detail: job.error.message,
     href: `#job/${job.id}`,
   }));

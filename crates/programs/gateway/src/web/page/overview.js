@@ -11,7 +11,7 @@ import { bytes, clock, count, duration, jobName, number, roughly } from './forma
 const MAX_CARDS = 3;
 const PRIORITIES = ['high', 'normal', 'low'];
 const FIRST_ROWS = 8;
-const FILTERS = { All: () => true, Saves: job => job.table ?? job.output, Failed: job => job.state === 'failed' && job.error?.kind !== 'cancelled' };
+const FILTERS = { All: () => true, Saves: job => job.table ?? job.output, Failed: job => ['failed', 'unknown'].includes(job.state) && job.error?.kind !== 'cancelled' };
 
 export function overview(cluster, choices) {
   const due = job => job.due_ms ?? Number.MAX_VALUE;
