@@ -14,24 +14,15 @@ from fixtures.changing import SLOW, Catalog, beside, database, parquet, said
 from fixtures.racing import SLOWER, message, rows, run, running_jobs, started
 from fixtures.retrying import kill_while_it_runs, last_line
 from fixtures.services import TOTALS, answer, days, s3
-from harness import expect, local_cluster, main, ok, case, open_bug, options, racy_bug, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
 from steps import eventually, machines, slow_log, start
 
 
-@open_bug
+@case
 def an_insert_counts_once_across_a_change_of_leader(folder):
     """An INSERT that exits with 0 has added its row once, although its client was cut off for a while after a change of leader.
 
     Bug: 698
-    Class: WRONG
-    Promise: B2, 14.1, 2.11
-    Takes: ordinary faults on a busy cluster. The leader's connections to its peers are reset for 2.5 s, and the client cannot reach the
-        new leader while 4,096 other statements end. That takes 5 to 20 s here, which is within the default `--leader-timeout`.
-    Cause: confirmed. `retry_until_answered` (crates/programs/client/src/leader.rs) takes a prompt `NotLeader` for no doubt, although the
-        entry may commit under the next leader. Once the outcome is evicted, `Jobs::published` (crates/control/control/src/catalog/jobs.rs)
-        says that the upload "has ended unpublished", and `upload_declared` (crates/programs/client/src/upload.rs) silently sends it again.
-    Fix: count every try that a leader may have proposed as in doubt. Or check for a forgotten id before any other refusal, for uploads,
-        jobs and names alike, and make that an unknown outcome.
     """
     with machines(folder, 4) as cluster:
         cluster.addresses.pop()  # The last machine is for the clients.
@@ -116,17 +107,11 @@ def a_request_id_notices_a_corrected_view(folder):
                f"expected exit 2, or the sum 30, and got exit {again.returncode} with {again.stdout.split()}")
 
 
-@open_bug
+@case
 def job_wait_does_not_confirm_a_change_that_never_committed(folder):
     """`job wait` exits with 0 only if its statement has succeeded, and not for an UPDATE whose client died before the commit.
 
     Bug: 709
-    Class: MISREPORT
-    Promise: 28.3, 2.2, 5.4
-    Takes: an ordinary fault: the client is killed, or exits with 4 and names this very job. `job show` says `failed` at the same time.
-    Cause: confirmed. `JobMonitor::follow_statement` (crates/programs/cli/src/commands/monitor.rs) only warns of the states `InClient` and
-        `Unknown`, which reports show as running and failed. An export whose client was killed is confirmed in the same way.
-    Fix: derive the exit code from the report's own `state`: wait while it is running, and exit with 1 or 4 if it is failed.
     """
     with local_cluster(folder) as cluster:
 
@@ -171,17 +156,11 @@ def a_lake_change_with_other_input_is_not_taken_for_a_retry(folder):
         expect(done.returncode == 2, f"expected exit 2, as for a cluster table; got {said(done)}")
 
 
-@open_bug
+@case
 def an_interrupted_retry_does_not_deny_a_lake_commit(folder):
     """Ctrl-C during the retry of a lake change that has been committed does not give exit 1, which asks for a new request id.
 
     Bug: 711
-    Class: MISREPORT
-    Promise: 9.2, 5.3
-    Takes: Ctrl-C while a retry waits for a slow catalog or S3, which is likely after the exit 4 that it follows.
-    Cause: confirmed. `OtherAttempts::find` (crates/programs/cli/src/commands/other_attempts.rs) looks at the output and the
-        cluster's jobs, and a lake change has neither. For a cluster table the same Ctrl-C gives 4.
-    Fix: treat the outcome of a lake change with a request id as unknown until its table has been read.
     """
     load = "INSERT INTO t VALUES (2)", "--request-id", "night"
     with database(folder) as db, Catalog(folder) as catalog:
@@ -199,18 +178,11 @@ def an_interrupted_retry_does_not_deny_a_lake_commit(folder):
         expect(retry.returncode in (0, 4), f"the request has been committed, so expected exit 0 or 4; got {retry.returncode} ({message})")
 
 
-@open_bug
+@case
 def an_interrupted_retry_of_a_committed_delta_change_does_not_exit_with_1(folder):
     """Ctrl-C during the retry of an INSERT that a Delta table has committed gives 0 or 4, as it does for a cluster table.
 
     Bug: 711
-    Class: MISREPORT
-    Promise: 9.2, 5.3. The manual's advice for exit 1 is a new request id, which inserts the rows a second time.
-    Takes: an ordinary fault: Ctrl-C, or a scheduler's SIGINT, while a retry waits for a cluster that is briefly silent, or at any other
-        time before it has read the table's log.
-    Cause: confirmed. `OtherAttempts::find` (crates/programs/cli/src/commands/other_attempts.rs) asks only the output and the cluster,
-        which has no job of this id. The lake table is asked again only in `run_query` (commands/run/steps.rs), after binding.
-    Fix: make the lake table one of the places of `OtherAttempts`, so that every failure of a request with an id passes that check.
     """
     with local_cluster(folder) as cluster:
         workers = json.loads(ok(tidewater("cluster", "status", "--json", *cluster)).stdout)["workers"]
@@ -236,17 +208,11 @@ def an_interrupted_retry_of_a_committed_delta_change_does_not_exit_with_1(folder
         expect(code in (0, 4), f"expected exit 0 or 4 for a request whose row is in the table, and got {code}: {said}")
 
 
-@open_bug
+@case
 def a_failed_attempt_notices_another_that_is_between_its_jobs(folder):
     """An attempt at an UPDATE does not exit with 1 while another attempt with its request id is running, and then commits.
 
     Bug: 712
-    Class: MISREPORT
-    Promise: 9.2, 5.3
-    Takes: an ordinary fault. The first client stalls for a few seconds between two jobs, and its retry fails or is cancelled.
-    Cause: confirmed. `find_job` (crates/programs/cli/src/commands/other_attempts.rs) looks for an open job, and not for the open
-        statement. Exit 1 asks for a new request id, which would apply the UPDATE twice.
-    Fix: consult the statement's record, or let a failure spend the id so that the other attempt cannot commit.
     """
     with database(folder) as db:
         db.run("CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE big AS SELECT generate_series AS k FROM generate_series(1, 3000000)")
@@ -273,16 +239,11 @@ def a_failed_attempt_notices_another_that_is_between_its_jobs(folder):
         expect(code not in (1, 2, 3) or found == ["0"], f"the retry exited with {code}, so expected nothing to be published; n is {found}")
 
 
-@open_bug
+@case
 def a_statement_that_has_published_is_not_reported_as_failed(folder):
     """`job show` does not say `failed` for an export whose client was killed after its commit.
 
     Bug: 713
-    Class: MISREPORT
-    Promise: 5.3, 5.1, 9.2, against 28.2 and 28.3 (contradiction C1)
-    Takes: an ordinary fault: the client is killed just after its Delta commit. An operator who believes the report appends twice.
-    Cause: confirmed. `expire_statements` (crates/control/control/src/leader/leases.rs) records `StatementState::Unknown`, which is shown as `failed`.
-    Fix: show that state as `unknown`, and let `job wait` exit with 4 for it.
     """
     with s3(folder) as store, local_cluster(folder, workers=1) as cluster:
         def export(name, is_killed):
@@ -303,18 +264,11 @@ def a_statement_that_has_published_is_not_reported_as_failed(folder):
         expect(state != "failed" and code in (0, 4), f"the rows are in the table, but the state is {state!r} and `job wait` exits with {code}")
 
 
-@open_bug
+@case
 def a_paused_client_does_not_deny_the_folder_that_job_wait_has_published(folder):
     """A client that resumes after `job wait` has published its job's folder does not say that nothing was delivered.
 
     Bug: 714
-    Class: MISREPORT
-    Promise: 5.3, 11.2, 11.9
-    Takes: an ordinary fault. The client of an export without a request id stalls, and `job wait --output` finishes it, as the manual says. The
-        client then exits with 1 and "run the statement again". A further `job wait` exits with 2, and advises removing the only copy.
-    Cause: confirmed. `LocalFolder::make_publishable` (crates/programs/client/src/output/folder.rs) leaves a receipt only with a request id or
-        `--replace-partitions`, so `is_written_now` cannot recognize the job's own folder. S3 and Delta always name the job.
-    Fix: leave a receipt in every folder that a standing cluster's job writes, or ask the cluster whether the statement was delivered.
     """
     ok(tidewater("scans", "write", folder / "scans", "--rows", 2_000_000, "--rows-per-file", 250_000))
     with local_cluster(folder) as cluster:
@@ -342,18 +296,11 @@ def a_paused_client_does_not_deny_the_folder_that_job_wait_has_published(folder)
         expect(code in (0, 4), f"the job's rows are in the folder, so expected exit code 0 or 4, and got {code}: …{message[-110:]}")
 
 
-@open_bug
+@case
 def a_published_export_is_recognized_after_its_input_has_gone(folder):
     """The retry of a Delta append that has committed does not exit with 2 just because its input has since been removed.
 
     Bug: 715
-    Class: MISREPORT
-    Promise: 5.3, 9.6, 11.17, 11.19
-    Takes: plain use without `--cluster`, or on another cluster. A script appends a file to a Delta table, removes the file, and is run
-        again. Exit code 2 says that nothing was published, so whoever fetches the file again and uses a new id doubles its rows.
-    Cause: confirmed. If planning fails, `QueryRun::run` (crates/programs/cli/src/commands/run/mod.rs) asks only the cluster about the id.
-        `OtherAttempts::consider` (commands/other_attempts.rs) then sees the output's record of it, but passes an invalid request on.
-    Fix: if the output has the id and the request cannot be compared, succeed as a lake change does, or exit with 4.
     """
     def retry(name, *cluster):
         (path := folder / "new.csv").write_text("depot,n\nOslo,1\n")
@@ -370,17 +317,11 @@ def a_published_export_is_recognized_after_its_input_has_gone(folder):
     expect(done.returncode in (0, 4), f"the rows are in the table, so expected exit code 0 or 4, and got {done.returncode}: {done.stderr.strip()}")
 
 
-@open_bug
+@case
 def a_refused_retry_does_not_call_an_unwritten_export_published(folder):
     """The refusal of a request id does not say that its job "has been published", and warn against a new id, if the export never happened.
 
     Bug: 716
-    Class: MISREPORT
-    Promise: 9.5 (it names the outcome), 5.4
-    Takes: plain use: an export fails, and the user corrects the query as the error says. Or the client is killed, and a late file lands
-        before the retry. Whoever follows the advice does not load the day. `job show` says `failed` at the same time.
-    Cause: confirmed. crates/control/control/src/fingerprint.rs:87 chooses the advice by the workers' outcome, and not by the statement's.
-    Fix: choose it by the statement's state: delivered, not delivered, or unknown.
     """
     (folder / "day.csv").write_text("kg\n1\n2\n")
     with local_cluster(folder) as cluster:
@@ -400,18 +341,11 @@ def a_refused_retry_does_not_call_an_unwritten_export_published(folder):
                f"expected the advice to use a new request id, since nothing was written, and got: {message}")
 
 
-@open_bug
+@case
 def job_wait_finds_a_lake_change_by_its_request_id(folder):
     """`job wait --request-id` does not say of a Delta change that has just committed that it was never accepted.
 
     Bug: 717
-    Class: MISREPORT
-    Promise: 9.4, 5.3, 28.3
-    Takes: plain use. `job list` shows the statement as succeeded, with this request id.
-    Cause: confirmed. All jobs of a lake change are intermediate ones, so none has the request's id. `wait`
-        (crates/programs/cli/src/commands/job.rs) and `Client::statement_report` (crates/programs/client/src/client.rs) demand such a job,
-        although the cluster has the statement's record under that id.
-    Fix: let `job wait` and `job show` look for the statement first, and follow it.
     """
     with local_cluster(folder) as cluster:
         ok(run(cluster, "SELECT 0 AS n", "--output", folder / "lake", "--output-format", "delta"))
@@ -522,17 +456,11 @@ def a_retry_gets_its_job_after_its_own_table_was_changed(folder):
         expect(again.returncode == 0, f"expected exit 0, and got {again.returncode}: {message(again)}")
 
 
-@open_bug
+@case
 def an_insert_can_be_retried_with_a_format_after_its_input_is_gone(folder):
     """The retry of an INSERT whose input has been deleted succeeds, also if both tries have `--format`.
 
     Bug: 721
-    Class: MISREPORT
-    Promise: 9.6, 7.10
-    Takes: plain use. Every retry exits with 4, so the outcome is never settled. The Python package gives `--format` by default.
-    Cause: confirmed. A retry that cannot be planned skips `check_delivery` (crates/programs/cli/src/commands/run/mod.rs), and so
-        `print_nothing`. It then tries to fetch rows that an INSERT or a change never has.
-    Fix: decide what is delivered from the statement's kind, before it is planned.
     """
     with database(folder) as db:
         db.run("CREATE TABLE t (id BIGINT)")
@@ -548,17 +476,11 @@ def an_insert_can_be_retried_with_a_format_after_its_input_is_gone(folder):
         expect(done.returncode == 0, f"expected exit 0; got {said(done)}")
 
 
-@open_bug
+@case
 def a_retry_with_a_format_settles_an_insert_whose_input_is_gone(folder):
     """The retry of an INSERT whose input has been dropped exits with 0, with `--format` as without.
 
     Bug: 721
-    Class: MISREPORT
-    Promise: 9.6, 9.9, 7.10. Every further retry exits with 4 too, so the outcome is never settled.
-    Takes: plain use. The Python package always sends `--format`.
-    Cause: confirmed. A retry that cannot be planned skips `check_delivery` (`QueryRun::run` in crates/programs/cli/src/commands/run/mod.rs),
-        which would turn printing off for a change. So it tries to print a result that an INSERT does not have.
-    Fix: decide what a statement delivers from its parsed kind, before the paths of a planned and an unplanned retry part.
     """
     with local_cluster(folder) as cluster:
         ok(run(cluster, "CREATE TABLE t (n INT); CREATE TABLE staging AS SELECT 1 AS n"))
@@ -570,18 +492,11 @@ def a_retry_with_a_format_settles_an_insert_whose_input_is_gone(folder):
         expect(again.returncode == 0, f"expected exit 0, and got {again.returncode}: {message(again)}")
 
 
-@open_bug
+@case
 def a_paused_update_restarts_beside_another(folder):
     """An UPDATE whose client is paused while another UPDATE commits starts again, and does not exit as bad SQL would.
 
     Bug: 722
-    Class: MISREPORT
-    Promise: 7.8, 9.1
-    Takes: an ordinary fault. The client is paused or cut off for 20 s, so that the version that it read is purged.
-    Cause: confirmed. `check_submission` (crates/control/control/src/leader/requests.rs) counts the files of the purged version, and
-        calls the plan malformed. A MERGE was also seen to exit with 3, probably because `has_lost_race`
-        (crates/programs/client/src/statement/steps.rs) leaves out every change that does not name its table twice.
-    Fix: check the swap's version first, and give a conflict a type of its own.
     """
     with database(folder) as db:
         db.run("CREATE TABLE big AS SELECT generate_series AS k FROM generate_series(1, 3000000)")
@@ -634,7 +549,7 @@ def an_insert_that_was_paused_outlasts_an_update(folder):
         expect(clients["updated"].returncode == 0, f"expected exit 0, and got {clients['updated'].returncode}: {said['updated']}")
 
 
-@racy_bug
+@case
 def a_change_that_loses_its_leader_and_a_race_starts_again(folder):
     """An UPDATE beside other writers does not exit with 4 because its leader restarted, if the next leader answers it.
 
@@ -677,16 +592,11 @@ def a_change_that_loses_its_leader_and_a_race_starts_again(folder):
         expect(not failures, f"expected every UPDATE to succeed, got {[(done.returncode, done.stderr.split('error: ')[-1][:170]) for done in failures]}")
 
 
-@open_bug
+@case
 def a_result_that_nobody_received_is_not_shown_as_succeeded(folder):
     """A query whose output is a closed pipe is not listed as succeeded.
 
     Bug: 726
-    Class: MISREPORT
-    Promise: 5.4
-    Takes: plain use: the reader of the output has exited. The exit code may stay 0, as 10.3 says.
-    Cause: confirmed. `ignore_closed_pipe` (crates/programs/cli/src/commands/mod.rs) turns the closed pipe into success before the outcome is recorded.
-    Fix: record such a statement as cancelled, with no alert, or except it in 5.4.
     """
     with local_cluster(folder, workers=1) as cluster:
         def state(name, output):
@@ -725,18 +635,11 @@ def the_id_of_a_lake_change_is_refused_for_another_request(folder):
         expect(found == (2, ["0"]), f"expected the exit code and the rows (2, ['0']), and got {found}")
 
 
-@open_bug
+@case
 def an_export_whose_result_is_gone_can_be_finished(folder):
     """After "its result was not delivered", the manual's "repeat the command" ends in an export, or in advice that leads to one.
 
     Bug: 728
-    Class: PROMISE
-    Promise: 11.19 ("can be repeated at any time"), 9.1, 9.9, 10.4
-    Takes: an ordinary fault. The client of a `--save` with `--output` is killed, and the table is compacted, changed or replaced
-        before the retry. Without `--save`, it is enough that the retry comes over 10 minutes later. Every retry then exits with 1, for good.
-    Cause: confirmed. A retry always gets the succeeded job, whose result is gone (`RESULT_IS_GONE`, crates/programs/client/src/snapshot.rs),
-        and crates/programs/cli/src/commands/monitor.rs reports that like an export that may be repeated. Python calls it retryable.
-    Fix: if the output has no record of the request, and the input is unchanged, compute the result again. At least, say to use a new id.
     """
     (folder / "one.csv").write_text("n\n1\n")
     night = f"SELECT 1 AS day WHERE {retrying.SLOW}"

@@ -10,7 +10,7 @@ from fixtures import operating
 from fixtures.operating import REPLACE, s3_server
 from fixtures.retrying import BY_DAY, OSLO, SLOW, kill_while_it_runs, last_line, rows, run
 from fixtures.services import ONE_WORKER, REFUSED, TOTALS, answer, days, old_release, parquet, s3
-from harness import expect, local_cluster, main, ok, case, open_bug, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
 
 
 @case
@@ -172,16 +172,11 @@ def table_get_to_s3_does_not_pass_off_the_rows_from_before_a_delete(folder):
                f"expected a refusal or the days 2 and 3. It exited with {done.returncode} ({done.stderr.strip()}), and the folder has {found}")
 
 
-@open_bug
+@case
 def a_list_of_files_does_not_read_a_half_replaced_folder(folder):
     """A half-replaced folder is refused also if its files are named one by one, as the Spark plug-in names them.
 
     Bug: 705
-    Class: WRONG
-    Promise: 2.7 ("Tidewater never reads a half-replaced folder"), B5. 11.15 excepts it.
-    Takes: an ordinary fault: a client is killed between two swaps of --replace-partitions.
-    Cause: confirmed. Only listings go through `between_replacements` (crates/data/datasource/src/listing/replacements.rs), and explicit.rs does not.
-    Fix: call `wait_until_whole` for the `possible_roots` of an explicit list too. It costs one `stat` for each root.
     """
     out = folder / "out"
     write = ("run", TOTALS, "--output", out, "--partition-by", "day", "--replace-partitions", *ONE_WORKER)
@@ -230,17 +225,11 @@ def another_engine_that_pauses_does_not_miss_a_replaced_partition(folder):
     expect(found in ("300", "207", REFUSED), f"the sum was 300 before and is 207 after, and DuckDB got {found}")
 
 
-@open_bug
+@case
 def a_stalled_export_adds_no_rows_in_a_store_that_cannot_list_uploads(folder):
     """Tidewater reads only the confirmed export's rows from a folder in S3 to which a stalled client has added a file.
 
     Bug: 707
-    Class: WRONG
-    Promise: 2.7, 11.26, and known-issues.md: "Tidewater refuses to read those files"
-    Takes: a store without ListMultipartUploads, a client that stalls, and a folder that is removed and written again meanwhile.
-    Cause: confirmed. crates/data/s3/src/uploads.rs takes 501 for "none", and `check_listed`
-        (crates/data/datasource/src/listing/exports.rs) ignores a `_SUCCESS` that lists no file.
-    Fix: start `_SUCCESS` with a line that has the job's id and the folder's own URL, and trust exactly such a marker. Refuse 501 as 403 is refused.
     """
     with s3(folder) as store:
         def export(name, *words):

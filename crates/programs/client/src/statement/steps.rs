@@ -180,7 +180,10 @@ impl CheckedQuery {
     /// Across a change of leader, the version that a rival has swapped may already be purged.
     fn has_lost_race(&self, failure: &Failure) -> bool {
         let writes_rows = matches!(self.kind(), StatementKind::Change { .. } | StatementKind::Insert { .. });
-        is_change_conflict(failure) || writes_rows && failure.message.ends_with(PLANNED_TABLE_IS_GONE)
+        is_change_conflict(failure)
+            || writes_rows
+                && !self.summary.lists_unread_target
+                && failure.message.ends_with(PLANNED_TABLE_IS_GONE)
     }
 
     /// Binds the statement anew, and keeps nothing of its earlier steps, since its input may have changed. The caller
