@@ -94,12 +94,18 @@ impl OtherAttempts<'_> {
         let client = client?;
         let id = JobIdentity::new(Some(request_id)).id;
         // An attempt has no fingerprint before its final job. Such attempts are listed first, as they come first.
-        let mut attempts = match only {
+        let listed = match only {
             Some(fingerprint) if !client.recognize(id, fingerprint).await? => return Ok(None),
             Some(_) => Vec::new(),
             None => [client.attempts(request_id).await?, Vec::from_iter(self.earlier.cloned())].concat(),
         };
-        attempts.retain(|attempt| attempt.started_ms != self.tracker.started_ms());
+        let mut attempts = Vec::new();
+        for attempt in listed.into_iter().filter(|it| it.started_ms != self.tracker.started_ms()) {
+            // An attempt whose latest job has failed gets no further.
+            if client.find_job(attempt.listed_id()).await?.is_none_or(|job| job.state != JobState::Failed) {
+                attempts.push(attempt);
+            }
+        }
         let open = if only.is_none() { open_job(client.jobs().await?, request_id) } else { None };
         let describe = |attempt: &Statement| match attempt.outcome() {
             None => Some("another attempt with the same request id is still running".into()),

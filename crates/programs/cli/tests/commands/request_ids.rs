@@ -183,8 +183,10 @@ fn a_bad_argument_stays_refused_if_the_output_was_written_before() {
     let table = trips(cluster.path(""));
     let output = cluster.path("out");
     let request = ["run", "SELECT * FROM t", "--table", &table, "--request-id", "night", "--output", &output];
-    cluster.run(&request).succeeded();
-    cluster.run(&[&request[..], &["--format", "csv"]].concat()).ended_with(2, "cannot have both");
+    // On a cluster the request would be a job, whose result can be both exported and printed.
+    let run_alone = |words: &[&str]| crate::common::Running::start(&mut crate::common::command(words)).wait();
+    run_alone(&request).succeeded();
+    run_alone(&[&request[..], &["--format", "csv"]].concat()).ended_with(2, "cannot have both");
 }
 
 #[test]
