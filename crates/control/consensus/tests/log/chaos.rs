@@ -191,5 +191,5 @@ fn check_each_seed(check: impl Fn(u64) + Sync) {
         let shares: Vec<_> = (0..threads as u64).map(|first| scope.spawn(move || share(first))).collect();
         shares.into_iter().flat_map(|share| share.join().unwrap()).collect()
     });
-    assert_eq!(failed, [], "these seeds failed");
+    assert_eq!(failed, [0_u64; 0], "these seeds failed");
 }

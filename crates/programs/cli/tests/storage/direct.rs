@@ -121,7 +121,9 @@ fn retries_publish_what_a_job_staged_although_its_client_and_a_worker_were_lost(
     let paused = [descendants(worker), vec![worker]].concat();
     paused.iter().for_each(|&pid| signal(pid, Signal::STOP));
     let job = latest_job(&cluster);
-    cluster.run(&["job", "wait", &job]).succeeded();
+    cluster
+        .run(&["job", "wait", &job])
+        .ended_with(4, "succeeded, but its result may not have been delivered");
     paused.iter().for_each(|&pid| signal(pid, Signal::CONT));
 
     for other_use in [&["--format", "csv"][..], &["--output", &output, "--partition-by", "city"]] {

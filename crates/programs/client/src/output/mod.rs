@@ -77,6 +77,7 @@ pub struct OutputLocation {
 }
 
 #[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "a command has one output")]
 enum Storage {
     Files(FileOutput),
     Delta(Box<DeltaTable>),
