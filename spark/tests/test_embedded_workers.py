@@ -12,9 +12,10 @@ from pathlib import Path
 import pyspark
 import pytest
 
-from harness import ROLLUP, descendants, eventually, plan_of, rows_of, without_plugin, write_scans
+from harness import ROLLUP, check, descendants, eventually, plan_of, rows_of, without_plugin, write_scans
 
-PLUGIN = {"spark.plugins": "tidewater.spark.TidewaterPlugin"}
+PRIVATE_RPC = {"spark.authenticate": "true", "spark.authenticate.secret": "dummy", "spark.network.crypto.enabled": "true"}
+PLUGIN = {"spark.plugins": "tidewater.spark.TidewaterPlugin"} | PRIVATE_RPC
 EXECUTORS = 3
 
 # Starting executors takes long, and this part of the plug-in is the same in both versions.
@@ -149,5 +150,16 @@ def test_a_query_gets_executors_from_dynamic_allocation_and_gives_them_back(star
                 finally:
                     eventually("the query to end", lambda: signal_clients(signal.SIGCONT) or rows.done())
                 assert rows.result() == expected
+    finally:
+        spark.stop()
+
+
+@pytest.mark.parametrize("authenticates", ["true", "false"])
+def test_no_keys_are_sent_over_an_open_rpc(start_spark, tmp_path, authenticates):
+    spark = start_spark("local-cluster[1,1,1024]", PLUGIN | {"spark.authenticate": authenticates, "spark.network.crypto.enabled": "false"})
+    try:
+        spark.range(10).write.parquet(str(tmp_path / "t"))
+        check(spark, lambda: spark.read.parquet(str(tmp_path / "t")).groupBy("id").count(), declined="keys cannot be sent")
+        assert not workers()
     finally:
         spark.stop()

@@ -27,7 +27,7 @@ def start(start_spark, cluster, tmp_path):
 def test_a_result_is_not_used_if_spark_does_not_find_all_of_it(start, cluster, tmp_path):
     # Spark's listing lacks the result's files, as a stale one on a shared file system may.
     binary = tmp_path / "tidewater"
-    binary.write_text(f"#!/bin/sh\n'{cluster.binary}' \"$@\" && rm '{tmp_path}'/staging/*/result-1/*.parquet\n")
+    binary.write_text(f"#!/bin/sh\n'{cluster.binary}' \"$@\" && rm '{tmp_path}'/staging/*/private/result-1/*.parquet\n")
     binary.chmod(0o755)
     spark = start({"spark.tidewater.binary": str(binary), "spark.tidewater.stagingDir": str(tmp_path / "staging")})
     query = COUNT.format(tmp_path / "input")

@@ -27,14 +27,23 @@ final class ClusterCoordinator extends DriverPlugin {
   }
 
   override def receive(message: Any): AnyRef =
-    cluster(context).fold(reason => throw new IllegalStateException(reason), Protocol.reply(_, message))
+    cluster(context).fold(reason => throw new IllegalStateException(reason), Protocol.reply(_, message, isRpcPrivate))
 
   override def shutdown(): Unit = clusters.remove(context).foreach(_.foreach(_.stop()))
+
+  /** Whether only the application's own executors can send and read its messages, which carry the workers' keys. */
+  private lazy val isRpcPrivate: Boolean = {
+    def isOn(setting: String) = context.getConf.getBoolean(setting, defaultValue = false)
+    isOn("spark.authenticate") && EncryptionSettings.exists(isOn)
+  }
 
   private def start(): Either[String, EmbeddedCluster] = {
     val conf = context.getConf
     if (Settings(conf).cluster.nonEmpty) Left("no workers were started, since spark.tidewater.cluster was set")
-    else {
+    else if (!context.isLocal && !isRpcPrivate) {
+      log.warn(s"Spark runs every aggregation, because $RpcIsOpen")
+      Left(RpcIsOpen)
+    } else {
       try Right(listeningForExecutors(new EmbeddedCluster(conf)))
       catch {
         case NonFatal(error) =>
@@ -58,8 +67,15 @@ final class ClusterCoordinator extends DriverPlugin {
 private object ClusterCoordinator {
   val ShouldStartWorker = "startWorker"
 
+  private val EncryptionSettings =
+    Seq("spark.network.crypto.enabled", "spark.ssl.rpc.enabled", "spark.authenticate.enableSaslEncryption")
+  private val RpcIsOpen =
+    "the workers' keys cannot be sent to the executors safely: set spark.authenticate and spark.network.crypto.enabled"
   private val log = LoggerFactory.getLogger(classOf[ClusterCoordinator])
   private val clusters = TrieMap.empty[SparkContext, Either[String, EmbeddedCluster]]
+
+  /** The cluster of a local master, whose one executor is the driver. A JVM has one context at a time. */
+  def inThisProcess: EmbeddedCluster = clusters.values.flatMap(_.toOption).head
 
   /** The application's cluster, or the reason that it has none. */
   def cluster(context: SparkContext): Either[String, EmbeddedCluster] =

@@ -17,13 +17,14 @@ private object Protocol {
 
   /** Announces a worker that is about to start with an empty folder. */
   def register(context: PluginContext, address: String): Assignment =
-    Assignment.tupled(context.ask(context.executorID -> address).asInstanceOf[(Int, Seq[String], Map[String, String])])
+    if (context.executorID == "driver") ClusterCoordinator.inThisProcess.register(context.executorID, address)
+    else Assignment.tupled(context.ask(context.executorID -> address).asInstanceOf[(Int, Seq[String], Map[String, String])])
 
   def currentGeneration(context: PluginContext): Int = context.ask(GetGeneration).asInstanceOf[Int]
 
-  def reply(cluster: EmbeddedCluster, message: Any): AnyRef = message match {
+  def reply(cluster: EmbeddedCluster, message: Any, isRpcPrivate: Boolean): AnyRef = message match {
     case GetGeneration => Int.box(cluster.currentGeneration)
-    case (executorId: String, address: String) => Assignment.unapply(cluster.register(executorId, address)).get
+    case (executorId: String, address: String) if isRpcPrivate => Assignment.unapply(cluster.register(executorId, address)).get
     case _ => throw new IllegalArgumentException(s"unknown message $message")
   }
 }

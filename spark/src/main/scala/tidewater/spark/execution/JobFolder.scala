@@ -24,8 +24,15 @@ import tidewater.spark.TidewaterException
 private final class JobFolder private (context: SparkContext, val local: LocalPath, url: String, val shared: Option[Path]) {
   def urlOf(file: LocalPath): String = s"$url/${local.relativize(file)}"
 
-  /** Where the result goes. */
-  def output: Path = shared.getOrElse(new Path(local.toUri))
+  /** Where the result is written. Every user sees this path in the process list, so only its owner may enter it. */
+  def output: Path = shared.fold(new Path(local.toUri))(new Path(_, JobFolder.PrivateFolder))
+
+  /** Moves a staged result to a name that cannot be listed or guessed. Executors of any user learn it from the driver. */
+  def publish(result: Path): Path = shared.filter(JobFolder.isMounted).fold(result) { folder =>
+    val published = new Path(folder, s"result-${UUID.randomUUID}")
+    JobFolder.reaching(folder.getParent.toString)(Files.move(LocalPath.of(result.toUri), LocalPath.of(published.toUri)))
+    published
+  }
 
   private def delete(): Unit = {
     Try(TidewaterInternals.deleteRecursively(local))
@@ -34,6 +41,7 @@ private final class JobFolder private (context: SparkContext, val local: LocalPa
 }
 
 private object JobFolder {
+  private val PrivateFolder = "private"
   private val cleaner = Cleaner.create()
   private val applications = TrieMap.empty[SparkContext, Application]
 
@@ -67,12 +75,16 @@ private object JobFolder {
     val fileSystem = folder.getFileSystem(context.hadoopConfiguration)
     fileSystem.mkdirs(folder)
     val created = fileSystem.makeQualified(folder)
-    // In a cluster, executors may run as another user, so there the rights of the staging folder decide.
-    if (context.isLocal && created.toUri.getScheme == "file") {
-      Try(Files.setPosixFilePermissions(LocalPath.of(created.toUri), PosixFilePermissions.fromString("rwx------")))
+    if (isMounted(created)) {
+      val path = LocalPath.of(created.toUri)
+      // Some mounts, such as those of object stores, have no modes.
+      Try(Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(if (context.isLocal) "rwx------" else "rwx--x--x")))
+      Files.createDirectory(path.resolve(PrivateFolder), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")))
     }
     created
   }
+
+  private def isMounted(folder: Path): Boolean = folder.toUri.getScheme == "file"
 
   private final class Application(context: SparkContext) extends SparkListener {
     private val root = TidewaterInternals.createPrivateFolder(context.getConf)

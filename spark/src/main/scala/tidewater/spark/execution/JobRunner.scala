@@ -54,7 +54,7 @@ private final class JobRunner(session: SparkSession, sql: String, files: FileLis
     val messages = new String(Files.readAllBytes(messageFile), "UTF-8").trim
     if (succeeded) {
       log.info(messages)
-      (result, new ObjectMapper().readTree(report.toFile))
+      (folder.publish(result), new ObjectMapper().readTree(report.toFile))
     } else if (connection.hasLostWorkers && number < MaxAttempts) {
       log.warn(s"Running a Tidewater job again, because executors were lost. $messages")
       attempt(number + 1, watch)
