@@ -12,21 +12,14 @@ import threading
 from fixtures import services
 from fixtures.connecting import gateway
 from fixtures.services import STAGED_BY_SPARK, fetch, parquet, part
-from harness import expect, local_cluster, main, open_bug, options
+from harness import case, expect, local_cluster, main, open_bug, options
 
 
-@open_bug
+@case
 def the_gateway_does_not_serve_its_local_clusters_key(folder):
     """A read-only user must not be able to select the key of a local cluster whose folder is under `--allow-path`.
 
     Bug: 854
-    Class: SECURITY
-    Promise: 21.7, 6.1, 6.5 (a local key may "do everything")
-    Takes: `serve --cluster night --read-only --allow-path . --paths-in-sql`, with the cluster beside the data, and one SELECT
-    Cause: crates/programs/cli/src/args/security.rs, `AccessArgs::allowed`, denies only the folder of `--credentials`, and not the
-        `local-keys` that `--cluster DIR` finds by itself. Workers refuse the file, but a tiny statement runs in the gateway's own
-        planner. That also lacks the workers' rule for their folders of runs. Confirmed for the key, by the control.
-    Fix: build the gateway's and the workers' denials in one place, from the credentials that are really in use.
     """
     with local_cluster(folder) as cluster:
         key = cluster[1] / "local-keys/local.key"
@@ -40,18 +33,11 @@ def the_gateway_does_not_serve_its_local_clusters_key(folder):
         expect(not is_served(), "expected a refusal, as with --credentials, and the result has the cluster's key")
 
 
-@open_bug
+@case
 def the_gateway_sends_its_catalog_token_to_no_address_that_a_user_names(folder):
     """A read-only user who may name paths under `--allow-path` must not get the gateway's Iceberg token.
 
     Bug: 855
-    Class: SECURITY
-    Promise: 6.5, 21.7 and 21.9 (with `--paths-in-sql`, users get "every allowed path", and nothing else)
-    Takes: `serve --read-only --allow-path DIR --paths-in-sql` with TIDEWATER_ICEBERG_TOKEN, and one SELECT. With that token,
-        the user can change or drop the catalog's tables
-    Cause: crates/data/lake/src/iceberg/rest.rs sends the variable's token to whichever URL a path's `catalog=` option has,
-        and `AllowedPaths` is never asked about that URL. Confirmed.
-    Fix: let the gateway call only catalogs that its operator has named, and tie the credentials to that address.
     """
     secret, received = "the-operators-dummy-catalog-token", []
 
@@ -77,16 +63,11 @@ def the_gateway_sends_its_catalog_token_to_no_address_that_a_user_names(folder):
     expect(secret not in str(received), f"expected no token at the user's own address, which received {received}")
 
 
-@open_bug
+@case
 def a_gateway_follows_no_link_out_of_a_tables_folder(folder):
     """A gateway that was given only `--table t=DIR` does not serve a file elsewhere that a link in DIR names.
 
     Bug: 856
-    Class: SECURITY
-    Promise: 21.9 (its users cannot name a path), 21.12. security.md advises --allow-path for such a folder.
-    Takes: a folder in which one of the gateway's users may create files, and the default flags.
-    Cause: confirmed. Without --allow-path, `AllowedPaths` (crates/data/datasource/src/allowed_paths.rs) is unrestricted.
-    Fix: default to the resolved folders of the tables that `serve` was given.
     """
     parquet(folder / "inbox/a.parquet", v=["shared"])
     parquet(folder / "private/b.parquet", v=["private"]).chmod(0o600)
@@ -128,17 +109,11 @@ def a_gateways_user_cannot_remember_a_path_that_is_spelled_like_a_table(folder):
         expect(isinstance(found, Exception) or ("private",) not in found, f"expected a refusal, and the user read {found}")
 
 
-@open_bug
+@case
 def the_gateway_lists_no_s3_prefix_outside_its_allowed_paths(folder):
     """A gateway's user must not learn the names of objects outside `--allow-path`, as they do not learn those of files.
 
     Bug: 858
-    Class: SECURITY (names and partition values only, and no contents)
-    Promise: 6.2, 21.9
-    Takes: `serve --allow-path s3://lake/open --paths-in-sql`, and one SELECT. Globs give the other names
-    Cause: crates/data/datasource/src/listing/mod.rs, `list`, passes the allowed paths only to the local listing. S3 is listed
-        with the gateway's keys first, and the later refusal quotes an object's name. Confirmed.
-    Fix: check a prefix before it is listed, in the one place that all S3 requests pass.
     """
     for name in ("open/a.csv", "closed/customer=Acme/a.csv"):
         (file := folder / "s3/lake" / name).parent.mkdir(parents=True)
@@ -160,17 +135,11 @@ def the_gateway_lists_no_s3_prefix_outside_its_allowed_paths(folder):
             store.kill()
 
 
-@open_bug
+@case
 def other_users_cannot_read_a_result_that_a_spark_cluster_stages(folder):
     """A result in `spark.tidewater.stagingDir` is not open to every user, also if Spark has executors.
 
     Bug: 859
-    Class: SECURITY
-    Promise: 21.12 ("no other local user can read a query's result"). docs/guide/spark.md admits it.
-    Takes: plain use: a shared staging folder, such as /tmp, and the usual umask.
-    Cause: confirmed. `createShared` (spark/src/main/scala/tidewater/spark/execution/JobFolder.scala) restricts the folder only if `isLocal`.
-    Fix: give the job's folder the mode 711, and put the result in a subfolder with a random name. Executors of any user get that name
-        from the driver, and nobody else can list it.
     """
     import pyspark
 
@@ -183,6 +152,7 @@ def other_users_cannot_read_a_result_that_a_spark_cluster_stages(folder):
     settings = {"spark.driver.extraClassPath": jar, "spark.executor.extraClassPath": jar, "spark.plugins": "tidewater.spark.TidewaterPlugin",
                 "spark.sql.extensions": "tidewater.spark.TidewaterExtensions", "spark.tidewater.binary": str(options.binary),
                 "spark.tidewater.fallback": "false", "spark.tidewater.timeout": "120s", "spark.tidewater.stagingDir": f"{folder}/stage",
+                "spark.authenticate": "true", "spark.authenticate.secret": "dummy", "spark.network.crypto.enabled": "true",
                 "spark.local.dir": str(folder), "spark.ui.enabled": "false", "spark.driver.extraJavaOptions": f"-Djava.io.tmpdir={folder}"}
 
     def open_files(master):

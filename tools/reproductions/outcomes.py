@@ -9,7 +9,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from fixtures import operating, racing, retrying, services
+from fixtures import connecting, operating, racing, retrying, services
 from fixtures.changing import SLOW, Catalog, beside, database, parquet, said
 from fixtures.racing import SLOWER, message, rows, run, running_jobs, started
 from fixtures.retrying import kill_while_it_runs, last_line
@@ -731,6 +731,41 @@ def a_quick_update_does_not_wait_for_a_long_insert(folder):
         assert codes_beside_an_insert("other") == [0] * 6
         codes = codes_beside_an_insert("t")
         expect(codes == [0] * 6, f"expected six UPDATEs of one row to exit with 0 within 30 s, and got {codes}, where None is still waiting")
+
+
+@open_bug
+def the_gateway_does_not_list_a_committed_lake_change_as_failed(folder):
+    """A lake UPDATE that has committed is not listed as `failed` because it was cancelled, or its gateway stopped, during the commit.
+
+    Bug: 902
+    Class: MISREPORT
+    Promise: 28.1, 5.1, 5.3 (Flight SQL has no request ids, so the list is where its user finds out whether to write again)
+    Takes: `adbc_cancel()` while the commit is on its way, or SIGTERM to a gateway whose catalog answers after its 10 s.
+        Unlike bug 713, nothing is killed: the gateway itself tells the cluster that the statement has failed
+    Cause: crates/programs/gateway/src/flight/execution.rs. After `add_result` has committed, the loop calls
+        `cancellable(abandoned, query.advance(..))`, which is biased to the cancel, so `QueryStep::Done` is never seen. queries.rs
+        then ends the tracker with `Failed`. The command consults its `PublicationRecord` here, and the gateway does not.
+    Fix: give each statement its own record, and derive its state from that. Do not cancel once the lake has the commit.
+    Seen: 3 of 3 runs
+    """
+    from adbc_driver_flightsql import dbapi
+
+    with local_cluster(folder) as cluster, Catalog(folder) as catalog:
+        table = "--table", "t=" + catalog.table("t")
+        connecting.rows((*cluster, *table), "CREATE TABLE t AS SELECT 0 AS n")
+        with connecting.gateway(folder, cluster, *table) as query:
+            def update(value, during_commit):
+                sql, cursor = f"UPDATE t SET n = {value}", query.connection.cursor()
+                catalog.meanwhile = lambda: during_commit(cursor)
+                with contextlib.suppress(dbapi.Error):
+                    cursor.execute(sql)
+                states = wait(lambda: {job["state"] for job in connecting.jobs(cluster) if job["sql"] == sql} - {"running"}, "its end")
+                return connecting.rows((*cluster, *table), "SELECT n FROM t") == [str(value)], states
+
+            assert update(1, lambda _: time.sleep(1)) == (True, {"succeeded"})
+            found = {"cancel": update(2, lambda cursor: (cursor.adbc_cancel(), time.sleep(1))),
+                     "SIGTERM": update(3, lambda _: (query.server.terminate(), time.sleep(11)))}
+        expect(not any(is_applied and "failed" in states for is_applied, states in found.values()), f"(applied, listed as): {found}")
 
 
 if __name__ == "__main__":

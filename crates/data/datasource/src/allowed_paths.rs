@@ -18,8 +18,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_fileio::{FileOpener, ReadAt};
 use tidewater_types::{Failure, FileLocation, InputFile, TaskError};
 
+use crate::listing::WILDCARDS;
 use crate::open::{open_unchanged, unreadable};
 use crate::secret_file::SecretFile;
+use crate::spec::TableSpec;
 
 const S3_SCHEME: &str = "s3://";
 
@@ -31,6 +33,10 @@ pub struct AllowedPaths {
     secrets: Vec<SecretFile>,
     /// The names of folders that are denied wherever they are, each with a file that must lie beside it.
     denied_beside_marker: Vec<(PathBuf, PathBuf)>,
+    /// The addresses of the REST catalogs that may be called, and so be sent credentials. `None` allows any.
+    catalogs: Option<Vec<String>>,
+    /// Whether [`Self::for_table`] narrows the prefixes to a table's own path.
+    confines_tables: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +100,52 @@ impl AllowedPaths {
             }
         };
         Ok(Self { prefixes: Some(prefixes.iter().map(parse).collect::<Result<_, _>>()?), ..Self::default() })
+    }
+
+    /// Allows each table only the files below its own path, so that no link or log in its folder leads elsewhere.
+    pub fn confine_tables(self) -> Self {
+        Self { confines_tables: true, ..self }
+    }
+
+    /// Returns the rules for the files of one table. A catalog, a list or a metadata file names no folder to stay in.
+    pub fn for_table(self, table: &str) -> Result<Self, Failure> {
+        let spec = TableSpec::parse(table)?;
+        let path = spec.path.as_str();
+        let has_no_folder =
+            spec.get("catalog").is_some() || path.starts_with('@') || path.contains(".metadata.json");
+        if !self.confines_tables || has_no_folder {
+            return Ok(self);
+        }
+        let root = if Path::new(path).exists() { path } else { before_wildcards(path) };
+        Ok(Self { prefixes: Self::only(&[root.into()])?.prefixes, ..self })
+    }
+
+    /// Allows only the REST catalogs at these addresses.
+    pub fn only_catalogs(self, addresses: Vec<String>) -> Self {
+        Self { catalogs: Some(addresses), ..self }
+    }
+
+    /// Refuses a REST catalog that may not be called.
+    pub fn check_catalog(&self, address: &str) -> Result<(), Failure> {
+        let is_same = |named: &String| named.trim_end_matches('/') == address.trim_end_matches('/');
+        if self.catalogs.as_ref().is_none_or(|named| named.iter().any(is_same)) {
+            return Ok(());
+        }
+        let address = tidewater_s3::without_passwords(address);
+        Err(Failure::data(format!(
+            "the catalog {address} may not be called: it was not given to --allow-catalog"
+        )))
+    }
+
+    /// Refuses an `s3://` location or glob whose listing could name an object that is not allowed.
+    pub(crate) fn check_listable(&self, url: &str) -> Result<(), Failure> {
+        let is_allowed = self.allows_object(before_wildcards(url).trim_end_matches('/'));
+        is_allowed.then_some(()).ok_or_else(|| refusal(url))
+    }
+
+    /// Refuses files outside the prefixes, for a process that leaves opening them to others.
+    pub fn check_files(&self, files: &[InputFile]) -> Result<(), Failure> {
+        files.iter().filter(|_| self.prefixes.is_some()).try_for_each(|file| self.check(file.name()))
     }
 
     /// Looks up the real path of each allowed folder, on a thread of its own. A server calls this when it starts, so
@@ -310,6 +362,12 @@ fn proc_fd_path(handle: &File) -> PathBuf {
 /// Returns a folder's canonical path, or its absolute path if it has not been created or mounted yet.
 fn resolve(folder: &Path) -> PathBuf {
     folder.canonicalize().or_else(|_| path::absolute(folder)).unwrap_or_else(|_| folder.into())
+}
+
+/// Returns the folder in which a glob starts, or all of a path that has no wildcard.
+fn before_wildcards(path: &str) -> &str {
+    let Some(wildcard) = path.find(WILDCARDS) else { return path };
+    path[..wildcard].rfind('/').map_or(".", |slash| &path[..=slash])
 }
 
 fn has_no_parent_component(path: &Path) -> bool {

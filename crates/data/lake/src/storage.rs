@@ -85,6 +85,9 @@ pub(crate) fn first_names(allowed: &AllowedPaths, root: &str, folder: &str) -> R
         }
         return Ok(all_names(allowed, root, folder).unwrap_or_default());
     };
+    if !allowed.allows_object(&url.join(folder).to_string()) {
+        return Ok(Vec::new());
+    }
     match url.list_children(&format!("{}/", url.join(folder).key())) {
         Ok(listing) => Ok(listing.names),
         Err(error) if error.kind == S3ErrorKind::Unavailable => Err(error.into_client_failure()),

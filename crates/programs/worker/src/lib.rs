@@ -41,9 +41,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_control::{ControlEvent, ControlPlane};
-use tidewater_data_folder::{
-    DataFolder, DataFolderError, OWNERSHIP_MARKER, RUNS_FOLDER, open_log, quarantine_log,
-};
+use tidewater_data_folder::{DataFolder, DataFolderError, open_log, quarantine_log};
 use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
 use tidewater_memory::{ConnectionLimits, DiskReserve, WorkerBudget};
 use tidewater_rpc::{Dialer, MAX_STANDARD_SESSION_BYTES, PeerIdentity, RpcListener};
@@ -178,7 +176,7 @@ async fn serve(
     let runs = folder.runs();
     let runtime = data.clone();
     // Other workers may have their data folders on this machine too.
-    let allowed = config.allowed_paths.clone().deny_beside_marker(RUNS_FOLDER, OWNERSHIP_MARKER);
+    let allowed = config.allowed_paths.clone();
     allowed.resolve_in_background();
     let executors = ExecutorPoolConfig {
         folder: runs,

@@ -23,6 +23,7 @@ use tidewater_s3::S3Url;
 use tidewater_types::{Failure, InputFile, InputFormat};
 
 pub use self::databricks::retain_committed_in;
+pub(crate) use self::names::WILDCARDS;
 pub use self::names::{STARTED_MARKER, SUCCESS_MARKER, is_exported_file_name, is_exported_path};
 pub use self::objects::table_format_above;
 pub use self::replacements::{INTENT_RECORD, RECEIPT_PREFIX, recorded_paths};
@@ -61,7 +62,10 @@ pub(crate) fn list(spec: &mut TableSpec, allowed: &AllowedPaths) -> Result<Listi
     }
     let stated = spec.take_parsed("format", "parquet, csv or json", names::parse_format)?;
     let mut found = match S3Url::parse(&spec.path)? {
-        Some(url) => objects::list(&url, spec.path.ends_with('/'), stated)?,
+        Some(url) => {
+            allowed.check_listable(&url.to_string())?;
+            objects::list(&url, spec.path.ends_with('/'), stated)?
+        }
         None if Path::new(&spec.path).is_file() => local::list(&spec.path, stated, allowed)?,
         None => replacements::between_replacements(|| local::list(&spec.path, stated, allowed))?,
     };

@@ -12,7 +12,7 @@ pub const SUCCESS_MARKER: &str = "_SUCCESS";
 
 const READABLE_COMPRESSION: [&str; 4] = ["gz", "gzip", "zst", "zstd"];
 const OTHER_COMPRESSION: [&str; 7] = ["bz2", "xz", "zip", "lz4", "deflate", "snappy", "br"];
-pub(super) const WILDCARDS: [char; 3] = ['*', '?', '['];
+pub(crate) const WILDCARDS: [char; 3] = ['*', '?', '['];
 const SHELL_MATCH_OPTIONS: MatchOptions =
     MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
 

@@ -28,7 +28,7 @@ pub(super) fn load_table(
 ) -> Result<TableMetadataRef, Failure> {
     let (namespace, table) = split_name(name)?;
     if is_rest_catalog(uri) {
-        let catalog = RestTable::new(uri, warehouse, name)?;
+        let catalog = RestTable::new(allowed, uri, warehouse, name)?;
         return catalog.load(reference)?.ok_or_else(|| catalog.missing());
     }
     // PyIceberg writes `sqlite:///` before the path, and Spark `jdbc:sqlite:`.

@@ -13,6 +13,7 @@ use reqwest::redirect::Policy;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde_json::Value;
 use serde_json::value::RawValue;
+use tidewater_datasource::AllowedPaths;
 use tidewater_s3::{retry_while, without_secrets};
 use tidewater_types::{Failure, FailureKind};
 
@@ -57,7 +58,13 @@ struct Session {
 }
 
 impl RestTable {
-    pub fn new(uri: &str, warehouse: Option<String>, name: &str) -> Result<Self, Failure> {
+    pub fn new(
+        allowed: &AllowedPaths,
+        uri: &str,
+        warehouse: Option<String>,
+        name: &str,
+    ) -> Result<Self, Failure> {
+        allowed.check_catalog(uri)?;
         super::catalog::split_name(name)?;
         Ok(Self { uri: uri.trim_end_matches('/').into(), warehouse, name: name.into() })
     }

@@ -42,7 +42,7 @@ impl IcebergWriter {
         allowed: &AllowedPaths,
     ) -> Result<Self, Failure> {
         Self {
-            catalog: RestTable::new(uri, warehouse, name)?,
+            catalog: RestTable::new(allowed, uri, warehouse, name)?,
             allowed: allowed.clone(),
             current: None,
             staged: None,

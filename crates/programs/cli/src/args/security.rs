@@ -8,10 +8,13 @@ use std::path::PathBuf;
 
 use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
+use tidewater_data_folder::{OWNERSHIP_MARKER, RUNS_FOLDER};
 use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::Credentials;
 use tidewater_rpc::credentials::{GATEWAY_FILE, NODE_FILE};
 use tidewater_types::Failure;
+
+use crate::local::LocalCluster;
 
 /// These name the file that proves a pod's role to S3.
 const S3_TOKEN_FILE_VARIABLES: [&str; 2] =
@@ -69,12 +72,14 @@ impl CredentialArgs {
 }
 
 impl AccessArgs {
-    /// Returns the paths that jobs may read. The credentials are always denied, because a key would parse as
-    /// CSV.
+    /// Returns the paths that a worker or a gateway may read. Shuffle data is always denied. So are credentials, because a
+    /// key would parse as CSV.
     pub fn allowed(&self, by_default: bool) -> Result<AllowedPaths, Failure> {
         let is_free = by_default && self.allow_paths.is_empty();
         let allowed =
             if is_free { AllowedPaths::unrestricted() } else { AllowedPaths::only(&self.allow_paths)? };
+        let allowed =
+            LocalCluster::deny_local_keys(allowed.deny_beside_marker(RUNS_FOLDER, OWNERSHIP_MARKER));
         let token_files = S3_TOKEN_FILE_VARIABLES.into_iter().filter_map(std::env::var_os);
         let allowed = token_files.fold(allowed, |allowed, path| allowed.deny_secret(path.as_ref()));
         Ok(self.keys.credentials.iter().fold(allowed, |allowed, folder| allowed.deny_secrets_in(folder)))

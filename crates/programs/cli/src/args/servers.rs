@@ -56,6 +56,10 @@ pub struct ServeArgs {
     /// Let statements name any path under --allow-path, as in FROM 'file.parquet'
     #[arg(long, env = "TIDEWATER_PATHS_IN_SQL", requires = "allow_paths")]
     pub paths_in_sql: bool,
+    /// An Iceberg REST catalog that may be called with the gateway's credentials, besides those of --table. May be repeated
+    #[arg(long = "allow-catalog", value_name = "URL", env = "TIDEWATER_ALLOW_CATALOG")]
+    #[arg(value_delimiter = ',', requires = "allow_paths")]
+    pub allow_catalogs: Vec<String>,
     #[command(flatten)]
     pub planning: PlanningArgs,
     #[command(flatten)]

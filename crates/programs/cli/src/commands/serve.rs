@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 
 use tidewater_client::{PathAccess, PlannerPool, QueryEnvironment, check_table_names};
+use tidewater_datasource::{AllowedPaths, TableSpec};
 use tidewater_gateway::{Gateway, GatewayListener};
 use tidewater_rpc::credentials::{self, GATEWAY_FILE};
 use tidewater_types::Failure;
@@ -41,12 +42,7 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         ClusterLocation::Local(_) => PathAccess::Remembered,
         ClusterLocation::Addresses(_) => PathAccess::None,
     };
-    let allowed = args.listener.access.allowed(true)?;
-    let allowed = args
-        .token_file
-        .iter()
-        .chain(&args.users_file)
-        .fold(allowed, |allowed, path| allowed.deny_secret(path));
+    let allowed = allowed_paths(&args)?;
     allowed.resolve_in_background();
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -81,6 +77,25 @@ pub async fn serve(args: ServeArgs) -> Result<()> {
         Err(error) = client.check_addresses() => return Err(error.into()),
     }
     Ok(QueuedStderr.flush()?)
+}
+
+/// Returns the workers' rules, without the gateway's own secrets and whatever its operator has not named.
+fn allowed_paths(args: &ServeArgs) -> Result<AllowedPaths> {
+    let access = &args.listener.access;
+    let secrets = args.token_file.iter().chain(&args.users_file);
+    let mut allowed = secrets.fold(access.allowed(true)?, |allowed, path| allowed.deny_secret(path));
+    if let ClusterLocation::Local(cluster) = ClusterLocation::of(&args.cluster)? {
+        allowed = allowed.deny_secrets_in(&cluster.credentials_folder());
+    }
+    // Every path, and so every catalog, then comes from the operator.
+    if access.allow_paths.is_empty() {
+        return Ok(allowed.confine_tables());
+    }
+    let mut catalogs = args.allow_catalogs.clone();
+    for (_, path) in &args.tables {
+        catalogs.extend(TableSpec::parse(path)?.take("catalog"));
+    }
+    Ok(allowed.only_catalogs(catalogs))
 }
 
 /// Binds an address, with TLS if the credentials include the gateway's certificate.

@@ -15,8 +15,13 @@ use crate::args::security::{AccessArgs, CredentialArgs};
 use crate::error::Result;
 
 impl LocalCluster {
+    /// Denies the key of every local cluster, wherever its folder is.
+    pub fn deny_local_keys(allowed: AllowedPaths) -> AllowedPaths {
+        allowed.deny_beside_marker(KEYS_FOLDER, CONFIG_FILE)
+    }
+
     /// Returns the credentials that `cluster up` was given, or else the folder of the key that it made.
-    pub(super) fn credentials_folder(&self) -> PathBuf {
+    pub fn credentials_folder(&self) -> PathBuf {
         self.config.credentials.clone().unwrap_or_else(|| self.folder.join(KEYS_FOLDER))
     }
 
