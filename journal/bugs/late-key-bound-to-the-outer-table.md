@@ -6,10 +6,10 @@ Bug 763, found by an independent model tester of nightly pipelines.
 
 **Cause.** The sampled schema lacked `customer`, so the name bound outwards. The scan refused late keys only for `SELECT *`.
 
-**Fix.** The binder lists the names that it finds outside their query. The statement is planned again with those as columns of each sampled table. If one would be read, the scan refuses late columns.
+**Fix.** The binder lists the names that it finds outside their query. The statement is planned again with those as columns of each sampled table. If one would be read, the client searches the text files for it. Parquet files outside the sample of footers are not searched, nor is a name with a dot (bug 926).
 
 **Test.** `a_late_json_key_in_a_subquery_is_not_the_outer_tables_column` in `tools/reproductions/files.py`.
 
-**Cost.** Such a subquery fails at any late key, and not only at the one that it names.
+**Cost.** The client reads the files once before such a subquery.
 
-**What was rejected.** A list of forbidden keys would be exact, but needs a new field in the plan, which a cluster refuses until its upgrade is finalized.
+**What was rejected.** The first fix refused every late key, which failed valid correlated subqueries in the `storage` suite. A list of forbidden keys would be exact, but needs a new field in the plan, which a cluster refuses until its upgrade is finalized.

@@ -6,7 +6,7 @@ Bug 766, found by an independent model tester of file formats.
 
 **Cause.** Any four digits were a year.
 
-**Fix.** A date that must be rewritten needs a year from 1800 to 2199, or must be a usual placeholder. A column with no such date is text, and one with both kinds is doubtful.
+**Fix.** A date that must be rewritten needs a year from 1800 to 2199, or must be a usual placeholder. Otherwise its column is doubtful.
 
 **Test.** `versions_and_shelf_codes_are_not_dates` in `tools/reproductions/files.py`.
 

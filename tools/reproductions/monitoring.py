@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fixtures import operating
 from fixtures.operating import REPLACE, add_scans, gateway, nightly, script_environment, unwritten
 from fixtures.retrying import rows, run
-from harness import expect, local_cluster, main, ok, open_bug, options, released, tidewater
+from harness import racy_bug, expect, local_cluster, main, ok, open_bug, options, released, tidewater
 
 
 @open_bug
@@ -118,7 +118,7 @@ def a_script_that_succeeds_at_its_second_try_leaves_no_alert(folder):
         expect(found == [], f"every statement has succeeded since, so expected no alert, and found {found}")
 
 
-@open_bug
+@racy_bug
 def the_gateway_stays_ready_beside_many_running_jobs(folder):
     """While a leader answers, the gateway says so, however many jobs run.
 

@@ -216,6 +216,16 @@ impl InputTable {
         self.checks.may_lack_columns
     }
 
+    /// Fails if text files have values under one of these names, although the table's schema lacks it. It reads them to their ends.
+    pub fn check_absent(&self, names: &[String], open: &dyn FileOpener) -> Result<(), Failure> {
+        let has_names = self.format == InputFormat::Json
+            || self.format == InputFormat::Csv && self.options.csv.has_header;
+        let is_absent =
+            |name: &&String| self.schema.fields().iter().all(|it| it.name().to_lowercase() != **name);
+        let absent = Vec::from_iter(names.iter().filter(|name| has_names && is_absent(name)).cloned());
+        text::check_absent(&self.files, self.format, &self.options, &absent, open)
+    }
+
     /// Makes scans fail at any column that the table's schema lacks.
     pub fn refuse_other_columns(&mut self) {
         if self.may_lack_columns() {

@@ -19,13 +19,12 @@ use crate::parse::parse;
 use crate::statement::PlanningCatalog;
 use crate::statement_plan::{StatementPlan, planning_failure};
 
-const EXTRA_COLUMN: &str = "tidewater_unsampled_column";
+pub(crate) const EXTRA_COLUMN: &str = "tidewater_unsampled_column";
 
 /// Returns those of the `sampled` tables of which the statement needs every column, whether the catalog has it or not.
 /// The calling thread must be fit for [`StatementPlan::new`].
 pub fn tables_read_whole(
     sql: &str,
-    plan: &StatementPlan,
     catalog: &PlanningCatalog,
     mut sampled: Vec<usize>,
 ) -> Result<Vec<usize>, Failure> {
@@ -38,16 +37,29 @@ pub fn tables_read_whole(
     if finder.has_natural_join {
         return Ok(sampled);
     }
-    let wildcard = finder.has_wildcard.then(|| EXTRA_COLUMN.to_owned());
-    let extra = Vec::from_iter(wildcard.into_iter().chain(plan.outer_names()));
-    if extra.is_empty() {
+    if !finder.has_wildcard {
         return Ok(Vec::new());
     }
     // If another column makes the statement invalid, as in `INSERT INTO u SELECT * FROM t`, it needs them all too.
-    if let Ok(readers) = readers_of_extra_columns(sql, catalog, &sampled, &extra) {
+    if let Ok(readers) = readers_of_extra_columns(sql, catalog, &sampled, &[EXTRA_COLUMN.into()]) {
         sampled.retain(|table| readers.contains(table));
     }
     Ok(sampled)
+}
+
+/// Returns the names that subqueries take from enclosing queries, and those of the `sampled` tables that must not have them.
+pub fn names_assumed_absent(
+    sql: &str,
+    plan: &StatementPlan,
+    catalog: &PlanningCatalog,
+    sampled: &[usize],
+) -> (Vec<String>, Vec<usize>) {
+    let names = plan.outer_names();
+    if names.is_empty() || sampled.is_empty() {
+        return (names, Vec::new());
+    }
+    let tables = readers_of_extra_columns(sql, catalog, sampled, &names).unwrap_or_else(|_| sampled.to_vec());
+    (names, tables)
 }
 
 fn readers_of_extra_columns(

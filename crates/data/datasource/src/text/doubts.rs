@@ -72,7 +72,11 @@ impl TextDoubts {
                 self.columns.push((name.clone(), Doubt { kind: DoubtKind::Ambiguous, message }));
             }
         };
-        doubt(&self.rewritten_columns, &[Printed], "has numbers or dates, but the query uses it as text");
+        doubt(
+            &self.rewritten_columns,
+            &[Printed, Parsed],
+            "has numbers or dates, but the query uses it as text",
+        );
         doubt(
             &self.quoted_numbers,
             &[ComparedWithCode, BesideText],

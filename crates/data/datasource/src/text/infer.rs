@@ -268,6 +268,24 @@ pub(crate) fn check_untyped(
     Ok(())
 }
 
+/// Searches the files to their ends for columns that the sample lacks, and fails if one has a value.
+pub(crate) fn check_absent(
+    files: &[InputFile],
+    format: InputFormat,
+    options: &ReadOptions,
+    names: &[String],
+    open: &dyn FileOpener,
+) -> Result<(), Failure> {
+    let found = find_values(files, format, options, names, u64::MAX, open)?;
+    let Some((name, _)) = names.iter().zip(found).find(|(_, evidence)| evidence.has_fields) else {
+        return Ok(());
+    };
+    Err(Failure::invalid(format!(
+        "a subquery's table has a column \"{name}\" that the rows which its schema was taken from lack. State its type, \
+         as in PATH#types={name}:VARCHAR, or write the enclosing query's table before the name"
+    )))
+}
+
 /// Observes columns whose first rows are all NULL. It reads each file until it has seen enough values, or has read that
 /// file's share of `max_bytes`.
 fn find_values(

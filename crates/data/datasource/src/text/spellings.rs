@@ -16,8 +16,7 @@ const END_DATES: [&str; 5] = ["0001-01-01", "1753-01-01", "2999-12-31", "4712-12
 #[derive(Clone, Copy, Default)]
 pub(super) struct Spellings {
     pub has_local_dates: bool,
-    /// These two describe the local dates, unless an option gives their format.
-    pub has_likely_years: bool,
+    /// This describes the local dates, unless an option gives their format.
     pub has_unlikely_years: bool,
     /// It has an entry for each notation.
     pub has_local_numbers: [bool; 3],
@@ -43,7 +42,6 @@ impl Spellings {
                 let is_likely =
                     date_format.is_some() || LIKELY_YEARS.contains(&&date[..4]) || END_DATES.contains(&date);
                 self.has_local_dates = true;
-                self.has_likely_years |= is_likely;
                 self.has_unlikely_years |= !is_likely;
             }
         }
@@ -51,7 +49,6 @@ impl Spellings {
 
     pub fn add(&mut self, other: Self) {
         self.has_local_dates |= other.has_local_dates;
-        self.has_likely_years |= other.has_likely_years;
         self.has_unlikely_years |= other.has_unlikely_years;
         self.has_local_numbers.iter_mut().zip(other.has_local_numbers).for_each(|(own, other)| *own |= other);
         self.may_have_thousands_points |= other.may_have_thousands_points;

@@ -80,9 +80,6 @@ impl Conventions {
                 "has JSON arrays or objects of no one type, which a query can return but cannot compute with";
             return Err(doubt(DoubtKind::Nested, problem.into()));
         }
-        if column.spellings.has_unlikely_years && !column.spellings.has_likely_years {
-            return Ok((DataType::Utf8, Standard));
-        }
         if column.spellings.has_unlikely_years && column.is_typed() {
             let problem = "seems to have dates, but some years are unlikely. If they are dates, give the option date_format";
             return Err(doubt(DoubtKind::Unreadable, problem.into()));

@@ -109,8 +109,13 @@ impl PlannerSession {
         change.iter().try_for_each(|change| change.add_tables(&mut catalog, &mut inputs))?;
         let plan = plan_over(&sql, &mut catalog, &mut inputs)?;
         let job_text = job_text(&sql, catalog.time_zone.as_deref(), &plan.result_schema());
-        let sampled = (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
-        for table in tidewater_sql::tables_read_whole(&sql, &plan, &catalog, sampled)? {
+        let sampled: Vec<_> =
+            (0..inputs.len()).filter(|&table| inputs[table].table.may_lack_columns()).collect();
+        let (names, searched) = tidewater_sql::names_assumed_absent(&sql, &plan, &catalog, &sampled);
+        for BoundTable { table, opener, .. } in searched.into_iter().map(|table| &inputs[table]) {
+            table.check_absent(&names, &**opener)?;
+        }
+        for table in tidewater_sql::tables_read_whole(&sql, &catalog, sampled)? {
             inputs[table].table.refuse_other_columns();
         }
         let mut session = Self {

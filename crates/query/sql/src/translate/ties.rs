@@ -47,6 +47,8 @@ impl Translator<'_> {
         while let Some(column) = pending.pop() {
             match failing.get(&column) {
                 _ if !unused.remove(&column) || is_unreadable(self.plan.data_type(column)) => {}
+                // A column that a sample has missed breaks no ties.
+                _ if self.plan.name(column) == crate::wildcards::EXTRA_COLUMN => {}
                 Some(reads) => pending.extend(reads.iter().rev()),
                 None => ties.push(column),
             }
