@@ -66,6 +66,7 @@ impl QueryRun<'_> {
     ) -> Result<()> {
         let fingerprint = CheckedQuery::fingerprint_unplanned(
             client,
+            self.name,
             sql,
             self.environment(),
             &self.options(),
