@@ -14,7 +14,7 @@ from fixtures.changing import SLOW, Catalog, beside, database, parquet, said
 from fixtures.racing import SLOWER, message, rows, run, running_jobs, started
 from fixtures.retrying import kill_while_it_runs, last_line
 from fixtures.services import TOTALS, answer, days, s3
-from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, racy_bug, tidewater, wait
 from steps import eventually, machines, slow_log, start
 
 
@@ -60,17 +60,11 @@ def an_insert_counts_once_across_a_change_of_leader(folder):
         expect(not doubled, f"expected each row once. These are in the table twice, with their clients' exit codes: {doubled}")
 
 
-@open_bug
+@case
 def a_request_id_is_not_reused_after_its_view_has_changed(folder):
     """A request whose view or macro has been corrected is refused, and does not succeed with the old result.
 
     Bug: 701
-    Class: WRONG
-    Promise: 5.2, 9.5, 14.9
-    Takes: plain use. The nightly command is repeated after a view was corrected.
-    Cause: confirmed. `fingerprint_with` (crates/programs/client/src/statement/fingerprints.rs) and `digest` (changes.rs) hash
-        `self.sql`, and not `self.expanded`.
-    Fix: identify a request by its expanded text.
     """
     save = "CREATE OR REPLACE TABLE totals AS SELECT sum(n) AS n FROM {}"
     with database(folder) as db:
@@ -84,17 +78,11 @@ def a_request_id_is_not_reused_after_its_view_has_changed(folder):
         expect(done.returncode == 2, f"expected exit 2, as the view now sums to 2; got {said(done)} and the total {found}")
 
 
-@open_bug
+@case
 def a_request_id_notices_a_corrected_view(folder):
     """A request id that comes again after its view was corrected is refused, and does not give the old view's answer.
 
     Bug: 701
-    Class: WRONG
-    Promise: 5.2, 9.5, 14.9
-    Takes: plain use. The same correction in the statement's own text is refused with 2.
-    Cause: confirmed. `fingerprint_with` (crates/programs/client/src/statement/fingerprints.rs) and `digest` (statement/changes.rs) hash
-        `self.sql`, and not `self.expanded`. Macros are missed in the same way.
-    Fix: compute one digest of the bound request, with its views and macros in place, for the cluster, outputs and lake tables.
     """
     with local_cluster(folder) as cluster:
         ok(run(cluster, "CREATE TABLE scans AS SELECT * FROM (VALUES (1, 10), (2, 20)) AS v(depot, grams)"))
@@ -130,17 +118,11 @@ def job_wait_does_not_confirm_a_change_that_never_committed(folder):
         expect(code != 0 or found == ["2"], f"expected exit 1 or 4, since the state is {state} and the table still has {found}, and got exit 0")
 
 
-@open_bug
+@case
 def a_lake_change_with_other_input_is_not_taken_for_a_retry(folder):
     """A lake INSERT that reuses a request id with other input is refused, also if that input does not fit the table.
 
     Bug: 710
-    Class: MISREPORT
-    Promise: 5.2, 9.5
-    Takes: plain use. The id is used again for a file with other rows, which has one more column.
-    Cause: confirmed. `was_committed` (crates/programs/client/src/statement/changes.rs) discards any error of binding, and
-        `check_same_request` then compares only the SQL. The command exits with 0, and has loaded nothing.
-    Fix: use the cluster's fingerprint for lake tables too, which has the paths and excuses only an input that is gone.
     """
     (folder / "monday.csv").write_text("id,depot\n1,A\n")
     (folder / "tuesday.csv").write_text("id,depot,note\n2,B,late\n")

@@ -9,23 +9,15 @@ from fixtures.changing import SLOW, beside, database, parquet, said
 from fixtures.connecting import gateway
 from fixtures.racing import LONG_OUTPUT, distant, message, rows, run, started, tables
 from fixtures.services import old_binary
-from harness import LocalCluster, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
+from harness import LocalCluster, case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
 from steps import machines, start
 
 
-@open_bug
+@case
 def deleting_orphans_spares_a_row_whose_parent_came_first(folder):
     """A DELETE of the scans that have no parcel deletes none, if every scan was inserted after its parcel was confirmed.
 
     Bug: 601
-    Class: LOSS
-    Promise: 2.11, 7.7, 7.9. No order of the statements deletes such a row, and neither does taking the appends to come later.
-    Takes: plain use by two clients. Here the deleting one is 0.3 s from the cluster. On one machine, without any delay, 10 DELETEs
-        against a view of 121 tables lost 5 of 180 rows. UPDATE, MERGE and INSERT OVERWRITE open their tables in the same order.
-    Cause: confirmed. `bind_tables` (crates/programs/client/src/statement/mod.rs) opens the tables one after another, and `summarize`
-        (crates/query/sql/src/parse.rs) lists the target last. So the change judges new rows of its target by an older state of the
-        other tables, and its commit checks only the target. The same condition is right if it happens to name the target first.
-    Fix: open all of a statement's cluster tables in one call, at one version of the catalog, and a lake target before every other table.
     """
     with machines(folder, 3) as cluster:
         start(cluster)
@@ -46,17 +38,11 @@ def deleting_orphans_spares_a_row_whose_parent_came_first(folder):
             expect(not lost, f"expected every confirmed scan to remain, and these are gone: {lost}. The DELETE said: {said}")
 
 
-@open_bug
+@case
 def a_temporary_table_is_not_hidden_by_another_clients_name(folder):
     """A DELETE from a temporary table does not empty the lake table that another client has given the same name.
 
     Bug: 602
-    Class: LOSS
-    Promise: 14.6, 2.11
-    Takes: plain use, by two clients. The second cannot see that the name is in use.
-    Cause: confirmed. `look_up_names` (crates/programs/client/src/statement/names.rs) searches only definitions, and a
-        temporary table is none. So a lasting view or LOCATION wins over it.
-    Fix: resolve every name in one place, with the client's temporary schema first.
     """
     with database(folder) as db:
         lake = db.having(lake="lake#format=delta")
@@ -77,17 +63,11 @@ def a_temporary_table_is_not_hidden_by_another_clients_name(folder):
         expect(left == ["1", "2", "3"], f"expected the other client's Delta table to keep 1, 2, 3; it has {left}")
 
 
-@open_bug
+@case
 def a_script_changes_its_own_temporary_table(folder):
     """A script's DELETE from its temporary table does not empty a Delta table to which another client has given that name.
 
     Bug: 602
-    Class: LOSS
-    Promise: 14.6, 2.11
-    Takes: plain use by two clients. The second cannot see the temporary table, so nothing warns it.
-    Cause: confirmed. `look_up_names` (crates/programs/client/src/statement/names.rs) searches only the definitions, and a temporary
-        table is none. So a lasting LOCATION or view of that name wins over it, for reads, changes and DROP TABLE alike.
-    Fix: resolve each name once, in one call to the leader that knows the caller, over tables and definitions together.
     """
     with local_cluster(folder) as cluster:
 
@@ -106,17 +86,11 @@ def a_script_changes_its_own_temporary_table(folder):
         expect(left == ["1", "2", "3"], f"expected the other client's Delta table to keep the rows 1, 2 and 3, and it has {left}. The script exited with {code}")
 
 
-@open_bug
+@case
 def a_quoted_path_does_not_hide_the_table_of_that_name(folder):
     """In one statement, `scans` is the cluster's table and `'scans'` is the folder.
 
     Bug: 603
-    Class: LOSS
-    Promise: 1.1, 14.1, 14.8
-    Takes: plain use. A table has the name of the folder that it is loaded from.
-    Cause: confirmed. `TableFinder::add` (crates/query/sql/src/parse.rs) lists both under one string, and `locate_tables`
-        (crates/programs/client/src/statement/names.rs) then makes both the path. The table's own rows are replaced unread.
-    Fix: give paths and names different types, from the parser on.
     """
     parquet(folder / "scans/a.parquet", id=[2])
     fill = "CREATE OR REPLACE TABLE scans AS SELECT 1 AS id"
@@ -130,17 +104,11 @@ def a_quoted_path_does_not_hide_the_table_of_that_name(folder):
         expect(found == wanted, f"after {said(done)}, expected the rows {wanted}, got {found}")
 
 
-@open_bug
+@case
 def dropping_a_schema_spares_the_tables_of_public(folder):
     """DROP SCHEMA … CASCADE does not drop an older table of `public` whose name starts with the schema's name and a dot.
 
     Bug: 604
-    Class: LOSS
-    Promise: 2.1, 14.1
-    Takes: plain use. A table is called "scans.2026", as `--save` has always allowed, and a schema `scans` is created later.
-    Cause: confirmed. `table_name` (crates/query/sql/src/parse.rs) joins schema and name into one string, so CREATE SCHEMA silently
-        adopts the table, and `empty_schema` (crates/control/control/src/catalog/definitions.rs) drops it. DuckDB keeps it.
-    Fix: store the schema apart from the name, or refuse a schema that would adopt a table.
     """
     scratch = "CREATE SCHEMA {0}; CREATE TABLE {0}.trial AS SELECT 0 AS id; DROP SCHEMA {0} CASCADE"
     with database(folder) as db:
@@ -153,19 +121,11 @@ def dropping_a_schema_spares_the_tables_of_public(folder):
         expect(read.stdout.split() == ["id", "1"], f"expected the row 1; got {said(read)}")
 
 
-@open_bug
+@case
 def dropping_a_schema_spares_the_tables_of_another(folder):
     """DROP SCHEMA sales CASCADE does not drop a table that information_schema lists in the schema public.
 
     Bug: 604
-    Class: LOSS
-    Promise: 2.1, 14.1
-    Takes: plain use. A table was saved under a name with a dot, as 0.2 and 0.3 both allow, such as `Sales.2027`.
-    Cause: confirmed. A table's schema is only a prefix of its name. `empty_schema` (crates/control/control/src/catalog/definitions.rs)
-        compares that prefix in any case, and `Listing::parts` (crates/programs/client/src/names/listing.rs) exactly. If the case is the
-        same, CREATE SCHEMA silently takes the table out of public, and the same DROP removes it.
-    Fix: store each table's schema in the catalog, or refuse to create a schema while a table of public has its name as a prefix, and
-        such a table while the schema exists.
     """
     with local_cluster(folder) as cluster:
 
@@ -181,17 +141,11 @@ def dropping_a_schema_spares_the_tables_of_another(folder):
                f"expected public.\"Sales.2027\" to outlast the empty schema sales, and the tables are now {tables(cluster)}")
 
 
-@open_bug
+@case
 def a_restarted_change_looks_its_name_up_again(folder):
     """A DELETE that starts again does not change a table which its name stopped meaning before those rows were written.
 
     Bug: 606
-    Class: LOSS
-    Promise: 2.11, 14.8
-    Takes: plain use, by two clients at once. One points a LOCATION elsewhere, and then refills the old Delta table by its path.
-    Cause: confirmed. `look_up_names` (crates/programs/client/src/statement/names.rs) adds the remembered path to the environment, and
-        `restart` (steps.rs) keeps that environment, so the old path acts as a `--table`.
-    Fix: restart from the environment that the user gave.
     """
     with database(folder) as db:
         db = db.having(blue="blue#format=delta", green="green#format=delta")
@@ -205,18 +159,11 @@ def a_restarted_change_looks_its_name_up_again(folder):
         expect(left == ["3"], f"in any order the old table keeps its new row 3; after {said(done)} it has {left}")
 
 
-@open_bug
+@case
 def a_save_replaces_the_table_that_sql_means_by_its_name(folder):
     """After `--save NAME` has succeeded, `SELECT * FROM NAME` gives the saved rows, and not the older ones.
 
     Bug: 608
-    Class: WRONG
-    Promise: 2.6, 14.1, 13.10
-    Takes: plain use. The name starts with `public.` or `tidewater.`, or its schema has a capital letter.
-    Cause: confirmed. `--save` and `table put` store the name as it was typed (`options` in
-        crates/programs/cli/src/commands/run/mod.rs), and SQL normalizes it (`table_name` in crates/query/sql/src/parse.rs).
-        So the save makes a second table. `--save Totals` beside `totals` does so too.
-    Fix: parse and look up every table's name by one rule.
     """
     with database(folder) as db:
         db.run("CREATE SCHEMA Sales")
@@ -231,18 +178,11 @@ def a_save_replaces_the_table_that_sql_means_by_its_name(folder):
         expect(not stale, f"after a confirmed save of 'today', these still give 'yesterday': {stale}")
 
 
-@open_bug
+@case
 def a_save_replaces_its_table_however_the_name_is_spelled(folder):
     """After `--save Totals` has exited with 0, `SELECT ... FROM totals` does not give the rows from before it.
 
     Bug: 608
-    Class: WRONG
-    Promise: 2.6, 13.10, 14.1
-    Takes: plain use. `CREATE OR REPLACE TABLE Totals` does replace the table.
-    Cause: confirmed. The catalog compares the names of tables exactly (`Tables::check_save` and `publish` in
-        crates/control/control/src/catalog/tables.rs). Only SQL's `TargetTable::find` (crates/programs/client/src/target.rs) looks for
-        another spelling, and only beforehand. So `--save`, `table put`, and a CREATE TABLE beside another make two tables.
-    Fix: let the catalog own one rule for case, and apply it when a save commits.
     """
     with local_cluster(folder) as cluster:
         ok(run(cluster, "CREATE TABLE totals AS SELECT 1 AS night"))
@@ -254,18 +194,11 @@ def a_save_replaces_its_table_however_the_name_is_spelled(folder):
                f"expected night 3 after a save that exited with {saved.returncode}, and got {found}. The tables are {tables(cluster)}")
 
 
-@open_bug
+@case
 def a_job_and_its_partitions_see_one_version(folder):
     """In one statement, `partitions(t)` and a scan of `t` see the same inserts.
 
     Bug: 609
-    Class: WRONG
-    Promise: 13.3, 15.4
-    Takes: plain use: an INSERT while a query with `--save`, `--output`, `--deadline` or a request id is planned. One `_version` is then
-        stored beside different totals, and the manual's `assert_true` on it passes for rows that it does not cover.
-    Cause: confirmed. `advance` (crates/programs/client/src/statement/steps.rs) lets the leader list the table's files when it accepts the
-        job, which includes later inserts. But `PlannerSession::bind` has computed `partitions(t)` from the client's snapshot.
-    Fix: send the snapshot's number of files with its version, so that the leader lists exactly what the planner saw.
     """
     with local_cluster(folder) as cluster:
         ok(run(cluster, "CREATE TABLE t AS SELECT 1 AS n"))
@@ -281,16 +214,11 @@ def a_job_and_its_partitions_see_one_version(folder):
         expect(not mixed, f"expected as many files as rows, since each insert adds one of each, and {len(mixed)} of 30 answers differ: {mixed[:5]}")
 
 
-@open_bug
+@case
 def a_table_of_the_previous_release_is_not_hidden_by_information_schema(folder):
     """A query of a table that 0.2 saved as `information_schema.tables` gets that table's rows, or an error.
 
     Bug: 610
-    Class: PROMISE
-    Promise: 27.1
-    Takes: the upgrade, and an unlikely name.
-    Cause: confirmed. `information_view` (crates/programs/client/src/names/information_schema.rs) is asked before the catalog.
-    Fix: let a stored table win, at least for a quoted name.
     """
     sql = 'SELECT count(*) AS n FROM "{}"'
     with LocalCluster(old_binary(), folder / "cluster", "--workers", 1, "--cores", 1) as old:
@@ -303,17 +231,11 @@ def a_table_of_the_previous_release_is_not_hidden_by_information_schema(folder):
         expect(done.returncode != 0 or done.stdout.split() == ["n", "50"], f"expected 50 rows, as in 0.2, got {done.stdout.split()[1:]}")
 
 
-@open_bug
+@case
 def another_client_cannot_reach_a_temporary_table(folder):
     """A temporary table is hidden from other clients, which can neither read nor change it.
 
     Bug: 611
-    Class: PROMISE
-    Promise: 14.6
-    Takes: plain use. `table list` prints the stored name, and SQL accepts that name, through the gateway too.
-    Cause: confirmed. Only `Listing::of` (crates/programs/client/src/names/listing.rs) hides such names. `open_for_sql` and
-        `TargetTable::find` take any name.
-    Fix: refuse the reserved prefix wherever a user gives a name.
     """
     with database(folder) as db, subprocess.Popen([options.binary, "shell", *db.flags], stdin=-1, stdout=-1, stderr=-1, text=True,
                                                  env={**os.environ, "HOME": str(folder)}) as shell:
@@ -327,17 +249,11 @@ def another_client_cannot_reach_a_temporary_table(folder):
         expect("4242" in own and "4242" not in "".join(read), f"expected it to be hidden; another client has listed, read and emptied {listed}")
 
 
-@open_bug
+@case
 def a_temporary_table_is_hidden_from_other_clients(folder):
     """Another client cannot find a script's temporary table in `table list`, and then read it and change the script's answer.
 
     Bug: 611
-    Class: PROMISE
-    Promise: 14.6
-    Takes: plain use, such as a job that reads or cleans every table of `table list`.
-    Cause: confirmed. Only `Listing::of` (crates/programs/client/src/names/listing.rs) hides such tables. `Client::tables` lists them, and
-        `QueryEnvironment::open` (environment.rs) and `Listing::stored_name` take a stored name from anybody.
-    Fix: let the leader leave out, and refuse, the temporary names of anybody but the caller.
     """
     with local_cluster(folder) as cluster:
 
@@ -352,17 +268,11 @@ def a_temporary_table_is_hidden_from_other_clients(folder):
         expect((seen, count) == ([], "1"), f"expected the other client to see nothing, and the script to count 1 row. They got {seen} and {count}")
 
 
-@open_bug
+@case
 def two_clients_cannot_both_create_one_name(folder):
     """Of two racing CREATE TABLEs whose names differ only in case, one fails, as it does if they run in turn.
 
     Bug: 612
-    Class: PROMISE
-    Promise: 14.1, 13.10
-    Takes: plain use, by two clients at once. Likewise, a table outlives a DROP SCHEMA that is confirmed while it is created.
-    Cause: confirmed. Only the client looks for other cases and for the schema, before the job. `check_save`
-        (crates/control/control/src/catalog/tables.rs) compares exact names.
-    Fix: check names and schemas in the catalog, when the entry applies.
     """
     with database(folder) as db:
         def codes(slow_name, name):
@@ -375,17 +285,11 @@ def two_clients_cannot_both_create_one_name(folder):
         expect(found.count(0) == 1, f"expected one success; got the exit codes {found} and the tables {db.rows('SHOW TABLES')}")
 
 
-@open_bug
+@case
 def no_table_is_created_in_a_dropped_schema(folder):
     """If DROP SCHEMA CASCADE and a CREATE TABLE in that schema both exit with 0, the table is gone.
 
     Bug: 613
-    Class: PROMISE
-    Promise: 14.1
-    Takes: plain use by two clients. The table stays readable, is listed in public, and is back in any later schema of that name.
-    Cause: confirmed. Only the client checks that the schema exists (`resolve_names` in crates/programs/client/src/statement/names.rs).
-        `check_commit` and `apply_name_change` (crates/control/control/src/catalog/) do not, so views and RENAME race in the same way.
-    Fix: send the schema with each new name, and let the catalog check it when the name commits.
     """
     with local_cluster(folder) as cluster:
 
@@ -403,16 +307,11 @@ def no_table_is_created_in_a_dropped_schema(folder):
         expect(left == [], f"expected no table once the schema scratch was dropped with all that it has, and found {left}")
 
 
-@open_bug
+@case
 def a_rename_does_not_reach_a_table_that_is_hidden(folder):
     """With `--table t=…`, ALTER TABLE t RENAME does not rename the cluster's table `t`, which DROP TABLE t leaves alone too.
 
     Bug: 614
-    Class: PROMISE
-    Promise: 14.8
-    Takes: plain use.
-    Cause: confirmed. `apply` (crates/programs/client/src/names/mod.rs) sends the `stored_name` of the `--table` to the catalog.
-    Fix: resolve every name in one place, and refuse to rename a `--table`.
     """
     with database(folder) as db:
         db.run("CREATE TABLE t AS SELECT 1 AS id")
@@ -424,16 +323,11 @@ def a_rename_does_not_reach_a_table_that_is_hidden(folder):
         expect(found == ["t"], f"after {said(done)}, expected the cluster to have t; it has {found}")
 
 
-@open_bug
+@case
 def a_location_may_be_a_list_of_files(folder):
     """`LOCATION` takes `@list.json`, since it takes "anything that --table takes".
 
     Bug: 615
-    Class: REFUSAL
-    Promise: 14.8
-    Takes: plain use. CREATE TABLE succeeds, and no statement can read the table.
-    Cause: confirmed. `lasting_path` (crates/programs/client/src/names/mod.rs) puts the current folder before the `@`.
-    Fix: parse the path as `--table` does, and make each of its parts absolute.
     """
     parquet(folder / "a.parquet", id=[1])
     (folder / "list.json").write_text(json.dumps({"format": "parquet", "files": [{"path": str(folder / "a.parquet")}]}))

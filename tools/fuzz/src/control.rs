@@ -119,6 +119,7 @@ pub fn conversations() -> Vec<Vec<u8>> {
             name: Some("t".into()),
             manifest: manifest(),
             mode: tidewater_types::SaveMode::Replace,
+            scope: Default::default(),
         },
     ];
     let open = ClientRequest::Open { what: ReadTarget::Table("t".into()), reader };
@@ -171,6 +172,7 @@ fn submit(id: u64, reads: Option<CatalogVersion>, files: Vec<InputFile>) -> Clie
         physical_plan: Default::default(),
         result_schema: Default::default(),
         destination: OutputDestination {
+            scope: Default::default(),
             table: Some("totals".into()),
             replicas: 3,
             mode: tidewater_types::SaveMode::Replace,

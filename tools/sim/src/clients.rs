@@ -379,6 +379,7 @@ impl Client {
                 name: Some(table.into()),
                 manifest,
                 mode: SaveMode::Replace,
+                scope: Default::default(),
             })
             .await
         {

@@ -172,7 +172,13 @@ impl Inserter {
         self.sim.world().history.writes.insert(id, write);
         self.sim.sleep_ms(0..500).await;
         let manifest = TableManifest { schema: Default::default(), files };
-        let publish = ClientRequest::Publish { id, name: Some(TABLE.into()), manifest, mode };
+        let publish = ClientRequest::Publish {
+            id,
+            name: Some(TABLE.into()),
+            manifest,
+            mode,
+            scope: Default::default(),
+        };
         if let ClientReply::Refused(failure) = self.client.request(publish).await {
             self.record_refusal(id, &failure);
             self.client.request(ClientRequest::Abandon(id)).await;

@@ -39,6 +39,17 @@ pub enum Namespace {
     Schemas,
 }
 
+/// Where a new name is meant to be. A name in the default schema may have a dot too, so its text does not tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NameScope {
+    /// In the schema before its first dot if there is one, and else in the default schema.
+    #[default]
+    Either,
+    DefaultSchema,
+    /// In the schema before its first dot, which must exist.
+    OwnSchema,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NameChange {
     pub name: String,

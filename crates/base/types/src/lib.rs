@@ -38,7 +38,9 @@ pub mod zone_rules;
 
 pub use column_uses::{ColumnUse, ColumnUses};
 pub use coverage::{Coverage, CoverageOverlap};
-pub use definitions::{Definition, NameAction, NameChange, Namespace, ObjectKind, TEMPORARY_PREFIX};
+pub use definitions::{
+    Definition, NameAction, NameChange, NameScope, Namespace, ObjectKind, TEMPORARY_PREFIX,
+};
 pub use error::{Failure, FailureKind, TaskError, ensure_valid};
 pub use file_list::FileList;
 pub use fragment::{Fragment, Partitioning};

@@ -71,12 +71,20 @@ pub struct OutputDestination {
     /// What a [`SaveMode::Swap`] removes.
     #[serde(with = "crate::format::Since::<12>")]
     pub removed_files: FilePositions,
+    #[serde(with = "crate::format::OptionalSince::<13>")]
+    pub scope: crate::NameScope,
 }
 
 impl OutputDestination {
     /// A destination that replaces any table of that name.
     pub fn new(table: Option<String>, replicas: u8) -> Self {
-        Self { table, replicas, mode: SaveMode::Replace, removed_files: FilePositions::default() }
+        Self {
+            table,
+            replicas,
+            mode: SaveMode::Replace,
+            removed_files: FilePositions::default(),
+            scope: Default::default(),
+        }
     }
 }
 

@@ -17,7 +17,7 @@ pub struct RequestFingerprint {
     pub sql: u32,
     /// The name of the table to save, and its number of replicas.
     pub destination: u32,
-    /// The options that override the planner.
+    /// The options that override the planner, and the definitions of the views and macros that the request uses.
     pub options: u32,
     /// The path or URL of the input, if it is not a cluster table.
     pub path: u32,
@@ -78,7 +78,7 @@ impl RequestFingerprint {
         } else if self.destination != retry.destination {
             "had a different --save or --replicas"
         } else if self.options != retry.options {
-            "had different planner options"
+            "had different planner options, or used a view or a macro that has changed since"
         } else if self.path != retry.path {
             "had a different --table"
         } else if let Some(change) = self.input_change_to(retry, result) {

@@ -27,6 +27,7 @@ mod job_copies;
 mod known_jobs;
 mod leader;
 mod message;
+mod names;
 pub mod protocol;
 mod recent_joins;
 mod repeated_sources;

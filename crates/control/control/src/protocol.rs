@@ -9,14 +9,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 pub use tidewater_consensus::{Affiliation, AffiliationState, FoundingRequest, MIN_MEMBERS_TO_RESIZE};
 use tidewater_memory::WorkerBudget;
-use tidewater_types::format::{Build, FormatVersion};
+use tidewater_types::format::{Build, FormatVersion, OptionalSince, Since};
 use tidewater_types::{
     Alert, ByteCount, Definition, Failure, FailureKind, IoLimits, JobId, JobMetadata, JobPlan, JobReport,
-    JobState, Member, NameChange, QuorumRisk, SaveMode, Slowdown, Statement, TableManifest, TableState,
-    WorkerId, abbreviated,
+    JobState, Member, NameChange, NameScope, QuorumRisk, SaveMode, Slowdown, Statement, TableManifest,
+    TableState, WorkerId, abbreviated,
 };
 
 pub use crate::fingerprint::{InputDetails, InputFingerprint, RequestFingerprint};
+pub use crate::names::{CatalogEntry, CatalogExcerpt, NameLookup, is_same_name};
 pub use crate::version::CatalogVersion;
 
 /// How long an open version or an upload survives after its latest [`ClientRequest::Renew`] or
@@ -78,7 +79,14 @@ pub enum ClientRequest {
     /// `first_file` on. The client must store no file under `id` before the first such reply.
     Upload(UploadRequest),
     /// Makes an upload's files a table. Returns [`ClientReply::Done`].
-    Publish { id: JobId, name: Option<String>, manifest: TableManifest, mode: SaveMode },
+    Publish {
+        id: JobId,
+        name: Option<String>,
+        manifest: TableManifest,
+        mode: SaveMode,
+        #[serde(with = "OptionalSince::<13>")]
+        scope: NameScope,
+    },
     /// Abandons an upload before its lease expires. Returns [`ClientReply::Done`].
     Abandon(JobId),
     /// Moves a worker's replicas away, lets its tasks end, and then removes it. Returns [`ClientReply::Done`]
@@ -122,6 +130,9 @@ pub enum ClientRequest {
     ChangeName(Box<NameRequest>),
     /// Renews the lease on a schema of temporary tables. Returns [`ClientReply::Done`].
     KeepSchema(String),
+    /// Returns [`ClientReply::Resolved`] with all that these names may mean, at one version of the catalog.
+    #[serde(serialize_with = "Since::<13>::variant")]
+    Resolve(NameLookup),
 }
 
 /// `id` and `as_of` are as in [`ClientRequest::DropTable`].
@@ -130,6 +141,9 @@ pub struct NameRequest {
     pub id: JobId,
     pub as_of: CatalogVersion,
     pub change: NameChange,
+    /// That of the name which a table or a view gets.
+    #[serde(with = "OptionalSince::<13>")]
+    pub scope: NameScope,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -164,6 +178,8 @@ pub enum ClientReply {
     /// Answers [`ClientRequest::Open`] for a result that has no replicas. It stays for a lease, or until it is released.
     UnloggedResult(TableManifest),
     Definitions(Vec<(String, Definition)>),
+    #[serde(serialize_with = "Since::<13>::variant")]
+    Resolved(CatalogExcerpt),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -197,6 +213,9 @@ pub enum ReadTarget {
     Table(String),
     /// The result of a job or an upload, whether or not it has a name.
     Result(JobId),
+    /// A table as it was when its name was resolved, whatever has become of that name.
+    #[serde(serialize_with = "Since::<13>::variant")]
+    State(TableState),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

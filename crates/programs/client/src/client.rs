@@ -1,6 +1,7 @@
 //! The handle to a cluster, and the requests that need only one round trip to its leader.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tidewater_control::protocol::{
@@ -27,6 +28,7 @@ pub struct Client {
     pub(crate) leader: Arc<LeaderClient>,
     pub(crate) replicas: ReplicaClient,
     pub(crate) record: PublicationRecord,
+    pub(crate) has_name_rules: Arc<AtomicBool>,
 }
 
 /// Whether `id` is that of an attempt at a request that ends in its client, so that no job will have it.
@@ -54,7 +56,7 @@ impl Client {
     ) -> Self {
         let leader = Arc::new(LeaderClient::new(addresses, cluster, leader_timeout, credentials));
         let replicas = ReplicaClient::new(leader.dialer.clone(), Handle::current());
-        Self { leader, replicas, record: PublicationRecord::default() }
+        Self { leader, replicas, record: PublicationRecord::default(), has_name_rules: Arc::default() }
     }
 
     /// Records there each table that this client uploads or drops. A job's save is for whoever follows the job to record.
@@ -240,7 +242,8 @@ impl Client {
         self.change(ClientRequest::Release(id), || no_job(id)).await
     }
 
-    pub async fn tables(&self) -> Result<Vec<TableSummary>> {
+    /// Includes the temporary tables of all clients.
+    pub(crate) async fn all_tables(&self) -> Result<Vec<TableSummary>> {
         match self.leader.call(&ClientRequest::Tables).await? {
             ClientReply::Tables(tables) => Ok(tables),
             _ => Err(unexpected_reply()),

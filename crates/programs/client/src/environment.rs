@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use futures::future::BoxFuture;
-use tidewater_control::protocol::ReadTarget;
+use tidewater_control::protocol::{CatalogEntry, ReadTarget};
 use tidewater_datasource::AllowedPaths;
+use tidewater_sql::TableName;
 use tidewater_types::{Definition, Failure, JobReport};
 
+use crate::names::{NewName, Resolver};
 use crate::table_names::find_path;
-use crate::{CheckedQuery, Client, Planner, Result, TableSnapshot, TemporarySchema};
+use crate::{CheckedQuery, Client, Planner, Result, TableSnapshot, TemporarySchema, no_table};
 
 /// The default time zone.
 pub const UTC: &str = "UTC";
@@ -42,6 +44,8 @@ pub struct QueryEnvironment {
     pub time_zone: Option<String>,
     pub path_access: PathAccess,
     pub temporary: Option<Arc<TemporarySchema>>,
+    /// The name that `--save` is given, which is resolved with the statement's own.
+    pub save: Option<String>,
     /// Whether only the statement's columns are wanted, and not its rows.
     pub only_describes: bool,
 }
@@ -65,6 +69,7 @@ impl QueryEnvironment {
             time_zone: None,
             path_access: PathAccess::Any,
             temporary: None,
+            save: None,
             only_describes: false,
         }
     }
@@ -79,19 +84,33 @@ impl QueryEnvironment {
         Ok(())
     }
 
-    /// The name that a table has in the catalog if it is one of this session's temporary ones.
-    pub(crate) fn temporary_name(&self, name: &str) -> Option<String> {
-        self.temporary.as_ref().filter(|schema| schema.may_have_tables()).map(|schema| schema.qualify(name))
+    /// The name of the session's temporary schema, if it has created one.
+    pub(crate) fn session(&self) -> Option<String> {
+        self.temporary.as_ref()?.session()
     }
 
-    /// Opens the cluster's table that SQL means by this name.
-    pub(crate) async fn open(&self, client: &Client, name: &str) -> Result<TableSnapshot> {
-        if let Some(name) = self.temporary_name(name)
-            && let Some(snapshot) = TableSnapshot::try_open(client, ReadTarget::Table(name)).await?
-        {
-            return Ok(snapshot);
+    /// Fails if a `--table` hides whatever the cluster has under this name.
+    pub(crate) fn check_not_given(&self, name: &TableName) -> Result<(), Failure> {
+        match find_path(&self.paths, &name.joined())? {
+            Some(_) => Err(Failure::invalid(format!("\"{name}\" is the name of a --table"))),
+            None => Ok(()),
         }
-        TableSnapshot::open_for_sql(client, name).await
+    }
+
+    pub(crate) fn name_for_new(
+        &self,
+        names: &Resolver,
+        name: &TableName,
+        is_temporary: bool,
+    ) -> Result<NewName, Failure> {
+        self.check_not_given(name)?;
+        match (is_temporary, self.temporary.as_deref()) {
+            (true, None) => Err(Failure::invalid(format!(
+                "\"{name}\" cannot be temporary, since the gateway keeps nothing between statements"
+            ))),
+            (true, schema) => names.name_for_new(name, schema),
+            (false, _) => names.name_for_new(name, None),
+        }
     }
 
     /// The text that identifies a request. The zone changes its meaning as much as the SQL does.
@@ -104,24 +123,25 @@ impl QueryEnvironment {
         if let Some(path) = find_path(&self.paths, name)? {
             return planner.describe_path(path, &self.allowed).await;
         }
-        let names = [name.to_owned()].into_iter().chain(self.temporary_name(name)).collect();
-        for (_, definition) in client.definitions(Some(names)).await? {
-            match definition {
-                Definition::Location(path) => {
-                    self.require(PathAccess::Remembered)?;
-                    return planner.describe_path(&path, &self.allowed).await;
-                }
-                Definition::View(sql) => {
-                    let environment = Self { only_describes: true, ..self.clone() };
-                    return columns_of(sql, environment, client, planner.renewed()).await;
-                }
-                Definition::Macro { .. } | Definition::Schema => {}
+        let mut names = Resolver::new(self);
+        names.learn(client, vec![name.into()]).await?;
+        match names.find(name)? {
+            Some((_, CatalogEntry::Defined(Definition::Location(path)))) => {
+                self.require(PathAccess::Remembered)?;
+                planner.describe_path(path, &self.allowed).await
             }
+            Some((_, CatalogEntry::Defined(Definition::View(sql)))) => {
+                let environment = Self { only_describes: true, save: None, ..self.clone() };
+                columns_of(sql.clone(), environment, client, planner.renewed()).await
+            }
+            Some((stored, _)) => {
+                let snapshot = TableSnapshot::open(client, ReadTarget::Table(stored.into())).await?;
+                let schema = snapshot.schema();
+                snapshot.close().await;
+                Ok(schema)
+            }
+            None => Err(no_table(name)),
         }
-        let snapshot = self.open(client, name).await?;
-        let schema = snapshot.schema();
-        snapshot.close().await;
-        Ok(schema)
     }
 }
 

@@ -130,18 +130,23 @@ pub(crate) fn digest_columns<'a>(columns: impl Iterator<Item = &'a FieldRef>, op
     xxh3_64(&encode_oldest(&BTreeMap::from_iter(columns.map(describe))))
 }
 
+/// Returns the digests of the files that were listed, and of those that are read.
+pub(crate) fn input_digests(input: InputFingerprint) -> [u64; 2] {
+    match input {
+        InputFingerprint::Files { listed, read } => [listed, read],
+        other => [xxh3_64(&encode_oldest(&other)); 2],
+    }
+}
+
 /// Combines the fingerprints of a statement's tables. One that is absent or unreadable decides for all.
 fn combine_inputs(inputs: impl Iterator<Item = InputFingerprint>) -> InputFingerprint {
     use InputFingerprint::*;
-    let digests = |input| match input {
-        Files { listed, read } => [listed, read],
-        other => [xxh3_64(&encode_oldest(&other)); 2],
-    };
     let combined = inputs.reduce(|one, other| match (one, other) {
         (Unreadable, _) | (_, Unreadable) => Unreadable,
         (Absent, _) | (_, Absent) => Absent,
         _ => {
-            let [listed, read] = [0, 1].map(|at| digests(one)[at].rotate_left(1) ^ digests(other)[at]);
+            let [listed, read] =
+                [0, 1].map(|at| input_digests(one)[at].rotate_left(1) ^ input_digests(other)[at]);
             Files { listed, read }
         }
     });

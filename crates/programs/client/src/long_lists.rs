@@ -53,7 +53,7 @@ async fn store_list(client: &Client, input: JobInput) -> Result<(StoredList, Tab
         let file = upload.store(size, list.splits.into(), read_at).await?;
         Ok(TableManifest { schema: encode_schema(&Schema::empty()), files: vec![file] })
     };
-    upload.publish(None, SaveMode::Replace, store).await?;
+    upload.publish(None, Default::default(), SaveMode::Replace, store).await?;
     let snapshot = TableSnapshot::open(client, ReadTarget::Result(upload.id())).await?;
     // From now on only the snapshot, and then the job, keeps the list.
     client.release(upload.id()).await;

@@ -44,6 +44,7 @@ impl OpenUpload {
     pub async fn publish(
         &self,
         name: Option<String>,
+        scope: tidewater_types::NameScope,
         mode: SaveMode,
         store_all: impl Future<Output = Result<TableManifest>>,
     ) -> Result<TableManifest> {
@@ -56,7 +57,7 @@ impl OpenUpload {
         match lease.guard(store_all).await {
             Ok(manifest) => {
                 let mode = mode_to_send(name.as_deref(), mode);
-                let publish = ClientRequest::Publish { id, name, manifest: manifest.clone(), mode };
+                let publish = ClientRequest::Publish { id, name, manifest: manifest.clone(), mode, scope };
                 self.client.change(publish, unexpected_reply).await?;
                 Ok(manifest)
             }

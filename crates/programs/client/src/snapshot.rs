@@ -17,7 +17,6 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::lease::Lease;
 use crate::output::JobOrigin;
-use crate::table_names::find;
 use crate::upload::READER_MEMORY_PER_COLUMN;
 use crate::{Client, Result, no_table, small_query, unexpected_reply};
 
@@ -44,8 +43,10 @@ pub struct TableSnapshot {
 
 impl TableSnapshot {
     pub async fn open(client: &Client, what: ReadTarget) -> Result<Self> {
-        Self::try_open(client, what.clone()).await?.ok_or_else(|| match what {
+        let name = if let ReadTarget::Table(name) = &what { Some(name.clone()) } else { None };
+        Self::try_open(client, what.clone(), name).await?.ok_or_else(|| match what {
             ReadTarget::Table(name) => no_table(&name),
+            ReadTarget::State(_) => Failure::data("the table has been dropped or replaced").into(),
             ReadTarget::Result(id) => {
                 Failure::data(format!("the result of job {id} {RESULT_IS_GONE}")).into()
             }
@@ -66,8 +67,11 @@ impl TableSnapshot {
         Ok(snapshot)
     }
 
-    pub(crate) async fn try_open(client: &Client, what: ReadTarget) -> Result<Option<Self>> {
-        let name = if let ReadTarget::Table(name) = &what { Some(name.clone()) } else { None };
+    pub(crate) async fn try_open(
+        client: &Client,
+        what: ReadTarget,
+        name: Option<String>,
+    ) -> Result<Option<Self>> {
         let job = if let ReadTarget::Result(job) = what { Some(job) } else { None };
         let reader = ReaderId(rand::random());
         let request = ClientRequest::Open { what: what.clone(), reader };
@@ -109,14 +113,21 @@ impl TableSnapshot {
         }))
     }
 
-    /// Opens the cluster table with this exact name, or else the only one that has it in another case.
-    pub(crate) async fn open_for_sql(client: &Client, table: &str) -> Result<Self> {
-        if let Some(snapshot) = Self::try_open(client, ReadTarget::Table(table.into())).await? {
-            return Ok(snapshot);
+    /// Opens a table as it was when its name was resolved. Returns `None` if that state is no longer to be had.
+    pub(crate) async fn open_at(client: &Client, name: &str, state: TableState) -> Result<Option<Self>> {
+        let what = match client.has_name_rules().await? {
+            true => ReadTarget::State(state),
+            false => ReadTarget::Table(name.into()),
+        };
+        let Some(mut snapshot) = Self::try_open(client, what, Some(name.into())).await? else {
+            return Ok(None);
+        };
+        snapshot.manifest.files.truncate(state.files as usize);
+        if snapshot.state() != state {
+            snapshot.close().await;
+            return Ok(None);
         }
-        let tables = client.tables().await?;
-        let name = find(&tables, table, |summary| &summary.name)?.map_or(table, |summary| &summary.name);
-        Self::open(client, ReadTarget::Table(name.into())).await
+        Ok(Some(snapshot))
     }
 
     pub fn schema(&self) -> SchemaRef {

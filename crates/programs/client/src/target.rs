@@ -2,27 +2,18 @@
 
 use tidewater_control::protocol::{CatalogVersion, table_exists};
 use tidewater_sql::{IfExists, StatementKind};
-use tidewater_types::{Failure, SaveMode};
+use tidewater_types::{Failure, NameScope, SaveMode};
 
-use crate::table_names::find;
 use crate::{Client, Error, Result, no_table};
 
 pub(crate) struct TargetTable {
     /// It is spelled as in the catalog, if the table exists in any case.
     pub name: String,
+    pub scope: NameScope,
     pub version: Option<CatalogVersion>,
 }
 
 impl TargetTable {
-    pub async fn find(name: &str, client: Option<&Client>) -> Result<Self> {
-        let client =
-            client.ok_or_else(|| Failure::invalid("a statement that changes a table needs --cluster"))?;
-        Ok(match find(&client.tables().await?, name, |table| &table.name)? {
-            Some(table) => Self { name: table.name.clone(), version: Some(table.version) },
-            None => Self { name: name.into(), version: None },
-        })
-    }
-
     pub fn save_mode(&self, kind: &StatementKind) -> SaveMode {
         match kind {
             StatementKind::Insert { .. } => SaveMode::Append { version: self.version.unwrap_or_default().0 },
@@ -45,6 +36,7 @@ impl TargetTable {
             (StatementKind::DropTable { must_exist: false, .. }, None) => {
                 format!("There is no table {name} to drop.")
             }
+            (StatementKind::DropTable { .. }, None) => return Err(no_table(name)),
             (StatementKind::DropTable { must_exist, .. }, _) => match client.drop_table(name).await {
                 // Another client has dropped it since it was looked up.
                 Err(Error::Failed(failure))

@@ -106,7 +106,7 @@ async fn upload_declared(
     declared: &Schema,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<(TableManifest, Option<QuorumRisk>)> {
-    let OutputDestination { table, replicas, mode, .. } = destination;
+    let OutputDestination { table, scope, replicas, mode, .. } = destination;
     let path = path.to_owned();
     let (input, schema, copies_files, char_columns) = run_blocking(move || {
         let mut table =
@@ -138,7 +138,7 @@ async fn upload_declared(
         let storing = uploader
             .store_all(|size, total| progress(if attempts == 1 { size } else { ByteCount(0) }, total))
             .inspect_ok(|manifest| stored.clone_from(&manifest.files));
-        match uploader.upload.publish(table.clone(), mode, storing).await {
+        match uploader.upload.publish(table.clone(), scope, mode, storing).await {
             Ok(manifest) => return Ok((manifest, client.confirm_save().await?)),
             // Only this error says that nothing has been published, nor can be.
             // The holders may be up by now: the leader that gave the upload up may only have lost its links to them.

@@ -9,7 +9,7 @@ use datafusion_sql::sqlparser::tokenizer::Token;
 use tidewater_types::{Definition, NameAction, NameChange, ObjectKind, TEMPORARY_PREFIX};
 
 use crate::expand::{is_callable_as_macro, parameter_uses};
-use crate::parse::{parse_query, refuse, schema_of, syntax_error, table_name};
+use crate::parse::{parse_query, refuse, syntax_error, table_name};
 use crate::statement::StatementKind;
 use crate::text::Offsets;
 use crate::tokens;
@@ -18,16 +18,24 @@ pub const INFORMATION_SCHEMA: &str = "information_schema";
 
 /// Whether a script creates something for its later statements, so that they must all use one cluster.
 pub fn defines_names(sql: &str) -> bool {
+    creates(sql, &[TEMP, TEMPORARY, VIEW, MACRO, FUNCTION, SCHEMA])
+}
+
+fn creates(sql: &str, keywords: &[Keyword]) -> bool {
     let Ok(tokens) = tokens::tokenize(sql) else { return false };
     let mut parser = Parser::new(&GenericDialect).with_tokens_with_locations(tokens);
     (parser.parse_keywords(&[CREATE, OR, REPLACE]) || parser.parse_keyword(CREATE))
-        && parser.parse_one_of_keywords(&[TEMP, TEMPORARY, VIEW, MACRO, FUNCTION, SCHEMA]).is_some()
+        && parser.parse_one_of_keywords(keywords).is_some()
+}
+
+/// Whether a statement creates a temporary table or view.
+pub fn creates_temporary(sql: &str) -> bool {
+    creates(sql, &[TEMP, TEMPORARY])
 }
 
 pub struct Defining {
     pub kind: StatementKind,
     pub is_temporary: bool,
-    pub new_in_schema: Option<String>,
     /// The query that must be valid for the definition to be accepted.
     pub check: Option<ast::Query>,
 }
@@ -51,7 +59,7 @@ pub fn parse(sql: &str) -> Result<Option<Defining>> {
 
 fn defining(name: String, action: NameAction, is_optional: bool) -> Defining {
     let kind = StatementKind::Define { change: NameChange { name, action }, is_optional };
-    Defining { kind, is_temporary: false, new_in_schema: None, check: None }
+    Defining { kind, is_temporary: false, check: None }
 }
 
 fn name_of(kind: ObjectKind, whole: &ast::ObjectName) -> Result<String> {
@@ -82,7 +90,6 @@ impl Reader<'_> {
         let is_optional = self.takes(&[IF, NOT, EXISTS]);
         let whole = self.object_name()?;
         let name = name_of(kind, &whole)?;
-        let new_in_schema = schema_of(&whole).filter(|_| kind != ObjectKind::Schema);
         let (definition, check) = match kind {
             ObjectKind::Table => {
                 let Some(path) = self.location()? else { return Ok(None) };
@@ -110,7 +117,7 @@ impl Reader<'_> {
         }
         refuse(&[(is_temporary && kind != ObjectKind::View, "a temporary macro, schema or LOCATION")])?;
         let action = NameAction::Define { definition, replaces };
-        Ok(Some(Defining { is_temporary, new_in_schema, check, ..defining(name, action, is_optional) }))
+        Ok(Some(Defining { is_temporary, check, ..defining(name, action, is_optional) }))
     }
 
     fn drop(&mut self) -> Result<Option<Defining>> {
@@ -130,11 +137,17 @@ impl Reader<'_> {
             return Ok(None);
         }
         let mut new = self.object_name()?;
-        if new.0.len() == 1 {
+        refuse(&[(crate::parse::as_path(&new).is_some(), "a path as the new name of a table")])?;
+        let has_schema = new.0.len() > 1;
+        if !has_schema {
             new.0.splice(..0, old.0[..old.0.len() - 1].iter().cloned());
         }
-        let renaming = defining(table_name(&old)?, NameAction::Rename { to: table_name(&new)? }, is_optional);
-        Ok(Some(Defining { new_in_schema: schema_of(&new), ..renaming }))
+        // The key keeps even the default schema if that was written, since a temporary table cannot move there.
+        let to = match table_name(&new)? {
+            key if has_schema && !key.contains('.') => format!("{}.{key}", crate::SCHEMA),
+            key => key,
+        };
+        Ok(Some(defining(table_name(&old)?, NameAction::Rename { to }, is_optional)))
     }
 
     fn takes(&mut self, keywords: &[Keyword]) -> bool {

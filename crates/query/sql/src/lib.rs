@@ -38,6 +38,7 @@ mod precedence;
 mod rules;
 mod statement;
 mod statement_plan;
+mod table_ref;
 mod text;
 mod time_zone;
 mod tokens;
@@ -56,7 +57,7 @@ use tidewater_types::{ByteCount, Failure};
 
 pub use self::column_uses::column_names;
 pub use self::declared::{DeclaredTimestamp, declare_char, declare_like};
-pub use self::define::{INFORMATION_SCHEMA, defines_names};
+pub use self::define::{INFORMATION_SCHEMA, creates_temporary, defines_names};
 pub use self::expand::expand;
 pub use self::functions::ScalarFunction;
 pub use self::names::sql_type_name;
@@ -67,6 +68,7 @@ pub use self::statement::{
     ExplainMode, IfExists, PlanningCatalog, StatementKind, StatementSummary, TableInfo,
 };
 pub use self::statement_plan::{StatementPlan, add_written_uses};
+pub use self::table_ref::{TableName, TableRef};
 pub use self::text::{Placeholders, is_complete_script, split_script, statements_of};
 pub use self::wildcards::{names_assumed_absent, tables_read_whole};
 

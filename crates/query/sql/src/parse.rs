@@ -14,6 +14,7 @@ use crate::change::{self, Change};
 use crate::declared::DeclaredTimestamp;
 use crate::define::{self, Defining};
 use crate::statement::{ExplainMode, IfExists, StatementKind, StatementSummary};
+use crate::table_ref::{TableName, TableRef};
 use crate::{precedence, tokens};
 
 /// Tools expect every table to be in a schema, and that in a catalog. There is one catalog, and this default schema.
@@ -34,8 +35,8 @@ pub struct ParsedStatement {
 
 pub fn parse(sql: &str) -> Result<ParsedStatement> {
     check_length(sql)?;
-    if let Some(Defining { kind, is_temporary, new_in_schema, check }) = define::parse(sql)? {
-        let summary = StatementSummary { is_temporary, new_in_schema, ..summarize(kind, &check)? };
+    if let Some(Defining { kind, is_temporary, check }) = define::parse(sql)? {
+        let summary = StatementSummary { is_temporary, ..summarize(kind, &check)? };
         return Ok(ParsedStatement { summary, query: check, change: None });
     }
     let (explain, mut statement) = match parse_one(sql)? {
@@ -55,11 +56,9 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         }
         _ => Vec::new(),
     };
-    let (is_temporary, new_in_schema) = match &mut statement {
-        ast::Statement::CreateTable(create) => {
-            (std::mem::take(&mut create.temporary), schema_of(&create.name))
-        }
-        _ => (false, None),
+    let is_temporary = match &mut statement {
+        ast::Statement::CreateTable(create) => std::mem::take(&mut create.temporary),
+        _ => false,
     };
     let mut partition_by = Vec::new();
     if let ast::Statement::CreateTable(create) = &mut statement
@@ -75,18 +74,16 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         return not_impl_err!("EXPLAIN of a statement that runs no query");
     }
     let summary = summarize(kind, &query)?;
-    let summary = StatementSummary {
-        explain,
-        declared_timestamps,
-        partition_by,
-        is_temporary,
-        new_in_schema,
-        ..summary
-    };
+    let summary = StatementSummary { explain, declared_timestamps, partition_by, is_temporary, ..summary };
     Ok(ParsedStatement { summary, query, change })
 }
 
 fn summarize(kind: StatementKind, query: &Option<ast::Query>) -> Result<StatementSummary> {
+    if let Some(TableRef::Path(_)) = kind.target().map(TableRef::from_key) {
+        return plan_err!(
+            "a path in single quotes can only be read: name it with --table or LOCATION to change it"
+        );
+    }
     let mut finder = TableFinder::search(query)?;
     let read_tables = finder.tables.len();
     if let StatementKind::Insert { name, .. } | StatementKind::Change { name, .. } = &kind {
@@ -95,12 +92,11 @@ fn summarize(kind: StatementKind, query: &Option<ast::Query>) -> Result<Statemen
     Ok(StatementSummary {
         explain: ExplainMode::No,
         kind,
-        paths: finder.references.iter().filter_map(|(name, _)| as_path(name).cloned()).collect(),
+        lists_partitions: finder.has_partitions,
         lists_unread_target: finder.tables.len() > read_tables,
         tables: finder.tables,
         calls: crate::expand::calls(query).into_iter().map(|(name, _)| name).collect(),
         is_temporary: false,
-        new_in_schema: None,
         declared_timestamps: Vec::new(),
         partition_by: Vec::new(),
     })
@@ -369,10 +365,18 @@ pub fn schema_of(whole: &ast::ObjectName) -> Option<String> {
     Some(whole.0.iter().nth_back(1)?.as_ident()?.value.to_lowercase()).filter(|schema| schema != SCHEMA)
 }
 
-/// Returns the name by which the cluster knows a table.
+/// Returns a table's [key](crate::table_ref).
 pub fn table_name(whole: &ast::ObjectName) -> Result<String> {
-    let name = &unqualified_name(whole)?.value;
-    Ok(schema_of(whole).map_or(name.clone(), |schema| format!("{schema}.{name}")))
+    if let Some(path) = as_path(whole) {
+        return Ok(TableRef::Path(path.clone()).to_string());
+    }
+    let name = unqualified_name(whole)?.value.clone();
+    match schema_of(whole) {
+        Some(schema) if schema.contains('.') || schema.starts_with('\'') => {
+            plan_err!("there is no schema \"{schema}\"")
+        }
+        schema => Ok(TableName { schema, name }.to_string()),
+    }
 }
 
 pub fn as_path(name: &ast::ObjectName) -> Option<&String> {
@@ -382,7 +386,8 @@ pub fn as_path(name: &ast::ObjectName) -> Option<&String> {
 
 /// Whether a name in FROM refers to the CTE that is called `cte`.
 pub fn refers_to_cte(name: &ast::ObjectName, cte: &str) -> bool {
-    matches!(&name.0[..], [part] if part.as_ident().is_some_and(|it| it.value.eq_ignore_ascii_case(cte)))
+    as_path(name).is_none()
+        && matches!(&name.0[..], [part] if part.as_ident().is_some_and(|it| it.value.eq_ignore_ascii_case(cte)))
 }
 
 /// Refuses the first of these features that is used.
@@ -429,6 +434,7 @@ impl Visitor for NodeCounter {
 #[derive(Default)]
 pub struct TableFinder {
     tables: Vec<String>,
+    has_partitions: bool,
     /// Each place that names a table, with whether it gives an alias.
     pub references: Vec<(ast::ObjectName, bool)>,
     /// The CTEs of each enclosing query.
@@ -474,7 +480,10 @@ impl Visitor for TableFinder {
 
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
         let ast::TableFactor::Table { name, alias, args: None, .. } = factor else {
-            crate::partitions::table_of(factor).inspect(|table| self.add(table));
+            if let Some(table) = crate::partitions::table_of(factor) {
+                self.add(&table);
+                self.has_partitions = true;
+            }
             return ControlFlow::Continue(());
         };
         let mut visible = self.enclosing.iter().flat_map(|ctes| ctes.names.iter().take(ctes.visited));

@@ -12,18 +12,16 @@ use crate::declared::DeclaredTimestamp;
 pub struct StatementSummary {
     pub explain: ExplainMode,
     pub kind: StatementKind,
-    /// The tables that it reads, each once and spelled as in the statement.
+    /// The [keys](crate::TableRef) of the tables that it reads, each once and in the case that the statement has.
     pub tables: Vec<String>,
     /// Whether the table that it changes is among those only for its columns, as in a plain INSERT.
     pub lists_unread_target: bool,
-    /// Those of the tables whose names are paths in single quotes.
-    pub paths: Vec<String>,
+    /// Whether it calls `partitions(t)`.
+    pub lists_partitions: bool,
     /// The functions that it calls and that can only be macros.
     pub calls: Vec<String>,
     /// Whether it creates a temporary table or view.
     pub is_temporary: bool,
-    /// The schema in which it gives something a name, unless that is the default one.
-    pub new_in_schema: Option<String>,
     /// For each column that a CREATE TABLE declares, what its stored type may fail to say.
     pub declared_timestamps: Vec<Option<DeclaredTimestamp>>,
     /// The PARTITIONED BY of a CREATE TABLE.

@@ -154,7 +154,8 @@ impl UntypedStatement {
         let mut context =
             Context::new(catalog.tables, catalog.now.unwrap_or_else(std::time::SystemTime::now));
         for (table, rows) in catalog.partitions {
-            context.add_known_table(crate::partitions::name_for(&table), rows);
+            let name = crate::TableName::new(crate::SCHEMA, &crate::partitions::name_for(&table));
+            context.add_known_table(name.to_string(), rows);
         }
         let Some(mut query) = query else {
             return match summary.kind {

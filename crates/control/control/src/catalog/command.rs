@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_types::format::{self, Since};
+use tidewater_types::format::{self, OptionalSince, Since};
 use tidewater_types::{
-    ByteCount, Failure, FailureKind, FileId, JobId, JobMetadata, JobReport, JobState, OutputDestination,
-    OutputReport, RedoneReport, SaveMode, Statement, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, JobId, JobMetadata, JobReport, JobState, NameScope,
+    OutputDestination, OutputReport, RedoneReport, SaveMode, Statement, WorkerId,
 };
 
 use super::ReplicaMove;
@@ -42,6 +42,8 @@ pub(crate) enum CatalogCommand {
         schema: Bytes,
         files: CommandChunk,
         mode: SaveMode,
+        #[serde(with = "OptionalSince::<13>")]
+        scope: NameScope,
     },
     /// Abandons an upload, or a plan that has only partly arrived.
     Abandon(JobId),

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::format::FormatVersion;
 use tidewater_types::{
-    ByteCount, Definition, Failure, FailureKind, JobId, NameAction, NameChange, Namespace, ObjectKind,
+    ByteCount, Definition, Failure, FailureKind, NameAction, NameChange, NameScope, Namespace, ObjectKind,
     TEMPORARY_PREFIX,
 };
 
 use super::{Catalog, refusal};
-use crate::protocol::{CatalogVersion, ClientReply};
+use crate::names::{CatalogExcerpt, NameLookup, is_same_name, prefix_of};
+use crate::protocol::{ClientReply, NameRequest};
 
 /// The limit on all definitions together, which must fit in one reply. Like the next, it is part of format version 12.
 const MAX_SIZE: ByteCount = ByteCount::mib(3);
@@ -56,17 +58,54 @@ fn taken(name: &str, kind: ObjectKind) -> Failure {
 }
 
 impl Catalog {
+    pub fn excerpt(&self, lookup: &NameLookup) -> CatalogExcerpt {
+        let candidates = lookup.candidates();
+        let wanted = BTreeSet::from_iter(candidates.iter().map(|name| name.to_lowercase()));
+        let tables = self.tables.names().filter(|(name, _)| wanted.contains(&name.to_lowercase()));
+        CatalogExcerpt {
+            tables: tables.filter_map(|(name, _)| Some((name.into(), self.tables.state_of(name)?))).collect(),
+            definitions: self.definitions.matching(Some(&candidates)),
+        }
+    }
+
+    fn excerpt_of<'a>(&self, names: impl IntoIterator<Item = &'a str>) -> CatalogExcerpt {
+        self.excerpt(&NameLookup { session: None, names: names.into_iter().map(String::from).collect() })
+    }
+
+    /// Whether [the rules for names](crate::names) decide what an entry does. In older versions only clients apply them.
+    fn checks_names(&self) -> bool {
+        self.members.cluster_version() >= FormatVersion(13)
+    }
+
+    /// Fails unless a cluster table has this name, or may get it.
+    pub(super) fn check_table_name(&self, name: Option<&str>, scope: NameScope) -> Result<(), Failure> {
+        let Some(name) = name else { return Ok(()) };
+        self.definitions.check_unused(name)?;
+        if self.checks_names() && self.tables.named(name).is_none() {
+            self.excerpt_of([name]).check_new(name, scope, None)?;
+        }
+        Ok(())
+    }
+
+    /// Creates the temporary schema of a name that is about to be given, which a client of format version 12 does not.
+    pub(super) fn add_implied_schema(&mut self, name: &str) {
+        if let Some(schema) = prefix_of(name).filter(|prefix| prefix.starts_with(TEMPORARY_PREFIX))
+            && self.checks_names()
+            && self.tables.named(name).is_none()
+        {
+            self.definitions.0.insert((Namespace::Schemas, schema.into()), Definition::Schema);
+        }
+    }
+
     pub(super) fn change_name(
         &mut self,
-        id: JobId,
-        change: NameChange,
-        as_of: CatalogVersion,
+        NameRequest { id, as_of, change, scope }: NameRequest,
     ) -> ClientReply {
         if !self.jobs.knows(id) {
             if let Err(failure) = self.jobs.check_not_forgotten(id, as_of) {
                 return ClientReply::Refused(failure);
             }
-            let applied = self.apply_name_change(change);
+            let applied = self.apply_name_change(change, scope);
             let outcome = match applied {
                 Ok(true) => Ok(()),
                 Ok(false) => Err(FailureKind::Invalid),
@@ -85,7 +124,11 @@ impl Catalog {
     }
 
     /// Returns false if the name is in use and should not be, or the other way round.
-    fn apply_name_change(&mut self, NameChange { name, action }: NameChange) -> Result<bool, Failure> {
+    fn apply_name_change(&mut self, mut change: NameChange, scope: NameScope) -> Result<bool, Failure> {
+        if self.checks_names() {
+            self.conform_to_rules(&mut change, scope)?;
+        }
+        let NameChange { name, action } = change;
         let key = (action.kind().namespace(), name.clone());
         let defined = self.definitions.0.get(&key);
         let has_rows = key.0 == Namespace::Relations && self.tables.named(&name).is_some();
@@ -125,9 +168,41 @@ impl Catalog {
         Ok(true)
     }
 
+    /// Checks the name that a change gives. If a definition's name exists in another case, it takes that spelling.
+    fn conform_to_rules(
+        &self,
+        NameChange { name, action }: &mut NameChange,
+        scope: NameScope,
+    ) -> Result<(), Failure> {
+        match (&*action, action.kind().namespace()) {
+            (NameAction::Define { .. }, Namespace::Relations) => {
+                let excerpt = self.excerpt_of([name.as_str()]);
+                let spellings =
+                    excerpt.relations().map(|(stored, _)| stored).filter(|it| is_same_name(it, name));
+                match spellings.max_by_key(|stored| stored == name) {
+                    Some(stored) => *name = stored.into(),
+                    None => excerpt.check_scope(name, scope)?,
+                }
+                Ok(())
+            }
+            (NameAction::Define { .. }, Namespace::Schemas) if !self.has_schema(name) => {
+                let has_prefix = |it: &&str| prefix_of(it).is_some_and(|prefix| is_same_name(prefix, name));
+                self.excerpt_of(self.relation_names().find(has_prefix)).check_schema_name(name)
+            }
+            (NameAction::Rename { to }, _) if self.relation_names().any(|it| it == name) => {
+                self.excerpt_of([to.as_str()]).check_new(to, scope, Some(name))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn has_schema(&self, name: &str) -> bool {
+        self.definitions.0.contains_key(&(Namespace::Schemas, name.into()))
+    }
+
     fn empty_schema(&mut self, schema: &str, cascades: bool) -> Result<(), Failure> {
-        let is_inside =
-            |name: &&str| name.split_once('.').is_some_and(|it| it.0.eq_ignore_ascii_case(schema));
+        let is_same = if self.checks_names() { <str as PartialEq>::eq } else { str::eq_ignore_ascii_case };
+        let is_inside = |name: &&str| prefix_of(name).is_some_and(|prefix| is_same(prefix, schema));
         for name in Vec::from_iter(self.relation_names().filter(is_inside).map(String::from)) {
             if !cascades {
                 return Err(Failure::invalid(format!(
@@ -155,9 +230,14 @@ impl Catalog {
         self.tables.names().map(|(name, _)| name).chain(defined.map(|key| key.1.as_str()))
     }
 
-    /// Yields the schema of each temporary table or view.
     pub fn temporary_schemas(&self) -> impl Iterator<Item = &str> {
-        let temporary = self.relation_names().filter(|name| name.starts_with(TEMPORARY_PREFIX));
-        temporary.filter_map(|name| Some(name.split_once('.')?.0))
+        let schemas = self.definitions.0.keys().filter(|(namespace, _)| *namespace == Namespace::Schemas);
+        schemas.map(|(_, name)| name.as_str()).filter(|name| name.starts_with(TEMPORARY_PREFIX))
+    }
+
+    /// Whether dropping this temporary schema would drop anything. In format version 12, only its tables' names show it.
+    pub fn is_session_in_use(&self, schema: &str) -> bool {
+        schema.starts_with(TEMPORARY_PREFIX)
+            && (self.has_schema(schema) || self.relation_names().any(|name| prefix_of(name) == Some(schema)))
     }
 }

@@ -27,7 +27,7 @@ use tidewater_memory::WorkerBudget;
 use tidewater_types::format::{FormatVersion, Since};
 use tidewater_types::{
     ByteCount, Failure, FailureKind, FileId, FileLocation, FilePositions, InputFile, JobId, JobPlan,
-    JobReport, OutputDestination, SaveMode, StatementOutcome, WorkerId,
+    JobReport, NameScope, OutputDestination, SaveMode, StatementOutcome, WorkerId,
 };
 
 pub(crate) use self::command::{CatalogCommand, CommandChunk, JobCompletion, NewJob};
@@ -131,8 +131,8 @@ impl Catalog {
             CatalogCommand::BeginUpload { id, as_of, replicas } => {
                 self.jobs.begin_upload(id, as_of, replicas, at)
             }
-            CatalogCommand::Publish { id, name, schema, files, mode } => {
-                self.publish(id, name, mode, schema, files)
+            CatalogCommand::Publish { id, name, schema, files, mode, scope } => {
+                self.publish(id, name, scope, mode, schema, files)
             }
             CatalogCommand::Abandon(id) => {
                 self.jobs.end_upload(id, Err(FailureKind::Cancelled));
@@ -140,7 +140,7 @@ impl Catalog {
             }
             CatalogCommand::Drop { id, name, as_of } => return self.drop_table(id, &name, as_of),
             CatalogCommand::ChangeName(request) => {
-                return self.change_name(request.id, request.change, request.as_of);
+                return self.change_name(*request);
             }
             CatalogCommand::Release(job) => {
                 self.tables.release(job);
@@ -373,7 +373,7 @@ impl Catalog {
             };
         }
         self.check_plan(&job.plan)?;
-        job.destination.table.iter().try_for_each(|name| self.definitions.check_unused(name))?;
+        self.check_table_name(job.destination.table.as_deref(), job.destination.scope)?;
         self.tables.check_save(job.destination.table.as_deref(), job.destination.mode)?;
         self.check_only_swap(&job.destination)?;
         let id = job.id;
@@ -413,9 +413,10 @@ impl Catalog {
         let mut result =
             ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
         if let (Some(OpenJob { job, .. }), Some((schema, files))) = (self.jobs.open(id), &result)
-            && let OutputDestination { table, mode, removed_files, .. } = &job.destination
+            && let OutputDestination { table, scope, mode, removed_files, .. } = &job.destination
             && let Err(conflict) = self.check_commit(
                 table.as_deref(),
+                *scope,
                 *mode,
                 removed_files,
                 schema,
@@ -431,6 +432,7 @@ impl Catalog {
         let ended_ms = job.metadata.submitted_ms.saturating_add((ending.seconds * 1e3) as u64);
         self.statements.job_ended(id, error, ended_ms, &mut self.jobs);
         if let Some((schema, files)) = result {
+            job.destination.table.iter().for_each(|table| self.add_implied_schema(table));
             job.destination.table.iter().for_each(|table| self.statements.table_written(table));
             let files = files.expect("the staged chunks of an open job are never abandoned");
             let table = TableVersion::new(id, job.destination.replicas, schema, &files, &self.members);
@@ -450,6 +452,7 @@ impl Catalog {
         &mut self,
         id: JobId,
         name: Option<String>,
+        scope: NameScope,
         mode: SaveMode,
         schema: Bytes,
         last: CommandChunk,
@@ -461,8 +464,9 @@ impl Catalog {
         if name.is_some() {
             self.members.check_replicas(listing::unpack(&files))?;
         }
-        self.check_commit(name.as_deref(), mode, &FilePositions::default(), &schema, &files)?;
+        self.check_commit(name.as_deref(), scope, mode, &FilePositions::default(), &schema, &files)?;
         self.jobs.end_upload(id, Ok(()));
+        name.iter().for_each(|table| self.add_implied_schema(table));
         name.iter().for_each(|table| self.statements.table_written(table));
         self.tables.publish(
             self.version,
@@ -478,12 +482,13 @@ impl Catalog {
     fn check_commit(
         &self,
         name: Option<&str>,
+        scope: NameScope,
         mode: SaveMode,
         removed: &FilePositions,
         schema: &[u8],
         files: &[u8],
     ) -> Result<(), Failure> {
-        name.iter().try_for_each(|name| self.definitions.check_unused(name))?;
+        self.check_table_name(name, scope)?;
         self.tables.check_save(name, mode)?;
         if self.members.cluster_version() >= FormatVersion::V11 {
             self.tables.check_length(name, mode, removed, schema, listing::unpack(files))?;

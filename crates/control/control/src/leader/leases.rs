@@ -87,8 +87,8 @@ impl Leases {
     }
 
     pub fn renew_schema(&mut self, cx: &ControlContext, name: &str) {
-        if let Some(until) = self.temporary_schemas.get_mut(name) {
-            *until = cx.uptime + TEMPORARY_RETENTION;
+        if cx.catalog.is_session_in_use(name) {
+            self.temporary_schemas.insert(name.into(), cx.uptime + TEMPORARY_RETENTION);
         }
     }
 
@@ -109,13 +109,15 @@ impl Leases {
     }
 
     fn expire_schemas(&mut self, cx: &mut ControlContext) {
-        let expiry =
-            |name| self.temporary_schemas.get(name).copied().unwrap_or(cx.uptime + TEMPORARY_RETENTION);
-        self.temporary_schemas = cx.catalog.temporary_schemas().map(|it| (it.into(), expiry(it))).collect();
+        self.temporary_schemas.retain(|name, _| cx.catalog.is_session_in_use(name));
+        for name in cx.catalog.temporary_schemas() {
+            self.temporary_schemas.entry(name.into()).or_insert(cx.uptime + TEMPORARY_RETENTION);
+        }
         if let Some((name, _)) = self.temporary_schemas.iter().find(|(_, until)| cx.uptime >= **until) {
             let action = NameAction::Drop { kind: ObjectKind::Schema, cascades: true };
             let (as_of, change) = (cx.catalog.version, NameChange { name: name.clone(), action });
-            cx.propose(&CatalogCommand::ChangeName(NameRequest { id: JobId(as_of.0), as_of, change }.into()));
+            let request = NameRequest { id: JobId(as_of.0), as_of, change, scope: Default::default() };
+            cx.propose(&CatalogCommand::ChangeName(request.into()));
         }
     }
 

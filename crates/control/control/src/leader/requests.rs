@@ -27,6 +27,7 @@ use crate::protocol::{
 };
 
 const MAX_COPYSETS: u32 = 4096;
+const MAX_RESOLVED_NAMES: usize = 8192;
 const MAX_NAME_BYTES: usize = 255;
 
 /// What the leader does next with a request.
@@ -172,6 +173,15 @@ impl RequestHandler<'_> {
             ClientRequest::Definitions(names) => RequestAction::IfCurrent(ClientReply::Definitions(
                 cx.catalog.definitions.matching(names.as_deref()),
             )),
+            ClientRequest::Resolve(lookup) => {
+                lookup.session.iter().try_for_each(|session| check_name(session))?;
+                if lookup.names.len() > MAX_RESOLVED_NAMES {
+                    return Err(Failure::invalid(format!(
+                        "a statement may use {MAX_RESOLVED_NAMES} tables, views and macros"
+                    )));
+                }
+                RequestAction::IfCurrent(ClientReply::Resolved(cx.catalog.excerpt(lookup)))
+            }
             ClientRequest::ChangeName(request) => {
                 check_name(&request.change.name)?;
                 if let NameAction::Rename { to } = &request.change.action {
@@ -187,7 +197,7 @@ impl RequestHandler<'_> {
                 RequestAction::Reply(ClientReply::Done)
             }
             ClientRequest::Upload(upload) => self.upload(cx, upload)?,
-            ClientRequest::Publish { id, name, manifest, mode } => {
+            ClientRequest::Publish { id, name, manifest, mode, .. } => {
                 name.as_deref().map(|name| check_save(&cx.catalog, name)).transpose()?;
                 check_files(&manifest.files)?;
                 // A retry of a published upload must not be refused.
@@ -390,6 +400,7 @@ impl RequestHandler<'_> {
         let (version, own_files) = match what {
             ReadTarget::Table(name) => (tables.named(name), None),
             ReadTarget::Result(job) => cx.catalog.result_of(*job).unzip(),
+            ReadTarget::State(state) => (Some(CatalogVersion(state.version)), Some(state.files as usize)),
         };
         let Some((version, table)) = version.and_then(|version| Some((version, tables.get(version)?))) else {
             return Ok(ClientReply::NotFound);
@@ -399,7 +410,7 @@ impl RequestHandler<'_> {
         }
         let mut manifest = table.manifest();
         if let Some(count) = own_files {
-            manifest.files.truncate(count);
+            manifest.files = tables.files_of(version).iter().take(count).map(|file| file.stored()).collect();
         }
         for file in &mut manifest.files {
             file.holders.sort_by_key(|&holder| !self.sessions.has_replica(holder, file.id));

@@ -170,10 +170,17 @@ impl PendingRequests {
         };
         for (call_id, wait) in self.take(is_answered) {
             let WaitFor::ReplicaCheck(.., request) = wait else { continue };
-            let ClientRequest::Publish { id, name, manifest, mode } = &*request else { continue };
+            let ClientRequest::Publish { id, name, manifest, mode, scope } = &*request else { continue };
             let files = chunked_proposal::last(cx, *id, &listing::pack(&manifest.files));
             let schema = manifest.schema.clone();
-            let publish = CatalogCommand::Publish { id: *id, name: name.clone(), schema, files, mode: *mode };
+            let publish = CatalogCommand::Publish {
+                id: *id,
+                name: name.clone(),
+                schema,
+                files,
+                mode: *mode,
+                scope: *scope,
+            };
             let action = propose(cx, &publish, None, None);
             self.apply_action(cx, call_id, action);
         }
@@ -229,6 +236,7 @@ fn listed_items(reply: &ClientReply) -> usize {
         ClientReply::Opened { manifest, .. } | ClientReply::UnloggedResult(manifest) => manifest.files.len(),
         ClientReply::Copysets(copysets) => copysets.len(),
         ClientReply::Definitions(definitions) => definitions.len(),
+        ClientReply::Resolved(excerpt) => excerpt.tables.len() + excerpt.definitions.len(),
         ClientReply::NotLeader { .. }
         | ClientReply::Refused(_)
         | ClientReply::NotFound

@@ -148,6 +148,7 @@ impl TestCluster {
             name: Some(name.into()),
             manifest,
             mode: SaveMode::Replace,
+            scope: Default::default(),
         })
     }
 

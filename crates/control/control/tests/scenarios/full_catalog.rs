@@ -56,7 +56,8 @@ fn dropped_tables_get_no_upload_refused_by_a_new_leader() {
     for name in [None, Some("d".to_owned())] {
         let mut cluster = cluster_with_dropped_tables();
         let (id, manifest) = cluster.upload(1);
-        let request = ClientRequest::Publish { id, name, manifest, mode: SaveMode::Replace };
+        let request =
+            ClientRequest::Publish { id, name, manifest, mode: SaveMode::Replace, scope: Default::default() };
         assert_eq!(answer(&mut cluster, request), ClientReply::Done);
     }
 }

@@ -58,6 +58,7 @@ fn a_long_list_arrives_whole_whenever_its_leader_dies() {
             name: Some("scans".into()),
             manifest: manifest.clone(),
             mode: SaveMode::Replace,
+            scope: Default::default(),
         };
         // The retry was planned again, and has a different plan.
         let first = long_submission(&mut cluster, 8000);
@@ -315,7 +316,13 @@ fn inserts_never_make_a_table_too_long_to_open() {
     let mode = SaveMode::Append { version: cluster.open("totals").unwrap().0.0 };
     for night in 1..=70 {
         let (id, manifest) = cluster.upload(4096);
-        let insert = ClientRequest::Publish { id, name: Some("totals".into()), manifest, mode };
+        let insert = ClientRequest::Publish {
+            id,
+            name: Some("totals".into()),
+            manifest,
+            mode,
+            scope: Default::default(),
+        };
         if cluster.request(insert) != ClientReply::Done {
             break;
         }

@@ -9,6 +9,7 @@ mod healing;
 mod jobs;
 mod lists;
 mod members;
+mod names;
 mod plans;
 mod priorities;
 mod repair;

@@ -16,7 +16,8 @@ fn result_files(cluster: &mut TestCluster, job: JobId) -> Option<Vec<FileId>> {
 fn insert(cluster: &mut TestCluster, name: &str) {
     let mode = SaveMode::Append { version: cluster.open(name).unwrap().0.0 };
     let (id, manifest) = cluster.upload(2);
-    let publish = ClientRequest::Publish { id, name: Some(name.into()), manifest, mode };
+    let publish =
+        ClientRequest::Publish { id, name: Some(name.into()), manifest, mode, scope: Default::default() };
     assert_eq!(cluster.request(publish), ClientReply::Done);
 }
 

@@ -68,7 +68,13 @@ fn a_swap_keeps_concurrent_inserts_and_refuses_another_swap() {
         let (id, manifest) = cluster.upload(1);
         let file = manifest.files[0].id;
         let mode = SaveMode::Append { version: version.0 };
-        let reply = cluster.request(ClientRequest::Publish { id, name: Some("t".into()), manifest, mode });
+        let reply = cluster.request(ClientRequest::Publish {
+            id,
+            name: Some("t".into()),
+            manifest,
+            mode,
+            scope: Default::default(),
+        });
         assert_eq!(reply, ClientReply::Done);
         file
     };

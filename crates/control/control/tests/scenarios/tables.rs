@@ -61,7 +61,12 @@ fn a_repeated_rename_spares_a_newer_table() {
     let mut cluster = TestCluster::new(3);
     let first = cluster.put("scans", 1);
     let change = NameChange { name: "scans".into(), action: NameAction::Rename { to: "old".into() } };
-    let request = NameRequest { id: JobId(cluster.next_id()), as_of: cluster.cluster_status().as_of, change };
+    let request = NameRequest {
+        id: JobId(cluster.next_id()),
+        as_of: cluster.cluster_status().as_of,
+        change,
+        scope: Default::default(),
+    };
     let rename = ClientRequest::ChangeName(request.into());
     assert_eq!(cluster.request(rename.clone()), ClientReply::Done);
     assert_eq!(cluster.open("old").unwrap().1.files[0].id, first.files[0].id);
@@ -467,7 +472,13 @@ fn state_of_totals(cluster: &mut TestCluster) -> TableState {
 
 fn upload_in_mode(cluster: &mut TestCluster, mode: SaveMode) -> ClientReply {
     let (id, manifest) = cluster.upload(1);
-    cluster.request(ClientRequest::Publish { id, name: Some("totals".into()), manifest, mode })
+    cluster.request(ClientRequest::Publish {
+        id,
+        name: Some("totals".into()),
+        manifest,
+        mode,
+        scope: Default::default(),
+    })
 }
 
 #[track_caller]
@@ -502,7 +513,7 @@ fn a_table_is_not_replaced_by_what_was_computed_before_an_insert() {
 
 fn publish_request(cluster: &mut TestCluster, mode: SaveMode) -> ClientRequest {
     let (id, manifest) = cluster.upload(1);
-    ClientRequest::Publish { id, name: Some("totals".into()), manifest, mode }
+    ClientRequest::Publish { id, name: Some("totals".into()), manifest, mode, scope: Default::default() }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_client::{OutputLocation, ReadTarget, TableSnapshot, TableSummary, upload_files};
-use tidewater_types::{ByteCount, OutputDestination, TableManifest};
+use tidewater_types::{ByteCount, TableManifest};
 
 use super::{connect, export, print_rows, warn_of_quorum_risk, warn_of_single_replica};
 use crate::args::{ClusterArgs, TableCommand};
@@ -20,7 +20,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
                 bar.set_length(total.0);
                 bar.inc(size.0);
             };
-            let destination = OutputDestination::new(Some(name.clone()), replicas.replicas);
+            let destination = client.destination(&name, replicas.replicas).await?;
             let (manifest, risk) = upload_files(&client, destination, &path, stored).await?;
             drop(bar);
             warn_of_quorum_risk(risk);
@@ -30,6 +30,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
         TableCommand::Get { name, dir, target } => {
             let client = connect(&target)?;
             let interrupts = Interrupts::listen()?;
+            let name = interrupts.guard(client.find_table(&name)).await?;
             let snapshot =
                 interrupts.guard(TableSnapshot::open(&client, ReadTarget::Table(name.clone()))).await?;
             let manifest = snapshot.manifest().clone();
@@ -46,7 +47,9 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             report(&format!("Wrote {name} to {}", dir.display()), &name, &manifest, &target)
         }
         TableCommand::Show { name, rows, target } => {
-            let snapshot = TableSnapshot::open(&connect(&target)?, ReadTarget::Table(name)).await?;
+            let client = connect(&target)?;
+            let name = client.find_table(&name).await?;
+            let snapshot = TableSnapshot::open(&client, ReadTarget::Table(name)).await?;
             print_rows(&snapshot, if target.json { Format::Json } else { Format::Table }, rows).await?;
             note(format!("{} in all.", count(snapshot.manifest().rows(), "row")));
             snapshot.close().await;
@@ -54,7 +57,9 @@ pub async fn execute(command: TableCommand) -> Result<()> {
         }
         TableCommand::List(target) => list(&connect(&target)?.tables().await?, target.json),
         TableCommand::Drop { name, target } => {
-            connect(&target)?.drop_table(&name).await?;
+            let client = connect(&target)?;
+            let name = client.find_table(&name).await?;
+            client.drop_table(&name).await?;
             note(format!("Dropped {name}."));
             Ok(())
         }

@@ -100,6 +100,7 @@ async fn send_oversized_requests(address: &str, client: &Dialer) {
             name: Some("t".into()),
             manifest,
             mode: SaveMode::Replace,
+            scope: Default::default(),
         };
         let (address, client) = (address.to_owned(), client.clone());
         let ask = async move || {
@@ -166,7 +167,13 @@ async fn publish_long_table(leader: &mut Connection) {
     let ClientReply::Copysets(copysets) = ask(&ClientRequest::Upload(upload)).await else { panic!() };
     let file = |id| StoredFile { id: FileId(id), size, rows: 1, holders: copysets[0].clone() };
     let manifest = TableManifest { schema: Default::default(), files: (1..=12_000).map(file).collect() };
-    let publish = ClientRequest::Publish { id, name: Some("t".into()), manifest, mode: SaveMode::Replace };
+    let publish = ClientRequest::Publish {
+        id,
+        name: Some("t".into()),
+        manifest,
+        mode: SaveMode::Replace,
+        scope: Default::default(),
+    };
     assert_eq!(ask(&publish).await, ClientReply::Done);
 }
 

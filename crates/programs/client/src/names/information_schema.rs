@@ -1,7 +1,7 @@
 //! The tables of `information_schema`, each of which is a view of constant rows.
 
 use tidewater_s3::without_passwords;
-use tidewater_sql::{CATALOG, INFORMATION_SCHEMA, sql_type_name};
+use tidewater_sql::{CATALOG, INFORMATION_SCHEMA, TableName, sql_type_name};
 use tidewater_types::Definition;
 
 use super::Listing;
@@ -9,13 +9,15 @@ use crate::{Client, Error, Planner, QueryEnvironment, Result};
 
 /// Returns the text of the view, if the name is that of one.
 pub(crate) async fn information_view(
-    name: &str,
+    name: &TableName,
     environment: &QueryEnvironment,
     client: &Client,
     planner: &Planner,
 ) -> Result<Option<String>> {
-    let name = name.to_lowercase();
-    let Some((INFORMATION_SCHEMA, table)) = name.split_once('.') else { return Ok(None) };
+    if name.schema.as_deref() != Some(INFORMATION_SCHEMA) {
+        return Ok(None);
+    }
+    let table = &*name.name.to_lowercase();
     let (catalog, columns, constants) = match table {
         "schemata" => ("catalog_name", "schema_name", ""),
         "tables" => ("table_catalog", "table_schema, table_name, table_type, location", ""),

@@ -2,19 +2,39 @@
 
 mod information_schema;
 mod listing;
+mod resolver;
 mod temporary;
 
-use tidewater_control::protocol::{ClientReply, ClientRequest, NameRequest};
+use tidewater_control::protocol::{
+    ClientReply, ClientRequest, NameLookup, NameRequest, TableSummary, is_same_name,
+};
 use tidewater_s3::without_passwords;
-use tidewater_sql::SCHEMA;
-use tidewater_types::{Definition, Failure, JobId, NameAction, NameChange, Namespace, ObjectKind};
+use tidewater_sql::{SCHEMA, TableName};
+use tidewater_types::{
+    Definition, Failure, JobId, NameAction, NameChange, NameScope, Namespace, ObjectKind, TEMPORARY_PREFIX,
+};
 
 pub(crate) use self::information_schema::information_view;
 pub use self::listing::{Listing, Relation};
+pub(crate) use self::resolver::{NewName, Resolver};
 pub use self::temporary::TemporarySchema;
 use crate::{Client, Error, QueryEnvironment, Result, unexpected_reply};
 
 impl Client {
+    /// Lists the cluster's lasting tables.
+    pub async fn tables(&self) -> Result<Vec<TableSummary>> {
+        let mut tables = self.all_tables().await?;
+        let names = tables.iter().map(|table| table.name.clone());
+        let names = Vec::from_iter(names.filter(|name| name.starts_with(TEMPORARY_PREFIX)));
+        if !names.is_empty() {
+            let excerpt = self.resolve(&NameLookup { session: None, names }).await?;
+            let is_lasting =
+                |name: &str| excerpt.relations().any(|it| it.0 == name) && !excerpt.is_temporary(name);
+            tables.retain(|table| !table.name.starts_with(TEMPORARY_PREFIX) || is_lasting(&table.name));
+        }
+        Ok(tables)
+    }
+
     /// Returns the definitions that have one of these names, in any case, or else all of them.
     pub(crate) async fn definitions(&self, names: Option<Vec<String>>) -> Result<Vec<(String, Definition)>> {
         match self.leader.call(&ClientRequest::Definitions(names)).await? {
@@ -29,29 +49,11 @@ pub(crate) async fn apply(
     mut change: NameChange,
     is_optional: bool,
     is_temporary: bool,
+    names: &Resolver,
     environment: &QueryEnvironment,
     client: &Client,
 ) -> Result<String> {
     let (kind, name) = (change.action.kind(), change.name.clone());
-    if kind.namespace() == Namespace::Relations {
-        let listing = Listing::of(client, environment).await?;
-        change.name = match &mut change.action {
-            NameAction::Define { definition, .. } => {
-                if let Definition::Location(path) = definition {
-                    *path = lasting_path(path)?;
-                }
-                listing.name_for_new(&name, is_temporary)?
-            }
-            NameAction::Rename { to } => {
-                let is_temporary = listing.find(&name)?.is_some_and(|it| it.is_temporary);
-                if !to.eq_ignore_ascii_case(&name) || is_temporary {
-                    *to = listing.name_for_new(to, is_temporary)?;
-                }
-                listing.stored_name(&name)?
-            }
-            NameAction::Drop { .. } => listing.stored_name(&name)?,
-        };
-    }
     let word = kind.word();
     let (done, not_done) = match &change.action {
         NameAction::Define { .. } => {
@@ -69,8 +71,22 @@ pub(crate) async fn apply(
     let outcome = if (kind, &*name) == (ObjectKind::Schema, SCHEMA) {
         Err(refusal())
     } else {
-        let request = NameRequest { id: JobId(rand::random()), as_of: client.cluster().await?.as_of, change };
-        client.change(ClientRequest::ChangeName(request.into()), refusal).await
+        let scope = match kind.namespace() {
+            Namespace::Relations => spell_as_stored(&mut change, is_temporary, names, environment)?,
+            Namespace::Schemas if !client.has_name_rules().await? => {
+                client.list_names(Some(vec![name.clone()])).await?.check_schema_name(&name)?;
+                Some(NameScope::Either)
+            }
+            Namespace::Schemas | Namespace::Macros => Some(NameScope::Either),
+        };
+        match scope {
+            Some(scope) => {
+                let as_of = client.cluster().await?.as_of;
+                let request = NameRequest { id: JobId(rand::random()), as_of, change, scope };
+                client.change(ClientRequest::ChangeName(request.into()), refusal).await
+            }
+            None => Err(refusal()),
+        }
     };
     match outcome {
         Ok(()) => client.confirm_save().await.map(|_| done),
@@ -79,6 +95,39 @@ pub(crate) async fn apply(
         }
         Err(error) => Err(error),
     }
+}
+
+/// Gives a change to a table or a view the catalog's names, and returns the scope of its new name. Returns `None` if
+/// there is nothing to drop or rename.
+fn spell_as_stored(
+    change: &mut NameChange,
+    is_temporary: bool,
+    names: &Resolver,
+    environment: &QueryEnvironment,
+) -> Result<Option<NameScope>, Failure> {
+    let name = TableName::from_key(&change.name);
+    environment.check_not_given(&name)?;
+    if let NameAction::Define { definition, .. } = &mut change.action {
+        if let Definition::Location(path) = definition {
+            *path = lasting_path(path)?;
+        }
+        let new = environment.name_for_new(names, &name, is_temporary)?;
+        change.name = new.name;
+        return Ok(Some(new.scope));
+    }
+    let Some((stored, _)) = names.find_target(&name)? else { return Ok(None) };
+    change.name = stored.into();
+    let NameAction::Rename { to } = &mut change.action else { return Ok(Some(NameScope::Either)) };
+    if names.is_temporary(stored) && to.contains('.') {
+        return Err(Failure::invalid(format!(
+            "\"{name}\" is temporary, so it cannot be in a schema: use CREATE TABLE ... AS to keep its rows"
+        )));
+    }
+    let wanted = TableName::from_key(to);
+    let new = environment.name_for_new(names, &wanted, names.is_temporary(stored))?;
+    let only_changes_case = new.name == stored && is_same_name(stored, &wanted.joined());
+    *to = if only_changes_case { wanted.joined() } else { new.name };
+    Ok(Some(if wanted.schema.is_some() { NameScope::OwnSchema } else { new.scope }))
 }
 
 /// Makes a path mean the same to every client.
@@ -90,7 +139,8 @@ fn lasting_path(path: &str) -> Result<String, Failure> {
     if location.contains("://") || options.contains("catalog=") {
         return Ok(path.into());
     }
+    let (list_sign, location) = location.split_at(usize::from(location.starts_with('@')));
     let absolute =
         std::path::absolute(location).map_err(|error| Failure::invalid(format!("{path}: {error}")))?;
-    Ok(format!("{}{options}", absolute.display()))
+    Ok(format!("{list_sign}{}{options}", absolute.display()))
 }

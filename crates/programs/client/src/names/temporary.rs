@@ -1,15 +1,16 @@
 //! The schema that holds one session's temporary tables and views.
 //!
-//! They are ordinary ones in every other way. The leader drops the schema if its lease runs out.
+//! They are ordinary ones in every other way. The leader drops the schema if its lease runs out. A session
+//! creates its schema only once, so from then on it can resolve no name, and none can come to mean a lasting table.
 
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use tidewater_control::protocol::{ClientRequest, NameRequest};
-use tidewater_types::{JobId, NameAction, NameChange, ObjectKind, TEMPORARY_PREFIX};
+use tidewater_types::{Definition, JobId, NameAction, NameChange, ObjectKind, TEMPORARY_PREFIX};
 use tokio::time::{sleep, timeout};
 
-use crate::Client;
+use crate::{Client, Result};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,12 +37,21 @@ impl TemporarySchema {
         format!("{}.{}", self.name(), name.to_lowercase())
     }
 
-    pub(crate) fn may_have_tables(&self) -> bool {
+    /// Returns the schema's name, once it has been created.
+    pub(crate) fn session(&self) -> Option<String> {
+        self.is_open().then(|| self.name())
+    }
+
+    pub fn is_open(&self) -> bool {
         self.is_inherited || self.keeper.get().is_some()
     }
 
-    /// Renews the lease until the process ends.
-    pub fn keep_alive(&self, client: &Client) {
+    /// Creates the schema unless that has been done, and renews its lease until the process ends.
+    pub async fn open(&self, client: &Client) -> Result<()> {
+        if self.is_open() {
+            return Ok(());
+        }
+        self.change(client, NameAction::Define { definition: Definition::Schema, replaces: true }).await?;
         if self.keeper.set(client.clone()).is_ok() {
             let (client, request) = (client.clone(), ClientRequest::KeepSchema(self.name()));
             tokio::spawn(async move {
@@ -51,17 +61,20 @@ impl TemporarySchema {
                 }
             });
         }
+        Ok(())
     }
 
     /// Drops the tables, which would otherwise stay until the lease runs out. This is best effort.
     pub async fn close(&self) {
         let Some(client) = self.keeper.get().filter(|_| !self.is_inherited) else { return };
         let action = NameAction::Drop { kind: ObjectKind::Schema, cascades: true };
-        let dropping = async {
-            let (as_of, change) = (client.cluster().await?.as_of, NameChange { name: self.name(), action });
-            let request = NameRequest { id: JobId(rand::random()), as_of, change };
-            client.leader.call(&ClientRequest::ChangeName(request.into())).await
-        };
-        let _ = timeout(CLOSING_TIMEOUT, dropping).await;
+        let _ = timeout(CLOSING_TIMEOUT, self.change(client, action)).await;
+    }
+
+    async fn change(&self, client: &Client, action: NameAction) -> Result<()> {
+        let as_of = client.cluster().await?.as_of;
+        let change = NameChange { name: self.name(), action };
+        let request = NameRequest { id: JobId(rand::random()), as_of, change, scope: Default::default() };
+        client.leader.call(&ClientRequest::ChangeName(request.into())).await.map(drop)
     }
 }

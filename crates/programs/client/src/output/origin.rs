@@ -81,7 +81,7 @@ impl PreparedJob {
 impl OutputOptions {
     /// Adds the options of a job's own statement, if that was to write to the same place and the cluster has its result.
     pub async fn with_those_of_job(mut self, client: &Client, id: JobId) -> Result<Self> {
-        let Some(mut result) = TableSnapshot::try_open(client, ReadTarget::Result(id)).await? else {
+        let Some(mut result) = TableSnapshot::try_open(client, ReadTarget::Result(id), None).await? else {
             return Ok(self);
         };
         // Closing an unlogged result, which has no record, would delete it.

@@ -19,7 +19,7 @@ use tidewater_types::{ByteCount, Failure, InputFile, TaskError};
 
 use super::bind_parameters;
 use super::protocol::{PlannerStep, ToChild, ToParent};
-use super::session::{PlannerSession, describe_path, limit_memory, out_of_order};
+use super::session::{OpenedTarget, PlannerSession, describe_path, limit_memory, out_of_order};
 use super::tail_cache::TailCache;
 
 /// Runs steps until the parent closes the socket.
@@ -43,9 +43,16 @@ fn serve(mut socket: UnixStream) -> io::Result<()> {
     let step_parent = parent.clone();
     thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn(move || {
         let mut session = None;
+        let mut target = None;
         for (step, memory) in pending_steps {
             limit_memory(memory);
-            step_parent.send(&ToParent::Finished(run_step(&mut session, step, memory, &step_parent)));
+            step_parent.send(&ToParent::Finished(run_step(
+                &mut session,
+                &mut target,
+                step,
+                memory,
+                &step_parent,
+            )));
         }
     })?;
     loop {
@@ -62,6 +69,7 @@ fn serve(mut socket: UnixStream) -> io::Result<()> {
 /// Runs one step, and returns its encoded outcome.
 fn run_step(
     session: &mut Option<PlannerSession>,
+    target: &mut Option<OpenedTarget>,
     step: PlannerStep,
     memory: ByteCount,
     parent: &Arc<Parent>,
@@ -76,14 +84,21 @@ fn run_step(
         PlannerStep::CountParameters { sql } => reply(Placeholders::find(&sql).map(|found| found.values())),
         PlannerStep::BindParameters { sql, messages } => reply(bind_parameters(&sql, &messages)),
         PlannerStep::DescribePath { path, allowed } => reply(describe_path(&path, allowed)),
-        PlannerStep::Bind(request) => {
-            reply(PlannerSession::bind(*request, Arc::new(ParentFileOpener { parent: parent.clone() })).map(
-                |(new, statement)| {
-                    *session = Some(new);
-                    statement
-                },
-            ))
+        PlannerStep::OpenTarget { path, allowed } => {
+            *target = Some(OpenedTarget::new(path, allowed));
+            reply(Ok(()))
         }
+        PlannerStep::Bind(request) => reply(
+            PlannerSession::bind(
+                *request,
+                target.take(),
+                Arc::new(ParentFileOpener { parent: parent.clone() }),
+            )
+            .map(|(new, statement)| {
+                *session = Some(new);
+                statement
+            }),
+        ),
         PlannerStep::FingerprintOutside { table, path, output } => {
             reply(bound.map(|session| session.fingerprint_outside(table, &path, &output)))
         }
@@ -94,6 +109,7 @@ fn run_step(
         PlannerStep::RevalidateChange => reply(bound.and_then(|session| session.revalidate_change())),
         PlannerStep::Reset => {
             *session = None;
+            *target = None;
             reply(Ok(()))
         }
         PlannerStep::NextRows => reply(bound.and_then(PlannerSession::next_rows)),

@@ -140,6 +140,11 @@ impl Planner {
     }
 
     /// Opens a statement's tables and plans it. The steps below work on that statement.
+    /// Lists a table now, for the next [`Self::bind`], which reports any failure.
+    pub(crate) async fn open_target(&self, path: &str, allowed: &AllowedPaths) -> Result<()> {
+        self.run(PlannerStep::OpenTarget { path: path.into(), allowed: allowed.clone() }).await
+    }
+
     pub(crate) async fn bind(&self, request: BindRequest) -> Result<BoundStatement> {
         let bound: BoundStatement = self.run(PlannerStep::Bind(request.into())).await?;
         self.extend_timeout_for(bound.csv_size, CSV_BYTES_PER_SECOND).await;

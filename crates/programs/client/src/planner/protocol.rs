@@ -59,6 +59,10 @@ pub enum PlannerStep {
         sql: String,
         definitions: Vec<(String, tidewater_types::Definition)>,
     },
+    OpenTarget {
+        path: String,
+        allowed: AllowedPaths,
+    },
     Bind(Box<BindRequest>),
     FingerprintOutside {
         table: usize,

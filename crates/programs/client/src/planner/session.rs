@@ -45,6 +45,18 @@ pub(super) struct BoundTable {
     pub opener: Arc<dyn FileOpener>,
 }
 
+/// The lake table that a statement changes, which is listed before the statement's other tables.
+pub struct OpenedTarget {
+    path: String,
+    table: Result<BoundTable, Failure>,
+}
+
+impl OpenedTarget {
+    pub fn new(path: String, allowed: AllowedPaths) -> Self {
+        Self { table: open_path(&path, allowed), path }
+    }
+}
+
 pub struct PlannerSession {
     job_text: String,
     plan: StatementPlan,
@@ -66,10 +78,14 @@ impl PlannerSession {
     /// Opens a statement's tables and plans it. `stored_files` reads the files of cluster tables.
     pub fn bind(
         request: BindRequest,
+        target: Option<OpenedTarget>,
         stored_files: Arc<dyn FileOpener>,
     ) -> Result<(Self, BoundStatement), Failure> {
         let paths = request.paths();
         let mut opened = OpenTables::new();
+        if let Some(OpenedTarget { path, table }) = target {
+            opened.insert(path, table?);
+        }
         for path in paths.iter().flatten() {
             if !opened.contains_key(path) {
                 opened.insert(path.clone(), open_path(path, request.allowed.clone())?);

@@ -7,22 +7,15 @@
 use std::time::Duration;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
-use tidewater_control::protocol::InputFingerprint;
 use tidewater_lake::{ChangeIntent, LakeWriter};
 use tidewater_s3::without_passwords;
 use tidewater_sql::{DeclaredTimestamp, IfExists, StatementKind};
-use tidewater_types::format::encode_oldest;
 use tidewater_types::{Failure, FailureKind, TableOperation};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::CheckedQuery;
-use crate::fingerprint::FoundInput;
 use crate::output::{LakeTarget, commit_id, open_lake_table};
-use crate::table_names::find_path;
 use crate::{Client, Error, JobIdentity, Result, TableSnapshot, run_blocking};
 
-/// A request's digest has this many bits for its SQL, for the files of its other tables, and for those of them that it reads.
-const DIGEST_PART_BITS: u32 = 20;
 const CONFLICT_PAUSE: Duration = Duration::from_millis(200);
 
 /// How far a statement has come with its lake table.
@@ -45,8 +38,7 @@ impl CheckedQuery {
 
     /// The path of the table that it changes, unless that is the cluster's own.
     pub fn changed_path(&self) -> Option<&str> {
-        let only_names = self.summary.is_temporary || matches!(self.kind(), StatementKind::Define { .. });
-        find_path(&self.environment.paths, self.kind().target().filter(|_| !only_names)?).ok()?
+        self.lake_path.as_deref()
     }
 
     /// How many rows it has inserted, updated or deleted, unless those are the rows of its last job.
@@ -65,10 +57,7 @@ impl CheckedQuery {
         };
         match recorded.await {
             Ok(None) => Ok(false),
-            Ok(Some(digest)) => {
-                _ = self.bind_tables(client).await;
-                self.check_same_request(digest).map(|()| true)
-            }
+            Ok(Some(digest)) => self.check_recorded_request(digest, client).await.map(|()| true),
             Err(Error::Failed(failure)) if failure.kind == FailureKind::Faults => {
                 Err(Error::CommitUnknown(format!("an earlier attempt may have made it, and {failure}")))
             }
@@ -90,6 +79,9 @@ impl CheckedQuery {
         })?;
         self.needs_job = true;
         self.bind_tables(client).await?;
+        if self.bound.is_none() {
+            return Ok(());
+        }
         self.lake = match self.intent(&name, &writer)? {
             Some(intent) => LakeProgress::Prepared(LakeTarget::prepare(name, writer, intent).await?.into()),
             None => LakeProgress::Done(format!("The table {name} exists, so nothing ran.")),
@@ -172,7 +164,7 @@ impl CheckedQuery {
         self.lake =
             LakeProgress::Done(match target.commit(&written, &self.planner, &client.record).await? {
                 Some(digest) => {
-                    self.check_same_request(digest)?;
+                    self.check_same_request(digest, self.bound.as_ref())?;
                     client.record.record_published();
                     "Another attempt at this request has changed the table.".into()
                 }
@@ -188,49 +180,6 @@ impl CheckedQuery {
         }
         self.effect.rows = Some(rows);
         Ok(())
-    }
-
-    /// Identifies the request by its SQL and its other tables. The target is left out, since the request changes it.
-    fn digest(&self) -> i64 {
-        if !self.identity.repeatable {
-            return 0;
-        }
-        let inputs = if self.bound.is_some() { self.found_inputs() } else { Vec::new() };
-        let others = inputs.iter().zip(0..).filter(|(_, table)| !self.bound().target_names.contains(table));
-        let (listed, read): (Vec<_>, Vec<_>) = others
-            .map(|(input, _)| match *input {
-                FoundInput::Other(InputFingerprint::Files { listed, read }) => ((listed, 0), (read, 0)),
-                FoundInput::Cluster { state, .. } => {
-                    ((state.version, state.files), (state.version, state.files))
-                }
-                _ => Default::default(),
-            })
-            .unzip();
-        let parts = [
-            self.environment.request_text(&self.sql).into_bytes(),
-            encode_oldest(&listed),
-            encode_oldest(&read),
-        ];
-        parts.iter().fold(1, |digest, part| {
-            digest << DIGEST_PART_BITS | (xxh3_64(part) >> (64 - DIGEST_PART_BITS)) as i64
-        })
-    }
-
-    /// As on a cluster, a retry may list more files or read fewer, and its input may be gone.
-    fn check_same_request(&self, recorded: i64) -> Result<()> {
-        let difference = recorded ^ self.digest();
-        let [sql, listed, read] =
-            [2, 1, 0].map(|part| difference >> (part * DIGEST_PART_BITS) & ((1 << DIGEST_PART_BITS) - 1));
-        let difference = match (sql, listed, read) {
-            (1.., _, _) => "had different SQL",
-            (_, 1.., 1..) if self.bound.is_some() => "read other files",
-            _ => return Ok(()),
-        };
-        Err(Failure::invalid(format!(
-            "the table was changed under this request id by a request that {difference}. Use a new request id only if \
-             this request should run in addition to it"
-        ))
-        .into())
     }
 
     /// After a conflict, waits for the jobs that are changing the cluster's table, and then a little so that rivals fall out of step.

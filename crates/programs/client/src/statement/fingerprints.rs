@@ -3,23 +3,26 @@
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_control::protocol::{InputFingerprint, RequestFingerprint};
+use tidewater_control::protocol::{CatalogEntry, InputFingerprint, RequestFingerprint};
+use tidewater_sql::TableName;
+use tidewater_types::format::encode_oldest;
 use tidewater_types::{Failure, FailureKind};
 use tokio::time::{Instant, timeout_at};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{CheckedQuery, QueryTable};
 use crate::fingerprint::{
     FoundInput, fingerprint, fingerprint_statement, is_known_empty, with_declarations, with_lake_columns,
 };
-use crate::table_names::find;
-use crate::{Client, JobOptions, Planner, QueryEnvironment, Result, run_blocking};
+use crate::planner::BoundStatement;
+use crate::{Client, JobIdentity, JobOptions, Planner, QueryEnvironment, Result, run_blocking};
 
 /// How long the inputs of a request that could not be planned are looked at, to see whether they are gone. A mount may hang.
 const MAX_INPUT_CHECK_TIME: Duration = Duration::from_secs(30);
 
 impl CheckedQuery {
     pub fn fingerprint(&self, options: &JobOptions) -> RequestFingerprint {
-        self.fingerprint_with(&self.found_inputs(), options)
+        self.fingerprint_with(&self.found_inputs(self.bound()), options)
     }
 
     /// If the statement reads `output`, returns a fingerprint that does not depend on the files there.
@@ -29,7 +32,7 @@ impl CheckedQuery {
         options: &JobOptions,
     ) -> Result<Option<RequestFingerprint>> {
         let output = output.to_string_lossy();
-        let mut inputs = self.found_inputs();
+        let mut inputs = self.found_inputs(self.bound());
         let mut reads_output = false;
         for (table, (_, path)) in self.sources().enumerate() {
             if let Some(path) = path
@@ -42,7 +45,7 @@ impl CheckedQuery {
         Ok(reads_output.then(|| self.fingerprint_with(&inputs, options)))
     }
 
-    pub(super) fn found_inputs(&self) -> Vec<FoundInput> {
+    pub(super) fn found_inputs(&self, bound: &BoundStatement) -> Vec<FoundInput> {
         let found = |(table, &files): (&QueryTable, _)| match table.snapshot() {
             Some(table) => {
                 FoundInput::Cluster { name: table.name.clone().unwrap_or_default(), state: table.state() }
@@ -50,7 +53,7 @@ impl CheckedQuery {
             None if files == InputFingerprint::Absent => FoundInput::Empty,
             None => FoundInput::Other(files),
         };
-        Vec::from_iter(self.tables.iter().zip(&self.bound().fingerprints).map(found))
+        Vec::from_iter(self.tables.iter().zip(&bound.fingerprints).map(found))
     }
 
     fn fingerprint_with(&self, inputs: &[FoundInput], options: &JobOptions) -> RequestFingerprint {
@@ -58,38 +61,74 @@ impl CheckedQuery {
         let destination = self.destination(options).table;
         let text = self.environment.request_text(&self.sql);
         let fingerprint = fingerprint_statement(&text, &paths, inputs, destination.as_deref(), options);
+        // Release 0.3.0 recorded nothing of views and macros, and its requests are compared as it did.
+        let fingerprint = match self.first_try {
+            Some(first) if first.options == fingerprint.options => fingerprint,
+            _ => self.with_definitions(fingerprint),
+        };
         self.bound.as_ref().map_or(fingerprint, |bound| {
             with_lake_columns(with_declarations(fingerprint, bound.declarations), bound.lake_columns)
         })
+    }
+
+    /// Adds the views and macros as they are stored, which does not depend on how a release expands them.
+    pub(super) fn with_definitions(&self, mut fingerprint: RequestFingerprint) -> RequestFingerprint {
+        if !self.definitions.is_empty() {
+            fingerprint.options ^= xxh3_64(&encode_oldest(&self.definitions)) as u32;
+        }
+        fingerprint
     }
 
     /// Returns the fingerprint of a request that could not be planned. It may still be a retry: its input may
     /// have been removed, or replaced by the job's own result. `cause` is why it could not be planned.
     pub async fn fingerprint_unplanned(
         client: &Client,
+        identity: JobIdentity,
         sql: &str,
         environment: QueryEnvironment,
         options: &JobOptions,
         planner: Planner,
         cause: &Failure,
     ) -> Result<RequestFingerprint> {
-        let timeout = planner.timeout().min(MAX_INPUT_CHECK_TIME);
         let text = environment.request_text(sql);
         let Ok(mut query) = Self::parse(sql.into(), environment, planner).await else {
             return Ok(fingerprint(&text, &[], InputFingerprint::Unreadable, options));
         };
+        query.set_identity(identity);
         // Planning that has reached its limits would only reach them again.
         if cause.kind != FailureKind::Refused && query.bind(Some(client)).await.is_ok() {
             let fingerprint = query.fingerprint(options);
             query.close().await;
             return Ok(fingerprint);
         }
-        let deadline = Instant::now() + timeout;
+        match query.resolve_names(Some(client)).await {
+            Ok(()) | Err(crate::Error::Failed(_)) => {}
+            Err(unknown) => return Err(unknown),
+        }
+        query.first_try = client.job_fingerprint(identity.id).await?;
+        let inputs = query.unplanned_inputs().await?;
+        let mut fingerprint = query.fingerprint_with(&inputs, options);
+        // A name that is gone may have been a view's, whose text can no longer be compared.
+        let is_gone = |(input, (_, path)): (&FoundInput, (_, Option<_>))| {
+            path.is_none() && matches!(input, FoundInput::Other(InputFingerprint::Absent))
+        };
+        if let Some(first) = query.first_try.filter(|_| inputs.iter().zip(query.sources()).any(is_gone)) {
+            fingerprint.options = first.options;
+        }
+        Ok(fingerprint)
+    }
+
+    /// Finds out which tables are gone, for a statement that could not be bound.
+    pub(super) async fn unplanned_inputs(&self) -> Result<Vec<FoundInput>> {
+        let deadline = Instant::now() + self.planner.timeout().min(MAX_INPUT_CHECK_TIME);
         let mut inputs = Vec::new();
-        for (name, path) in query.sources() {
+        for (name, path) in self.sources() {
             inputs.push(match path.map(String::from) {
-                None => match find(&client.tables().await?, name, |summary| &summary.name)? {
-                    Some(table) => FoundInput::Cluster { name: table.name.clone(), state: table.state() },
+                None => match self.names.find(&TableName::from_key(name).joined())? {
+                    Some((name, CatalogEntry::Table(state))) => {
+                        FoundInput::Cluster { name: name.into(), state }
+                    }
+                    Some(_) => FoundInput::Other(InputFingerprint::Unreadable),
                     None => FoundInput::Other(InputFingerprint::Absent),
                 },
                 Some(path) => {
@@ -100,6 +139,6 @@ impl CheckedQuery {
                 }
             });
         }
-        Ok(query.fingerprint_with(&inputs, options))
+        Ok(inputs)
     }
 }

@@ -6,29 +6,31 @@
 //! planner process computes its rows. An earlier job is needed only for a subquery whose value planning needs, as in a LIMIT,
 //! and by a change such as DELETE, which first finds the files that it affects.
 //!
-//! Each cluster table is opened once, so all of a statement's jobs see the same version of it.
+//! Its cluster tables are opened once, at one version of the catalog, and all its jobs see them as they were then.
 
 mod changes;
 mod fingerprints;
+mod lake_digest;
 mod local_result;
 mod names;
 mod planning_target;
 mod steps;
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use tidewater_datasource::{decode_schema, encode_schema};
 use tidewater_sql::{ExplainMode, StatementKind, StatementSummary};
-use tidewater_types::{Failure, FileId, OutputDestination, SaveMode};
+use tidewater_types::{Definition, Failure, FileId, Namespace, OutputDestination, SaveMode};
 
 use self::changes::LakeProgress;
 pub use self::local_result::LocalResult;
 pub use self::planning_target::PlanningTarget;
 pub use self::steps::QueryStep;
 use crate::fingerprint::resolved;
+use crate::names::{NewName, Resolver};
 use crate::options::JobOptions;
 use crate::planner::{BindRequest, BoundStatement, ChangeEffect, StoredTable, TableSource};
 use crate::provenance::PathInput;
@@ -41,13 +43,24 @@ pub struct CheckedQuery {
     /// The text with the definitions of its views and macros in their place, once it has been bound.
     expanded: String,
     environment: QueryEnvironment,
+    /// That of the text as the user gave it.
+    given_summary: StatementSummary,
+    /// That of the expanded text.
     summary: StatementSummary,
+    names: Resolver,
+    /// The views and macros that it uses.
+    definitions: BTreeMap<(Namespace, String), Definition>,
+    /// The path of the table that it changes, unless that is the cluster's own.
+    lake_path: Option<String>,
+    saved_as: Option<NewName>,
     /// One entry for each of the summary's tables.
     tables: Vec<QueryTable>,
     bound: Option<BoundStatement>,
     target: Option<TargetTable>,
     lake: LakeProgress,
     identity: JobIdentity,
+    /// The request that the cluster knows under its id. It is fetched only if views or macros may matter.
+    first_try: Option<crate::RequestFingerprint>,
     effect: ChangeEffect,
     /// How often it has started again because another statement changed its table.
     conflicts: u32,
@@ -87,7 +100,13 @@ impl CheckedQuery {
             expanded: sql.clone(),
             sql,
             environment,
+            given_summary: summary.clone(),
             summary,
+            names: Resolver::default(),
+            definitions: BTreeMap::new(),
+            lake_path: None,
+            saved_as: None,
+            first_try: None,
             tables: Vec::new(),
             bound: None,
             target: None,
@@ -139,11 +158,24 @@ impl CheckedQuery {
 
     /// Opens the statement's cluster tables and plans it, unless that has been done.
     pub async fn bind(&mut self, client: Option<&Client>) -> Result<()> {
-        if self.bound.is_some() {
-            return Ok(());
+        if self.bound.is_some()
+            && self.environment.save.is_some()
+            && self.kind().target().is_none()
+            && self.saved_as.is_none()
+        {
+            // It reads nothing of the cluster's, and so was bound before there was a client.
+            return self.resolve_names(client).await;
         }
+        while self.bound.is_none() {
+            self.try_to_bind(client).await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves the statement unbound if its table got another path meanwhile, as the two methods that it calls do.
+    async fn try_to_bind(&mut self, client: Option<&Client>) -> Result<()> {
         self.resolve_names(client).await?;
-        if let Some(path) = self.changed_path().map(String::from) {
+        if let Some(path) = self.lake_path.clone() {
             return self.bind_to_lake(&path, client).await;
         }
         if !self.summary.partition_by.is_empty() || matches!(self.kind(), StatementKind::AddColumns { .. }) {
@@ -152,11 +184,16 @@ impl CheckedQuery {
             )
             .into());
         }
-        self.target = self.find_target(client).await?;
+        if let Some(client) = client.filter(|_| self.identity.repeatable && !self.definitions.is_empty()) {
+            self.first_try = client.job_fingerprint(self.identity.id).await?;
+        }
         self.bind_tables(client).await
     }
 
     async fn bind_tables(&mut self, client: Option<&Client>) -> Result<()> {
+        if !self.open_tables(client).await? {
+            return Ok(());
+        }
         let mut listing = Vec::from_iter(self.environment.paths.iter().map(|(name, _)| name.clone()));
         if let Some(client) = client {
             self.planner.read_stored_files_with(client.file_opener()).await;
@@ -164,26 +201,6 @@ impl CheckedQuery {
                 let relations = crate::Listing::of(client, &self.environment).await?.relations;
                 listing.extend(relations.into_iter().map(|relation| relation.name));
             }
-        }
-        let mut opened = HashMap::new();
-        for (name, table) in self.summary.tables.iter().zip(&mut self.tables) {
-            if let QueryTable::Cluster(snapshot) = table {
-                let client = client.ok_or_else(|| crate::no_table(name))?;
-                let latest = self.environment.open(client, name).await?;
-                let own_name = latest.name.clone();
-                if opened.contains_key(&own_name) {
-                    latest.close().await;
-                } else {
-                    opened.insert(own_name.clone(), Arc::new(latest));
-                }
-                *snapshot = opened.get(&own_name).cloned();
-            }
-        }
-        // An insert goes only to the version whose columns it is planned for.
-        if let Some(version) = self.changed_snapshot().map(|it| it.version)
-            && let Some(target) = &mut self.target
-        {
-            target.version = Some(version);
         }
         // Only as jobs do swaps take turns.
         self.needs_job |= self.swapped_snapshot().is_some();
@@ -210,23 +227,28 @@ impl CheckedQuery {
     }
 
     async fn bind_to(&mut self, listing: Vec<String>) -> Result<()> {
-        let source = |table: &QueryTable| match table {
-            QueryTable::Path(path) => TableSource::Path(path.clone()),
+        let request = self.bind_request(listing).expect("the tables have been opened");
+        self.bound = Some(self.planner.bind(request).await?);
+        Ok(())
+    }
+
+    /// Returns `None` if a cluster table has not been opened.
+    fn bind_request(&self, listing: Vec<String>) -> Option<BindRequest> {
+        let source = |(key, table): (&String, &QueryTable)| match table {
+            QueryTable::Path(path) => Some((key.clone(), TableSource::Path(path.clone()))),
             QueryTable::Cluster(snapshot) => {
-                TableSource::Stored(snapshot.as_deref().expect("it was opened").into())
+                Some((key.clone(), TableSource::Stored(snapshot.as_deref()?.into())))
             }
         };
-        let tables = self.summary.tables.iter().cloned().zip(self.tables.iter().map(source)).collect();
-        let request = BindRequest {
+        let tables = self.summary.tables.iter().zip(&self.tables).map(source).collect::<Option<_>>()?;
+        Some(BindRequest {
             sql: self.expanded.clone(),
             kind: self.kind().clone(),
             tables,
             allowed: self.environment.allowed.clone(),
             time_zone: self.environment.time_zone.clone(),
             listing,
-        };
-        self.bound = Some(self.planner.bind(request).await?);
-        Ok(())
+        })
     }
 
     fn bound(&self) -> &BoundStatement {
@@ -241,16 +263,20 @@ impl CheckedQuery {
     /// Where its rows go: to the table that it names, or else where the options say.
     pub fn destination(&self, options: &JobOptions) -> OutputDestination {
         let mut destination = options.destination.clone();
+        if let Some(NewName { name, scope }) = self.saved_as.clone() {
+            destination.table = Some(name);
+            destination.scope = scope;
+        }
         if let Some(target) = &self.target {
+            destination.scope = target.scope;
             destination.table = Some(target.name.clone());
             destination.mode = target.save_mode(self.kind());
         }
         if let Some(table) = self.swapped_snapshot() {
             destination.mode = SaveMode::Swap(table.state());
         }
-        // Two spellings of a name open the table twice, and the earlier state is the one that must still hold.
-        let snapshots = self.tables.iter().filter_map(QueryTable::snapshot);
-        let read = snapshots.filter(|it| it.name == destination.table).map(TableSnapshot::state).min();
+        let mut snapshots = self.tables.iter().filter_map(QueryTable::snapshot);
+        let read = snapshots.find(|it| it.name == destination.table).map(TableSnapshot::state);
         if let (SaveMode::Replace, Some(read)) = (destination.mode, read) {
             destination.mode = SaveMode::ReplaceUnchanged(read);
         }

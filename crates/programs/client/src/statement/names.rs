@@ -1,137 +1,303 @@
-//! Finds out which of a statement's names are views, macros or remembered paths, and puts their meanings in their place.
+//! Resolves a statement's names, and opens its cluster tables, all at one version of the catalog.
+//!
+//! A view or a macro may bring in more names. The leader is then asked about all of them again, and its last answer
+//! alone decides what the statement means.
 
-use tidewater_sql::StatementKind;
-use tidewater_types::{Definition, Failure, NameAction, NameChange, Namespace, ObjectKind, TEMPORARY_PREFIX};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use tidewater_control::protocol::{CatalogEntry, CatalogVersion, is_same_name};
+use tidewater_sql::{StatementKind, TableName, TableRef};
+use tidewater_types::{
+    Definition, Failure, NameAction, NameChange, NameScope, Namespace, ObjectKind, TableState,
+};
 
 use super::{CheckedQuery, QueryTable};
-use crate::names::{self, Listing, information_view};
-use crate::table_names::{find, find_path};
+use crate::names::{self, NewName, Resolver, information_view};
+use crate::table_names::find_path;
 use crate::target::TargetTable;
-use crate::{Client, PathAccess, Result};
+use crate::{Client, PathAccess, Result, TableSnapshot, no_table};
 
 const MAX_DEPTH: usize = 64;
+const MAX_CONCURRENT_OPENS: usize = 4;
+/// How often the names are resolved again because a table was replaced before it could be opened.
+const MAX_RESOLUTIONS: usize = 100;
+
+type OpenTables = BTreeMap<(String, TableState), Arc<TableSnapshot>>;
 
 impl CheckedQuery {
-    /// Says where each of the summary's tables is, as far as that is known.
+    /// Says which of the statement's tables have paths, as far as their names have been resolved.
     pub(super) fn locate_tables(&mut self) -> Result<()> {
-        let table = |name: &String| match find_path(&self.environment.paths, name)? {
-            Some(path) => Ok(QueryTable::Path(path.into())),
-            None if self.summary.paths.contains(name) => {
-                self.environment.require(PathAccess::Any).map(|()| QueryTable::Path(name.clone()))
+        self.lake_path = match (self.kind(), self.target_name()) {
+            (StatementKind::Define { .. }, _) | (_, None) => None,
+            _ if self.summary.is_temporary => None,
+            (StatementKind::DropTable { .. }, Some(name)) => self.given_path(&name)?,
+            (_, Some(name)) => self.path_of(&name)?,
+        };
+        let table = |key: &String| match TableRef::from_key(key) {
+            TableRef::Path(path) => {
+                self.environment.require(PathAccess::Any).map(|()| QueryTable::Path(path))
             }
-            None => Ok(QueryTable::Cluster(None)),
+            TableRef::Name(name) => {
+                Ok(self.path_of(&name)?.map_or(QueryTable::Cluster(None), QueryTable::Path))
+            }
         };
         self.tables = self.summary.tables.iter().map(table).collect::<Result<_, Failure>>()?;
         Ok(())
     }
 
-    /// Afterwards, each table has a path or is the cluster's own. Binding does this too.
+    fn given_path(&self, name: &TableName) -> Result<Option<String>, Failure> {
+        Ok(find_path(&self.environment.paths, &name.joined())?.map(String::from))
+    }
+
+    fn path_of(&self, name: &TableName) -> Result<Option<String>, Failure> {
+        if let Some(path) = self.given_path(name)? {
+            return Ok(Some(path));
+        }
+        match self.names.find(&name.joined())? {
+            Some((_, CatalogEntry::Defined(Definition::Location(path)))) => {
+                self.environment.require(PathAccess::Remembered).map(|()| Some(path.clone()))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The table or view that the statement creates, changes or drops.
+    fn target_name(&self) -> Option<TableName> {
+        match self.kind() {
+            StatementKind::Define { change, .. }
+                if change.action.kind().namespace() != Namespace::Relations =>
+            {
+                None
+            }
+            kind => kind.target().map(TableName::from_key),
+        }
+    }
+
+    /// The tables that it reads by names which no `--table` has.
+    fn catalog_reads(&self) -> Result<Vec<TableName>, Failure> {
+        let mut names = Vec::new();
+        for key in &self.summary.tables {
+            if let TableRef::Name(name) = TableRef::from_key(key)
+                && self.given_path(&name)?.is_none()
+            {
+                names.push(name);
+            }
+        }
+        Ok(names)
+    }
+
+    /// All that the leader must be asked about, for the statement as far as it has been expanded.
+    fn wanted_names(&self) -> Result<Vec<String>, Failure> {
+        let mut tables = self.catalog_reads()?;
+        if let Some(target) = self.target_name()
+            && self.given_path(&target)?.is_none()
+        {
+            tables.push(target);
+        }
+        if let StatementKind::Define {
+            change: NameChange { action: NameAction::Rename { to }, .. }, ..
+        } = self.kind()
+        {
+            tables.push(TableName::from_key(to));
+        }
+        let saved = self.environment.save.iter().flat_map(|name| Resolver::readings_of(name));
+        Ok(tables.iter().map(TableName::joined).chain(self.summary.calls.clone()).chain(saved).collect())
+    }
+
+    /// Resolves the names in what the user gave, whatever they meant before. Afterwards, each table has a path or is
+    /// the cluster's own. Binding does this too.
     pub async fn resolve_names(&mut self, client: Option<&Client>) -> Result<()> {
         let Some(client) = client else {
             return match self.kind() {
                 StatementKind::Define { .. } => {
                     Err(Failure::invalid("this statement needs --cluster").into())
                 }
+                kind if kind.target().is_some() && self.lake_path.is_none() => {
+                    Err(Failure::invalid("a statement that changes a table needs --cluster").into())
+                }
                 _ => Ok(()),
             };
         };
-        if let Some(schema) = &self.summary.new_in_schema {
-            Listing::of(client, &self.environment).await?.check_schema(schema)?;
+        if self.summary.is_temporary
+            && let Some(schema) = &self.environment.temporary
+        {
+            schema.open(client).await?;
         }
-        for _ in 0..MAX_DEPTH {
-            let expansions = self.look_up_names(client).await?;
+        self.names = Resolver::new(&self.environment);
+        while !self.expand(client).await? {}
+        self.find_target()
+    }
+
+    /// Puts the views and macros in their place. Returns false if one of them was redefined meanwhile.
+    async fn expand(&mut self, client: &Client) -> Result<bool> {
+        self.summary = self.given_summary.clone();
+        self.expanded = self.sql.clone();
+        self.definitions.clear();
+        for _ in 0..=MAX_DEPTH {
+            self.names.learn(client, self.wanted_names()?).await?;
+            self.locate_tables()?;
+            for ((namespace, key), used) in &self.definitions {
+                if self.definition(*namespace, key)? != Some(used) {
+                    return Ok(false);
+                }
+            }
+            let expansions = self.next_expansions(client).await?;
             if expansions.is_empty() {
-                return self.locate_tables();
+                return Ok(true);
             }
             self.expanded = self.planner.expand(self.expanded.clone(), expansions).await?;
             let next = self.planner.summarize(&self.expanded).await?;
-            let own = &mut self.summary;
-            (own.tables, own.paths, own.calls) = (next.tables, next.paths, next.calls);
-            own.lists_unread_target = next.lists_unread_target;
-            self.locate_tables()?;
+            // A definition is stored as it was written.
+            self.summary = tidewater_sql::StatementSummary { kind: self.kind().clone(), ..next };
         }
         let message =
             format!("views or macros refer to themselves, or are nested more than {MAX_DEPTH} deep");
         Err(Failure::invalid(message).into())
     }
 
-    /// Adds the remembered paths to the environment, and returns the views and macros.
-    async fn look_up_names(&mut self, client: &Client) -> Result<Vec<(String, Definition)>> {
-        let mut names = Vec::from_iter(self.sources().filter(|it| it.1.is_none()).map(|it| it.0.to_owned()));
-        let is_defining = matches!(self.kind(), StatementKind::Define { .. });
-        let target = self.kind().target().map(String::from);
-        if let Some(target) = target.as_ref().filter(|_| is_defining)
-            && names.iter().any(|name| name.eq_ignore_ascii_case(target))
-        {
-            return Err(Failure::invalid(format!("the view \"{target}\" would read itself")).into());
+    /// Returns the macro of this name, or the view with this key.
+    fn definition(&self, namespace: Namespace, key: &str) -> Result<Option<&Definition>, Failure> {
+        if namespace == Namespace::Macros {
+            return Ok(self.names.find_macro(key));
         }
-        let target = target.filter(|_| !is_defining && !self.summary.is_temporary);
-        names.extend(target.clone());
-        let temporary = names.iter().filter_map(|name| self.environment.temporary_name(name));
-        let wanted = Vec::from_iter(names.iter().chain(&self.summary.calls).cloned().chain(temporary));
-        if wanted.is_empty() {
-            return Ok(Vec::new());
-        }
-        let found = client.definitions(Some(wanted)).await?.into_iter();
-        let (relations, mut expansions): (Vec<_>, _) =
-            found.partition(|(_, definition)| definition.kind().namespace() == Namespace::Relations);
-        expansions.retain(|(name, it)| it.kind() == ObjectKind::Macro && self.summary.calls.contains(name));
-        for name in names {
-            if find_path(&self.environment.paths, &name)?.is_some() {
-                continue;
+        Ok(match self.names.find(&TableName::from_key(key).joined())? {
+            Some((_, CatalogEntry::Defined(view @ Definition::View(_)))) => Some(view),
+            _ => None,
+        })
+    }
+
+    /// Returns the views and macros that the statement names now, and notes that it uses them.
+    async fn next_expansions(&mut self, client: &Client) -> Result<Vec<(String, Definition)>> {
+        let mut expansions = Vec::new();
+        let mut keys =
+            BTreeSet::from_iter(self.summary.calls.iter().map(|it| (Namespace::Macros, it.clone())));
+        for name in self.catalog_reads()? {
+            if let (StatementKind::Define { .. }, Some(target)) = (self.kind(), self.target_name())
+                && is_same_name(&name.joined(), &target.joined())
+            {
+                return Err(Failure::invalid(format!("the view \"{target}\" would read itself")).into());
             }
-            let temporary = self.environment.temporary_name(&name);
-            let found =
-                match information_view(&name, &self.environment, client, &self.planner.renewed()).await? {
-                    Some(text) => Some((name.clone(), Definition::View(text))),
-                    None => match relations.iter().find(|it| Some(&it.0) == temporary.as_ref()) {
-                        None => find(&relations, &name, |it| &it.0)?.cloned(),
-                        temporary => temporary.cloned(),
-                    },
-                };
-            match (found, self.kind()) {
-                (Some((_, Definition::View(_))), _) if target.as_ref() == Some(&name) => {
-                    let advice = "change it with CREATE OR REPLACE VIEW, or DROP VIEW";
-                    return Err(Failure::invalid(format!("\"{name}\" is a view: {advice}")).into());
-                }
-                (Some((name, Definition::Location(_))), StatementKind::DropTable { must_exist, .. }) => {
-                    let action = NameAction::Drop { kind: ObjectKind::Table, cascades: false };
-                    let (change, is_optional) = (NameChange { name, action }, !must_exist);
-                    self.summary.kind = StatementKind::Define { change, is_optional };
-                }
-                (Some((_, Definition::Location(path))), _) => {
-                    self.environment.require(PathAccess::Remembered)?;
-                    self.environment.paths.push((name, path));
-                }
-                (found, _) => expansions.extend(found.map(|(_, view)| (name, view))),
+            match information_view(&name, &self.environment, client, &self.planner.renewed()).await? {
+                Some(text) => expansions.push((name.to_string(), Definition::View(text))),
+                None => _ = keys.insert((Namespace::Relations, name.to_string())),
+            }
+        }
+        for (namespace, key) in keys {
+            if let Some(definition) = self.definition(namespace, &key)?.cloned() {
+                expansions.push((key.clone(), definition.clone()));
+                self.definitions.insert((namespace, key), definition);
             }
         }
         Ok(expansions)
     }
 
-    /// Finds the cluster's table that the statement changes, unless it changes none.
-    pub(super) async fn find_target(&self, client: Option<&Client>) -> Result<Option<TargetTable>> {
-        let is_defining = matches!(self.kind(), StatementKind::Define { .. });
-        let Some(name) = self.kind().target().filter(|_| !is_defining) else { return Ok(None) };
-        let may_be_temporary = self.summary.is_temporary
-            || self.environment.temporary_name(name).is_some()
-            || name.starts_with(TEMPORARY_PREFIX);
-        let name = match client.filter(|_| may_be_temporary) {
-            None => name.into(),
-            Some(client) => match (Listing::of(client, &self.environment).await?, self.kind()) {
-                (listing, StatementKind::CreateTable { .. }) => {
-                    listing.name_for_new(name, self.summary.is_temporary)?
-                }
-                (listing, _) => listing.stored_name(name)?,
+    /// Finds the cluster's table that the statement changes or saves to, if there is one.
+    fn find_target(&mut self) -> Result<()> {
+        self.target = None;
+        if let (None, Some(argument)) = (self.kind().target(), &self.environment.save) {
+            self.saved_as = Some(self.names.name_for_save(argument)?);
+        }
+        let Some(given) = self.target_name() else { return Ok(()) };
+        if matches!(self.kind(), StatementKind::Define { .. })
+            || self.lake_path.is_some() && self.given_path(&given)?.is_some()
+        {
+            return Ok(());
+        }
+        let found = self.names.find_target(&given)?;
+        let NewName { name, scope } = match (found, self.kind()) {
+            _ if self.lake_path.is_some() => return Ok(()),
+            (Some((_, CatalogEntry::Defined(Definition::View(_)))), _) => {
+                let advice = "change it with CREATE OR REPLACE VIEW, or DROP VIEW";
+                return Err(Failure::invalid(format!("\"{given}\" is a view: {advice}")).into());
+            }
+            (Some((_, CatalogEntry::Defined(_))), StatementKind::DropTable { name, must_exist }) => {
+                let action = NameAction::Drop { kind: ObjectKind::Table, cascades: false };
+                let change = NameChange { name: name.clone(), action };
+                self.summary.kind = StatementKind::Define { change, is_optional: !must_exist };
+                return Ok(());
+            }
+            (_, StatementKind::CreateTable { .. }) => {
+                self.environment.name_for_new(&self.names, &given, self.summary.is_temporary)?
+            }
+            (found, _) => NewName {
+                name: found.map_or(given.joined(), |(stored, _)| stored.into()),
+                scope: NameScope::Either,
             },
         };
-        TargetTable::find(&name, client).await.map(Some)
+        let version = match found {
+            Some((_, CatalogEntry::Table(state))) => Some(CatalogVersion(state.version)),
+            _ => None,
+        };
+        self.target = Some(TargetTable { name, scope, version });
+        Ok(())
+    }
+
+    /// Opens the tables that the names have been resolved to. Returns false if the name of the table to change has
+    /// come to mean another path, so that binding must start again.
+    ///
+    /// The table to change is read no later than any other. A commit checks only that table, so a statement must never
+    /// judge its new rows by an older state of the others.
+    pub(super) async fn open_tables(&mut self, client: Option<&Client>) -> Result<bool> {
+        let lake_path = self.lake_path.clone();
+        if let (Some(path), StatementKind::Insert { .. } | StatementKind::Change { .. }) =
+            (&lake_path, self.kind())
+        {
+            self.planner.open_target(path, &self.environment.allowed).await?;
+            self.resolve_names(client).await?;
+        }
+        let Some(client) = client else {
+            return self.cluster_table().map_or(Ok(true), |name| Err(no_table(name)));
+        };
+        let mut opened = OpenTables::new();
+        for _ in 0..MAX_RESOLUTIONS {
+            if self.lake_path != lake_path {
+                return Ok(false);
+            }
+            if self.open_snapshots(client, &mut opened).await? {
+                return Ok(true);
+            }
+            self.resolve_names(Some(client)).await?;
+        }
+        Err(Failure::data("the statement's tables are replaced faster than they can be opened: run it again")
+            .into())
+    }
+
+    /// Opens each cluster table as it was when the names were resolved. Returns false if one has been purged since.
+    /// `opened` has the snapshots of earlier tries, so that each try has less to do than the one before.
+    async fn open_snapshots(&mut self, client: &Client, opened: &mut OpenTables) -> Result<bool> {
+        let mut wanted = BTreeMap::new();
+        for (position, (key, _)) in self.sources().enumerate().filter(|(_, (_, path))| path.is_none()) {
+            let name = TableName::from_key(key).joined();
+            let Some((stored, CatalogEntry::Table(state))) = self.names.find(&name)? else {
+                return Err(no_table(&name));
+            };
+            wanted.insert(position, (stored.to_owned(), state));
+        }
+        let missing =
+            BTreeSet::from_iter(wanted.values().filter(|table| !opened.contains_key(table)).cloned());
+        let open = |table: (String, TableState)| async move {
+            let snapshot = TableSnapshot::open_at(client, &table.0, table.1).await;
+            snapshot.map(|snapshot| Some((table, Arc::new(snapshot?))))
+        };
+        let opening = futures::stream::iter(missing).map(open).buffer_unordered(MAX_CONCURRENT_OPENS);
+        opened.extend(opening.try_collect::<Vec<_>>().await?.into_iter().flatten());
+        if !wanted.values().all(|table| opened.contains_key(table)) {
+            return Ok(false);
+        }
+        for (position, table) in wanted {
+            self.tables[position] = QueryTable::Cluster(opened.get(&table).cloned());
+        }
+        Ok(true)
     }
 
     /// Carries out a statement such as CREATE VIEW, and says what happened.
     pub(super) async fn apply_definition(&self, client: &Client) -> Result<Option<String>> {
         let StatementKind::Define { change, is_optional } = self.kind() else { return Ok(None) };
         let is_temporary = self.summary.is_temporary;
-        names::apply(change.clone(), *is_optional, is_temporary, &self.environment, client).await.map(Some)
+        names::apply(change.clone(), *is_optional, is_temporary, &self.names, &self.environment, client)
+            .await
+            .map(Some)
     }
 }

@@ -121,9 +121,12 @@ impl CheckedQuery {
                     }
                 }
                 // The leader can list a cluster table's files itself, which keeps the plan small. But it would
-                // include those of later inserts, and the jobs of one statement must all read the same rows.
+                // include those of later inserts, which the statement's other jobs, tables and partitions do not see.
                 // Without the log, a deposed leader might leave out those of earlier ones.
-                if !self.bound().has_prerequisite && !self.may_skip_log {
+                let reads_one_table = self.tables.len() == 1 + usize::from(self.summary.lists_unread_target)
+                    && !self.summary.lists_partitions
+                    && self.definitions.is_empty();
+                if reads_one_table && !self.bound().has_prerequisite && !self.may_skip_log {
                     let stored = plan.all_inputs_mut().zip(&reads).filter(|(_, version)| version.is_some());
                     stored.for_each(|(input, _)| input.files = Default::default());
                 }

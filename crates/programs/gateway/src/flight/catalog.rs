@@ -51,7 +51,7 @@ pub async fn answer(gateway: &Gateway, user: &crate::User, command: Command) -> 
 /// The tables whose names match, with their columns if those were asked for.
 async fn tables(
     gateway: &Gateway,
-    listing: &Listing<'_>,
+    listing: &Listing,
     request: &CommandGetTables,
 ) -> Result<Vec<ListedTable>, Status> {
     let mut tables = Vec::new();

@@ -387,6 +387,7 @@ impl QueryRun<'_> {
         QueryEnvironment {
             time_zone: self.time_zone.clone(),
             temporary: Some(self.temporary_schema.clone()),
+            save: self.save.clone(),
             ..QueryEnvironment::unrestricted(self.args.tables.clone())
         }
     }

@@ -92,6 +92,7 @@ impl QueryRun<'_> {
     ) -> Result<()> {
         let fingerprint = CheckedQuery::fingerprint_unplanned(
             client,
+            self.name,
             sql,
             self.environment(),
             &self.options(),

@@ -17,7 +17,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustyline::completion::Completer;
 use rustyline::{Helper, Highlighter, Hinter, Validator};
 use signal_hook::consts::SIGINT;
-use tidewater_client::{ScalarFunction, TemporarySchema, is_complete_script, statements_of};
+use tidewater_client::{
+    Client, ScalarFunction, TemporarySchema, creates_temporary, is_complete_script, statements_of,
+};
 use tidewater_types::{Failure, FailureKind};
 
 use self::input::{Input, Line, TypeAheadMode};
@@ -48,16 +50,18 @@ pub async fn shell(args: ShellArgs) -> Result<()> {
     };
     let client = ClusterLocation::of(&cluster)?.connect(args.pin, &args.keys, args.leader_timeout)?;
     let temporary = TemporarySchema::new(None);
-    temporary.keep_alive(&client);
-    flags.push(format!("--session={}", temporary.id).into());
-    let outcome = tokio::task::block_in_place(|| {
-        read_statements(interrupts, Session { flags, is_interrupted, words: OnceCell::new() })
-    });
+    let session = Session { flags, is_interrupted, words: OnceCell::new() };
+    let outcome = tokio::task::block_in_place(|| read_statements(interrupts, session, &temporary, &client));
     temporary.close().await;
     outcome
 }
 
-fn read_statements(interrupts: Interrupts, session: Session) -> Result<()> {
+fn read_statements(
+    interrupts: Interrupts,
+    session: Session,
+    temporary: &TemporarySchema,
+    client: &Client,
+) -> Result<()> {
     let is_interactive = io::stdin().is_terminal();
     let mut input = Input::new(session, is_interactive, interrupts)?;
     let (mut script, mut setting) = (String::new(), String::new());
@@ -80,7 +84,8 @@ fn read_statements(interrupts: Interrupts, session: Session) -> Result<()> {
         let session = input.session();
         session.words.take();
         for statement in statements_of(&script)? {
-            match session.execute(&format!("{setting}{statement}")) {
+            let prepared = session.share_temporary_schema(statement, temporary, client);
+            match prepared.and_then(|()| session.execute(&format!("{setting}{statement}"))) {
                 Ok(()) => {}
                 Err(Error::Statement { .. }) if is_interactive => break,
                 Err(error) if is_interactive => {
@@ -118,6 +123,20 @@ struct Session {
 }
 
 impl Session {
+    /// Creates the temporary schema before the first statement that needs it. Until then there is nothing to expire.
+    fn share_temporary_schema(
+        &mut self,
+        statement: &str,
+        schema: &TemporarySchema,
+        client: &Client,
+    ) -> Result<()> {
+        if creates_temporary(statement) && !schema.is_open() {
+            tokio::runtime::Handle::current().block_on(schema.open(client))?;
+            self.flags.push(format!("--session={}", schema.id).into());
+        }
+        Ok(())
+    }
+
     fn execute(&self, sql: &str) -> Result<()> {
         let status = self.run(sql, None)?.status;
         match status.code() {
