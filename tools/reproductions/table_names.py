@@ -402,5 +402,22 @@ def one_unreadable_table_does_not_hide_the_columns_of_the_others(folder):
         expect(found == [("a",)], f"expected the column a of the table t, and got: {found}")
 
 
+@case
+def a_table_renamed_into_public_lasts(folder):
+    """After `ALTER TABLE work RENAME TO public.totals` has exited with 0, `public.totals` exists, also if `work` was temporary.
+
+    Bug: 912
+    """
+    with local_cluster(folder) as cluster:
+        def swap(kind):
+            ok(run(cluster, "CREATE OR REPLACE TABLE totals AS SELECT 1 AS n"))
+            script = f"CREATE {kind} TABLE work AS SELECT n + 1 AS n FROM totals; DROP TABLE totals; ALTER TABLE work RENAME TO public.totals"
+            return run(cluster, script), run(cluster, "SELECT n FROM public.totals", "--format", "csv")
+
+        assert swap("")[1].stdout.split() == ["n", "2"]
+        done, read = swap("TEMPORARY")
+        expect(done.returncode != 0 or read.stdout.split() == ["n", "2"], f"the script exited with 0, and then: {said(read)}")
+
+
 if __name__ == "__main__":
     main()
