@@ -12,7 +12,7 @@ import threading
 from fixtures import services
 from fixtures.connecting import gateway
 from fixtures.services import STAGED_BY_SPARK, fetch, parquet, part
-from harness import case, expect, local_cluster, main, open_bug, options
+from harness import case, expect, local_cluster, main, options
 
 
 @case
@@ -85,18 +85,11 @@ def a_gateway_follows_no_link_out_of_a_tables_folder(folder):
         expect(("private",) not in found, f"expected only the folder's own rows or a refusal, got {found}")
 
 
-@open_bug
+@case
 def a_gateways_user_cannot_remember_a_path_that_is_spelled_like_a_table(folder):
     """Without `--paths-in-sql`, `LOCATION 'scans'` must be refused, although the gateway has a `--table` called scans.
 
     Bug: 857
-    Class: SECURITY
-    Promise: 21.9
-    Takes: a token that may write, and a gateway that serves a part of a folder under that folder's name, as with
-        `--table scans=scans/public`, and that reads remembered tables, as on a local cluster
-    Cause: crates/programs/client/src/statement/names.rs, `locate_tables`, looks a quoted path up among the tables' names before
-        it requires `PathAccess::Any`. `names::apply` then stores it as a path below the working folder. Confirmed.
-    Fix: give paths and names different types from the parser on, so that one is never looked up as the other.
     """
     for kind in ("public", "private"):
         (folder / "scans" / kind).mkdir(parents=True)

@@ -14,7 +14,7 @@ from fixtures.changing import SLOW, Catalog, beside, database, parquet, said
 from fixtures.racing import SLOWER, message, rows, run, running_jobs, started
 from fixtures.retrying import kill_while_it_runs, last_line
 from fixtures.services import TOTALS, answer, days, s3
-from harness import case, expect, local_cluster, main, ok, open_bug, options, racy_bug, tidewater, wait
+from harness import case, expect, local_cluster, main, ok, open_bug, options, tidewater, wait
 from steps import eventually, machines, slow_log, start
 
 

@@ -419,5 +419,23 @@ def a_table_renamed_into_public_lasts(folder):
         expect(done.returncode != 0 or read.stdout.split() == ["n", "2"], f"the script exited with 0, and then: {said(read)}")
 
 
+@case
+def a_name_in_public_never_means_a_temporary_table(folder):
+    """No statement about `public.t` reads, changes or drops the temporary table `t`.
+
+    Bug: 912
+    """
+    with local_cluster(folder) as cluster:
+        create = "CREATE TEMPORARY TABLE t AS SELECT 1 AS n; CREATE TEMPORARY VIEW w AS SELECT 1 AS n"
+        ok(run(cluster, f"{create}; DELETE FROM t; SELECT * FROM w"))
+        ok(run(cluster, "CREATE TABLE t AS SELECT 2 AS n; CREATE VIEW v AS SELECT * FROM public.t; DROP TABLE t"))
+        for sql in ("DELETE FROM public.t", "UPDATE tidewater.PUBLIC.T SET n = 2", "INSERT INTO public.t VALUES (2)",
+                    "INSERT OVERWRITE public.t SELECT 2", "MERGE INTO public.t USING w ON t.n = w.n WHEN MATCHED THEN DELETE",
+                    "DROP TABLE IF EXISTS public.t", "ALTER TABLE public.t RENAME TO u", "DROP VIEW public.w", "DESCRIBE public.t",
+                    "SELECT * FROM t WHERE n IN (SELECT n FROM public.t)", "CREATE VIEW x AS SELECT * FROM public.t", "SELECT * FROM v"):
+            done = run(cluster, f"{create}; {sql}")
+            expect(done.returncode != 0 and "hides public." in done.stderr, f"{sql}: {said(done)}")
+
+
 if __name__ == "__main__":
     main()

@@ -38,6 +38,8 @@ pub struct Defining {
     pub is_temporary: bool,
     /// The query that must be valid for the definition to be accepted.
     pub check: Option<ast::Query>,
+    /// The name, as it was written, of what is dropped or renamed.
+    pub subject: Option<ast::ObjectName>,
 }
 
 /// Returns `None` for any other statement.
@@ -59,7 +61,7 @@ pub fn parse(sql: &str) -> Result<Option<Defining>> {
 
 fn defining(name: String, action: NameAction, is_optional: bool) -> Defining {
     let kind = StatementKind::Define { change: NameChange { name, action }, is_optional };
-    Defining { kind, is_temporary: false, check: None }
+    Defining { kind, is_temporary: false, check: None, subject: None }
 }
 
 fn name_of(kind: ObjectKind, whole: &ast::ObjectName) -> Result<String> {
@@ -123,10 +125,12 @@ impl Reader<'_> {
     fn drop(&mut self) -> Result<Option<Defining>> {
         let Some(kind) = self.kind().filter(|&kind| kind != ObjectKind::Table) else { return Ok(None) };
         let is_optional = self.takes(&[IF, EXISTS]);
-        let name = name_of(kind, &self.object_name()?)?;
+        let whole = self.object_name()?;
+        let name = name_of(kind, &whole)?;
         let cascades = !self.takes(&[RESTRICT]) && self.takes(&[CASCADE]);
         refuse(&[(cascades && kind != ObjectKind::Schema, "CASCADE for a view or a macro")])?;
-        Ok(Some(defining(name, NameAction::Drop { kind, cascades }, is_optional)))
+        let subject = (kind == ObjectKind::View).then_some(whole);
+        Ok(Some(Defining { subject, ..defining(name, NameAction::Drop { kind, cascades }, is_optional) }))
     }
 
     fn rename(&mut self) -> Result<Option<Defining>> {
@@ -147,7 +151,8 @@ impl Reader<'_> {
             key if has_schema && !key.contains('.') => format!("{}.{key}", crate::SCHEMA),
             key => key,
         };
-        Ok(Some(defining(table_name(&old)?, NameAction::Rename { to }, is_optional)))
+        let rename = defining(table_name(&old)?, NameAction::Rename { to }, is_optional);
+        Ok(Some(Defining { subject: Some(old), ..rename }))
     }
 
     fn takes(&mut self, keywords: &[Keyword]) -> bool {

@@ -35,8 +35,9 @@ pub struct ParsedStatement {
 
 pub fn parse(sql: &str) -> Result<ParsedStatement> {
     check_length(sql)?;
-    if let Some(Defining { kind, is_temporary, check }) = define::parse(sql)? {
-        let summary = StatementSummary { is_temporary, ..summarize(kind, &check)? };
+    if let Some(Defining { kind, is_temporary, check, subject }) = define::parse(sql)? {
+        let named_in_public = named_in_public(subject.as_slice(), &check);
+        let summary = StatementSummary { is_temporary, named_in_public, ..summarize(kind, &check)? };
         return Ok(ParsedStatement { summary, query: check, change: None });
     }
     let (explain, mut statement) = match parse_one(sql)? {
@@ -48,6 +49,10 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
             ..
         } => (explain_mode(analyze, options.as_deref())?, *statement),
         statement => (ExplainMode::No, statement),
+    };
+    let named_in_public = match &statement {
+        ast::Statement::Drop { names, .. } => named_in_public(names, &statement),
+        _ => named_in_public(&[], &statement),
     };
     let declared_timestamps = match &statement {
         ast::Statement::CreateTable(create) => create.columns.iter().map(declared_timestamp).collect(),
@@ -74,7 +79,14 @@ pub fn parse(sql: &str) -> Result<ParsedStatement> {
         return not_impl_err!("EXPLAIN of a statement that runs no query");
     }
     let summary = summarize(kind, &query)?;
-    let summary = StatementSummary { explain, declared_timestamps, partition_by, is_temporary, ..summary };
+    let summary = StatementSummary {
+        explain,
+        named_in_public,
+        declared_timestamps,
+        partition_by,
+        is_temporary,
+        ..summary
+    };
     Ok(ParsedStatement { summary, query, change })
 }
 
@@ -95,11 +107,22 @@ fn summarize(kind: StatementKind, query: &Option<ast::Query>) -> Result<Statemen
         lists_partitions: finder.has_partitions,
         lists_unread_target: finder.tables.len() > read_tables,
         tables: finder.tables,
+        named_in_public: Vec::new(),
         calls: crate::expand::calls(query).into_iter().map(|(name, _)| name).collect(),
         is_temporary: false,
         declared_timestamps: Vec::new(),
         partition_by: Vec::new(),
     })
+}
+
+/// Returns the keys of those of these names, and of the tables in `syntax`, that are written with the default schema.
+fn named_in_public(names: &[ast::ObjectName], syntax: &impl Visit) -> Vec<String> {
+    let mut names = names.to_vec();
+    let _ = ast::visit_relations(syntax, |name| {
+        names.push(name.clone());
+        ControlFlow::<()>::Continue(())
+    });
+    names.iter().filter(|name| name.0.len() > 1 && schema_of(name).is_none()).flat_map(table_name).collect()
 }
 
 fn explain_mode(analyze: bool, options: Option<&[ast::UtilityOption]>) -> Result<ExplainMode> {

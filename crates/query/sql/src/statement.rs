@@ -14,6 +14,8 @@ pub struct StatementSummary {
     pub kind: StatementKind,
     /// The [keys](crate::TableRef) of the tables that it reads, each once and in the case that the statement has.
     pub tables: Vec<String>,
+    /// The keys of those tables, and of the one that it changes, which it names with the default schema.
+    pub named_in_public: Vec<String>,
     /// Whether the table that it changes is among those only for its columns, as in a plain INSERT.
     pub lists_unread_target: bool,
     /// Whether it calls `partitions(t)`.

@@ -135,8 +135,10 @@ impl CheckedQuery {
         self.summary = self.given_summary.clone();
         self.expanded = self.sql.clone();
         self.definitions.clear();
+        let mut named_in_public = self.summary.named_in_public.clone();
         for _ in 0..=MAX_DEPTH {
             self.names.learn(client, self.wanted_names()?).await?;
+            self.check_lasting(&named_in_public)?;
             self.locate_tables()?;
             for ((namespace, key), used) in &self.definitions {
                 if self.definition(*namespace, key)? != Some(used) {
@@ -147,6 +149,12 @@ impl CheckedQuery {
             if expansions.is_empty() {
                 return Ok(true);
             }
+            // Expanding gives every name in a view a schema, so only the view's own text tells which had one.
+            for (_, definition) in expansions.iter().filter(|_| self.environment.session().is_some()) {
+                if let Definition::View(text) = definition {
+                    named_in_public.extend(self.planner.summarize(text).await?.named_in_public);
+                }
+            }
             self.expanded = self.planner.expand(self.expanded.clone(), expansions).await?;
             let next = self.planner.summarize(&self.expanded).await?;
             // A definition is stored as it was written.
@@ -155,6 +163,19 @@ impl CheckedQuery {
         let message =
             format!("views or macros refer to themselves, or are nested more than {MAX_DEPTH} deep");
         Err(Failure::invalid(message).into())
+    }
+
+    /// A temporary table is in no schema, so `public.t` must never mean one.
+    fn check_lasting(&self, named_in_public: &[String]) -> Result<(), Failure> {
+        for name in named_in_public {
+            let found = self.names.find(&TableName::from_key(name).joined())?;
+            if found.is_some_and(|(stored, _)| self.names.is_temporary(stored)) {
+                return Err(Failure::invalid(format!(
+                    "\"{name}\" is temporary, and hides public.{name}: leave out the schema, or rename the temporary one"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the macro of this name, or the view with this key.
